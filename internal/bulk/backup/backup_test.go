@@ -2,9 +2,11 @@ package backup_test
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +15,8 @@ import (
 
 	"bulkhead/internal/bulk/backup"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
 	"bulkhead/test/testcluster"
@@ -94,7 +98,7 @@ func TestNodesWithFoldersOfTheirOwnMakeNoBackup(t *testing.T) {
 func TestALaterFormatIsRefusedByItsNumber(t *testing.T) {
 	place, root := localPlace(t)
 	require.NoError(t, os.WriteFile(filepath.Join(root, "backup-000001-abc.json"), []byte(`{"format": 99, "contents": []}`), 0o600))
-	_, err := backup.Find(t.Context(), place, 0)
+	_, err := backup.Find(t.Context(), place, 0, fence.Name{})
 	require.ErrorContains(t, err, "format 99")
 }
 
@@ -115,7 +119,10 @@ func TestCommitsAtOnceLoseNoBackup(t *testing.T) {
 			w := writerAt(t, place, backup.NewToken())
 			commits.Go(func() (err error) {
 				for i := 0; i < 2 && err == nil; i++ { // as a coordinator and its successor do
-					_, err = w.Commit(t.Context(), backup.Contents{})
+					var id uint64
+					if id, err = w.ClaimID(t.Context()); err == nil {
+						_, err = w.Commit(t.Context(), id, backup.Contents{})
+					}
 				}
 				return err
 			})
@@ -137,4 +144,56 @@ type unconditional struct{ source.Place }
 
 func (u unconditional) Create(ctx context.Context, name string, content []byte) error {
 	return u.Put(ctx, name, source.Content(content))
+}
+
+func TestEachBackupThatSharesAnIDIsFound(t *testing.T) {
+	place, _ := localPlace(t)
+	for _, name := range []string{"a", "b"} {
+		contents := backup.Contents{Scope: fence.Name{Database: name}, Databases: []fence.Database{{Name: name}}}
+		_, err := writerAt(t, place, backup.NewToken()).Commit(t.Context(), 1, contents)
+		require.NoError(t, err)
+	}
+	for _, name := range []string{"a", "b"} {
+		m, err := backup.Find(t.Context(), place, 1, fence.Name{Database: name})
+		require.NoError(t, err)
+		require.Equal(t, "DATABASE "+name, m.Scope)
+	}
+}
+
+// counting is a store that counts the files which are claimed in it.
+type counting struct {
+	source.Place
+	claims *int
+}
+
+func (c counting) Create(ctx context.Context, name string, content []byte) error {
+	*c.claims++
+	return c.Place.Create(ctx, name, content)
+}
+
+func TestTheIDsOfDroppedBackupsAreNotTriedOneByOne(t *testing.T) {
+	local, root := localPlace(t)
+	require.NoError(t, os.Mkdir(root+"/ids", 0o700))
+	for id := range 150 {
+		require.NoError(t, os.WriteFile(fmt.Sprint(root, "/ids/", id+1), []byte("dropped"), 0o600))
+	}
+	place := counting{local, new(int)}
+	id, err := writerAt(t, place, backup.NewToken()).ClaimID(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 151, id)
+	require.Equal(t, 2, *place.claims)
+}
+
+func TestLabelsComeBackInGroupsThatTheCatalogTakes(t *testing.T) {
+	place, _ := localPlace(t)
+	jobs := slices.Repeat([]fence.Job{{Source: strings.Repeat("u", 64<<10)}}, 200)
+	file, err := writerAt(t, place, backup.NewToken()).WriteLabels(t.Context(), jobs)
+	require.NoError(t, err)
+	read := 0
+	require.NoError(t, backup.Table{Labels: file}.ReadLabels(t.Context(), place, func(some []fence.Job) error {
+		read += len(some)
+		require.Less(t, len(some)*len(some[0].Source), kv.MaxWrite)
+		return nil
+	}))
+	require.Equal(t, len(jobs), read)
 }

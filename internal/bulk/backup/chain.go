@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -24,31 +25,36 @@ type Base struct {
 	Next Chain
 }
 
-// OpenBase returns the backup with a token. It gives nil if the next backup should be a full one: if that one or the
-// root of its chain has been removed, as by a store's rule of expiry, if it is damaged, or if its chain is long enough.
-func OpenBase(ctx context.Context, place source.Place, token Token) (*Base, error) {
+// OpenBase returns the backup with a token. It gives nil if the next backup should be a full one: if a file of its
+// chain has been removed, as by a store's rule of expiry, or is cut short, or if the chain is long enough.
+func OpenBase(ctx context.Context, place source.Place, token Token, moved func()) (*Base, error) {
+	base, err := openBase(ctx, place, token, moved)
+	if IsDamage(err) {
+		slog.Warn("the next backup is a full one, since its chain is damaged", "error", err)
+		return nil, nil
+	}
+	return base, err
+}
+
+func openBase(ctx context.Context, place source.Place, token Token, moved func()) (*Base, error) {
 	names, err := listManifests(ctx, place)
 	name, found := withToken(names, token)
 	if err != nil || !found {
 		return nil, err
 	}
 	base := new(Base)
-	m, err := name.read(ctx, place)
-	if err == nil {
-		base.Contents, err = readRecord[Contents](ctx, place, m.Contents)
-	}
-	if IsDamage(err) {
-		return nil, nil
-	} else if err != nil {
+	if base.Contents, err = name.contents(ctx, place); err != nil {
 		return nil, err
 	}
 	base.Next = Chain{Base: token, Root: cmp.Or(base.Chain.Root, token), Length: base.Chain.Length + 1}
-	if m.Kind == Incremental {
+	if base.Chain.Base != "" {
 		base.Next.Files = base.Chain.Files + Total(base.Tables).Files
 	}
-	_, rooted := withToken(names, base.Next.Root)
-	if !rooted || base.Next.Length > longestChain || base.Next.Files > mostChainFiles {
+	if base.Next.Length > longestChain || base.Next.Files > mostChainFiles {
 		return nil, nil
+	}
+	if base.Next.Checked, err = checkChain(ctx, place, names, token, base.Chain, moved); err != nil {
+		return nil, err
 	}
 	return base, nil
 }

@@ -20,7 +20,10 @@ func Drop(ctx context.Context, place source.Place, before time.Time) ([]Manifest
 	if old < 0 {
 		old = len(manifests)
 	}
-	_, dropped := splitNeeded(manifests[:old], manifests[old:])
+	_, dropped, err := splitNeeded(ctx, place, manifests[:old], manifests[old:])
+	if err != nil {
+		return nil, err
+	}
 	// Newest first, every backup that is left at any moment is whole.
 	for _, m := range slices.Backward(dropped) {
 		if err := place.Remove(ctx, m.listed.name); err != nil {
@@ -44,7 +47,10 @@ func spareNeeded(ctx context.Context, place source.Place, removed []Manifest) ([
 	if err != nil {
 		return nil, err
 	}
-	needed, others := splitNeeded(removed, remaining)
+	needed, others, err := splitNeeded(ctx, place, removed, remaining)
+	if err != nil {
+		return nil, err
+	}
 	for _, m := range needed {
 		if err := m.put(ctx, place); err != nil {
 			return nil, err
@@ -54,14 +60,22 @@ func spareNeeded(ctx context.Context, place source.Place, removed []Manifest) ([
 }
 
 // splitNeeded keeps the order of the candidates.
-func splitNeeded(candidates, remaining []Manifest) (needed, others []Manifest) {
-	baseOf, isNeeded := map[Token]Token{}, map[Token]bool{}
-	for _, m := range candidates {
-		baseOf[m.listed.token] = m.Base
+func splitNeeded(ctx context.Context, place source.Place, candidates, remaining []Manifest) (needed, others []Manifest, _ error) {
+	known, isNeeded, followed := map[Token]Manifest{}, map[Token]bool{}, map[Token]bool{}
+	for _, m := range slices.Concat(candidates, remaining) {
+		known[m.listed.token] = m
 	}
 	for _, m := range remaining {
-		for token := m.Base; token != "" && !isNeeded[token]; token = baseOf[token] {
-			isNeeded[token] = true
+		for m.Base != "" && !followed[m.listed.token] {
+			followed[m.listed.token], isNeeded[m.Base] = true, true
+			base, found := known[m.Base]
+			// A drop that is under way, or was interrupted, leaves gaps among the manifests. The records lead past them.
+			if !found {
+				if err := m.markNeeded(ctx, place, isNeeded); err != nil {
+					return nil, nil, err
+				}
+			}
+			m = base
 		}
 	}
 	for _, m := range candidates {
@@ -71,7 +85,7 @@ func splitNeeded(candidates, remaining []Manifest) (needed, others []Manifest) {
 			others = append(others, m)
 		}
 	}
-	return needed, others
+	return needed, others, nil
 }
 
 // Discard removes the files of a backup that has no manifest, and will get none.

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -111,6 +113,8 @@ func (f File) Check(ctx context.Context, place source.Place) error {
 	return f.Read(ctx, place, func([]byte) error { return nil })
 }
 
+var errDamaged = errors.New("the backup is damaged")
+
 func damaged(place source.Place, name, format string, args ...any) error {
-	return fault.New(fault.BadInput, "the backup is damaged: %s "+format, append([]any{place.URL(name)}, args...)...)
+	return fault.New(fault.BadInput, "%w: %s %s", errDamaged, place.URL(name), fmt.Sprintf(format, args...))
 }

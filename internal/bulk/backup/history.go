@@ -8,9 +8,9 @@ import (
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
 )
 
-// A frame of labels is one write to the catalog when it is restored.
 const labelsPerFrame, entriesPerFrame = 256, 16384
 
 // History is what a table remembers of the files that it has loaded.
@@ -96,9 +96,22 @@ func (w *Writer) addEncoded(list any) error {
 	return w.frames.add(frame)
 }
 
-// ReadLabels visits what WriteLabels stored, in the same groups each time.
+// ReadLabels visits what WriteLabels stored, in the same groups each time. Each fits into one write to the catalog.
 func (t Table) ReadLabels(ctx context.Context, place source.Place, visit func([]fence.Job) error) error {
-	return readLists(ctx, place, t.labelFiles(), visit)
+	var inHalves func(jobs []fence.Job) error
+	inHalves = func(jobs []fence.Job) error {
+		encoded, err := wire.Marshal(jobs)
+		if err != nil {
+			return err
+		} else if len(encoded) <= kv.MaxWrite/2 || len(jobs) == 1 {
+			return visit(jobs)
+		}
+		if err := inHalves(jobs[:len(jobs)/2]); err != nil {
+			return err
+		}
+		return inHalves(jobs[len(jobs)/2:])
+	}
+	return readLists(ctx, place, t.labelFiles(), inHalves)
 }
 
 // Read visits what WriteHistory stored.

@@ -86,6 +86,15 @@ type Chain struct {
 	Length     int
 	// Files counts the parts of those that are incremental.
 	Files int64
+	// Checked has all of them, oldest first, unless 0.6.0 wrote the record.
+	Checked []Checked `cbor:",omitempty"`
+}
+
+// Checked is a backup that had all of its files while the listing of its folder had this sum.
+type Checked struct {
+	_       struct{} `cbor:",toarray"`
+	Token   Token
+	Listing uint64
 }
 
 // Entry is a table among the Contents. Its counts are those of its own parts, and its Rows include deletions.
@@ -94,6 +103,8 @@ type Entry struct {
 	// ID is the table's in its cluster.
 	ID                 schema.TableID `cbor:",omitempty"`
 	Files, Rows, Bytes int64
+	// LostAt is when the operator last accepted that the table had lost rows.
+	LostAt time.Time `cbor:",omitzero"`
 	// Table is the file of its Table record.
 	Table File
 }

@@ -152,7 +152,10 @@ func (m *merge) spill(ctx context.Context, group []layer) ([]Part, error) {
 	}
 	changes := func(visit func(key, payload []byte, live bool) error) error { return m.run(ctx, group, visit, nil) }
 	moved := func(size int) error { return m.Read(size, 0) }
-	return NewWriter(m.scratch, NewToken(), spools[0]).WriteChanges(ctx, m.Table, 0, changes, spools[1], moved)
+	// A later layer may replace a row, so it need not have a value for a generated column that is newer than it.
+	layout := m.Table.Layout(0)
+	asStored := func(visit func(*columns.Batch) error) *codec.Batcher { return codec.NewRawBatcher(layout, visit) }
+	return NewWriter(m.scratch, NewToken(), spools[0]).writeChanges(ctx, layout, asStored, 0, changes, spools[1], moved)
 }
 
 // run visits the newest entry of each key in the slice's range. If takePage is not nil, it gets in their place the

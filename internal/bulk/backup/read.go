@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"regexp"
 	"slices"
@@ -69,6 +70,14 @@ func (l listed) read(ctx context.Context, place source.Place) (m Manifest, _ err
 	return m, nil
 }
 
+func (l listed) contents(ctx context.Context, place source.Place) (Contents, error) {
+	m, err := l.read(ctx, place)
+	if err != nil {
+		return Contents{}, err
+	}
+	return readRecord[Contents](ctx, place, m.Contents)
+}
+
 func readManifests(ctx context.Context, place source.Place, names []listed) ([]Manifest, error) {
 	manifests := make([]Manifest, len(names))
 	reads, ctx := errgroup.WithContext(ctx)
@@ -95,7 +104,8 @@ func List(ctx context.Context, place source.Place) ([]Manifest, error) {
 }
 
 // Find returns the backup with an id, or for 0 the one with the highest. It reads no other's manifest, so damage there does no harm.
-func Find(ctx context.Context, place source.Place, id uint64) (Manifest, error) {
+// Of several with the id, it takes the latest that holds what is wanted.
+func Find(ctx context.Context, place source.Place, id uint64, wanted fence.Name) (Manifest, error) {
 	names, err := listManifests(ctx, place)
 	if err != nil {
 		return Manifest{}, err
@@ -109,7 +119,12 @@ func Find(ctx context.Context, place source.Place, id uint64) (Manifest, error) 
 	} else if len(found) == 0 {
 		return Manifest{}, fault.New(fault.BadInput, "there is no backup %d in %s: see SHOW BACKUPS", id, place.URL(""))
 	}
-	return found[len(found)-1], nil
+	for _, m := range slices.Backward(found[1:]) {
+		if _, err := m.Select(ctx, place, wanted, wanted); !errors.Is(err, errNotHeld) {
+			return m, err
+		}
+	}
+	return found[0], nil
 }
 
 func readRecord[T any](ctx context.Context, place source.Place, file File) (record T, _ error) {
@@ -124,13 +139,15 @@ func readRecord[T any](ctx context.Context, place source.Place, file File) (reco
 	return record, err
 }
 
+var errNotHeld = errors.New("does not hold")
+
 // Select returns what the backup holds of a table, a database or the cluster, under the names that those are to get.
 func (m Manifest) Select(ctx context.Context, place source.Place, from, to fence.Name) (Contents, error) {
 	c, err := readRecord[Contents](ctx, place, m.Contents)
 	if err != nil {
 		return c, err
 	}
-	lacks := fault.New(fault.BadInput, "backup %d in %s is of %s, and does not hold %s: see SHOW BACKUPS", m.ID, place.URL(""), m.Scope, ScopeOf(from))
+	lacks := fault.New(fault.BadInput, "backup %d in %s is of %s, and %w %s: see SHOW BACKUPS", m.ID, place.URL(""), m.Scope, errNotHeld, ScopeOf(from))
 	if from.Database == "" && c.Scope.Database != "" || from.Table == "" && c.Scope.Table != "" {
 		return c, lacks
 	} else if from.Database == "" {
@@ -164,4 +181,28 @@ func (e Entry) Read(ctx context.Context, place source.Place) (Table, error) {
 	}
 	t.Definition.Database, t.Definition.Name = e.Name.Database, e.Name.Table
 	return t, nil
+}
+
+// RefuseAfterLoss fails if one of the tables had lost rows, and the place still has a backup of it from before that.
+// Only the operator knows which is wanted then: the earlier one lacks all that was written since.
+func RefuseAfterLoss(ctx context.Context, place source.Place, m Manifest, wanted fence.Name) error {
+	chosen, err := m.Select(ctx, place, wanted, wanted)
+	lossy := slices.DeleteFunc(chosen.Tables, func(e Entry) bool { return e.LostAt.IsZero() })
+	if err != nil || len(lossy) == 0 {
+		return err
+	}
+	all, err := List(ctx, place)
+	if err != nil {
+		return err
+	}
+	for _, earlier := range slices.Backward(all) {
+		for _, e := range lossy {
+			scopes := []string{m.Scope, ScopeOf(e.Name), ScopeOf(fence.Name{Database: e.Name.Database}), ScopeOf(fence.Name{})}
+			if earlier.ID != m.ID && earlier.TakenAt.Before(e.LostAt) && slices.Contains(scopes, earlier.Scope) {
+				return fault.New(fault.BadInput, "backup %d was taken after table %s had lost rows, and backup %d before that: "+
+					"choose one, as in WITH backup = %[3]d", m.ID, e.Name, earlier.ID)
+			}
+		}
+	}
+	return nil
 }

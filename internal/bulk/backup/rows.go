@@ -39,10 +39,16 @@ func (w *Writer) WriteShard(ctx context.Context, layout columns.Layout, shard in
 func (w *Writer) WriteChanges(
 	ctx context.Context, table *codec.Table, shard int, changes Changes, spool *source.Spool, moved Moved,
 ) ([]Part, error) {
-	layout := table.Layout(0)
+	return w.writeChanges(ctx, table.Layout(0), table.NewBatcher, shard, changes, spool, moved)
+}
+
+func (w *Writer) writeChanges(
+	ctx context.Context, layout columns.Layout, newBatcher func(visit func(*columns.Batch) error) *codec.Batcher,
+	shard int, changes Changes, spool *source.Spool, moved Moved,
+) ([]Part, error) {
 	rows := w.newParts(layout, Part{Shard: shard}, moved)
 	keys := NewWriter(w.place, w.token, spool).newParts(keysOf(layout), Part{Shard: shard, Deletes: true}, moved)
-	written := table.NewBatcher(func(batch *columns.Batch) error { return rows.add(ctx, batch) })
+	written := newBatcher(func(batch *columns.Batch) error { return rows.add(ctx, batch) })
 	deleted := codec.NewKeyBatcher(layout, func(batch *columns.Batch) error { return keys.add(ctx, batch) })
 	err := changes(func(key, payload []byte, live bool) error {
 		if live {

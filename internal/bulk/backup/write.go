@@ -117,9 +117,9 @@ func (t Table) Entry() Entry {
 	return e
 }
 
-// Commit gives the backup its id, and makes it exist. It is safe to repeat.
-func (w *Writer) Commit(ctx context.Context, c Contents) (m Manifest, err error) {
-	m.Summary = Summary{Format: Format, TakenAt: c.TakenAt.UTC().Truncate(time.Microsecond), Kind: Full, Scope: ScopeOf(c.Scope)}
+// Commit makes the backup exist, under the id that it has claimed. It is safe to repeat.
+func (w *Writer) Commit(ctx context.Context, id uint64, c Contents) (m Manifest, err error) {
+	m.Summary = Summary{Format: Format, ID: id, TakenAt: c.TakenAt.UTC().Truncate(time.Microsecond), Kind: Full, Scope: ScopeOf(c.Scope)}
 	if c.Chain.Base != "" {
 		m.Kind, m.Base = Incremental, c.Chain.Base
 	}
@@ -128,16 +128,22 @@ func (w *Writer) Commit(ctx context.Context, c Contents) (m Manifest, err error)
 	if m.Contents, err = w.writeRecord(ctx, "contents", c); err != nil {
 		return m, err
 	}
-	if m.ID, err = w.claimID(ctx); err != nil {
-		return m, err
-	}
 	m.Sum = m.sum()
-	// The token keeps two manifests apart even on a store that let both claim one id.
-	m.listed = listed{fmt.Sprintf(manifestForm, m.ID, w.token), m.ID, w.token}
+	m.listed = w.manifest(id)
 	if err := m.put(ctx, w.place); err != nil || m.Base == "" {
 		return m, err
 	}
 	return m, w.confirmBase(ctx, m)
+}
+
+// manifest names one. The token keeps two apart even on a store that let both claim one id.
+func (w *Writer) manifest(id uint64) listed {
+	return listed{fmt.Sprintf(manifestForm, id, w.token), id, w.token}
+}
+
+// Withdraw takes back a Commit whose job has not succeeded. The files stay, since the manifest may yet arrive late.
+func (w *Writer) Withdraw(ctx context.Context, id uint64) error {
+	return w.place.Remove(ctx, w.manifest(id).name)
 }
 
 func (m Manifest) put(ctx context.Context, place source.Place) error {
@@ -161,20 +167,21 @@ func (w *Writer) confirmBase(ctx context.Context, m Manifest) error {
 	return fault.New(fault.Conflict, "the backup that this one follows was dropped meanwhile: run BACKUP again")
 }
 
-// claimID returns the id that this backup has claimed before, or else claims the next that is free.
-func (w *Writer) claimID(ctx context.Context) (uint64, error) {
+// ClaimID returns the id under which the backup exists already, or else claims one above all that have been taken.
+func (w *Writer) ClaimID(ctx context.Context) (uint64, error) {
 	manifests, err := listManifests(ctx, w.place)
 	if err != nil {
 		return 0, err
 	}
-	var last uint64
+	var id uint64
 	for _, m := range manifests {
 		if m.token == w.token {
 			return m.id, nil
 		}
-		last = m.id
+		id = m.id
 	}
-	for id := last + 1; ; id++ {
+	for {
+		id++
 		name := claimsFolder + strconv.FormatUint(id, 10)
 		if err := w.place.Create(ctx, name, []byte(w.token)); err != nil {
 			return 0, err
@@ -183,6 +190,16 @@ func (w *Writer) claimID(ctx context.Context) (uint64, error) {
 		anothers := fault.Is(err, fault.NotFound) || errors.Is(err, source.ErrChanged) // it is being written just now
 		if Token(owner) == w.token || err != nil && !anothers {
 			return id, err
+		}
+		// Claims outlive their backups, so thousands more may be taken.
+		claims, err := w.place.List(ctx, claimsFolder)
+		if err != nil {
+			return 0, err
+		}
+		for _, claim := range claims {
+			if taken, err := strconv.ParseUint(claim, 10, 59); err == nil { // a manifest's name has room for 18 digits
+				id = max(id, taken)
+			}
 		}
 	}
 }

@@ -3,16 +3,14 @@ package export
 import (
 	"context"
 	"fmt"
-	"regexp"
+	"slices"
 	"strings"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
 )
 
-const successMarker = "_SUCCESS"
-
-// stamp and startMarker follow Databricks' naming, by which an import refuses the files of an export that has not finished.
+// stamp is how an import knows the export's files. The startMarker only keeps other exports out of the folder.
 func (s Spec) stamp() string       { return fmt.Sprintf("-tid-%d-bulkhead.", s.Token) }
 func (s Spec) startMarker() string { return fmt.Sprint("_started_", s.Token) }
 
@@ -46,15 +44,42 @@ func (s Spec) CheckBegun(ctx context.Context, place source.Place) error {
 	return marker.Close()
 }
 
-// Commit marks the export as whole. It is safe to repeat.
-func (s Spec) Commit(ctx context.Context, place source.Place) error {
+// Commit marks the export as whole, and lists its files, of which it has written so many. It is safe to repeat.
+func (s Spec) Commit(ctx context.Context, place source.Place, files int64) error {
+	if done, err := s.isCommitted(ctx, place); done || err != nil { // a reader may have carried off files since
+		return err
+	}
 	leftOver := func(name string) bool { // a node that was killed may have left a file half written
 		return name == s.startMarker() || strings.HasPrefix(name, ".") && strings.Contains(name, s.stamp())
 	}
 	if err := source.RemoveFiles(ctx, place, "", leftOver); err != nil {
 		return err
 	}
-	return place.Create(ctx, successMarker, nil)
+	names, err := place.List(ctx, "")
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return leftOver(name) || !strings.Contains(name, s.stamp()) })
+	if int64(len(names)) != files {
+		return fault.New(fault.BadInput, "the export has written %d files, but %s has %d of them", files, place.URL(""), len(names))
+	}
+	return source.WriteExportList(ctx, place, names)
+}
+
+func (s Spec) isCommitted(ctx context.Context, place source.Place) (bool, error) {
+	names, err := source.ReadExportList(ctx, place)
+	if fault.Is(err, fault.NotFound) {
+		return false, nil
+	}
+	return len(names) > 0 && strings.Contains(names[0], s.stamp()), err
+}
+
+// Withdraw takes back a Commit whose job has not succeeded. The files stay, since their list may yet arrive late.
+func (s Spec) Withdraw(ctx context.Context, place source.Place) error {
+	if done, err := s.isCommitted(ctx, place); !done {
+		return err
+	}
+	return place.Remove(ctx, source.SuccessMarker)
 }
 
 // Discard removes the files of an export that will never be committed.
@@ -65,9 +90,5 @@ func (s Spec) Discard(ctx context.Context, place source.Place) error {
 	return place.Remove(ctx, s.startMarker())
 }
 
-var fileName = regexp.MustCompile(`-tid-\d+-bulkhead\.(csv|jsonl|parquet)(\.\w+)?$`)
-
 // Wrote reports whether a file has the name of an export's.
-func Wrote(o source.Object) bool {
-	return strings.Contains(o.URL, "-bulkhead.") && fileName.MatchString(o.URL)
-}
+func Wrote(o source.Object) bool { return source.IsExported(o.URL) }

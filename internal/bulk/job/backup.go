@@ -51,12 +51,16 @@ type backupState struct {
 	Done    []bool
 	// Tables are the ids of all.
 	Tables []schema.TableID
+	// ID is the backup's, once it has claimed one.
+	ID uint64 `cbor:",omitempty"`
 }
 
 // pendingTable is a table's record, with the snapshot of the backup that it follows, if it follows one.
 type pendingTable struct {
 	Record backup.Table
 	Since  *shard.Since `cbor:",omitempty"`
+	// LostAt is as in backup.Entry.
+	LostAt time.Time `cbor:",omitzero"`
 }
 
 // backingUp is a backup under one coordinator.
@@ -84,13 +88,19 @@ func (c *coordinator) runBackup(ctx context.Context) error {
 	}
 	defer spool.Close()
 	b.writer = backup.NewWriter(place, b.state.Token, spool)
+	mayExist := resumed && len(b.state.Pending) == 0
 	if !resumed {
 		err = b.takeSnapshot(ctx)
 	}
 	for err == nil && len(b.state.Pending) > 0 {
 		err = b.writeTable(ctx)
 	}
-	if err != nil {
+	if err == nil && b.state.ID == 0 {
+		err = b.prepare(ctx)
+	}
+	if err != nil && mayExist {
+		return err
+	} else if err != nil {
 		return c.cleanUp(ctx, err, func(ctx context.Context) error { return backup.Discard(ctx, place, b.state.Token) })
 	}
 	return b.commit(ctx)
@@ -135,6 +145,7 @@ func (b *backingUp) takeSnapshot(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		pending.LostAt = view.Losses.RecordsLostAt(table.ID)
 		if pending.Since != nil {
 			contents.Chain = base.Next
 		}
@@ -163,7 +174,7 @@ func (b *backingUp) pinBase(ctx context.Context) (base pinnedBase, _ error) {
 	} else if err != nil {
 		return base, err
 	}
-	if base.Base, err = backup.OpenBase(ctx, b.place, backup.Token(kept.Token)); base.Base == nil {
+	if base.Base, err = backup.OpenBase(ctx, b.place, backup.Token(kept.Token), b.progress.beat); base.Base == nil {
 		return base, err
 	}
 	base.tables = map[schema.TableID]backup.Entry{}
@@ -304,6 +315,7 @@ func (b *backingUp) writeTable(ctx context.Context) error {
 		return err
 	}
 	entry, err := b.writer.WriteTable(ctx, *table)
+	entry.LostAt = state.Pending[0].LostAt
 	state.Contents.Tables, state.Pending, state.Done = append(state.Contents.Tables, entry), state.Pending[1:], nil
 	return err
 }
@@ -323,24 +335,34 @@ func (b *backingUp) showProgress() {
 	b.progress.reach(tablesDone / float64(max(len(state.Contents.Tables)+len(state.Pending), 1)))
 }
 
-// commit first saves that no table is pending. No later coordinator then removes the files, to which the manifest may already point.
-func (b *backingUp) commit(ctx context.Context) error {
+// prepare saves that no table is pending, and the id. No later coordinator then removes the files, to which the
+// manifest may already point, and all give the manifest one name.
+func (b *backingUp) prepare(ctx context.Context) (err error) {
 	b.showProgress()
 	b.progress.enter(phasePublish)
 	testhook.Wait(ctx, "before-publish")
-	if err := b.save(ctx); err != nil {
+	if b.state.ID, err = b.writer.ClaimID(ctx); err != nil {
 		return err
 	}
-	if _, err := b.writer.Commit(ctx, b.state.Contents); err != nil {
-		return err
-	}
-	testhook.Wait(ctx, "after-manifest")
+	return b.save(ctx)
+}
+
+func (b *backingUp) commit(ctx context.Context) error {
+	b.showProgress()
 	contents := b.state.Contents
-	return b.succeed(ctx, func(tx *kv.Tx) error {
-		fence.KeepBase(tx, fence.Base{
-			Place: b.place.URL(""), Scope: b.name, Token: string(b.state.Token),
-			At: contents.Snapshot, Tables: b.state.Tables, TakenAt: contents.TakenAt,
-		})
-		return nil
+	return b.commitTo(ctx, storeCommit{
+		write: func() error {
+			_, err := b.writer.Commit(ctx, b.state.ID, contents)
+			testhook.Wait(ctx, "after-manifest")
+			return err
+		},
+		withdraw: func(ctx context.Context) error { return b.writer.Withdraw(ctx, b.state.ID) },
+		change: func(tx *kv.Tx) error {
+			fence.KeepBase(tx, fence.Base{
+				Place: b.place.URL(""), Scope: b.name, Token: string(b.state.Token),
+				At: contents.Snapshot, Tables: b.state.Tables, TakenAt: contents.TakenAt,
+			}, string(contents.Chain.Base))
+			return nil
+		},
 	})
 }

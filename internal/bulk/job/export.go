@@ -64,20 +64,27 @@ func (c *coordinator) runExport(ctx context.Context) error {
 	if err == nil && len(unfinished(e.state.Done)) > 0 {
 		err = e.writeShards(ctx)
 	}
+	discard := func(ctx context.Context) error { return c.spec.Export.Discard(ctx, place) }
 	if err != nil {
-		return c.cleanUp(ctx, err, func(ctx context.Context) error { return c.spec.Export.Discard(ctx, place) })
+		return c.cleanUp(ctx, err, discard)
 	}
 	e.showProgress()
 	c.progress.enter(phasePublish)
 	testhook.Wait(ctx, "before-publish")
 	// Once it is saved that all shards are done, no later coordinator writes or removes a file of rows.
-	if err := e.save(ctx); err != nil {
+	if err := e.save(ctx); err != nil && !resumed {
+		return c.cleanUp(ctx, err, discard)
+	} else if err != nil {
 		return err
 	}
-	if err := c.spec.Export.Commit(ctx, place); err != nil {
-		return err
-	}
-	return c.succeed(ctx, nil)
+	return c.commitTo(ctx, storeCommit{
+		write: func() error {
+			err := c.spec.Export.Commit(ctx, place, e.state.Written.Files)
+			testhook.Wait(ctx, "after-manifest")
+			return err
+		},
+		withdraw: func(ctx context.Context) error { return c.spec.Export.Withdraw(ctx, place) },
+	})
 }
 
 func (e *exporting) begin(ctx context.Context, place source.Place) error {

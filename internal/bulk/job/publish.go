@@ -28,7 +28,7 @@ func (c *coordinator) completed(p catalog.Publication) catalog.Publication {
 
 // abort needs only the catalog. If even that is out of reach, the job is adopted later.
 func (c *coordinator) abort(ctx context.Context, cause error) {
-	cause = c.makeRoom(ctx, cause)
+	cause = c.adviseOnRoom(cause)
 	c.log.Warn("aborting", "cause", fault.From(cause).Kind)                                 // the message may quote the user's data
 	_ = c.Catalog.Report(ctx, c.job.Hold(), c.progress.now(), c.progress.latestPhases()...) // only for the record
 	if err := c.Catalog.Abort(ctx, c.job.Hold(), cause); err != nil && ctx.Err() == nil {

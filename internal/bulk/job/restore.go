@@ -45,12 +45,15 @@ func (s *Service) Restore(ctx context.Context, r Restore) (catalog.Job, error) {
 		return catalog.Job{}, err
 	}
 	spec := &plan.RestoreSpec{From: r.From, MayCreateDatabase: r.MayCreateDatabase}
-	if spec.Backup, err = backup.Find(ctx, place, r.Backup); err != nil {
+	if spec.Backup, err = backup.Find(ctx, place, r.Backup, r.From); err != nil {
 		return catalog.Job{}, err
 	}
 	chosen, err := spec.Backup.Select(ctx, place, r.From, r.To)
+	if err == nil && r.Backup == 0 {
+		err = backup.RefuseAfterLoss(ctx, place, spec.Backup, r.From)
+	}
 	if err == nil && !r.DryRun {
-		err = s.makeRoom(ctx, s.checkRestore(ctx, r, chosen))
+		err = s.adviseOnRoom(s.checkRestore(ctx, r, chosen))
 	}
 	if err != nil {
 		return catalog.Job{}, err

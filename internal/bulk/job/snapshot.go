@@ -154,6 +154,31 @@ func unfinished(done []bool) (shards []int) {
 	return shards
 }
 
+// storeCommit is the end of a job whose commit point is a write to the store.
+type storeCommit struct {
+	// write stores the file that makes the others count, and is safe to repeat. Withdraw removes that file.
+	write    func() error
+	withdraw func(context.Context) error
+	// change is as in succeed.
+	change func(*kv.Tx) error
+}
+
+// commitTo gives a job one outcome in the store and the catalog. From before the write, the job cannot be cancelled.
+func (c *coordinator) commitTo(ctx context.Context, commit storeCommit) error {
+	c.progress.enter(phasePublish)
+	err := c.Catalog.BeginCommit(ctx, c.hold)
+	if err == nil {
+		err = commit.write()
+	}
+	if err == nil {
+		err = c.succeed(ctx, commit.change)
+	}
+	if err == nil {
+		return nil
+	}
+	return c.cleanUp(ctx, err, commit.withdraw)
+}
+
 // cleanUp ends a job that has failed, and then has remove take away the files that it wrote. It leaves
 // them if the job goes on elsewhere. It returns the failure, for the coordinator to act on as on any other.
 func (c *coordinator) cleanUp(ctx context.Context, failure error, remove func(context.Context) error) error {

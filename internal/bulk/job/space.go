@@ -109,11 +109,11 @@ func shortOfRoom(layout *placement.Map, disks map[placement.NodeID]worker.Disk, 
 	return 0, false
 }
 
-// makeRoom has the past given up if a job has failed for lack of room, and adds that to its error.
-func (s *Service) makeRoom(ctx context.Context, failure error) error {
-	settings := s.Catalog.Settings()
-	if !fault.Is(failure, fault.NoSpace) || s.Catalog.NoteShortDisk(ctx) != nil || settings.Reach() == settings.FloorLag() {
+// adviseOnRoom tells a job that has failed for lack of room how to free that of the past. Only a node whose disk is
+// really short gives the past up by itself.
+func (s *Service) adviseOnRoom(failure error) error {
+	if settings := s.Catalog.Settings(); !fault.Is(failure, fault.NoSpace) || settings.Reach() == settings.FloorLag() {
 		return failure
 	}
-	return fault.New(fault.NoSpace, "%w; any old versions and dropped tables will now be removed, which takes a few minutes", failure)
+	return fault.New(fault.NoSpace, "%w; a lower version_retention_seconds frees the room of old versions and dropped tables", failure)
 }

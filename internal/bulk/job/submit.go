@@ -187,7 +187,7 @@ func onTable(job catalog.Job, t *schema.Table) catalog.Job {
 func (s *Service) complete(job catalog.Job, spec plan.Spec) (_ catalog.Job, err error) {
 	job.User, job.Host, job.AccountID, job.Coordinator = job.Access.User, job.Access.Address, job.Access.AccountID, s.Node
 	job.Spec, err = wire.MarshalStrict(spec)
-	return job, err
+	return job, cmp.Or(err, job.CheckSize())
 }
 
 // start has record put a job in the catalog, and coordinates it unless record has attached to another.

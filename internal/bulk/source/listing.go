@@ -60,6 +60,9 @@ func (s *Sources) refuseStrayFiles(ctx context.Context, pattern string, l *listi
 	if err := l.refuseHalfCopied(pattern); err != nil {
 		return err
 	}
+	if err := s.refuseUnfinishedExports(ctx, pattern, l); err != nil {
+		return err
+	}
 	return s.refuseUncommitted(ctx, l)
 }
 

@@ -19,6 +19,8 @@ type Place interface {
 	URL(name string) string
 	// List returns the names in a folder, which is "" or ends in a slash. So do the names of its own folders.
 	List(ctx context.Context, folder string) ([]string, error)
+	// Sizes returns those of a folder's files, by name.
+	Sizes(ctx context.Context, folder string) (map[string]int64, error)
 	// Open returns a file and its size. It is fault.NotFound if there is none.
 	Open(ctx context.Context, name string) (io.ReadCloser, int64, error)
 	// Put stores a file durably, in place of any other. No reader sees a part of it.

@@ -26,7 +26,7 @@ type localPlace struct {
 
 func (p localPlace) URL(name string) string { return fileScheme + filepath.Join(p.path, name) }
 
-func (p localPlace) List(_ context.Context, folder string) (names []string, _ error) {
+func (p localPlace) entries(folder string) ([]fs.DirEntry, error) {
 	path := filepath.Join(p.path, folder)
 	resolved, err := p.root.resolve(path)
 	if err != nil {
@@ -36,6 +36,11 @@ func (p localPlace) List(_ context.Context, folder string) (names []string, _ er
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, unreadable(path, err)
 	}
+	return entries, nil
+}
+
+func (p localPlace) List(_ context.Context, folder string) (names []string, _ error) {
+	entries, err := p.entries(folder)
 	for _, entry := range entries {
 		if entry.IsDir() {
 			names = append(names, entry.Name()+"/")
@@ -43,7 +48,20 @@ func (p localPlace) List(_ context.Context, folder string) (names []string, _ er
 			names = append(names, entry.Name())
 		}
 	}
-	return names, nil
+	return names, err
+}
+
+func (p localPlace) Sizes(_ context.Context, folder string) (map[string]int64, error) {
+	entries, err := p.entries(folder)
+	sizes := map[string]int64{}
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && !entry.IsDir() {
+			sizes[entry.Name()] = info.Size()
+		} else if err != nil && !missing(err) {
+			return nil, unreadable(filepath.Join(p.path, folder, entry.Name()), err)
+		}
+	}
+	return sizes, err
 }
 
 func (p localPlace) Open(ctx context.Context, name string) (io.ReadCloser, int64, error) {

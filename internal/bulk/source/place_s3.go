@@ -27,24 +27,38 @@ func (p *remotePlace) request(ctx context.Context, name string, send func(*s3.Cl
 	return retry(ctx, p.URL(name), func() error { return p.call(ctx, send) })
 }
 
-func (p *remotePlace) List(ctx context.Context, folder string) (names []string, _ error) {
+func (p *remotePlace) List(ctx context.Context, folder string) (names []string, err error) {
+	err = p.visit(ctx, folder, func(name string, _ int64) { names = append(names, name) })
+	return names, err
+}
+
+func (p *remotePlace) Sizes(ctx context.Context, folder string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	return sizes, p.visit(ctx, folder, func(name string, size int64) {
+		if !strings.HasSuffix(name, "/") {
+			sizes[name] = size
+		}
+	})
+}
+
+// visit calls found for each name that List returns.
+func (p *remotePlace) visit(ctx context.Context, folder string, found func(name string, size int64)) error {
 	query := pageQuery{prefix: p.prefix + folder, delimiter: "/", size: pageSize}
 	for {
 		listed, err := p.listPage(ctx, p.URL(folder), query)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		keys := listed.folders
+		for _, key := range listed.folders {
+			found(strings.TrimPrefix(key, query.prefix), 0)
+		}
 		for _, file := range listed.files {
-			keys = append(keys, file.key)
-		}
-		for _, key := range keys {
-			if key != query.prefix { // consoles make such an object for an empty folder
-				names = append(names, strings.TrimPrefix(key, query.prefix))
+			if file.key != query.prefix { // consoles make such an object for an empty folder
+				found(strings.TrimPrefix(file.key, query.prefix), file.object(p.bucket).Size)
 			}
 		}
 		if !listed.truncated {
-			return names, nil
+			return nil
 		}
 		query.token = listed.token
 	}
@@ -90,7 +104,7 @@ func (p *remotePlace) put(ctx context.Context, name string, content *io.SectionR
 			switch status := refusalIn(err).status; {
 			case ifNoneMatch == nil:
 				return err
-			case status == http.StatusPreconditionFailed || status == http.StatusConflict:
+			case status == http.StatusPreconditionFailed:
 				return nil
 			case status != http.StatusNotImplemented:
 				return err

@@ -50,6 +50,8 @@ const clockSkew = "RequestTimeTooSkewed"
 type refusal struct {
 	status                int
 	code, message, region string
+	// bare marks the answer to a HEAD, which has no body to give a code in.
+	bare bool
 }
 
 // Error leaves out the message, which may quote the access key.
@@ -59,6 +61,8 @@ func refusalIn(err error) refusal {
 	r, _ := errors.AsType[refusal](err)
 	if reply, ok := errors.AsType[*smithyhttp.ResponseError](err); ok && reply.HTTPStatusCode() >= http.StatusMultipleChoices {
 		r.status, r.region = reply.HTTPStatusCode(), reply.Response.Header.Get(regionHeader)
+		operation, known := errors.AsType[*smithy.OperationError](err)
+		r.bare = known && operation.OperationName == "HeadObject"
 		if named, ok := errors.AsType[smithy.APIError](err); ok {
 			r.code, r.message = named.ErrorCode(), named.ErrorMessage()
 		}
@@ -66,8 +70,10 @@ func refusalIn(err error) refusal {
 	return r
 }
 
-// expired reports whether the store wants newer credentials.
-func (r refusal) expired() bool { return r.code == "ExpiredToken" || r.code == "TokenRefreshRequired" }
+// expired reports whether the store wants newer credentials, or may do so.
+func (r refusal) expired() bool {
+	return r.code == "ExpiredToken" || r.code == "TokenRefreshRequired" || r.bare && r.status == http.StatusBadRequest
+}
 
 func (r refusal) wantsBucketInHost() bool {
 	return slices.Contains([]string{"PathStyleDomainForbidden", "SecondLevelDomainForbidden", "VirtualHostDomainRequired", "InvalidPathAccess"}, r.code)
@@ -81,7 +87,8 @@ func (r refusal) slowDown() bool {
 func (r refusal) transient() bool {
 	_, timedOut := awsretry.DefaultRetryableErrorCodes[r.code]
 	return r.status >= http.StatusInternalServerError && r.status != http.StatusNotImplemented ||
-		timedOut || r.status == http.StatusRequestTimeout || r.slowDown() || r.expired() || r.code == clockSkew
+		timedOut || r.status == http.StatusRequestTimeout || r.slowDown() || r.expired() || r.code == clockSkew ||
+		r.status == http.StatusConflict // another write of the key is under way, and may yet fail
 }
 
 func transient(err error) bool {

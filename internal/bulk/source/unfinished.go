@@ -75,7 +75,7 @@ func (s *Sources) refuseUncommitted(ctx context.Context, l *listing) error {
 			matched[folder] = map[string]string{}
 		}
 		matched[folder][name] = ""
-		if id := writeID.FindStringSubmatch(name); id != nil {
+		if id := writeID.FindStringSubmatch(name); id != nil && !IsExported(name) {
 			matched[folder][name] = id[1]
 			_, started := l.markers.Load(folder + startedMarker + id[1])
 			_, committed := l.markers.Load(folder + committedMarker + id[1])

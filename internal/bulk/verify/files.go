@@ -25,6 +25,8 @@ type File struct {
 	Hash [16]byte
 	// Deletes is set for a run of deletions.
 	Deletes bool
+	// Restored is set for rows of a backup. They keep the generated values that they had, even ones that are outdated.
+	Restored bool
 }
 
 // Files reads back all the files of one load on one shard. From the rows in them
@@ -79,7 +81,7 @@ func (r *readBack) file(ctx context.Context, file File) (span, error) {
 		index, err = r.indexOf(run)
 		return r.codec.Layout(index), err
 	}, func(batch *columns.Batch) error {
-		if r.generator != nil && index == 0 && !file.Deletes {
+		if r.generator != nil && index == 0 && !file.Deletes && !file.Restored {
 			if err := r.checkGenerated(batch); err != nil {
 				return err
 			}

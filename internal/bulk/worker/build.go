@@ -231,10 +231,13 @@ func (b *builder) finish(ctx context.Context, claimed *codec.Table) (Built, erro
 		return Built{Repeated: repeated}, nil
 	}
 	var files []verify.File
+	_, restored := b.req.Recipe.Input.Kind.(plan.RestoreRows)
 	for _, file := range b.unstaged.files {
 		if !file.as.Aside { // the next pass reads those back
 			written := file.written()
-			files = append(files, verify.File{Path: written.Path, Content: written.Content, Hash: file.File().Hash, Deletes: file.as.Deletes})
+			files = append(files, verify.File{
+				Path: written.Path, Content: written.Content, Hash: file.File().Hash, Deletes: file.as.Deletes, Restored: restored,
+			})
 		}
 	}
 	if b.unstaged.report.Report, err = verify.Files(ctx, claimed, b.req.Shard, b.req.Version, files); err != nil {

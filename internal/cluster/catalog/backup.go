@@ -100,3 +100,8 @@ func (c *Catalog) NextIDAfter(ctx context.Context, at mvcc.Timestamp, t *schema.
 func (c *Catalog) Base(ctx context.Context, place string, scope Name) (fence.Base, error) {
 	return result(ctx, c, func(tx *kv.Tx) (fence.Base, error) { return fence.FindBase(tx, place, scope), nil })
 }
+
+// BeginCommit is fence.BeginCommit.
+func (c *Catalog) BeginCommit(ctx context.Context, hold Hold) error {
+	return c.update(ctx, func(tx *kv.Tx) error { return fence.BeginCommit(tx, hold) })
+}

@@ -29,14 +29,10 @@ import (
 	"bulkhead/internal/cluster/catalog/topology"
 )
 
-const (
-	// The first shard map is the largest write.
-	maxWriteBytes = 8 << 20
-	maxWriteKeys  = 1 << 20
-)
+const maxWriteKeys = 1 << 20
 
 // etcd allocates two segments of its log in advance, by default of 64 MB each. A catalog is far smaller than that.
-func init() { wal.SegmentSizeBytes = 2 * maxWriteBytes }
+func init() { wal.SegmentSizeBytes = 2 * kv.MaxWrite }
 
 // raftURL is where the meta at addr listens for etcd's Raft.
 func raftURL(addr string) (string, error) {
@@ -60,7 +56,7 @@ func (s *server) startEtcd(how start) (*embedded, error) {
 	config.TickMs, config.InitialElectionTickAdvance = uint(s.silence().Milliseconds()/10), false
 	config.ElectionMs = uint(raftTimeout.Milliseconds())
 	config.QuotaBackendBytes = -1 // see quota.go
-	config.MaxRequestBytes, config.MaxTxnOps = maxWriteBytes, maxWriteKeys
+	config.MaxRequestBytes, config.MaxTxnOps = kv.MaxCommit, maxWriteKeys
 	config.MaxLearners = topology.MostMetas
 	config.StrictReconfigCheck = false // it refuses the changes that a restart needs, while a member is down
 	config.ListenClientUrls, config.AdvertiseClientUrls, config.ListenPeerUrls = nil, nil, nil

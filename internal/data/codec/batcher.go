@@ -27,6 +27,11 @@ func (c *Table) NewBatcher(visit func(*columns.Batch) error) *Batcher {
 	return b
 }
 
+// NewRawBatcher returns one that leaves entries as they are, without the columns that were added after them.
+func NewRawBatcher(layout columns.Layout, visit func(*columns.Batch) error) *Batcher {
+	return &Batcher{layout: layout, visit: visit}
+}
+
 // NewKeyBatcher returns one for the keys of a layout alone.
 func NewKeyBatcher(layout columns.Layout, visit func(*columns.Batch) error) *Batcher {
 	return &Batcher{layout: columns.Layout{Key: layout.Key}, visit: visit}

@@ -157,17 +157,19 @@ func (a alteration) checkSource(position, source int) error {
 		return fault.New(fault.BadInput, "Generated column '%s' cannot refer to auto-increment column.", column.Name).WithCode(3109)
 	case read.Generated != nil && isLater && !hidden:
 		return fault.New(fault.BadInput, "Generated column can refer only to generated columns defined prior to it.").WithCode(3107)
-	case hidden && position < len(a.old.Columns) && !read.Type.computesLike(a.old.Columns[source].Type):
+	case hidden && position < len(a.old.Columns) && !read.Type.ComputesLike(a.old.Columns[source].Type):
 		// The type of the expression has followed from the column's.
 		return fault.NotSupported("this change of '%s', unless the statement also drops and adds the index on %s,", read.Name, column.Name)
 	}
 	return nil
 }
 
-// computesLike reports whether every expression gives the same for a value of old once that is one of t.
-func (t Type) computesLike(old Type) bool {
+// ComputesLike reports whether every expression gives the same for a value of old once that is one of t.
+// A larger number does not, since the type of an expression follows from the widths of its operands.
+func (t Type) ComputesLike(old Type) bool {
+	isNumber := t.Kind == Int || t.Kind == Decimal || t.Kind == Float
 	return t.Widens(old) && t.Scale == old.Scale && t.Unsigned == old.Unsigned && t.Weights() == old.Weights() &&
-		(t.Kind != Float || t.Bits == old.Bits)
+		(!isNumber || t.Bits == old.Bits && t.Precision == old.Precision)
 }
 
 // MayRegenerate reports whether a rewrite may give a generated column other values.
@@ -186,7 +188,7 @@ func regenerates(old, final *Table) bool {
 	}
 	return slices.ContainsFunc(final.GeneratedColumns(), func(position int) bool {
 		return slices.ContainsFunc(final.Columns[position].Generated.Columns, func(source int) bool {
-			return source < len(old.Columns) && !final.Columns[source].Type.computesLike(old.Columns[source].Type)
+			return source < len(old.Columns) && !final.Columns[source].Type.ComputesLike(old.Columns[source].Type)
 		})
 	})
 }

@@ -155,15 +155,14 @@ func authorizeRestore(call *statement.Call, from, to scope) (r job.Restore, err 
 	if r.To, err = to.authorize(call, sql.PrivilegeType_Create, sql.PrivilegeType_Insert); err != nil {
 		return r, err
 	}
-	r.From.Database = from.database
+	if r.From, err = from.authorize(call, sql.PrivilegeType_Select); err != nil {
+		return r, err
+	}
 	r.MayCreateDatabase = call.Has(statement.Name{Database: r.To.Database}, sql.PrivilegeType_Create)
 	if to.isCluster() {
 		return r, nil
 	}
 	if err := schema.CheckDatabaseName(r.To.Database); err != nil || from.table.IsEmpty() {
-		return r, err
-	}
-	if r.From, err = call.Qualify(from.table); err != nil {
 		return r, err
 	}
 	return r, schema.CheckName(r.To.Table)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/schema"
 )
@@ -49,6 +50,17 @@ func Succeed(tx *kv.Tx, hold Hold, last Progress, now time.Time, change func(*kv
 	job.advance(last, now)
 	finish(tx, job, Succeeded, nil, now)
 	return nil
+}
+
+// BeginCommit comes before the write to the store that makes a backup or an export exist. From then on it cannot be
+// cancelled. During an upgrade it can, and its coordinator then takes that write back.
+func BeginCommit(tx *kv.Tx, hold Hold) error {
+	job, err := held(tx, hold)
+	if err == nil && !job.Committing && compat.Active() >= 6 {
+		job.Committing = true
+		tx.Put(activeKey(job.ID), job)
+	}
+	return err
 }
 
 // SnapshotPin names the durable pin that a coordinator of a backup, an export or an undo may take. The job's end removes it.

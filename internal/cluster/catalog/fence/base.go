@@ -30,10 +30,11 @@ func baseKey(place string, scope Name) string {
 	return basePrefix + hex.EncodeToString(sum[:])
 }
 
-// KeepBase is the change with which a backup Succeeds. Of two that ran at once, the later snapshot stays.
-func KeepBase(tx *kv.Tx, base Base) {
+// KeepBase is the change with which a backup Succeeds. It follows the backup with a token, or none if it is full.
+// Of two that ran at once, an incremental one never displaces the other, which may have begun a new chain.
+func KeepBase(tx *kv.Tx, base Base, follows string) {
 	var other Base
-	if !tx.Get(baseKey(base.Place, base.Scope), &other) || other.At < base.At {
+	if !tx.Get(baseKey(base.Place, base.Scope), &other) || follows == "" || follows == other.Token {
 		tx.Put(baseKey(base.Place, base.Scope), base)
 	}
 }

@@ -288,13 +288,17 @@ func Cancel(tx *kv.Tx, id uint64, now time.Time) error {
 	if job.Ended() {
 		return fault.New(fault.BadInput, "job %d has already %s", id, job.State)
 	}
+	if job.Committing {
+		return fault.New(fault.BadInput, "job %d is already being published", id)
+	}
 	finish(tx, job, Cancelled, fault.New(fault.Cancelled, "job %d was cancelled", id), now)
 	return nil
 }
 
 // finish records a job's outcome and lets go of all that it held.
 func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Time) {
-	job.State, job.Error, job.Finished, job.MarksStored = state, cause, now, true
+	tx.UseReserve()
+	job.State, job.Error, job.Finished, job.MarksStored = state, abridged(cause), now, true
 	if job.Claimed && job.Heir == 0 {
 		release(tx, job)
 	}

@@ -217,6 +217,7 @@ func Jobs(tx *kv.Tx) []Job {
 }
 
 func archive(tx *kv.Tx, job Job) {
+	tx.UseReserve()
 	job.Spec, job.Access, job.Former, job.Confirms, job.Staged = nil, Access{}, nil, nil, nil
 	tx.Delete(activeKey(job.ID))
 	tx.Put(historyKey(job.ID), job)

@@ -98,6 +98,8 @@ type Job struct {
 	Rivals []uint64 `cbor:",omitempty"`
 	// Confirms are some of the table's recent imports. If the job seals a record, it marks theirs as published.
 	Confirms []uint64 `cbor:",omitempty"`
+	// Committing is set by BeginCommit.
+	Committing bool `cbor:",omitempty" since:"6"`
 	// Paused is set from Pause until Resume. The State stays Running.
 	Paused bool `cbor:",omitempty"`
 	// Heir is the job to which a failed build has left its slices. That is Dormant until it is resumed: see heir.go.

@@ -2,6 +2,7 @@ package fence
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -13,6 +14,7 @@ import (
 // import of its own, a part of the restore, fills it. NameRestored then gives all of them their names in one write.
 
 func stagingName(restore uint64, target Name) Name {
+	target.Database = strings.NewReplacer(`\`, `\\`, ".", `\.`).Replace(target.Database) // so that one dot parts the two
 	return Name{Database: stagingDatabase(restore), Table: target.String()}
 }
 

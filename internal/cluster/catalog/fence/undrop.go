@@ -41,6 +41,7 @@ func dropTable(tx *kv.Tx, t *schema.Table) {
 }
 
 func retireTable(tx *kv.Tx, t *schema.Table, record dropped) {
+	tx.UseReserve()
 	record.ID, record.Name, record.Generation = t.ID, NameOf(t), t.Generation
 	logChange(tx, t.ID, 0)
 	tx.Put(droppedKey(t.ID), record)

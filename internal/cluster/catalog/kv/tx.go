@@ -28,6 +28,9 @@ func Update(ctx context.Context, store Store, transition func(*Tx) error) (int64
 		case err != nil || len(tx.writes) == 0:
 			return tx.revision, err
 		}
+		if err := tx.checkSize(); err != nil {
+			return 0, err
+		}
 		done, err := store.Commit(ctx, tx.commit())
 		if err != nil || done.OK {
 			return done.Revision, err
@@ -53,6 +56,8 @@ type Tx struct {
 	guards   []Guard
 	writes   map[Span][]byte
 	err      error
+	// ends is set by UseReserve.
+	ends bool
 }
 
 func newTx(ctx context.Context, store Reader) *Tx {

@@ -1,0 +1,33 @@
+package fence
+
+import (
+	"strings"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+)
+
+const (
+	// maxStatement bounds what a job keeps of its statement. Every step and takeover stores that again.
+	maxStatement = kv.MaxWrite / 2
+	// maxError bounds the message with which a job ends, since it may quote a value.
+	maxError = 16 << 10
+)
+
+// CheckSize refuses a new job whose record would leave its later steps no room.
+func (j Job) CheckSize() error {
+	if len(j.Spec)+len(j.Source) <= maxStatement {
+		return nil
+	}
+	return fault.New(fault.BadInput, "the statement is too long to run as a job, which takes up to %d MiB", maxStatement>>20)
+}
+
+// abridged leaves out the middle of a long message.
+func abridged(cause *fault.Error) *fault.Error {
+	if cause == nil || len(cause.Message) <= maxError {
+		return cause
+	}
+	short, text := *cause, cause.Message
+	short.Message = strings.ToValidUTF8(text[:maxError/2]+" … "+text[len(text)-maxError/4:], "")
+	return &short
+}

@@ -1,0 +1,31 @@
+package backup_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnImportGoesByTheListOfAnExportsFiles(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t))
+	c.do("CREATE TABLE t "+parcels, "CREATE TABLE back LIKE t", "IMPORT INTO t FROM '"+c.WriteFile(c.database+".csv", night(0, 900))+"'",
+		"EXPORT INTO 'file://$db' FROM TABLE t")
+	const load = "IMPORT INTO back FROM 'file://$db/*'"
+	files, aside := c.files("$db"), filepath.Join(c.Local.FileRoot, c.database+".aside")
+	for path, refusal := range map[string]string{files[0]: "is uncommitted", files[1]: "is missing from its export"} {
+		require.NoError(t, os.Rename(path, aside))
+		c.refuses(load, refusal)
+		require.NoError(t, os.Rename(aside, path))
+	}
+	// A coordinator that was paused may write its marker after another has finished.
+	c.WriteFile(c.database+"/_started_"+strings.Split(filepath.Base(files[1]), "-")[4], nil)
+	c.do("IMPORT INTO back FROM 'file://$db/part-00000-*' WITH dry_run", load)
+	require.Equal(t, c.rowsOf("t"), c.rowsOf("back"))
+	require.NoError(t, os.Truncate(files[0], 0)) // as 0.6.0 wrote it
+	c.do("TRUNCATE back", load)
+	require.Equal(t, c.rowsOf("t"), c.rowsOf("back"))
+}
