@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,11 +44,17 @@ func (c *cluster) add(name string) {
 	c.mustChange("add-meta", name+"="+c.Member(name).Advertise)
 }
 
+// isAtRest allows the one reason that two metas always have against a restart.
+func isAtRest(metas []catalog.MetaStatus) bool {
+	reason := metarpc.Unsafe(metas)
+	return reason == "" && len(metas) != 2 || strings.HasPrefix(reason, "there are two metas")
+}
+
 func (c *cluster) requireMetas(names ...string) {
 	c.t.Helper()
 	c.names = names
 	c.await(fmt.Sprint("the metas are ", names), func(metas []catalog.MetaStatus) bool {
-		return metarpc.Unsafe(metas) == "" && slices.EqualFunc(metas, names, func(m catalog.MetaStatus, name string) bool {
+		return isAtRest(metas) && slices.EqualFunc(metas, names, func(m catalog.MetaStatus, name string) bool {
 			return m.Name == name && m.Quorate && len(m.GivenUp) == 0
 		})
 	})

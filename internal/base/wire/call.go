@@ -3,7 +3,9 @@ package wire
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"syscall"
 
 	"bulkhead/internal/base/fault"
 )
@@ -107,6 +109,9 @@ func (c *call) outcome() error {
 	}
 	if c.caller.Err() != nil {
 		return c.caller.Err()
+	}
+	if cut, ok := errors.AsType[broken](cause); ok && errors.Is(cut.error, syscall.ECONNREFUSED) {
+		return fault.New(fault.Unavailable, "%w", fmt.Errorf("%w %s: %w", ErrUnreachable, c.peer.addr, syscall.ECONNREFUSED))
 	}
 	// Not wrapped: a cut must never pass for io.EOF, or for the caller's own deadline.
 	return fault.New(fault.Unavailable, "%w %s: %v", ErrUnreachable, c.peer.addr, cause)

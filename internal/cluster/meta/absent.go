@@ -25,6 +25,7 @@ const silentFor = 10 * time.Second
 func (s *session) removeAbsent(ctx context.Context) {
 	for heard := time.Now(); wait.Sleep(ctx, pollEvery); {
 		testhook.Wait(ctx, "before-removing-absent-metas")
+		members := s.members()
 		absent, urgent := s.absentMembers(ctx)
 		if len(absent) == 0 {
 			heard = time.Now()
@@ -34,6 +35,9 @@ func (s *session) removeAbsent(ctx context.Context) {
 				continue
 			}
 			err := s.reconfigure(ctx, func(ctx context.Context) error {
+				if was, is := members[m.Name], s.members()[m.Name]; was == nil || is == nil || was.ID != is.ID {
+					return nil // it has been admitted anew since the survey
+				}
 				if err := s.coverFor(ctx, m.Name); err != nil {
 					return err
 				}

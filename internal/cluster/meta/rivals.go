@@ -76,7 +76,7 @@ func (s *server) hasMajority(ctx context.Context) bool {
 func (s *server) silentNodes(ctx context.Context) []string {
 	ctx, cancel := context.WithTimeout(ctx, presenceTime)
 	defer cancel()
-	return s.callNodes(ctx, s.neededNodes(), false)
+	return s.callNodes(ctx, s.neededNodes())
 }
 
 func (s *server) excuseSilentNodes(ctx context.Context, none struct{}) (struct{}, error) {
@@ -128,12 +128,21 @@ func (s *session) watchRivals(ctx context.Context) {
 			s.stoppedNodes.Clear() // the operator's word was for one roll call
 		}
 		if slices.ContainsFunc(metas, func(m metarpc.Status) bool {
-			return s.isRival(m) && (unjoined || slices.Contains(m.GivenUp, s.Name) || m.Peers[s.Name] != s.Peers[s.Name])
+			return s.isRival(m) && (unjoined || s.isLeftOutBy(m))
 		}) {
 			slog.Warn("the other metas have founded the catalog without this one: stopping etcd to join them")
 			return
 		}
 	}
+}
+
+// isLeftOutBy reports whether a rival has gone on without this meta on purpose. One that has an earlier roster, or that
+// the nodes refuse, has only started from an old disk.
+func (s *server) isLeftOutBy(m metarpc.Status) bool {
+	if m.RosterVersion < s.roster.Load().Version || m.Refusal != "" && !m.AwaitsNodes {
+		return false
+	}
+	return slices.Contains(m.GivenUp, s.Name) || m.Peers[s.Name] != s.Peers[s.Name]
 }
 
 // isRival reports whether a meta serves another era of this catalog.

@@ -2,14 +2,12 @@ package meta
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/pkg/v3/notify"
@@ -70,18 +68,15 @@ func (a *answers) since(began time.Time) map[string]topology.Witness {
 }
 
 // callNodes asks the nodes what they have seen, until all have answered or called, or ctx ends. It names those that
-// have not. A closed port shows that no node runs there only if closedCounts, since a firewall can feign one.
-func (s *server) callNodes(ctx context.Context, nodes map[string]string, closedCounts bool) (silent []string) {
+// have not. A closed port is no answer, since a firewall can feign one, and a node that is starting has one.
+func (s *server) callNodes(ctx context.Context, nodes map[string]string) (silent []string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	began := time.Now()
-	var closed sync.Map
-	for name, addr := range nodes {
+	for _, addr := range nodes {
 		go func() {
 			if reply, err := metarpc.AskWitness.Call(ctx, s.client, addr, struct{}{}); err == nil {
 				s.answers.note(reply.From, reply.Seen)
-			} else if closedCounts && errors.Is(err, syscall.ECONNREFUSED) {
-				closed.Store(name, true)
 			}
 		}()
 	}
@@ -89,8 +84,7 @@ func (s *server) callNodes(ctx context.Context, nodes map[string]string, closedC
 		heard := s.answers.since(began)
 		silent = slices.DeleteFunc(slices.Sorted(maps.Keys(nodes)), func(name string) bool {
 			_, answered := heard[name]
-			_, stopped := closed.Load(name)
-			return answered || stopped
+			return answered
 		})
 		if len(silent) == 0 || !wait.Sleep(ctx, pause) {
 			return silent
@@ -239,7 +233,7 @@ func (t *term) callRoll() error {
 		asked := maps.Clone(nodes) // any other that runs keeps calling the metas
 		maps.DeleteFunc(asked, func(name, _ string) bool { return !allNeeded && !state.Map.Named(name).Live })
 		round, cancel := context.WithTimeout(t.ctx, deadline.RollCall+deadline.Leeway(len(asked)))
-		t.callNodes(round, asked, !allNeeded)
+		t.callNodes(round, asked)
 		cancel()
 
 		heard := t.answers.since(began)

@@ -41,7 +41,7 @@ func newRoster(r topology.Roster) (_ *roster, err error) {
 	return &roster{r, urls}, nil
 }
 
-// rosterFile has the flags too, since an operator who has changed those means them.
+// rosterFile has the flags too, since an operator who has changed their addresses means it.
 type rosterFile struct {
 	Roster topology.Roster   `json:"roster"`
 	Flags  map[string]string `json:"flags"`
@@ -54,12 +54,18 @@ func (s *server) loadRoster() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !fault.Is(err, fault.Corrupt) { // the others have it too
 		return err
 	}
-	if !maps.Equal(s.Peers, stored.Flags) && !maps.Equal(s.Peers, stored.Roster.Peers) {
-		stored.Roster = topology.Roster{Peers: s.Peers}
+	if stored.Roster.Version == 0 || !maps.Equal(s.Peers, stored.Flags) && readdresses(s.Peers, stored.Roster) {
+		stored.Roster = topology.Roster{Peers: s.Peers, Added: stored.Roster.Added}
 	}
 	first, err := newRoster(stored.Roster)
 	s.roster.Store(first)
 	return err
+}
+
+// readdresses reports whether flags give a roster's metas other addresses. That is all that they can change in a stored
+// roster. Flags with other names are from before or after some change, and could make one meta a majority.
+func readdresses(flags map[string]string, r topology.Roster) bool {
+	return maps.EqualFunc(flags, r.Peers, func(string, string) bool { return true }) && !maps.Equal(flags, r.Peers)
 }
 
 func (s *server) peers() map[string]string    { return s.roster.Load().Peers }
@@ -98,10 +104,10 @@ func (s *server) adoptNewest(metas []metarpc.Status, surveyed uint64) (bool, err
 	return s.roster.Load().Version != surveyed, err
 }
 
-// openRoster is part of a session's start. A founder whose flags were changed, as after a full stop, stores those.
+// openRoster is part of a session's start. A founder whose flags have new addresses, as after a full stop, stores those.
 func (s *session) openRoster(tx *kv.Tx, founds bool) topology.Roster {
 	stored, own := topology.ReadRoster(tx), s.roster.Load()
-	flagsChanged := own.Version == 0 && stored.Version > 0 && !maps.Equal(own.Peers, stored.Peers)
+	flagsChanged := own.Version == 0 && stored.Version > 0 && readdresses(own.Peers, stored)
 	lostWithOthers := own.Version > stored.Version
 	if !founds || !flagsChanged && !lostWithOthers {
 		return stored

@@ -25,13 +25,13 @@ func TestNoRestartIsSafeWhileAReplicaGetsNoWrites(t *testing.T) {
 
 func TestNoRestartIsSafeWhileANodeIsCutOffFromAMeta(t *testing.T) {
 	c := newCluster()
-	c.metas = append(c.metas, metarpc.Status{Name: "n", Live: true, Quorate: true})
-	c.answers[2] = Answer{Replicas: []Replica{{Counts: true}}, MissesMetas: true, ReachedMetas: []string{"m"}}
+	c.metas = append(c.metas, metarpc.Status{Name: "n", Live: true, Quorate: true}, metarpc.Status{Name: "o", Live: true, Quorate: true})
+	c.answers[2] = Answer{Replicas: []Replica{{Counts: true}}, MissesMetas: true, ReachedMetas: []string{"m", "o"}}
 	report := Assess(c.layout, c.metas, c.answers)
 	require.Equal(t, "node b cannot reach meta n", report.Unsafe)
 	require.False(t, report.Healthy)
 
-	c.answers[2] = Answer{Replicas: []Replica{{Counts: true}}, MissesMetas: true, ReachedMetas: []string{"m", "n"}}
+	c.answers[2] = Answer{Replicas: []Replica{{Counts: true}}, MissesMetas: true, ReachedMetas: []string{"m", "n", "o"}}
 	require.True(t, Assess(c.layout, c.metas, c.answers).SafeToRestart, "what it misses is no meta that works")
 }
 

@@ -216,7 +216,7 @@ func GivenUp(metas []Status) (names []string) {
 
 // Unsafe says why no meta should be restarted now, or is empty. Every meta that
 // has not been given up must be a voter that runs steadily, follows a leader and reaches the others.
-// Once one is given up, three must remain: of fewer, each is needed for a majority.
+// Unless the cluster has only one meta, three must run: of fewer, each is needed for a majority.
 func Unsafe(metas []Status) string {
 	givenUp := GivenUp(metas)
 	for _, meta := range metas {
@@ -235,6 +235,9 @@ func Unsafe(metas []Status) string {
 	}
 	if down := slices.DeleteFunc(slices.Clone(metas), func(m Status) bool { return m.Live }); len(down) > 0 && len(metas)-len(down) < 3 {
 		return down[0].Name + " is given up, so every meta that remains is needed"
+	}
+	if len(metas) == 2 {
+		return "there are two metas, and a majority needs both: add a third"
 	}
 	return ""
 }

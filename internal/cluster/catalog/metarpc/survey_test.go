@@ -2,7 +2,9 @@ package metarpc
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -38,4 +40,24 @@ func TestMetaThatWakesWithoutItsVoteIsNoVoter(t *testing.T) {
 		require.NoError(c, err)
 		require.Equal(c, "c has not caught up", Unsafe(metas))
 	}, time.Minute, 20*time.Millisecond)
+}
+
+func TestNeitherOfTwoMetasCanRestart(t *testing.T) {
+	up := Status{Live: true, Quorate: true}
+	require.Contains(t, Unsafe([]Status{up, up}), "add a third")
+	require.Empty(t, Unsafe([]Status{up, up, up}))
+}
+
+func TestAClosedPortIsToldFromSilence(t *testing.T) {
+	client := wire.NewClient(wiretest.TLS(t))
+	defer client.Close()
+	// A socket that is bound and does not listen refuses connections, and keeps other tests off its port.
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, syscall.Close(socket)) }()
+	require.NoError(t, syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	bound, err := syscall.Getsockname(socket)
+	require.NoError(t, err)
+	addr := fmt.Sprint("127.0.0.1:", bound.(*syscall.SockaddrInet4).Port)
+	require.Eventually(t, func() bool { return Ask(t.Context(), client, []string{addr})[0].Refused }, 20*time.Second, 20*time.Millisecond)
 }
