@@ -15,12 +15,15 @@ const movesPerPlan = 256
 //
 // The result has a target for each shard, with its leader first. It depends only
 // on the arguments, and Plan finds nothing to change in it.
-func First(nodes map[NodeID]Node, shards int) [][]NodeID { return Added(&Map{Nodes: nodes}, shards) }
+func First(nodes map[NodeID]Node, shards int) [][]NodeID { return place(&Map{Nodes: nodes}, shards, 1) }
 
-// Added is First for the shards that a map lacks of so many. It is nil if no node can take them.
-func Added(old *Map, shards int) (targets [][]NodeID) {
+// Added is First for the shards that a map lacks of so many. It is nil until each can get all its replicas, since a
+// smaller group would confirm writes on fewer disks than the others do.
+func Added(old *Map, shards int) [][]NodeID { return place(old, shards, old.WantedCopies()) }
+
+func place(old *Map, shards, leastCopies int) (targets [][]NodeID) {
 	groups := newPlan(old).groups()
-	if len(groups) == 0 {
+	if len(groups) == 0 || len(groups[0]) < leastCopies {
 		return nil
 	}
 	m := &Map{Nodes: old.Nodes, Shards: slices.Clone(old.Shards), Scale: old.Scale}

@@ -64,3 +64,13 @@ func TestAClusterKeepsTheShardsThatItWasMadeWith(t *testing.T) {
 	require.Zero(t, firstMap(9, 9, 2).Outgrown(9))
 	require.NotZero(t, firstMap(9, 9, 2).Outgrown(4))
 }
+
+func TestNoShardIsAddedUntilItCanHaveAllItsReplicas(t *testing.T) {
+	m := firstMap(3, 3, 2)
+	require.Len(t, Added(m, 4)[0], 3)
+	for id := NodeID(2); id <= 3; id++ {
+		edit(m, id, func(n *Node) { n.Live = false })
+		require.Nil(t, Added(m, 4))
+	}
+	require.Len(t, Added(firstMap(1, 1, 2), 4), 2)
+}

@@ -143,6 +143,10 @@ func (g *group) tickFollower() {
 	if g.adrift() {
 		wait.Nudge(g.host.unsurveyed)
 	}
+	// Raft is not ticked on a replica that may not stand, and refuses every vote for as long as it remembers a leader.
+	if !g.mayElect(g.log.Last) && g.leader != 0 && g.now-g.ledAt >= electionTicks {
+		_ = g.raft.ForgetLeader() // a local message, which cannot fail
+	}
 	// A vote counts only once it is on the disk. Were that time counted, slow disks would end every election before its result.
 	if !g.mayElect(g.log.Last) || g.leader == 0 && g.log.Writing() {
 		return
