@@ -12,7 +12,7 @@ func acceptLossCommand() *cobra.Command {
 		Short: "List the shards, tables and jobs that have lost data, and with --yes go on without it",
 		Long: "Lists the shards, tables and jobs that have lost data, or whose replicas are in dispute.\n" +
 			"With --yes, each such shard goes on from the best copy that is left, or empty, and indexes are rebuilt " +
-			"to match the remaining rows. That cannot be undone.",
+			"to match the remaining rows. A constraint that those break is dropped, and listed. That cannot be undone.",
 		Args: cobra.NoArgs,
 	}
 	sure := cmd.Flags().Bool("yes", false, "go on without the lost data")

@@ -46,32 +46,43 @@ func (s *Service) Check(ctx context.Context, id schema.TableID, progress CheckPr
 	return verdict, nil
 }
 
+// brokenConstraints includes those that some row could not be judged by.
+func brokenConstraints(table *schema.Table, all worker.Checked) []schema.Constraint {
+	return slices.DeleteFunc(table.Constraints(), func(c schema.Constraint) bool {
+		name := worker.ViolationName(c)
+		return all.Violations[name] == 0 && !slices.Contains(all.Unjudged, name)
+	})
+}
+
 func constraintWarnings(table *schema.Table, all worker.Checked) (warnings []string) {
-	for _, check := range table.Checks {
-		finding := fmt.Sprintf("is broken by %d rows", all.Violations[check.Name])
-		if slices.Contains(all.Unjudged, check.Name) {
+	for _, c := range brokenConstraints(table, all) {
+		finding := fmt.Sprintf("is broken by %d rows", all.Violations[worker.ViolationName(c)])
+		if slices.Contains(all.Unjudged, worker.ViolationName(c)) {
 			finding = "gives an error for some rows"
-		} else if all.Violations[check.Name] == 0 {
+		}
+		if c.NotNull {
+			warnings = append(warnings, fmt.Sprintf("the %s %s, which queries may overlook: allow NULL, and then find them", c, finding))
 			continue
 		}
 		warnings = append(warnings, fmt.Sprintf("the CHECK constraint %s %s, which may stop the restore of a dump: "+
-			"find them with WHERE NOT (%s)", check.Name, finding, check.Expression))
+			"find them with WHERE NOT (%s)", c.Name, finding, c.Check))
 	}
 	return warnings
 }
 
-// DifferingIndexes is Check for a caller that needs to know only which indexes do not match the rows.
-func (s *Service) DifferingIndexes(ctx context.Context, id schema.TableID) (indexes []schema.IndexID, _ error) {
+// Untrue is Check for a caller that needs to know only which indexes and constraints do not match the rows.
+func (s *Service) Untrue(ctx context.Context, id schema.TableID) (indexes []schema.IndexID, _ []schema.Constraint, _ error) {
 	req, release, err := s.beginCheck(ctx, id)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer release()
+	req.Constraints = true
 	all, err := s.checkShards(ctx, req, nil)
 	for _, position := range all.Report.Differing(req.Table, req.Indexes) {
 		indexes = append(indexes, req.Table.Indexes[position].ID)
 	}
-	return indexes, err
+	return indexes, brokenConstraints(req.Table, all), err
 }
 
 // CheckReplicas is a scrub.Witness.

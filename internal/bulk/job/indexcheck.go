@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/bulk/worker"
@@ -18,17 +17,17 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// Each slice's entries are verified against its rows, so every entry that a reader could see belongs to a row. But slices
-// are compared neither with each other nor with what writers and loads have stored meanwhile. If two rows share a unique
-// value, one entry hides the other, and a deletion of either row hides both. In each case the index ends up with fewer
-// entries than there are rows, which the check finds. An index that passes it is exact at that snapshot. It stays so,
-// because writers and loads treat it as they do any other.
+// Each slice's entries are verified against its rows. But slices are compared neither with each other nor with what has
+// become of the rows since. If two rows share a unique value, one entry hides the other, and a deletion of either row
+// hides both. So the check derives every entry from the rows again, and compares those with the stored ones. An index
+// that passes it is exact at that snapshot. It stays so, because writers and loads treat it as they do any other.
 
-// checkProgress is what the catalog keeps of a check, for the next coordinator.
+// checkProgress is what the catalog keeps of a check, for the next coordinator. It shares no field with that of 0.6.0,
+// which only counted, so neither release takes the other's shards for done.
 type checkProgress struct {
-	Version mvcc.Timestamp
-	Shards  placement.ShardSet
-	Counts  verify.Counts
+	At       mvcc.Timestamp
+	Digested placement.ShardSet
+	Report   verify.Report
 }
 
 // check compares the new indexes with the rows, and proves the new constraints.
@@ -45,31 +44,31 @@ func (b *indexBuild) check(ctx context.Context) error {
 	if err != nil || !table.IsUnfinished() {
 		return err
 	}
-	counts, err := b.count(ctx, table)
+	report, err := b.digest(ctx, table)
 	if err != nil {
 		return err
 	}
-	if differing := counts.Differing(table, table.UnfinishedIndexes()); len(differing) > 0 {
+	if differing := report.Differing(table, table.UnfinishedIndexes()); len(differing) > 0 {
 		return b.explain(ctx, differing)
 	}
 	return nil
 }
 
-// count leaves out the shards whose counts an earlier coordinator has saved.
-func (b *indexBuild) count(ctx context.Context, table *schema.Table) (verify.Counts, error) {
+// digest leaves out the shards whose digests an earlier coordinator has saved.
+func (b *indexBuild) digest(ctx context.Context, table *schema.Table) (verify.Report, error) {
 	var done checkProgress
 	if err := b.Catalog.Checkpoint(ctx, b.job.ID, &done); err != nil {
-		return nil, err
+		return verify.Report{}, err
 	}
-	if done.Version != b.job.Version {
-		done = checkProgress{Version: b.job.Version, Counts: verify.Counts{}}
+	if done.At != b.job.Version {
+		done = checkProgress{At: b.job.Version}
 	}
-	todo := b.shardsExcept(done.Shards)
+	todo := b.shardsExcept(done.Digested)
 	counted, saved := b.plan.Table.Shards-len(todo), time.Now()
 	req := worker.CheckRequest{Table: table, Indexes: table.UnfinishedIndexes()}
-	err := askShards(ctx, b, worker.CountEntries, req, todo, func(shard int, counts verify.Counts) {
-		done.Shards.Add(shard)
-		done.Counts.Merge(counts)
+	err := askShards(ctx, b, b.digestOn, req, todo, func(shard int, report verify.Report) {
+		done.Digested.Add(shard)
+		done.Report.Merge(report)
 		counted++
 		b.progress.finish(counted)
 		b.progress.reach(float64(counted) / float64(b.plan.Table.Shards))
@@ -78,7 +77,23 @@ func (b *indexBuild) count(ctx context.Context, table *schema.Table) (verify.Cou
 			saved = time.Now()
 		}
 	})
-	return done.Counts, err
+	return done.Report, err
+}
+
+func (b *indexBuild) digestOn(ctx context.Context, node placement.Node, req worker.CheckIndexesRequest) (verify.Report, error) {
+	if node.Newest >= 6 {
+		return worker.DigestEntries.Call(ctx, b.Client, node.Addr, req)
+	}
+	// A node that is yet to be upgraded proves the constraints in one call, and digests in that of CHECK TABLE.
+	if _, err := worker.CountEntries.Call(ctx, b.Client, node.Addr, req); err != nil || len(req.Check.Indexes) == 0 {
+		return verify.Report{}, err
+	}
+	checked, err := worker.Check.Call(ctx, b.Client, node.Addr, req.Check)
+	return checked.Report, err
+}
+
+func (b *indexBuild) probeOn(ctx context.Context, node placement.Node, req worker.CheckIndexesRequest) (verify.Findings, error) {
+	return worker.ProbeIndex.Call(ctx, b.Client, node.Addr, req)
 }
 
 func (b *indexBuild) shardsExcept(some placement.ShardSet) (shards []int) {
@@ -92,7 +107,7 @@ func (b *indexBuild) shardsExcept(some placement.ShardSet) (shards []int) {
 
 // askShards sends a request to a replica of each of the shards, which reads at the job's version.
 func askShards[Answer any](
-	ctx context.Context, b *indexBuild, call wire.Method[worker.CheckIndexesRequest, Answer],
+	ctx context.Context, b *indexBuild, ask func(context.Context, placement.Node, worker.CheckIndexesRequest) (Answer, error),
 	req worker.CheckRequest, shards []int, accept func(shard int, answer Answer),
 ) error {
 	order := b.orderFor(&b.plan.Slice(0, b.plan.Ranges(), b.job.Version).Recipe, b.job.Version)
@@ -105,7 +120,7 @@ func askShards[Answer any](
 		Run: func(ctx context.Context, node placement.Node, shard int, _ func()) (Answer, error) {
 			one := req
 			one.Shard = shard
-			return call.Call(ctx, b.Client, node.Addr, worker.CheckIndexesRequest{Order: order, Check: one})
+			return ask(ctx, node, worker.CheckIndexesRequest{Order: order, Check: one})
 		},
 		Done: func(shard int, answer Answer) ([]int, error) {
 			accept(shard, answer)
@@ -146,7 +161,7 @@ func (b *indexBuild) explain(ctx context.Context, indexes []int) error {
 	for _, index := range unique {
 		entries, err := verify.Unmatched(index, func(probe verify.Probe) (all verify.Findings, err error) {
 			req := worker.CheckRequest{Table: table, Probe: &probe}
-			err = askShards(ctx, b, worker.ProbeIndex, req, b.shardsExcept(nil), func(_ int, found verify.Findings) { all.Merge(found) })
+			err = askShards(ctx, b, b.probeOn, req, b.shardsExcept(nil), func(_ int, found verify.Findings) { all.Merge(found) })
 			return all, err
 		})
 		switch {

@@ -59,6 +59,8 @@ type checker struct {
 	store *store.Store
 	req   CheckRequest
 	table *codec.Table
+
+	skipsFilters bool
 }
 
 func (w *Worker) newChecker(ctx context.Context, req CheckRequest) *checker {
@@ -115,7 +117,7 @@ func (c *checker) whole(id schema.IndexID) store.LocalScan {
 		}
 		scan.Lo = slices.Concat(scan.Lo, piece.Lo)
 	}
-	if position, _ := t.Index(id); t.Indexes[position].Unique && c.req.Probe == nil {
+	if position, _ := t.Index(id); t.Indexes[position].Unique && c.req.Probe == nil && !c.skipsFilters {
 		scan.Denied = func(err error) {
 			c.Problems = append(c.Problems, fmt.Sprintf("index %s on shard %d: %v", t.Indexes[position].Name, c.req.Shard, err))
 		}

@@ -4,34 +4,36 @@ import (
 	"slices"
 
 	"bulkhead/internal/bulk/encode"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
 )
 
-// countViolations counts the shard's rows that break each CHECK. No write stores such a row, but an earlier release
-// may have judged it otherwise, and it would stop the restore of a dump.
+// countViolations counts the shard's rows that break each constraint. No write stores such a row, but an earlier release
+// may have judged it otherwise, and an accepted loss can bring one back.
 func (c *checker) countViolations() error {
 	t := c.req.Table
+	free := codec.New(t.Unconstrained())
 	c.Violations = map[string]int64{}
-	for _, check := range t.Checks {
-		// A TIMESTAMP was judged in its writer's time zone, which is not stored.
-		if slices.ContainsFunc(check.Columns, func(position int) bool { return t.Columns[position].Type.Kind == schema.Timestamp }) {
+	for _, constraint := range t.Constraints() {
+		if dependsOnZone(t, constraint) {
 			continue
 		}
-		breaking, err := encode.NewSelection(c.table, schema.Condition{Expression: "NOT (" + check.Expression + ")", TimeZone: "UTC"})
+		name := ViolationName(constraint)
+		breaking, err := encode.NewSelection(free, constraint.BrokenBy)
 		if err != nil {
-			c.Unjudged = append(c.Unjudged, check.Name)
+			c.Unjudged = append(c.Unjudged, name)
 			continue
 		}
 		rows := c.whole(schema.PrimaryID)
 		rows.Fields, rows.Denied = breaking.Fields(nil), nil
 		err = c.store.ScanBatches(c.ctx, rows, c.table.Layout(0), func(batch *columns.Batch) error {
 			failure := breaking.Each(batch, func(matches *columns.Batch, _ int) error {
-				c.Violations[check.Name] += int64(matches.Len)
+				c.Violations[name] += int64(matches.Len)
 				return nil
 			})
-			if failure != nil && !slices.Contains(c.Unjudged, check.Name) {
-				c.Unjudged = append(c.Unjudged, check.Name)
+			if failure != nil && !slices.Contains(c.Unjudged, name) {
+				c.Unjudged = append(c.Unjudged, name)
 			}
 			return nil
 		})
@@ -40,4 +42,20 @@ func (c *checker) countViolations() error {
 		}
 	}
 	return nil
+}
+
+// ViolationName is what a constraint goes by in Checked.
+func ViolationName(c schema.Constraint) string {
+	if c.NotNull {
+		return c.String()
+	}
+	return c.Name
+}
+
+// dependsOnZone reports whether a CHECK reads a TIMESTAMP. That was judged in its writer's time zone, which is not stored.
+func dependsOnZone(t *schema.Table, c schema.Constraint) bool {
+	isTimestamp := func(position int) bool { return t.Columns[position].Type.Kind == schema.Timestamp }
+	return !c.NotNull && slices.ContainsFunc(t.Checks, func(check schema.Check) bool {
+		return check.Name == c.Name && slices.ContainsFunc(check.Columns, isTimestamp)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/verify"
@@ -20,7 +21,10 @@ import (
 const (
 	// Survey sizes up one shard of the table, and reads little of it.
 	Survey = wire.Method[SurveyRequest, Surveyed]("bulk.survey")
-	// CountEntries counts a shard's rows and the entries of some indexes. It fails if a row breaks an unproven constraint.
+	// DigestEntries digests the entries of some indexes on a shard, and those that its rows call for.
+	// It fails if a row breaks an unproven constraint.
+	DigestEntries = wire.Method[CheckIndexesRequest, verify.Report]("bulk.digestentries")
+	// CountEntries is what cluster version 5 has in its place.
 	CountEntries = wire.Method[CheckIndexesRequest, verify.Counts]("bulk.countentries")
 	// ProbeIndex is Check with a probe.
 	ProbeIndex = wire.Method[CheckIndexesRequest, verify.Findings]("bulk.probeindex")
@@ -87,26 +91,33 @@ func packedSize(layout columns.Layout, entries *columns.Batch) (size uint64) {
 	return size
 }
 
-func (s *session) countEntries(ctx context.Context, req CheckIndexesRequest) (verify.Counts, error) {
+func (s *session) digestEntries(ctx context.Context, req CheckIndexesRequest) (report verify.Report, err error) {
 	testhook.Wait(ctx, "before-index-check")
-	counts := verify.Counts{}
-	err := s.withChecker(ctx, req.Check, func(c *checker) (err error) {
+	err = s.withChecker(ctx, req.Check, func(c *checker) error {
 		if err := c.proveGenerated(); err != nil {
 			return err
 		}
 		if err := c.prove(); err != nil || len(req.Check.Indexes) == 0 {
 			return err
 		}
-		for _, position := range append([]int{0}, req.Check.Indexes...) {
-			id := req.Check.Table.Indexes[position].ID
-			scan := c.whole(id)
-			scan.Denied = nil // the filters were checked when their files were read back
-			if counts[id], err = s.Store.Tally(ctx, scan); err != nil {
-				return err
-			}
+		c.skipsFilters = true // they were checked when their files were read back
+		if err := c.run(); err != nil {
+			return err
+		}
+		if report = c.Report; len(c.Problems) > 0 {
+			return fault.New(fault.Corrupt, "%s", c.Problems[0])
 		}
 		return nil
 	})
+	return report, err
+}
+
+func (s *session) countEntries(ctx context.Context, req CheckIndexesRequest) (verify.Counts, error) {
+	report, err := s.digestEntries(ctx, req)
+	counts := verify.Counts{}
+	for id, digest := range report.Have {
+		counts[id] = int64(digest.Count)
+	}
 	return counts, err
 }
 

@@ -93,6 +93,7 @@ func New(config Config) (*Worker, error) {
 	Space.Handle(w.Server, w.space)
 	Check.Handle(w.Server, w.check)
 	Survey.Handle(w.Server, w.survey)
+	DigestEntries.Handle(w.Server, inSession(w, unlessSlow(afterLoads((*session).digestEntries))))
 	CountEntries.Handle(w.Server, inSession(w, unlessSlow(afterLoads((*session).countEntries))))
 	ProbeIndex.Handle(w.Server, inSession(w, unlessSlow((*session).probeIndex)))
 	Sample.Handle(w.Server, w.sample)

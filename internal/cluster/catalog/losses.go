@@ -23,9 +23,9 @@ func (c *Catalog) EndDispute(ctx context.Context, table schema.TableID, shard in
 }
 
 // NoteChecked records that indexes match their table's rows after a loss.
-func (c *Catalog) NoteChecked(ctx context.Context, table schema.TableID, indexes []schema.IndexID) error {
+func (c *Catalog) NoteChecked(ctx context.Context, table schema.TableID, acceptedAt time.Time, indexes []schema.IndexID) error {
 	return c.update(ctx, func(tx *kv.Tx) error {
-		fence.NoteChecked(tx, table, indexes)
+		fence.NoteChecked(tx, table, acceptedAt, indexes)
 		return nil
 	})
 }
@@ -50,4 +50,9 @@ func (c *Catalog) AcceptDispute(ctx context.Context, table schema.TableID, shard
 // TakeBack undoes GiveUp, as long as some shard has not gone on without the node.
 func (c *Catalog) TakeBack(ctx context.Context, name string) error {
 	return c.change(ctx, func(tx *kv.Tx) error { return fence.TakeBack(tx, name) })
+}
+
+// Forgotten says what Jobs leaves out for its age.
+func (c *Catalog) Forgotten(ctx context.Context) (fence.Forgotten, error) {
+	return result(ctx, c, func(tx *kv.Tx) (fence.Forgotten, error) { return fence.ReadForgotten(tx, fence.KeptJobs), nil })
 }

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// keptJobs is the length of the history.
-	keptJobs = 1000
 	// keptLabels is how many labels and listings a table keeps before they are archived: a year of an import
 	// every five minutes. There are many, so they are counted seldom.
 	keptLabels      = 110_000
@@ -178,7 +176,7 @@ func (h *housekeeper) dropReceipts(before int64) error {
 }
 
 func (h *housekeeper) trimHistory() error {
-	jobs, err := result(h.term, func(tx *kv.Tx) []fence.Job { return fence.WithoutLatest(tx, fence.Surplus(tx, keptJobs)) })
+	jobs, err := result(h.term, func(tx *kv.Tx) []fence.Job { return fence.WithoutLatest(tx, fence.Surplus(tx, fence.KeptJobs)) })
 	if err != nil {
 		return err
 	}

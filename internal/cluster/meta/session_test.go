@@ -213,7 +213,7 @@ func TestHousekeepingBoundsTheCatalog(t *testing.T) {
 	require.NoError(t, h.update(func(tx *kv.Tx) error {
 		err := fence.CreateDatabase(tx, fence.Database{Name: "db"})
 		table, _ := fence.CreateTable(tx, &schema.Table{Database: "db", Name: "t"})
-		for i := range keptJobs + 5 {
+		for i := range fence.KeptJobs + 5 {
 			job, _, _ := fence.Submit(tx, fmt.Sprint(i), fence.Job{Table: table, Database: "db", TableName: "t"}, time.Time{})
 			err = errors.Join(err, fence.Cancel(tx, job.ID, time.Time{}))
 		}
@@ -230,7 +230,7 @@ func TestHousekeepingBoundsTheCatalog(t *testing.T) {
 	}
 
 	require.NoError(t, h.update(func(tx *kv.Tx) error {
-		require.Len(t, fence.Jobs(tx), keptJobs)
+		require.Len(t, fence.Jobs(tx), fence.KeptJobs)
 		require.Empty(t, fence.OldReceipts(tx, math.MaxInt64))
 		return nil
 	}))

@@ -57,6 +57,24 @@ func (t *Table) HasCheck(c Check) bool {
 	})
 }
 
+// Unconstrained returns t without the constraints that stored rows could break.
+func (t *Table) Unconstrained() *Table {
+	free := t.Clone()
+	free.Checks = nil
+	for _, position := range t.Visible {
+		free.Columns[position].Nullable = !slices.Contains(t.Indexes[0].Columns, position)
+	}
+	return free
+}
+
+// Constraints returns those. Their conditions are for the Unconstrained table, in UTC.
+func (t *Table) Constraints() []Constraint {
+	if all := unproven(t.Unconstrained(), t, Condition{TimeZone: "UTC"}); all != nil {
+		return all.Constraints
+	}
+	return nil
+}
+
 // unproven returns what final demands of the rows and old does not, or nil. Its conditions have the given settings.
 func unproven(old, final *Table, settings Condition) *Unproven {
 	u := Unproven{Columns: slices.Clone(final.Columns), Visible: final.Visible}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -43,9 +44,16 @@ var lossRows = result[health.Loss]{
 		if len(l.Jobs.Listed) == 0 && l.Jobs.Through > 0 {
 			return "older than the history"
 		}
+		if l.Forgotten {
+			return fmt.Sprint(numberList(l.Jobs.Listed), ", and those older than the history")
+		}
 		return numberList(l.Jobs.Listed)
 	}},
 }
+
+var acceptedRows = slices.Concat(lossRows, result[health.Loss]{
+	{"dropped_constraints", types.Text, func(l health.Loss) any { return orNull(strings.Join(l.Dropped, "; ")) }},
+})
 
 func numberList[T int | uint64](numbers []T) any {
 	return orNull(strings.ReplaceAll(strings.Trim(fmt.Sprint(numbers), "[]"), " ", ","))
@@ -53,7 +61,7 @@ func numberList[T int | uint64](numbers []T) any {
 
 func (a *Admin) showLosses() ast.Statement { return lossRows.query("SHOW LOSSES", a.findLosses) }
 
-// findLosses gives a row without a table if shards are lost in a cluster that has none.
+// findLosses gives a row without a table if some lost shards hold none.
 func (a *Admin) findLosses(call *statement.Call) ([]health.Loss, error) {
 	if err := call.Require(cluster, sql.PrivilegeType_Super); err != nil {
 		return nil, err
@@ -65,8 +73,9 @@ func (a *Admin) findLosses(call *statement.Call) ([]health.Loss, error) {
 		return nil, err
 	}
 	losses, err := a.Losses(call, report.LostShards)
-	if len(losses) == 0 && len(report.LostShards) > 0 {
-		losses = []health.Loss{{Lost: report.LostShards}}
+	hasAll := func(l health.Loss) bool { return len(l.Lost) == len(report.LostShards) }
+	if len(report.LostShards) > 0 && !slices.ContainsFunc(losses, hasAll) {
+		losses = append(losses, health.Loss{Lost: report.LostShards})
 	}
 	return losses, err
 }
@@ -97,7 +106,7 @@ func (a *Admin) awaitReport(ctx context.Context, limit time.Duration, good func(
 
 // acceptLoss goes on without what is lost. Each step is recorded, so it can be run again if it is interrupted.
 func (a *Admin) acceptLoss() ast.Statement {
-	return lossRows.query("ACCEPT LOSS", func(call *statement.Call) ([]health.Loss, error) {
+	return acceptedRows.query("ACCEPT LOSS", func(call *statement.Call) ([]health.Loss, error) {
 		losses, err := a.findLosses(call)
 		if err != nil || len(losses) == 0 {
 			return nil, err
@@ -107,11 +116,11 @@ func (a *Admin) acceptLoss() ast.Statement {
 		}
 		testhook.Wait(call, "before-mending-tables")
 		var failures error
-		for _, loss := range losses {
+		for i, loss := range losses {
 			if loss.Table == nil {
 				continue
 			}
-			if err := a.mendTable(call, loss); err != nil && !fault.Is(err, fault.NotFound) {
+			if err := a.mendTable(call, &losses[i]); err != nil && !fault.Is(err, fault.NotFound) {
 				failures = errors.Join(failures, fmt.Errorf("table %s stays out of service: %w", fence.NameOf(loss.Table), err))
 			}
 		}
@@ -120,14 +129,18 @@ func (a *Admin) acceptLoss() ast.Statement {
 }
 
 func (a *Admin) resumeShards(ctx context.Context, losses []health.Loss) error {
-	shards, tables := losses[0].Lost, map[schema.TableID]fence.LostJobs{}
-	if len(shards) == 0 {
-		return nil
-	}
+	var shards []int
+	tables := map[schema.TableID]fence.LostJobs{}
 	for _, loss := range losses {
-		if loss.Table != nil {
+		if len(loss.Lost) > len(shards) { // every table lies on the first so many
+			shards = loss.Lost
+		}
+		if loss.Table != nil && len(loss.Lost) > 0 {
 			tables[loss.Table.ID] = loss.Jobs
 		}
+	}
+	if len(shards) == 0 {
+		return nil
 	}
 	if err := a.Catalog.AcceptLoss(ctx, shards, tables); err != nil {
 		return err
@@ -142,8 +155,8 @@ func (a *Admin) resumeShards(ctx context.Context, losses []health.Loss) error {
 	return err
 }
 
-// mendTable decides a table's dispute, and makes its unique indexes match the rows that are left.
-func (a *Admin) mendTable(call *statement.Call, loss health.Loss) error {
+// mendTable decides a table's dispute, and makes its indexes and constraints match the rows that are left.
+func (a *Admin) mendTable(call *statement.Call, loss *health.Loss) error {
 	id := loss.Table.ID
 	if len(loss.Disputed) > 0 {
 		if err := a.Scrubber.KeepFullest(call, id, loss.Disputed); err != nil {
@@ -161,7 +174,10 @@ func (a *Admin) mendTable(call *statement.Call, loss health.Loss) error {
 	if !found || len(view.Losses.UncheckedIndexes(table)) == 0 {
 		return nil
 	}
-	differing, err := a.Bulk.DifferingIndexes(call, id)
+	differing, broken, err := a.Bulk.Untrue(call, id)
+	if err == nil && len(broken) > 0 {
+		table, err = a.dropConstraints(call, table, broken, loss)
+	}
 	if err != nil {
 		return err
 	}
@@ -174,7 +190,7 @@ func (a *Admin) mendTable(call *statement.Call, loss health.Loss) error {
 			matching = append(matching, index.ID)
 		}
 	}
-	if err := a.Catalog.NoteChecked(call, id, matching); err != nil || len(rebuild.Clauses) == 0 {
+	if err := a.Catalog.NoteChecked(call, id, view.Losses.Tables[id].AcceptedAt, matching); err != nil || len(rebuild.Clauses) == 0 {
 		return err
 	}
 	build, err := a.Bulk.BuildIndexes(call, job.Migration{Table: table, Change: rebuild, Access: call.Access()})
@@ -182,6 +198,39 @@ func (a *Admin) mendTable(call *statement.Call, loss health.Loss) error {
 		_, err = statement.Await(call, a.Catalog, build.ID, func() bool { return false })
 	}
 	return err
+}
+
+// dropConstraints makes a table's definition true of its rows again, and returns it. Queries and restores rely on that.
+func (a *Admin) dropConstraints(call *statement.Call, t *schema.Table, broken []schema.Constraint, loss *health.Loss) (*schema.Table, error) {
+	var change schema.Change
+	var dropped []string
+	for _, constraint := range broken {
+		clause := schema.Clause{Op: schema.DropCheck, Name: constraint.Name}
+		if constraint.NotNull {
+			position, _ := t.Column(constraint.Name)
+			clause.Op, clause.Column = schema.ModifyColumn, &t.Unconstrained().Columns[position]
+		}
+		change.Clauses, dropped = append(change.Clauses, clause), append(dropped, constraint.String())
+	}
+	migration := fence.Alter(fence.NameOf(t), func(now *schema.Table) (schema.Change, error) {
+		if now.ID != t.ID || now.Generation != t.Generation {
+			return change, fault.New(fault.Conflict, "it was changed meanwhile: try again")
+		}
+		return change, nil
+	})
+	if err := a.Catalog.Migrate(call, migration, nil, resumeTime); err != nil {
+		return nil, err
+	}
+	slog.Warn("dropped the constraints that a table's remaining rows break", "table", fence.NameOf(t), "constraints", dropped)
+	loss.Dropped = dropped
+	_, view, err := a.Catalog.Now(call)
+	if err != nil {
+		return nil, err
+	}
+	if changed, found := view.TableByID(t.ID); found {
+		return changed, nil
+	}
+	return nil, fault.New(fault.NotFound, "table %s has been dropped", t.Name)
 }
 
 func rebuildClauses(t *schema.Table, index schema.Index) []schema.Clause {

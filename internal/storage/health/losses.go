@@ -97,11 +97,15 @@ func (r *Report) assessTables(view *catalog.View) {
 // Loss is what one table has lost, or may have.
 type Loss struct {
 	Table *schema.Table
-	// Lost and Disputed are shards. A lost shard may lack statements' writes to any table, so it counts for all.
+	// Lost and Disputed are shards. A lost shard may lack statements' writes to any table, so it counts for all that lie on it.
 	Lost, Disputed []int
 	// Unchecked are the indexes that an earlier acceptance did not get to check.
 	Unchecked []schema.Index
 	Jobs      fence.LostJobs
+	// Forgotten says that jobs which the history no longer has are among them.
+	Forgotten bool
+	// Dropped describes the constraints that the acceptance has dropped, since the remaining rows break them.
+	Dropped []string
 }
 
 // Losses describes what accepting the loss of some shards, and deciding every dispute, would cost each table.
@@ -111,6 +115,10 @@ func (r *Reporter) Losses(ctx context.Context, lost []int) (losses []Loss, _ err
 		return nil, err
 	}
 	jobs, err := r.config.Catalog.Jobs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	forgotten, err := r.config.Catalog.Forgotten(ctx) // after the jobs, so that it covers all that those lack
 	if err != nil {
 		return nil, err
 	}
@@ -128,16 +136,26 @@ func (r *Reporter) Losses(ctx context.Context, lost []int) (losses []Loss, _ err
 	for _, table := range tables {
 		loads = append(loads, lastLoadOf(table))
 	}
+	latest := map[schema.TableID][]placement.Load{}
+	for _, staged := range forgotten.Latest {
+		if staged.Load.Version.IsLoad() && slices.ContainsFunc(lost, staged.Shards.Has) {
+			latest[staged.Load.Table], loads = append(latest[staged.Load.Table], staged.Load), append(loads, staged.Load)
+		}
+	}
 	missing := r.missingLoads(ctx, lost, loads)
 	for _, table := range tables {
-		loss := Loss{Table: table, Lost: lost, Disputed: view.Losses.Disputed(table.ID), Unchecked: view.Losses.UncheckedIndexes(table)}
+		loss := Loss{Table: table, Disputed: view.Losses.Disputed(table.ID), Unchecked: view.Losses.UncheckedIndexes(table)}
+		loss.Lost = slices.DeleteFunc(slices.Clone(lost), func(shard int) bool { return shard >= table.Shards })
 		if len(loss.Lost)+len(loss.Disputed)+len(loss.Unchecked) == 0 {
 			continue
 		}
 		// Nothing says which load the entries in dispute came from.
-		isMissing := func(load placement.Load) bool { return missing[load] || len(loss.Disputed) > 0 }
-		if mayLackLoads(table, published[table.ID], isMissing) {
-			loss.Jobs = lostJobs(published[table.ID], isMissing, lastJob)
+		isMissing := func(load placement.Load) bool {
+			return len(loss.Disputed) > 0 || slices.ContainsFunc(loss.Lost, missing[load].Has)
+		}
+		if mayLackLoads(table, published[table.ID], isMissing) || slices.ContainsFunc(latest[table.ID], isMissing) {
+			loss.Jobs = lostJobs(published[table.ID], isMissing, lastJob, forgotten)
+			loss.Forgotten = loss.Jobs.Through > 0 && forgotten.LastID > 0
 		}
 		losses = append(losses, loss)
 	}
@@ -158,16 +176,19 @@ func mayLackLoads(t *schema.Table, published []catalog.Job, isMissing func(place
 	return slices.ContainsFunc(published, func(job catalog.Job) bool { return job.Version >= claimed && isMissing(job.Load()) })
 }
 
-// lostJobs picks among the jobs that the history still has of a table. If none of them is whole, the ones that the
-// history has forgotten may be lost too.
-func lostJobs(published []catalog.Job, isMissing func(placement.Load) bool, lastJob uint64) (lost fence.LostJobs) {
+// lostJobs picks among the jobs that the history still has of a table. One that is whole vouches only for those that
+// were published before its claim. All that nothing vouches for count as lost.
+func lostJobs(published []catalog.Job, isMissing func(placement.Load) bool, lastJob uint64, forgotten fence.Forgotten) fence.LostJobs {
+	lost := fence.LostJobs{Through: lastJob}
 	for _, job := range published {
-		if isMissing(job.Load()) {
+		switch {
+		case isMissing(job.Load()):
 			lost.Listed = append(lost.Listed, job.ID)
+		case job.StagedVersion().Revision() >= forgotten.Revision:
+			lost.Through = 0
+		default:
+			lost.Through = min(lost.Through, forgotten.LastID)
 		}
-	}
-	if len(lost.Listed) == len(published) {
-		lost.Through = lastJob
 	}
 	return lost
 }
@@ -189,14 +210,14 @@ func (r *Reporter) answerLoads(_ context.Context, req loadsRequest) (map[int][]p
 	return missing, nil
 }
 
-// missingLoads finds the loads that, on one of the shards, no remaining replica has.
-func (r *Reporter) missingLoads(ctx context.Context, shards []int, loads []placement.Load) map[placement.Load]bool {
+// missingLoads finds for each load the shards on which no remaining replica has it.
+func (r *Reporter) missingLoads(ctx context.Context, shards []int, loads []placement.Load) map[placement.Load]placement.ShardSet {
 	layout, _ := r.config.Catalog.Map()
 	holders := layout.Addrs(func(n placement.Node) bool {
 		return !n.GivenUp && slices.ContainsFunc(shards, func(id int) bool { return slices.Contains(layout.Shards[id].Replicas, n.ID) })
 	})
 	answers := wire.Survey(ctx, r.config.Client, askLoads, holders, loadsRequest{shards, loads})
-	missing := map[placement.Load]bool{}
+	missing := map[placement.Load]placement.ShardSet{}
 	for _, shard := range shards {
 		fewest := loads // the logs are prefixes of one, so the best of them lacks only what all lack
 		for _, node := range layout.Shards[shard].Replicas {
@@ -205,7 +226,9 @@ func (r *Reporter) missingLoads(ctx context.Context, shards []int, loads []place
 			}
 		}
 		for _, load := range fewest {
-			missing[load] = true
+			on := missing[load]
+			on.Add(shard)
+			missing[load] = on
 		}
 	}
 	return missing

@@ -28,8 +28,8 @@ type TableLoss struct {
 	Disputes map[int]int64 `cbor:",omitempty"`
 	// AcceptedAt is when the operator last accepted that the table had lost data.
 	AcceptedAt time.Time
-	// Unchecked are the indexes that have yet to be compared with the remaining rows. A unique index's entries lie on
-	// other shards than their rows, so a lost shard leaves rows whose values could be stored a second time.
+	// Unchecked are the indexes that have yet to be compared with the remaining rows. An old copy may have a row and
+	// lack its entry, or the other way round. The primary key stands for the constraints, which older rows may break.
 	Unchecked []schema.IndexID `cbor:",omitempty"`
 	// Jobs are those that succeeded, and may have lost rows since.
 	Jobs LostJobs
@@ -76,6 +76,9 @@ func (l Losses) Check(t *schema.Table) error {
 		return err
 	}
 	if unchecked := l.UncheckedIndexes(t); len(unchecked) > 0 {
+		if unchecked[0].ID == schema.PrimaryID {
+			return fault.New(fault.Corrupt, "table %s has lost data, and its rows may break its constraints: run bulkhead accept-loss", NameOf(t))
+		}
 		return fault.New(fault.Corrupt, "table %s has lost data, and its index %s may not match its rows: "+
 			"run bulkhead accept-loss, or drop the index", NameOf(t), unchecked[0].Name)
 	}
@@ -148,13 +151,13 @@ func EndDispute(tx *kv.Tx, table schema.TableID, shard int, entries int64) (ende
 	return entries >= most
 }
 
-// NoteChecked records that some of a table's indexes were found to match its rows.
-func NoteChecked(tx *kv.Tx, table schema.TableID, indexes []schema.IndexID) {
+// NoteChecked records that some of a table's indexes were found to match its rows, unless it has lost more since.
+func NoteChecked(tx *kv.Tx, table schema.TableID, acceptedAt time.Time, indexes []schema.IndexID) {
 	l := ReadLosses(tx)
 	loss := l.Tables[table]
 	before := len(loss.Unchecked)
 	loss.Unchecked = slices.DeleteFunc(loss.Unchecked, func(id schema.IndexID) bool { return slices.Contains(indexes, id) })
-	if len(loss.Unchecked) < before {
+	if len(loss.Unchecked) < before && loss.AcceptedAt.Equal(acceptedAt) {
 		l.Tables[table] = loss
 		l.store(tx)
 	}
@@ -172,18 +175,10 @@ func AcceptLoss(tx *kv.Tx, shards []int, told placement.Positions, tables map[sc
 		}
 		l.Shards[shard] = placement.Acceptance{At: mvcc.At(tx.Revision()+1, 0), Reached: reached[shard], ConfIndex: place.ConfIndex}
 	}
-	// A running job may have staged files on a lost disk, and would publish without them.
-	for _, job := range kv.List[Job](tx, activePrefix) {
-		if !job.Ended() {
-			cause := fault.New(fault.Unavailable, "a loss of data was accepted while the job ran")
-			if err := Abort(tx, job.Hold(), cause, now); err != nil {
-				return err
-			}
-		}
-	}
+	failForLoss(tx, func(Job) bool { return true }, now)
 	for _, t := range kv.List[schema.Table](tx, tablePrefix) {
 		if jobs, affected := tables[t.ID]; affected {
-			l.Tables[t.ID] = l.Tables[t.ID].accept(&t, jobs, now, func(index schema.Index) bool { return index.Unique })
+			l.Tables[t.ID] = l.Tables[t.ID].accept(&t, jobs, now)
 		}
 	}
 	l.store(tx)
@@ -197,7 +192,8 @@ func AcceptDispute(tx *kv.Tx, table schema.TableID, shards []int, jobs LostJobs,
 		return
 	}
 	l := ReadLosses(tx)
-	l.Tables[table] = l.Tables[table].accept(t, jobs, now, func(schema.Index) bool { return true })
+	l.Tables[table] = l.Tables[table].accept(t, jobs, now)
+	failForLoss(tx, func(job Job) bool { return job.Table == table }, now)
 	cutPast(tx)
 	for _, shard := range shards {
 		delete(l.Tables[table].Disputes, shard)
@@ -205,15 +201,62 @@ func AcceptDispute(tx *kv.Tx, table schema.TableID, shards []int, jobs LostJobs,
 	l.store(tx)
 }
 
-func (loss TableLoss) accept(t *schema.Table, jobs LostJobs, now time.Time, inDoubt func(schema.Index) bool) TableLoss {
+func (loss TableLoss) accept(t *schema.Table, jobs LostJobs, now time.Time) TableLoss {
 	listed := slices.Compact(slices.Sorted(slices.Values(slices.Concat(loss.Jobs.Listed, jobs.Listed))))
 	loss.AcceptedAt, loss.Jobs = now, LostJobs{max(loss.Jobs.Through, jobs.Through), listed}
 	for _, index := range t.Indexes[1:] {
-		if inDoubt(index) && !index.WriteOnly && !slices.Contains(loss.Unchecked, index.ID) {
+		if !index.WriteOnly && !slices.Contains(loss.Unchecked, index.ID) {
 			loss.Unchecked = append(loss.Unchecked, index.ID)
 		}
 	}
+	if len(t.Constraints()) > 0 && !slices.Contains(loss.Unchecked, schema.PrimaryID) {
+		loss.Unchecked = append(loss.Unchecked, schema.PrimaryID)
+	}
 	return loss
+}
+
+// failForLoss ends running jobs, which may have staged files on a lost disk. None leaves an heir, since what it has
+// built describes rows that may be gone.
+func failForLoss(tx *kv.Tx, affected func(Job) bool, now time.Time) {
+	for _, listed := range kv.List[Job](tx, activePrefix) {
+		// The end of one job can end others.
+		if job, found := activeJob(tx, listed.ID); found && !job.Ended() && affected(job) {
+			addReport(tx, &job)
+			finish(tx, job, Failed, fault.New(fault.Unavailable, "a loss of data was accepted while the job ran"), now)
+		}
+	}
+}
+
+// KeptJobs is the length of the history.
+const KeptJobs = 1000
+
+// Forgotten bounds the jobs that the history no longer has.
+type Forgotten struct {
+	// LastID is the highest of their ids, or 0. All were settled before the revision.
+	LastID   uint64
+	Revision int64
+	// Latest has each table's last load and those that ran beside it, forgotten or not.
+	Latest []placement.StagedLoad
+}
+
+// ReadForgotten is for a history that keeps so many jobs, and some older ones that say nothing of those between.
+func ReadForgotten(tx *kv.Tx, keep int) (f Forgotten) {
+	f.Latest = kv.List[placement.StagedLoad](tx, stagedPrefix)
+	var previous uint64
+	for _, job := range Jobs(tx) {
+		if job.ID > previous+1 {
+			f.LastID = job.ID - 1
+		}
+		previous = job.ID
+	}
+	var settled []int64
+	for _, entry := range tx.Scan(historyPrefix) {
+		settled = append(settled, entry.Revision)
+	}
+	if slices.Sort(settled); f.LastID != 0 && len(settled) > 0 {
+		f.Revision = settled[len(Surplus(tx, keep))]
+	}
+	return f
 }
 
 // findHeir gives a shard whose replicas were all given up to one other node, which will start it empty.
