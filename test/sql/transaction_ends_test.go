@@ -135,13 +135,6 @@ func TestRetrySeesNoTraceOfItsLostTry(t *testing.T) {
 	}
 }
 
-func TestConflictOfAPrepareEndsTheTransaction(t *testing.T) {
-	c := connect(t, numbers, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "BEGIN", "INSERT INTO n VALUES (1)")
-	c.on(2).do("ALTER TABLE n COMMENT 'changed'")
-	c.fails(1213, "PREPARE p FROM 'SELECT * FROM n'")
-	c.gives("", "SELECT * FROM n")
-}
-
 func TestCatalogReadOutlivesADroppedCounter(t *testing.T) {
 	c := connect(t, numbers, "CREATE TABLE gone (id INT AUTO_INCREMENT PRIMARY KEY)", "BEGIN", "INSERT INTO n VALUES (1)")
 	c.on(2).do("DROP TABLE gone")

@@ -14,7 +14,7 @@ func (c *Catalog) TakeRows(ctx context.Context, r rowqueue.Request) rowqueue.Out
 		limited, cancel := context.WithTimeout(ctx, rowqueue.Lapse)
 		outcome, err := call(limited, c.metas, metarpc.TakeRows, r, hedgeAfter)
 		cancel()
-		if err != nil || outcome.Held || outcome.Deadlock || outcome.Crowded {
+		if err != nil || outcome.Held || outcome.Deadlock {
 			return outcome
 		}
 	}

@@ -10,8 +10,8 @@ import (
 // longestMasked bounds what Masked returns, apart from the mark that it was cut.
 const longestMasked = 2000
 
-// plainURL matches a quoted URL with no user and no query, either of which could hold a key. A lone ? is a wildcard.
-var plainURL = regexp.MustCompile(`^['"](s3|file)://[^@?]*(\?[^@=]*)?$`)
+// plainURL matches a quoted URL with no user and no parameters, either of which could hold a key. A lone ? is a wildcard.
+var plainURL = regexp.MustCompile(`^['"](s3|file)://[^@?&;#:/]*(/[^@?&;#]*([?&;#][^@=]*)?)?$`)
 
 // Masked spells a statement for a log. It leaves out comments, and puts a ? for each string and number that could be
 // a password or a row's value. It keeps those that say what was acted on: accounts, members, jobs, URLs and a definition's numbers.

@@ -40,6 +40,10 @@ func TestMaskedHidesPasswordsAndValues(t *testing.T) {
 		"SET GLOBAL shards = 6, @card = 4111":                            "SET GLOBAL shards = 6, @card = ?",
 		"IMPORT INTO t SET a = 5, b = 'x' FROM 's3://key:pw@x/a'":        "IMPORT INTO t SET a = ?, b = ? FROM ?",
 		"IMPORT INTO t FROM 's3://x/a?secret=pw' WHERE u IN ('s3://y')":  "IMPORT INTO t FROM ? WHERE u IN (?)",
+		"BACKUP d TO 's3://x/a;secret=pw'":                               "BACKUP d TO ?",
+		"BACKUP d TO 's3://x/a&secret=pw'":                               "BACKUP d TO ?",
+		"BACKUP d TO 's3://x#secret=pw'":                                 "BACKUP d TO ?",
+		"BACKUP d TO 's3://key:pw/a'":                                    "BACKUP d TO ?",
 		"SELECT 'never closed":                                           "SELECT ?",
 	} {
 		require.Equal(t, want, sqltext.Masked(statement, sqlparser.ParserOptions{}))

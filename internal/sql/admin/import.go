@@ -116,6 +116,7 @@ func (a *Admin) awaitAll(
 	call *statement.Call, submitted []catalog.Job, cancels func() bool,
 ) (all []catalog.Job, failure error) {
 	for _, job := range submitted {
+		cancels := func() bool { return !job.Attached && cancels() } // an earlier statement's job is not this one's to end
 		ended, err := statement.Await(call, a.Catalog, job.ID, cancels)
 		ended.Attached = job.Attached
 		all = append(all, ended)

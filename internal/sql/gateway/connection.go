@@ -190,9 +190,6 @@ func (c *connection) execute(ctx *sql.Context, stmt Statement, how reply) (err e
 	defer func() { c.unwatch() }() // readFile replaces it
 	started := time.Now()
 	if stmt, err = c.gateway.Resolve(ctx, stmt); err == nil {
-		err = takeTurnBefore(ctx, stmt)
-	}
-	if err == nil {
 		err = stmt.inDatabase(ctx, func() error { return c.spool(ctx.WithQuery(stmt.Text), stmt, how) })
 	}
 	// A stopping node also cuts off the writes that KILL lets finish, so only a read is safe to repeat.

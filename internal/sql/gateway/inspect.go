@@ -71,7 +71,7 @@ func annotate(stmt sqlparser.Statement) error {
 			}
 		case *sqlparser.AliasedTableExpr:
 			if n != nil {
-				return true, backend.Annotate(n, false)
+				return true, backend.Annotate(n, "")
 			}
 		}
 		return true, nil
@@ -85,16 +85,29 @@ func lockTables(from sqlparser.TableExprs, lock *sqlparser.Lock) error {
 	}
 	if strings.Contains(lock.Type, "skip locked") {
 		return fault.NotSupported("SKIP LOCKED")
+	} else if strings.HasSuffix(lock.Type, " nowait") {
+		return fault.NotSupported("NOWAIT")
 	}
 	return sqltree.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		switch n := node.(type) {
 		case *sqlparser.Subquery:
 			return false, nil
 		case *sqlparser.AliasedTableExpr:
-			return false, backend.Annotate(n, true)
+			if len(lock.Tables) > 0 && !isAmong(n, lock.Tables) { // it is checked at COMMIT all the same, but waits for nobody
+				return false, backend.Annotate(n, sqlparser.ShareModeStr)
+			}
+			return false, backend.Annotate(n, lock.Type)
 		}
 		return true, nil
 	}, from)
+}
+
+func isAmong(reference *sqlparser.AliasedTableExpr, names sqlparser.TableNames) bool {
+	known := reference.As
+	if table, ok := reference.Expr.(sqlparser.TableName); ok && known.IsEmpty() {
+		known = table.Name
+	}
+	return slices.ContainsFunc(names, func(name sqlparser.TableName) bool { return strings.EqualFold(name.Name.String(), known.String()) })
 }
 
 // renameVariables also sets the variables that MySQL 8 renamed by their present names, under which they take effect.

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -151,10 +150,6 @@ func (g *Gateway) bind(ctx *sql.Context, p *session.Prepared, values []sqltypes.
 	}
 	stmt.prepared, stmt.Bindings = p, make(map[string]sqlparser.Expr, len(values))
 	for i, value := range values {
-		stmt.boundBytes += value.Len()
-		if stmt.boundBytes <= session.MostPostponedBytes { // the statement may outlive its packet
-			value = sqltypes.MakeTrusted(value.Type(), bytes.Clone(value.Raw()))
-		}
 		stmt.Bindings["v"+strconv.Itoa(i+1)] = sqlexpr.Untyped(sqlexpr.Parameter(value))
 	}
 	return stmt, err

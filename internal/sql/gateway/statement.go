@@ -39,8 +39,6 @@ type Statement struct {
 	Bindings map[string]sqlparser.Expr // the values of its placeholders
 	prepared *session.Prepared         // or nil
 	kept     *session.Tree             // or nil, if prepared is not to keep Parsed
-	// boundBytes is the length of the values in Bindings.
-	boundBytes int
 }
 
 // Run executes a statement in ctx's session, which NewSession made. An autocommit
@@ -62,10 +60,12 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 		return g.load(ctx, stmt, load)
 	} else if create, ok := target.(*ddl.CreateSelect); ok {
 		return g.createAndFill(ctx, stmt, create)
+	} else if kind == session.Sets || isA[*sqlparser.Explain](target) { // either may run a locking read
+		return g.tryInTurn(ctx, stmt, kind)
 	} else if kind != session.Reads && kind != session.Writes {
 		return g.try(ctx, stmt, kind, false)
 	} else if !session.Autocommit(ctx) {
-		return g.tryInTransaction(ctx, stmt, kind)
+		return g.tryInTurn(ctx, stmt, kind)
 	}
 	deadline := time.Now().Add(session.RetryWait(ctx))
 	if (isA[*sqlparser.Delete](target) || writesSelection(target)) && testhook.On("divert-writes") {
@@ -147,9 +147,6 @@ func (g *Gateway) try(ctx *sql.Context, stmt Statement, kind session.Kind, blind
 		sql.IncrementStatusVariable(ctx, "Questions", 1)
 		ctx.ClearWarnings()
 		return types.OkResultSchema, r, r.finish(err)
-	}
-	if query, ok := stmt.Parsed.(*sqlparser.Select); ok && query.Lock != nil && query.Lock.Type == sqlparser.ForUpdateStr {
-		session.Of(ctx).QueueForReads()
 	}
 	if set, ok := stmt.Parsed.(*sqlparser.Set); ok {
 		ctx.ClearWarnings() // the engine would keep them

@@ -24,9 +24,6 @@ type reservation struct {
 // the same again, so an INSERT that meets a duplicate uses up no more than in MySQL.
 func ReserveIDs(ctx *sql.Context, request IDRequest) (uint64, error) {
 	s := Of(ctx)
-	if s.postponed != nil { // before it uses any up
-		return 0, ErrNeedsTurn
-	}
 	if !s.statement.blind && len(s.ids) > 0 && s.ids[0].IDRequest == request {
 		first := s.ids[0].first
 		s.ids = s.ids[1:]

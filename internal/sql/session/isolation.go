@@ -77,6 +77,18 @@ func LockRow(ctx *sql.Context, t *txn.Txn, key []byte) {
 	}
 }
 
+// NoteDuplicate records the row that has kept a write out. Whoever goes on after that counts on the row, as MySQL locks it.
+func NoteDuplicate(ctx *sql.Context, t *txn.Txn, key []byte, ignored bool) {
+	switch {
+	case Of(ctx).statement.alone: // it comes before whoever changes the row
+		t.Watching().Cover(key)
+	case ignored:
+		LockRow(ctx, t, key)
+	default:
+		t.Locking().Cover(key)
+	}
+}
+
 // snapshotPerStatement reports whether the open transaction is READ COMMITTED.
 func (s *Session) snapshotPerStatement() bool {
 	return s.chosen.Isolation != RepeatableRead && s.chosen.Isolation != Serializable

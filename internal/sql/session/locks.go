@@ -34,7 +34,6 @@ func Functions() []sql.Function {
 			if length := utf8.RuneCountInString(lock); err != nil || length == 0 || length > maxLockName {
 				return nil, fault.New(fault.BadInput, "Incorrect user-level lock name '%.100s'", lock).WithCode(erLockName)
 			}
-			Of(ctx).statement.usedNamedLock = true
 			return run(Of(ctx), ctx, strings.ToLower(lock), values[1:])
 		})
 	}
@@ -51,7 +50,7 @@ func Functions() []sql.Function {
 		holder("is_free_lock", func(h catalog.LockHolder) any { return bit(h.Token == "") }),
 		holder("is_used_lock", func(h catalog.LockHolder) any { return ifHeld(h, uint64(h.Connection)) }),
 		sqlexpr.Command("release_all_locks", 0, func(ctx *sql.Context, _ []any) (any, error) {
-			Of(ctx).statement.usedNamedLock = true
+			Of(ctx).statement.irrevocable = true
 			return Of(ctx).releaseLocks(), nil
 		}),
 	}
@@ -106,6 +105,7 @@ func (s *Session) releaseLock(ctx *sql.Context, name string, _ []any) (any, erro
 		return ifHeld(holder, bit(false)), err
 	}
 	s.releaseOnce(name)
+	s.statement.irrevocable = true
 	return bit(true), nil
 }
 

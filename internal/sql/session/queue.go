@@ -12,9 +12,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/rowqueue"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
 
 // A statement queues for up to mostQueuedAtOnce rows, and a transaction for up to mostQueued. One that changes
@@ -36,7 +37,6 @@ type places struct {
 	acrossTries bool
 	// committed is the transaction's commit timestamp, once it has one.
 	committed mvcc.Timestamp
-	tip       *rowqueue.Tip
 	// contested is the key of the statement that waited longest, and waited is how long.
 	contested []byte
 	waited    time.Duration
@@ -44,23 +44,26 @@ type places struct {
 
 // NoteRow records the key of a stored row that the statement changes or locks.
 func (s *Session) NoteRow(key []byte) {
-	if len(s.noted) == 0 {
-		s.firstNoted = bytes.Clone(key)
-	}
 	if len(s.noted) <= mostQueuedAtOnce {
-		s.noted = append(s.noted, rowOf(key))
+		s.noted = append(s.noted, bytes.Clone(key))
 	}
 }
 
 func rowOf(key []byte) rowqueue.Row { return rowqueue.Row(xxh3.Hash(key)) }
 
-// QueueForReads has the statement queue for the keys that it looks up, as FOR UPDATE asks.
-func (s *Session) QueueForReads() { s.statement.queuesForReads = true }
+// QueueForReads has the statement queue for the keys that it looks up in a table, as FOR UPDATE asks.
+func (s *Session) QueueForReads(table schema.TableID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !slices.Contains(s.statement.queuesFor, table) {
+		s.statement.queuesFor = append(s.statement.queuesFor, table)
+	}
+}
 
 // NoteSending records that the client is getting the statement's rows, so that it cannot run again.
 func (s *Session) NoteSending() {
 	s.account.SentRows()
-	s.statement.sending = true
+	s.statement.irrevocable = true
 }
 
 // queue follows a statement of a lasting transaction. It waits for the earlier writers of the statement's rows,
@@ -70,26 +73,27 @@ func (s *Session) queue(ctx *sql.Context, ended *statement) error {
 	if t == nil || !s.lasting || s.places.givenUp || !t.MayCatchUp() {
 		return nil
 	}
-	if ended.queuesForReads {
+	if ended.queuesFor != nil {
 		for _, key := range t.FetchedKeys() {
-			s.NoteRow([]byte(key))
+			if slices.Contains(ended.queuesFor, codec.TableOf([]byte(key))) {
+				s.NoteRow([]byte(key))
+			}
 		}
 	}
 	if len(s.noted) == 0 { // a KILL must not fail a statement that has settled, such as RELEASE SAVEPOINT
 		return nil
 	}
-	outcome := s.take(ctx, s.notedRows(), s.origin.mayPostpone && s.plainAnswer)
+	outcome := s.take(ctx)
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case outcome.Deadlock:
 		return errDeadlock
-	case outcome.Crowded:
-		s.postponed = &postponed{start: ended.start, readAt: t.ReadAt(), rows: s.notedRows(), contested: s.firstNoted}
-		return nil
 	case outcome.LastCommit <= t.ReadAt():
 		return nil
-	case !ended.sending && t.CatchUp(ctx, outcome.LastCommit) == nil:
+	case outcome.SureCommit <= t.ReadAt() && !t.HasChanged(ctx, s.noted, outcome.LastCommit):
+		return ctx.Err()
+	case !ended.irrevocable && t.CatchUp(ctx, outcome.LastCommit) == nil:
 		s.caughtUp = true
 		return ErrOvertaken
 	}
@@ -108,32 +112,27 @@ func AwaitRows(ctx *sql.Context) {
 	s := Of(ctx)
 	if !s.places.acrossTries {
 		s.places.acrossTries = true
-		if s.take(ctx, s.notedRows(), false).Deadlock {
+		if s.take(ctx).Deadlock {
 			s.LeaveQueues()
 		}
 	}
 }
 
-// notedRows are in one order, so that two statements never deadlock.
-func (s *Session) notedRows() []rowqueue.Row { return slices.Sorted(slices.Values(s.noted)) }
-
-// take waits for those of some rows that the transaction lacks, in their order.
-func (s *Session) take(ctx *sql.Context, wanted []rowqueue.Row, unlessCrowded bool) rowqueue.Outcome {
-	if len(wanted) > mostQueuedAtOnce || len(s.places.rows)+len(wanted) > mostQueued {
+// take waits for the noted rows that the transaction lacks.
+func (s *Session) take(ctx *sql.Context) rowqueue.Outcome {
+	if len(s.noted) > mostQueuedAtOnce || len(s.places.rows)+len(s.noted) > mostQueued {
 		return rowqueue.Outcome{}
 	}
 	var rows []rowqueue.Row
-	for _, row := range wanted {
-		if !slices.Contains(rows, row) && !slices.Contains(s.places.rows, row) {
+	for _, key := range s.noted {
+		if row := rowOf(key); !slices.Contains(rows, row) && !slices.Contains(s.places.rows, row) {
 			rows = append(rows, row)
 		}
 	}
 	if len(rows) == 0 {
 		return rowqueue.Outcome{}
 	}
-	if unlessCrowded && testhook.On("crowded-rows") {
-		return rowqueue.Outcome{Crowded: true}
-	}
+	slices.Sort(rows) // so that two statements never deadlock
 	if s.places.rows == nil {
 		s.places.owner = rowqueue.Owner(rand.Uint64())
 	}
@@ -143,13 +142,10 @@ func (s *Session) take(ctx *sql.Context, wanted []rowqueue.Row, unlessCrowded bo
 	s.account.SetIdle(true)
 	defer s.account.SetIdle(false)
 	began := time.Now()
-	request := rowqueue.Request{Owner: s.places.owner, Rows: rows, UnlessCrowded: unlessCrowded}
+	request := rowqueue.Request{Owner: s.places.owner, Rows: rows}
 	outcome := s.catalog.TakeRows(limited, request)
-	if outcome.Crowded {
-		s.places.rows = s.places.rows[:len(s.places.rows)-len(rows)]
-	}
 	if waited := time.Since(began); waited > s.places.waited {
-		s.places.contested, s.places.waited = s.firstNoted, waited
+		s.places.contested, s.places.waited = s.noted[0], waited
 	}
 	return outcome
 }
@@ -157,7 +153,7 @@ func (s *Session) take(ctx *sql.Context, wanted []rowqueue.Row, unlessCrowded bo
 // LeaveQueues passes the session's rows to their next writers.
 func (s *Session) LeaveQueues() {
 	if p := s.places; p.rows != nil {
-		s.catalog.LeaveRows(rowqueue.Departure{Owner: p.owner, Rows: p.rows, Commit: p.committed, Tip: p.tip})
+		s.catalog.LeaveRows(rowqueue.Departure{Owner: p.owner, Rows: p.rows, Commit: p.committed})
 	}
 	s.places = places{}
 }

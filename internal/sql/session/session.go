@@ -17,7 +17,6 @@ import (
 
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/rowqueue"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/storage/txn"
@@ -56,13 +55,11 @@ type Session struct {
 	statement statement
 	origin    origin
 	undone    bool
-	// plainAnswer is onlyCounts of the latest try.
-	plainAnswer bool
-	// noted has the rows that NoteRow was given in the latest try.
-	noted []rowqueue.Row
-	// firstNoted is the key of the first of those.
-	firstNoted []byte
-	places     places
+	// overwritten has what the user variables held before the latest try assigned them.
+	overwritten map[string]assignment
+	// noted has the keys that NoteRow was given in the latest try.
+	noted  [][]byte
+	places places
 	// caughtUp says that the latest try has left a snapshot that is new enough for the next.
 	caughtUp bool
 	// next is what SET TRANSACTION chose for the transaction to come.

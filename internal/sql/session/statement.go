@@ -1,10 +1,13 @@
 package session
 
 import (
+	"errors"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/txn"
 )
 
@@ -18,8 +21,10 @@ type statement struct {
 	began  bool // the transaction's snapshot was taken by this statement
 	fresh  bool // the snapshot is as new as the statement needs
 	locked bool
-	// queuesForReads and sending are set by QueueForReads and NoteSending.
-	queuesForReads, sending bool
+	// queuesFor has the tables that QueueForReads was given.
+	queuesFor []schema.TableID
+	// irrevocable is set once the statement has sent rows or freed a named lock, so that it cannot run again.
+	irrevocable bool
 	// fixed is set once the statement has used the snapshot for more than the names in it.
 	fixed bool
 	// committed is set once the statement has committed the transaction that was open before it.
@@ -34,8 +39,6 @@ type statement struct {
 	insertID uint64
 	// setInsertID is set by LAST_INSERT_ID(value).
 	setInsertID bool
-	// usedNamedLock is set by GET_LOCK and its kin.
-	usedNamedLock bool
 	// view stands for the snapshot of a statement that commits first, and may then wait for hours.
 	view *catalog.View
 	// assignments are a SET's, and forNext names those that are for the next transaction alone.
@@ -48,7 +51,6 @@ type origin struct {
 	next                          Characteristics
 	rowCount, foundRows, insertID int64
 	warnings                      uint16
-	mayPostpone                   bool
 }
 
 // NewStatement comes before a statement's first try.
@@ -58,7 +60,7 @@ func (s *Session) NewStatement() {
 		next: s.next, rowCount: info.RowCount.Load(), foundRows: info.FoundRows.Load(),
 		insertID: info.LastInsertId.Load(), warnings: s.listedWarnings(),
 	}
-	s.ids, s.usedIDs, s.taken, s.caughtUp = nil, nil, nil, false
+	s.ids, s.usedIDs, s.taken, s.overwritten, s.caughtUp = nil, nil, nil, nil, false
 }
 
 // StartStatement begins a try, which sees no trace of an earlier one. FinishStatement must follow, even after an error.
@@ -68,10 +70,9 @@ func StartStatement(ctx *sql.Context, kind Kind) error {
 	info.RowCount.Store(s.origin.rowCount)
 	info.FoundRows.Store(s.origin.foundRows)
 	info.LastInsertId.Store(s.origin.insertID)
-	s.giveBackLocks()
-	if s.postponed != nil && !s.origin.mayPostpone { // it may show the client what those have written
-		s.postponed = nil
-		s.giveUpWaiting()
+	if !kind.CommitsFirst() { // a job may commit the work of the try before it
+		s.giveBackLocks()
+		s.restoreVariables(ctx)
 	}
 	s.mark(ctx, kind)
 	s.statement.fresh, s.caughtUp = s.caughtUp, false
@@ -97,7 +98,7 @@ func (s *Session) mark(ctx *sql.Context, kind Kind) {
 	if s.txn != nil {
 		s.statement.start = s.txn.Savepoint()
 	}
-	if s.txn != nil && s.postponed == nil {
+	if s.txn != nil {
 		s.txn.NextStatement()
 	}
 }
@@ -133,13 +134,13 @@ func FinishStatement(ctx *sql.Context, err error) error {
 	} else if err == nil && !ended.settled {
 		err = ctx.Err() // the engine may report a killed statement as complete
 	}
-	s.plainAnswer = s.onlyCounts(&ended)
-	if s.postponed != nil {
-		err = s.postponeToo(ctx, sql.UnwrapError(err))
-	} else if err == nil {
+	if s.txn != nil && (ended.kind == Reads || ended.kind == Joins) {
+		s.txn.NoteQuery()
+	}
+	if err == nil {
 		err = s.queue(ctx, &ended)
 	}
-	err, s.locked = sql.UnwrapError(err), s.locked || ended.locked
+	err, s.locked = sql.UnwrapError(err), s.locked || ended.locked && !errors.Is(err, ErrOvertaken)
 
 	// Under READ COMMITTED, the row of a rival that has beaten this transaction shows as a duplicate.
 	if fault.Is(err, fault.Duplicate) && s.txn != nil && s.txn.Moving {
@@ -162,6 +163,9 @@ func FinishStatement(ctx *sql.Context, err error) error {
 	if err != nil {
 		if ctx.Err() != nil {
 			s.giveBackLocks()
+		}
+		if ctx.Err() != nil || Conflicts(err) || errors.Is(err, ErrOvertaken) { // what it read may never have been its to read
+			s.restoreVariables(ctx)
 		}
 		return err
 	}
@@ -199,21 +203,6 @@ func Conflicts(err error) bool {
 // Undone reports whether the last statement's failure took earlier statements with it. The client must then get that very error.
 func (s *Session) Undone() bool { return s.undone }
 
-// Peek runs a look at the catalog, such as a prepare, that must not fix the snapshot of a later transaction.
-func Peek(ctx *sql.Context, look func() error) error {
-	s := Of(ctx)
-	defer s.releaseUnused()
-	s.mark(ctx, Reads)
-	err := look()
-	ended := s.statement
-	s.statement, ended.fixed = statement{}, false
-	if ended.failure != nil {
-		err = ended.failure
-	}
-	s.conclude(&ended, sql.UnwrapError(err))
-	return err
-}
-
 func (s *Session) dropSnapshot() {
 	s.txn.Rollback()
 	if s.txn = nil; !s.explicit {
@@ -235,4 +224,28 @@ func Local[T any](ctx *sql.Context, key any, create func() T) T {
 	value := create()
 	s.statement.locals[key] = value
 	return value
+}
+
+// Peek runs a look at the catalog, such as a prepare. That neither fixes the snapshot of a later transaction, nor moves
+// or ends the open one: drivers pass over its errors, and their programs would go on in half a transaction.
+func Peek(ctx *sql.Context, look func() error) error {
+	s := Of(ctx)
+	defer s.releaseUnused()
+	open, next := s.transaction, s.next
+	if s.txn != nil && s.snapshotPerStatement() {
+		s.txn = nil
+	}
+	s.mark(ctx, Reads)
+	err := look()
+	if s.statement.failure != nil {
+		err = s.statement.failure
+	}
+	if s.statement.began {
+		s.txn.Rollback()
+	}
+	s.statement, s.transaction, s.next = statement{}, open, next
+	if Conflicts(sql.UnwrapError(err)) { // which would say that all was rolled back
+		return fault.New(fault.Unavailable, "the statement cannot be looked at now: %v", err)
+	}
+	return err
 }

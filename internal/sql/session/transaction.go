@@ -23,7 +23,6 @@ type transaction struct {
 	// chosen is fixed when the transaction opens.
 	chosen     Characteristics
 	savepoints []savepoint
-	postponed  *postponed // or nil
 }
 
 type savepoint struct {
@@ -92,7 +91,7 @@ func Commit(ctx *sql.Context) error {
 	s := Of(ctx)
 	t := s.txn
 	// With no write and no lock that outlasts its statement, it takes its place in the order at its snapshot.
-	if t == nil || t.Size() == 0 && !t.Presumes() && (!s.locked || !s.lasting) {
+	if t == nil || t.Size() == 0 && (!s.locked || !s.lasting) {
 		s.Rollback()
 		return nil
 	}
@@ -102,12 +101,8 @@ func Commit(ctx *sql.Context) error {
 	// Whoever takes a named lock after this check reads at a later time than the commit's.
 	t.BeforeDecision(s.checkLocks)
 	// The next writer gets ready meanwhile. Its read waits at the shard, which is the first to know the decision.
-	tip := s.places.tipFrom(t)
 	t.BeforeDecision(func(context.Context) error {
-		if tip != nil {
-			tip.Commit = t.Stamp()
-		}
-		s.places.committed, s.places.tip = t.Stamp(), tip
+		s.places.committed = t.Stamp()
 		s.LeaveQueues()
 		return nil
 	})

@@ -39,11 +39,42 @@ func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, typ 
 	if err := s.reserveVariable(ctx, a); err != nil {
 		return err
 	} else if s.statement.kind != Sets {
+		if err := s.noteOverwritten(ctx, strings.ToLower(name)); err != nil {
+			return err
+		}
 		s.keepVariable(a)
 		return s.BaseSession.SetUserVariable(ctx, name, value, typ)
 	}
 	s.statement.assignments = append(s.statement.assignments, a)
 	return nil
+}
+
+// noteOverwritten keeps the value that a variable had before the try, and reserves the memory to give it back.
+func (s *Session) noteOverwritten(ctx *sql.Context, name string) error {
+	if _, noted := s.overwritten[name]; noted {
+		return nil
+	}
+	typ, value, err := s.GetUserVariable(ctx, name)
+	if err != nil {
+		return err
+	}
+	if s.overwritten == nil {
+		s.overwritten = map[string]assignment{}
+	}
+	s.overwritten[name] = assignment{name, value, true, typ}
+	key, _ := s.growth(s.overwritten[name])
+	return Reserve(ctx, s.variables[key])
+}
+
+// restoreVariables undoes the assignments of a try that does not count.
+func (s *Session) restoreVariables(ctx *sql.Context) {
+	for _, a := range s.overwritten {
+		if _, bytes := s.growth(a); int64(bytes) <= s.reserved.Load() || Reserve(ctx, bytes) == nil {
+			s.keepVariable(a)
+		}
+		_ = s.BaseSession.SetUserVariable(ctx, a.name, a.value, a.typ) // it only stores
+	}
+	s.overwritten = nil
 }
 
 // SetSessionVariable implements sql.Session.

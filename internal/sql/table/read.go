@@ -35,6 +35,8 @@ type Table struct {
 	Txn   *txn.Txn
 	// Hold, if set, is told how many bytes a scan is about to keep in memory, and may refuse.
 	Hold func(bytes int) error
+	// LocksRows has a lookup fetch its rows even if an index has the columns, since their keys name the locks.
+	LocksRows bool
 }
 
 // Span is a range of an index on every shard: keys without their prefix.
@@ -136,7 +138,7 @@ func (t Table) Open(read Read) *Rows {
 	}
 	r := &Rows{table: t, read: read, lookup: t.Txn.Lookup(keys)}
 	r.batch = min(firstBatch, fitting(longestOf(t.Codec.Schema)))
-	r.covered = Covers(t.Codec, read.Index, read.Want)
+	r.covered = Covers(t.Codec, read.Index, read.Want) && (read.Index == 0 || len(keys) == 0 || !t.LocksRows)
 	if !r.covered {
 		read.Filter = nil
 	}

@@ -214,12 +214,12 @@ func TestABlindInsertPassesALoadButNoNewDefinition(t *testing.T) {
 	c.holds("00000=spare", "00001=blind", "00002=loaded", "00003=loaded")
 }
 
+// The nodes of 0.6.0 send such prewrites, and their logs hold them.
 func TestAPresumedVersionMustHaveBeenCommitted(t *testing.T) {
 	c, ctx := startCluster(t), t.Context()
-	for n, test := range []struct{ commits, overwritten, writes, succeeds bool }{
-		{commits: true, writes: true, succeeds: true},
-		{commits: false, writes: true},
-		{commits: true, overwritten: true, writes: true},
+	for n, test := range []struct{ commits, overwritten, succeeds bool }{
+		{commits: true, succeeds: true},
+		{commits: true, overwritten: true},
 		{commits: false},
 	} {
 		require.NoError(t, c.put("old", n))
@@ -238,17 +238,15 @@ func TestAPresumedVersionMustHaveBeenCommitted(t *testing.T) {
 		}
 
 		next := c.begin()
-		next.Prefetch(ctx, nil)
-		next.Presume(c.key(n), stamp, txn.Item{Value: []byte("holder"), Found: true})
-		value, _, err := next.Get(ctx, c.key(n))
+		require.NoError(t, next.Put(c.key(n), []byte("holder+")))
+		p, err := next.Finish()
 		require.NoError(t, err)
-		copied := c.key(100)
-		if test.writes {
-			copied = c.key(n)
-		}
-		require.NoError(t, next.Put(copied, []byte(string(value)+"+")))
-		err = next.Commit(ctx)
+		prewrite := p.Prewrites()[0]
+		prewrite.Command.Prewrite.Follows = &shard.KeyVersion{Key: c.key(n), Commit: stamp}
+		_, err = c.remote.Propose(ctx, prewrite)
+		_, cleanupErr := c.remote.Propose(ctx, p.Cleanup()[0])
+		require.NoError(t, cleanupErr)
 		require.Equal(t, !test.succeeds, fault.Is(err, fault.Conflict), "%+v: %v", test, err)
 	}
-	c.holds("00000=holder+", "00001=old", "00002=other", "00003=old")
+	c.holds("00000=holder", "00001=other", "00002=old")
 }

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog"
@@ -150,9 +149,6 @@ func (t *Txn) Finish() (*Protocol, error) {
 	if !wasOpen {
 		return nil, errEnded
 	}
-	if t.presumed != nil && writes.get(t.presumed.Key) == nil {
-		return nil, fault.New(fault.Conflict, "the transaction has read a row that was still being committed")
-	}
 	mutations, readAt := writes.all()
 	if len(mutations) == 0 {
 		return nil, nil
@@ -161,7 +157,7 @@ func (t *Txn) Finish() (*Protocol, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.blind, p.background, p.passed, p.follows = t.blind, t.background, t.passed, t.presumed
+	p.blind, p.background, p.passed = t.blind, t.background, t.passed
 	if t.primaryKey != nil {
 		p.txn.Primary = codec.ShardOf(t.primaryKey)
 	}

@@ -7,10 +7,9 @@ import (
 	"sync"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/storage/shard"
-	"bulkhead/internal/storage/store/remote"
 )
 
 // mostTracked is how many keys a transaction may have read and still catch up.
@@ -21,6 +20,8 @@ type readSet struct {
 	keys map[string]bool
 	// unbounded is set once they have read more than keys says, such as a range.
 	unbounded bool
+	// definitions is set if they may have shown the schema.
+	definitions bool
 }
 
 func (r *readSet) add(key string) {
@@ -70,7 +71,19 @@ func (t *Txn) NextStatement() {
 		r.earlier.add(key)
 	}
 	r.earlier.unbounded = r.earlier.unbounded || r.running.unbounded
+	r.earlier.definitions = r.earlier.definitions || r.running.definitions
 	r.running = readSet{}
+	t.locked.settle()
+	t.watched.settle()
+}
+
+// NoteQuery follows a statement that shows something. If it has looked up no key, that may have been the schema.
+func (t *Txn) NoteQuery() {
+	if r := t.tracked; r != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.running.definitions = len(r.running.keys) == 0
+	}
 }
 
 // FetchedKeys returns those that the running statement has looked up, whether or not they exist.
@@ -95,7 +108,7 @@ func (t *Txn) CatchUp(ctx context.Context, commit mvcc.Timestamp) error {
 		return err
 	}
 	if !t.Moving {
-		if err := t.checkEarlierReads(ctx, at, TablesOf(view)); err != nil {
+		if err := t.checkEarlierReads(ctx, at, view); err != nil {
 			return err
 		}
 	}
@@ -104,28 +117,78 @@ func (t *Txn) CatchUp(ctx context.Context, commit mvcc.Timestamp) error {
 		return err
 	}
 	t.tracked.running = readSet{}
-	t.locked.renew(was, at, TablesOf(view))
-	t.watched.renew(was, at, TablesOf(view))
+	for _, recorded := range []*reads{t.locked, t.watched} {
+		if recorded.forgetRunning(); !t.Moving {
+			recorded.renew(was, at, TablesOf(view))
+		}
+	}
 	return nil
 }
 
-func (t *Txn) checkEarlierReads(ctx context.Context, at mvcc.Timestamp, tables Tables) error {
+func (t *Txn) checkEarlierReads(ctx context.Context, at mvcc.Timestamp, view *catalog.View) error {
 	if !t.MayCatchUp() {
 		return fault.New(fault.Conflict, "the transaction has read too much to check it again")
+	} else if t.tracked.earlier.definitions && view.Defined != t.view.Defined {
+		return fault.New(fault.Conflict, "the schema has changed since the transaction looked at it")
 	}
-	var earlier reads
+	var keys [][]byte
 	for key := range t.tracked.earlier.keys {
-		table := TablesOf(t.view)(codec.TableOf([]byte(key)))
-		earlier.addKey(table, table.Snapshot(t.readAt), []byte(key))
+		keys = append(keys, []byte(key))
 	}
-	validation, err := earlier.validation(t.start, at, tables)
+	return t.checkKeys(ctx, keys, at, view)
+}
+
+// HasChanged reports whether one of some keys is known to be different in a snapshot with a later commit.
+func (t *Txn) HasChanged(ctx context.Context, keys [][]byte, commit mvcc.Timestamp) bool {
+	at, view, err := t.client.catalog.AtLeast(ctx, commit)
+	if err != nil || slices.ContainsFunc(keys, func(key []byte) bool {
+		return unchanged(TablesOf(t.view)(codec.TableOf(key)), TablesOf(view)(codec.TableOf(key))) != nil
+	}) {
+		return false
+	}
+	return fault.Is(t.checkKeys(ctx, keys, at, view), fault.Conflict)
+}
+
+// checkKeys fails unless some keys hold the same in a later snapshot.
+func (t *Txn) checkKeys(ctx context.Context, keys [][]byte, at mvcc.Timestamp, view *catalog.View) error {
+	var read reads
+	for _, key := range keys {
+		table := TablesOf(t.view)(codec.TableOf(key))
+		read.addKey(table, table.Snapshot(t.readAt), key)
+	}
+	validation, err := read.validation(t.start, at, TablesOf(view))
 	if err != nil {
 		return err
 	}
 	return t.client.shards.Validate(ctx, validation)
 }
 
-// renew dates the reads of one snapshot at a later one. Each must be known to give the same there, or be about to be repeated.
+// settle ends the reads that forgetRunning may take back.
+func (r *reads) settle() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, of := range r.tables {
+		of.runningKeys, of.earlierRanges, of.earlierSize = nil, len(of.ranges), of.size
+	}
+}
+
+// forgetRunning takes back the running statement's reads, unless they have become one with earlier reads of a whole table.
+func (r *reads) forgetRunning() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for id, of := range r.tables {
+		if of.earlierSize == 0 {
+			delete(r.tables, id)
+		} else if of.size <= mostRemembered {
+			for _, key := range of.runningKeys {
+				delete(of.keys, key)
+			}
+			of.runningKeys, of.ranges, of.size = nil, of.ranges[:of.earlierRanges], of.earlierSize
+		}
+	}
+}
+
+// renew dates the reads of one snapshot at a later one. Each must be known to give the same there.
 func (r *reads) renew(was, at mvcc.Timestamp, tables Tables) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -148,58 +211,4 @@ func (r *reads) renew(was, at mvcc.Timestamp, tables Tables) {
 			read.snapshot = renewed(read.snapshot)
 		}
 	}
-}
-
-// mostPrefetched bounds the memory of Prefetch.
-const mostPrefetched = 16
-
-// prefetched is what some keys hold in one snapshot.
-type prefetched struct {
-	at    mvcc.Timestamp
-	items map[string]Item
-}
-
-// Prefetch reads together the keys that some statements are about to read in turn. It leaves any error to them.
-// It must not run beside other calls.
-func (t *Txn) Prefetch(ctx context.Context, names []string) {
-	var keys [][]byte
-	for _, name := range names[:min(len(names), mostPrefetched)] {
-		keys = append(keys, []byte(name))
-	}
-	untracked := *t
-	untracked.tracked = nil
-	items, err := untracked.getBeside(ctx, keys, make([]*write, len(keys)), nil)
-	if err != nil {
-		return
-	}
-	t.prefetched = prefetched{t.readAt, map[string]Item{}}
-	for i, item := range items {
-		if len(item.Value) <= longestKept {
-			t.prefetched.items[names[i]] = item
-		}
-	}
-}
-
-// Presume follows Prefetch, and has a key read as a commit in the snapshot wrote it, though that may yet fail.
-// Commit then succeeds only if that one has, and if this transaction writes the key too. Nothing that it
-// reads may be shown to anybody before then.
-func (t *Txn) Presume(key []byte, commit mvcc.Timestamp, item Item) {
-	if t.prefetched.at == t.readAt && commit <= t.readAt {
-		t.prefetched.items[string(key)], t.presumed = item, &shard.KeyVersion{Key: key, Commit: commit}
-	}
-}
-
-// Presumes reports whether the transaction must go through Commit, even if it has written nothing.
-func (t *Txn) Presumes() bool { return t.presumed != nil }
-
-// find returns nil unless it has all the keys.
-func (p prefetched) find(keys []remote.Key) (items []Item) {
-	for _, key := range keys {
-		item, found := p.items[string(key.Key)]
-		if !found || key.Snapshot.At != p.at {
-			return nil
-		}
-		items = append(items, item)
-	}
-	return items
 }

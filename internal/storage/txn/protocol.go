@@ -39,9 +39,8 @@ type Protocol struct {
 	shards    []int
 	began     map[schema.TableID]*schema.Table
 	// passed has the loads that the transaction's earlier snapshots saw, the oldest first.
-	passed  []passedLoad
-	blind   bool
-	follows *shard.KeyVersion
+	passed []passedLoad
+	blind  bool
 	// proposed is set once a decision to commit may have reached the primary.
 	proposed   bool
 	outcome    shard.Outcome
@@ -124,7 +123,6 @@ func (p *Protocol) Prewrites() []remote.Proposal {
 				size += sizeOf(&rest[n])
 			}
 			prewrite := &shard.Prewrite{Txn: p.txn, LastLoad: lastLoad, Mutations: rest[:n], Vacant: p.blind, ReadAt: id.readAt, Unfinished: unfinished}
-			prewrite.Follows = p.follows
 			proposals, rest = append(proposals, remote.Proposal{Shard: id.shard, Command: shard.Command{Prewrite: prewrite, Background: p.background}}), rest[n:]
 		}
 	}

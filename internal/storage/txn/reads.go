@@ -74,6 +74,9 @@ type tableReads struct {
 	size   int
 	// partial is set once CoverAlone has left keys out.
 	partial bool
+	// These tell the running statement's reads from the earlier ones.
+	runningKeys                []string
+	earlierRanges, earlierSize int
 }
 
 // rangeRead is written by its iterator alone, which ends before the commit.
@@ -109,7 +112,8 @@ func (r *reads) addKey(table *schema.Table, snapshot mvcc.Snapshot, key []byte) 
 		return
 	}
 	if of := r.room(table, snapshot, len(key)+readOverhead); of != nil {
-		of.keys[string(key)] = snapshot
+		name := string(key)
+		of.keys[name], of.runningKeys = snapshot, append(of.runningKeys, name)
 	}
 }
 

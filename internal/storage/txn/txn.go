@@ -68,8 +68,7 @@ type Txn struct {
 	// recording is where this handle's reads go: locked after Locking, watched after Watching, or nil.
 	recording, locked, watched *reads
 	// last is the latest key that was fetched alone. A write reads its row once to find it, and again to change it.
-	last       *atomic.Pointer[fetched]
-	prefetched prefetched
+	last *atomic.Pointer[fetched]
 	// tracked is nil without TrackReads.
 	tracked *tracker
 	*progress
@@ -88,8 +87,6 @@ type progress struct {
 	mu     sync.Mutex
 	writes buffer
 	ended  bool
-	// presumed is set by Presume.
-	presumed *shard.KeyVersion
 	// passed is as in Protocol.
 	passed []passedLoad
 	// unstampedSteps and lastSteps are what BeforeStamp and BeforeDecision were given.
@@ -253,9 +250,6 @@ func (t *Txn) fetch(ctx context.Context, keys []remote.Key) ([]Item, error) {
 	if last := t.last.Load(); len(keys) == 1 && last != nil && last.at == t.readAt && last.key == string(keys[0].Key) {
 		return []Item{last.item}, nil
 	}
-	if items := t.prefetched.find(keys); items != nil {
-		return items, nil
-	}
 	items, err := t.stored.Get(ctx, keys)
 	if err == nil && len(keys) == 1 && keys[0].Fields == nil && len(items[0].Value) <= longestKept {
 		t.last.Store(&fetched{string(keys[0].Key), t.readAt, items[0]})
@@ -297,16 +291,6 @@ func (t *Txn) WroteKey(key []byte) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.writes.get(key) != nil
-}
-
-// Written returns what the transaction has put or deleted under a key.
-func (t *Txn) Written(key []byte) (_ Item, ok bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if own := t.writes.get(key); own != nil {
-		return Item{Value: own.Value, Found: own.Op == shard.Put}, true
-	}
-	return Item{}, false
 }
 
 // Size is about how much memory the transaction's writes take.

@@ -71,10 +71,7 @@ func AwaitLock(tx *kv.Tx, r LockRequest, me LockHolder, now time.Time) (LockAtte
 	}
 	if (ahead == 0 || last == me) && TakeLock(tx, r.Name, me) {
 		EndWait(tx, r)
-		if last.Token == "" || last.Token == me.Token {
-			return LockAttempt{Taken: true}, nil
-		}
-		return LockAttempt{Taken: true}, abortJobsUnder(tx, r.Name, last, now)
+		return LockAttempt{Taken: true}, abortJobsUnder(tx, r.Name, me.Token, now)
 	}
 	if _, withdrawn := receipt(tx, r.Token); withdrawn || !r.Waits {
 		return LockAttempt{}, nil
@@ -120,18 +117,20 @@ func noteWait(tx *kv.Tx, r LockRequest) error {
 	return nil
 }
 
-// abortJobsUnder ends the jobs that a connection awaits under a lock which is taken from it, so that none publishes
-// under the next holder. If its node has restarted, the connection has ended, and a job outlives that.
-func abortJobsUnder(tx *kv.Tx, name string, loser LockHolder, now time.Time) error {
-	var node placement.Node
-	if tx.Get(topology.NodeKey(loser.Lease.Node), &node); node.Incarnation != loser.Lease.Incarnation {
-		return nil
-	}
-	for _, listed := range kv.List[Job](tx, activePrefix) {
-		if listed.Ended() || listed.Access.Detached || listed.Access.Locks[name] != loser.Token {
+// abortJobsUnder ends the jobs that a lock's earlier holders began, however they lost it, so that none publishes under
+// the next holder. None can appear meanwhile, since a job is submitted only while its locks are held.
+func abortJobsUnder(tx *kv.Tx, name, taker string, now time.Time) error {
+	for _, entry := range tx.Peek(activePrefix) {
+		var listed Job
+		tx.Decode(entry, &listed)
+		token, held := listed.Access.Locks[name]
+		if !held || token == taker || listed.Access.Detached || listed.Dormant {
 			continue
 		}
-		cause := fault.New(fault.Unavailable, "the job's connection lost the lock '%s' while its node was out of touch", name)
+		if job, found := activeJob(tx, listed.ID); !found || job.Ended() { // it may have ended with a partner
+			continue
+		}
+		cause := fault.New(fault.Unavailable, "the job's connection lost the lock '%s', and another has taken it", name)
 		if err := Abort(tx, listed.Hold(), cause, now); err != nil {
 			return err
 		}

@@ -18,9 +18,7 @@ const (
 	Lapse = 2 * time.Second
 	// pollTime is the longest that one request waits. It is short of the time after which a caller tries another meta.
 	pollTime = 250 * time.Millisecond
-	// crowd is how many transactions make a queue long, with its holder.
-	crowd = 4
-	// commitSlots keeps it rare that two rows share one, which makes a statement run again for nothing.
+	// commitSlots keeps it rare that two rows share one, which costs a statement a look at the shards.
 	commitSlots = 1 << 16
 )
 
@@ -34,25 +32,15 @@ type Owner uint64
 type Request struct {
 	Owner Owner
 	Rows  []Row
-	// UnlessCrowded takes none of them if one has a long queue. The owner then asks again later.
-	UnlessCrowded bool `cbor:",omitempty"`
 }
 
 // Outcome is the answer to a Request. If none of its flags is set, the owner is still in a queue.
 type Outcome struct {
-	Held, Deadlock, Crowded bool
-	// LastCommit is when an earlier holder of any of the rows last committed.
+	Held, Deadlock bool
+	// No earlier holder of any of the rows has committed after LastCommit, which may be the commit of another row.
 	LastCommit mvcc.Timestamp
-	// Tip is the last that an earlier holder has passed to the owner, or nil.
-	Tip *Tip `cbor:",omitempty"`
-}
-
-// Tip is the version that a row will have, if the commit of its last holder succeeds.
-type Tip struct {
-	Row    Row
-	Commit mvcc.Timestamp
-	Value  []byte
-	Found  bool
+	// SureCommit is the latest commit that is known to be such a holder's, or 0.
+	SureCommit mvcc.Timestamp `cbor:",omitempty"`
 }
 
 // Departure ends a transaction. It names the rows again, since the transaction may have lost its places.
@@ -61,7 +49,6 @@ type Departure struct {
 	Rows  []Row
 	// Commit is 0 after a rollback.
 	Commit mvcc.Timestamp
-	Tip    *Tip `cbor:",omitempty"`
 }
 
 // Queues has a queue for each row that is held. Its zero value is empty, and it is safe for concurrent use.
@@ -70,7 +57,13 @@ type Queues struct {
 	// rows has each row's holder, and then its waiters.
 	rows      map[Row][]*transaction
 	owners    map[Owner]*transaction
-	committed [commitSlots]mvcc.Timestamp
+	committed [commitSlots]commit
+}
+
+// commit is the latest among those of the rows that share a slot.
+type commit struct {
+	row Row
+	at  mvcc.Timestamp
 }
 
 type transaction struct {
@@ -80,7 +73,6 @@ type transaction struct {
 	awaited Row
 	granted chan struct{}
 	lapse   *time.Timer
-	tip     *Tip
 }
 
 // Take returns once the owner holds all the rows, or would wait for itself, or has waited for a moment.
@@ -105,11 +97,6 @@ func (q *Queues) advance(r Request) (outcome Outcome, granted <-chan struct{}) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	t := q.renew(r.Owner)
-	crowded := func(row Row) bool { return len(q.rows[row]) >= crowd }
-	joined := func(row Row) bool { return slices.Contains(q.rows[row], t) }
-	if r.UnlessCrowded && slices.ContainsFunc(r.Rows, crowded) && !slices.ContainsFunc(r.Rows, joined) {
-		return Outcome{Crowded: true}, nil
-	}
 	for _, row := range r.Rows {
 		queue := q.rows[row]
 		switch {
@@ -126,9 +113,12 @@ func (q *Queues) advance(r Request) (outcome Outcome, granted <-chan struct{}) {
 			q.rows[row], t.awaited, t.granted = append(queue, t), row, make(chan struct{})
 			return Outcome{}, t.granted
 		}
-		outcome.LastCommit = max(outcome.LastCommit, q.committed[row%commitSlots])
+		last := q.committed[row%commitSlots]
+		if outcome.LastCommit = max(outcome.LastCommit, last.at); last.row == row {
+			outcome.SureCommit = max(outcome.SureCommit, last.at)
+		}
 	}
-	outcome.Held, outcome.Tip = true, t.tip
+	outcome.Held = true
 	return outcome, nil
 }
 
@@ -166,8 +156,9 @@ func (q *Queues) Leave(d Departure) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, row := range d.Rows {
-		slot := &q.committed[row%commitSlots]
-		*slot = max(*slot, d.Commit)
+		if slot := &q.committed[row%commitSlots]; d.Commit > slot.at {
+			*slot = commit{row, d.Commit}
+		}
 	}
 	t := q.owners[d.Owner]
 	if t == nil {
@@ -183,9 +174,6 @@ func (q *Queues) Leave(d Departure) {
 			continue
 		}
 		next := waiters[0]
-		if d.Tip != nil && d.Tip.Row == row {
-			next.tip = d.Tip
-		}
 		close(next.granted)
 		q.rows[row], next.held, next.granted = waiters, append(next.held, row), nil
 	}

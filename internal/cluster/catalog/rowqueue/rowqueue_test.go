@@ -38,9 +38,9 @@ func TestWaitersGetARowInTheirOrder(t *testing.T) {
 		require.Equal(t, waiting, take(3, 7))
 		q.Leave(Departure{Owner: 1, Rows: []Row{7, 8}, Commit: 50})
 		require.Equal(t, waiting, take(3, 7))
-		require.Equal(t, Outcome{Held: true, LastCommit: 50}, take(2, 7))
+		require.Equal(t, Outcome{Held: true, LastCommit: 50, SureCommit: 50}, take(2, 7))
 		q.Leave(Departure{Owner: 2, Rows: []Row{7}})
-		require.Equal(t, Outcome{Held: true, LastCommit: 50}, take(3, 7), "a rollback is no commit")
+		require.Equal(t, Outcome{Held: true, LastCommit: 50, SureCommit: 50}, take(3, 7), "a rollback is no commit")
 		require.Equal(t, held, take(3, 9))
 	})
 }
@@ -55,7 +55,7 @@ func TestAQuietHolderLosesItsRowButItsCommitCounts(t *testing.T) {
 		require.Equal(t, Lapse, time.Since(began))
 		q.Leave(Departure{Owner: 1, Rows: []Row{7}, Commit: 50})
 		require.Equal(t, waiting, take(3, 7), "the late one does not free what another holds")
-		require.Equal(t, Outcome{Held: true, LastCommit: 50}, take(2, 7))
+		require.Equal(t, Outcome{Held: true, LastCommit: 50, SureCommit: 50}, take(2, 7))
 	})
 }
 
@@ -107,32 +107,10 @@ func TestNoRowHasTwoHoldersAndNobodyWaitsForALapse(t *testing.T) {
 	})
 }
 
-func TestALongQueueTurnsAwayOnlyThoseThatCanComeBack(t *testing.T) {
+func TestACommitToAnotherRowOfTheSlotIsNotSure(t *testing.T) {
 	withQueues(t, func(t *testing.T, q *Queues, take func(Owner, ...Row) Outcome) {
-		try := func(owner Owner, rows ...Row) Outcome {
-			return q.Take(t.Context(), Request{Owner: owner, Rows: rows, UnlessCrowded: true})
-		}
-		for owner := range Owner(crowd) {
-			require.False(t, try(owner, 7).Crowded)
-		}
-		require.Equal(t, waiting, try(1, 7), "a waiter keeps its place")
-		require.Equal(t, Outcome{Crowded: true}, try(crowd, 6, 7))
-		require.Equal(t, held, take(99, 6), "it has taken none")
-		require.Equal(t, waiting, take(crowd, 7))
-	})
-}
-
-func TestATipGoesOnlyToTheNextHolderOfItsRow(t *testing.T) {
-	withQueues(t, func(t *testing.T, q *Queues, take func(Owner, ...Row) Outcome) {
-		take(1, 7, 8)
-		take(2, 7)
-		take(3, 7)
-		take(4, 8)
-		tip := &Tip{Row: 7, Commit: 50}
-		q.Leave(Departure{Owner: 1, Rows: []Row{7, 8}, Commit: 50, Tip: tip})
-		require.Equal(t, tip, take(2, 7).Tip)
-		require.Equal(t, Outcome{Held: true, LastCommit: 50}, take(4, 8))
-		q.Leave(Departure{Owner: 2, Rows: []Row{7}, Commit: 60})
-		require.Equal(t, Outcome{Held: true, LastCommit: 60}, take(3, 7))
+		q.Leave(Departure{Owner: 1, Rows: []Row{7}, Commit: 50})
+		require.Equal(t, Outcome{Held: true, LastCommit: 50, SureCommit: 50}, take(2, 7))
+		require.Equal(t, Outcome{LastCommit: 50, Held: true}, take(3, 7+commitSlots))
 	})
 }

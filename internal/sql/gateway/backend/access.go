@@ -17,6 +17,8 @@ import (
 // clauses and index hints, but hands AS OF to the database, so they travel in that.
 type access struct {
 	Lock bool
+	// Exclusive tells FOR UPDATE from FOR SHARE.
+	Exclusive bool `json:",omitempty"`
 	// Hint is USE, FORCE or IGNORE, as the parser spells it.
 	Hint    string
 	Indexes []string
@@ -30,8 +32,9 @@ func ReadsPast(reference *sqlparser.AliasedTableExpr) bool {
 	return reference.AsOf != nil && !reference.AsOf.All
 }
 
-// Annotate attaches a reference's index hints to it, and FOR UPDATE if lock is set.
-func Annotate(reference *sqlparser.AliasedTableExpr, lock bool) error {
+// Annotate attaches a reference's index hints to it, and its locking clause, which may be empty.
+func Annotate(reference *sqlparser.AliasedTableExpr, clause string) error {
+	lock := clause != ""
 	if lock && ReadsPast(reference) {
 		return fault.NotSupported("a locking read with AS OF")
 	}
@@ -41,7 +44,7 @@ func Annotate(reference *sqlparser.AliasedTableExpr, lock bool) error {
 	if reference.Hints == nil && !lock {
 		return nil
 	}
-	return annotate(reference, access{Lock: lock})
+	return annotate(reference, access{Lock: lock, Exclusive: strings.HasPrefix(clause, sqlparser.ForUpdateStr)})
 }
 
 // InPast returns a copy of a reference that reads its table as it was at an instant, or if that is zero as it is now.

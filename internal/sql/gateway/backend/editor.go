@@ -68,8 +68,9 @@ func (e *editor) warnIfIgnored(ctx *sql.Context, refusal error) error {
 	return nil
 }
 
-func duplicateEntry(d *table.Duplicate) error {
-	return fault.New(fault.Duplicate, "%s", d.Error()).WithCode(mysql.ERDupEntry)
+func (e *editor) refuseDuplicate(ctx *sql.Context, d *table.Duplicate) error {
+	session.NoteDuplicate(ctx, e.writer.Txn, e.codec.AppendRowKey(nil, d.Existing), e.ignore)
+	return e.warnIfIgnored(ctx, fault.New(fault.Duplicate, "%s", d.Error()).WithCode(mysql.ERDupEntry))
 }
 
 func (e *editor) change(ctx *sql.Context, before, after []codec.Value) error {

@@ -153,7 +153,7 @@ func (i *insertion) take(ctx *sql.Context, source sql.Row) (size int, err error)
 func (i *insertion) flush(ctx *sql.Context) error {
 	if position, keyless := i.stored.RowIDColumn(); keyless {
 		for _, row := range i.batch {
-			row.values[position] = codec.RowID(uint64(i.writer.Txn.Snapshot(i.stored).At), i.provider.rowIDs.Add(1))
+			row.values[position] = codec.RowID(uint64(i.writer.Txn.ReadAt()), i.provider.rowIDs.Add(1))
 		}
 	}
 	for _, row := range i.batch {
@@ -207,7 +207,7 @@ func (i *insertion) add(ctx *sql.Context, row newRow) error {
 		case i.onDuplicate != nil:
 			return i.updateInstead(ctx, duplicate.Existing, row)
 		case !i.plan.IsReplace:
-			return i.warnIfIgnored(ctx, duplicateEntry(duplicate))
+			return i.refuseDuplicate(ctx, duplicate)
 		}
 		if err := i.change(ctx, duplicate.Existing, nil); err != nil {
 			return err

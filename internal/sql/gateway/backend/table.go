@@ -121,10 +121,14 @@ func (t *Table) reader(ctx *sql.Context) (table.Table, error) {
 		if tx = tx.Locking(); t.asksLock {
 			session.Of(ctx).NoteLock()
 		}
+		if t.access.Exclusive {
+			session.Of(ctx).QueueForReads(t.stored.ID)
+		}
 	} else if err == nil && (session.Of(ctx).Writes() || tx.Size() > 0) {
 		tx = tx.Watching()
 	}
-	return table.Table{Codec: t.codec, Txn: tx, Hold: func(bytes int) error { return session.Hold(ctx, t, bytes) }}, err
+	hold := func(bytes int) error { return session.Hold(ctx, t, bytes) }
+	return table.Table{Codec: t.codec, Txn: tx, Hold: hold, LocksRows: t.access.Lock && t.access.Exclusive}, err
 }
 
 // decode returns the engine's form of a stored column.

@@ -127,7 +127,7 @@ func (e *editor) replace(ctx *sql.Context, before, after []codec.Value, all assi
 	}
 	err = e.change(ctx, before, after)
 	if duplicate, ok := errors.AsType[*table.Duplicate](err); ok {
-		return false, e.warnIfIgnored(ctx, duplicateEntry(duplicate))
+		return false, e.refuseDuplicate(ctx, duplicate)
 	}
 	if position, ok := e.stored.AutoIncrementColumn(); err == nil && ok && after[position].Int != before[position].Int {
 		err = e.raiseIDs(ctx, e.idOf(position, after[position]))
