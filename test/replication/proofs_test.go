@@ -66,3 +66,14 @@ func TestATableLosesNothingOnShardsThatItDoesNotLieOn(t *testing.T) {
 	c.acceptLoss(1)
 	c.exec(1, night)
 }
+
+func TestAnAcceptedLossNamesAGeneratedColumnThatOlderRowsHaveNoValueFor(t *testing.T) {
+	c := start(t, testcluster.Options{Nodes: 1, Shards: 2})
+	c.exec(1, "CREATE TABLE u (id INT PRIMARY KEY, kg INT)")
+	c.exec(1, "INSERT INTO u VALUES (1, -1)")
+	c.lose("UPDATE u SET kg = 1", "ALTER TABLE u ADD grams INT UNSIGNED AS (kg * 1000) STORED")
+	c.fails(1, "ACCEPT LOSS", "grams")
+	c.exec(1, "ALTER TABLE u DROP COLUMN grams")
+	c.acceptLoss(1)
+	require.Equal(t, []string{"1 -1"}, c.lines(1, "SELECT * FROM u"))
+}

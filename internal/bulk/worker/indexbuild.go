@@ -105,7 +105,7 @@ func (s *session) digestEntries(ctx context.Context, req CheckIndexesRequest) (r
 			return err
 		}
 		if report = c.Report; len(c.Problems) > 0 {
-			return fault.New(fault.Corrupt, "%s", c.Problems[0])
+			return fault.New(fault.Corrupt, "verification failed, so nothing was published: %s", c.Problems[0])
 		}
 		return nil
 	})

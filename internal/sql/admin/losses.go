@@ -44,8 +44,8 @@ var lossRows = result[health.Loss]{
 		if len(l.Jobs.Listed) == 0 && l.Jobs.Through > 0 {
 			return "older than the history"
 		}
-		if l.Forgotten {
-			return fmt.Sprint(numberList(l.Jobs.Listed), ", and those older than the history")
+		if l.Unlisted {
+			return fmt.Sprint(numberList(l.Jobs.Listed), ", and any up to ", l.Jobs.Through)
 		}
 		return numberList(l.Jobs.Listed)
 	}},

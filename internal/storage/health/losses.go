@@ -102,8 +102,8 @@ type Loss struct {
 	// Unchecked are the indexes that an earlier acceptance did not get to check.
 	Unchecked []schema.Index
 	Jobs      fence.LostJobs
-	// Forgotten says that jobs which the history no longer has are among them.
-	Forgotten bool
+	// Unlisted says that those include more than they list.
+	Unlisted bool
 	// Dropped describes the constraints that the acceptance has dropped, since the remaining rows break them.
 	Dropped []string
 }
@@ -155,7 +155,9 @@ func (r *Reporter) Losses(ctx context.Context, lost []int) (losses []Loss, _ err
 		}
 		if mayLackLoads(table, published[table.ID], isMissing) || slices.ContainsFunc(latest[table.ID], isMissing) {
 			loss.Jobs = lostJobs(published[table.ID], isMissing, lastJob, forgotten)
-			loss.Forgotten = loss.Jobs.Through > 0 && forgotten.LastID > 0
+			loss.Unlisted = loss.Jobs.Through > 0 && forgotten.LastID > 0 || slices.ContainsFunc(published[table.ID], func(job catalog.Job) bool {
+				return job.ID <= loss.Jobs.Through && !isMissing(job.Load())
+			})
 		}
 		losses = append(losses, loss)
 	}
@@ -188,6 +190,11 @@ func lostJobs(published []catalog.Job, isMissing func(placement.Load) bool, last
 			lost.Through = 0
 		default:
 			lost.Through = min(lost.Through, forgotten.LastID)
+		}
+	}
+	for _, job := range published {
+		if job.Kind == fence.Undo && isMissing(job.Load()) { // it may have brought back the rows of any earlier job
+			lost.Through = max(lost.Through, job.ID)
 		}
 	}
 	return lost

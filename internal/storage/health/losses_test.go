@@ -19,3 +19,9 @@ func TestOnlyALaterWholeJobVouchesForTheForgottenOnes(t *testing.T) {
 	require.Equal(t, fence.LostJobs{Listed: []uint64{9}}, lostJobs([]catalog.Job{old, recent, lost}, isMissing, 9, forgotten))
 	require.Equal(t, fence.LostJobs{Listed: []uint64{9}}, lostJobs([]catalog.Job{old, lost}, isMissing, 9, fence.Forgotten{}))
 }
+
+func TestALostUndoTakesTheJobsWhoseRowsItBroughtBack(t *testing.T) {
+	night, undo := catalog.Job{ID: 1, Version: mvcc.At(10, 0)}, catalog.Job{ID: 3, Kind: fence.Undo, Version: mvcc.At(30, 0)}
+	isMissing := func(load placement.Load) bool { return load == undo.Load() }
+	require.True(t, lostJobs([]catalog.Job{night, undo}, isMissing, 3, fence.Forgotten{}).Has(night.ID))
+}

@@ -209,7 +209,7 @@ func (loss TableLoss) accept(t *schema.Table, jobs LostJobs, now time.Time) Tabl
 			loss.Unchecked = append(loss.Unchecked, index.ID)
 		}
 	}
-	if len(t.Constraints()) > 0 && !slices.Contains(loss.Unchecked, schema.PrimaryID) {
+	if len(t.Constraints())+len(t.GeneratedColumns()) > 0 && !slices.Contains(loss.Unchecked, schema.PrimaryID) {
 		loss.Unchecked = append(loss.Unchecked, schema.PrimaryID)
 	}
 	return loss
