@@ -58,9 +58,10 @@ func OpenUnion(fs vfs.FS, path string) (*Union, error) {
 }
 
 // Covers reports whether it has all keys of a run. The id is not enough, since a later merge may use that again.
+// A run that had lost entries when the filter was made is not covered: a crash or a snapshot can bring those back.
 func (u *Union) Covers(r *Run) bool {
 	m := u.members[r.id]
-	return m != nil && m.writtenLike(r) && m.Erased <= r.Erased
+	return m != nil && m.writtenLike(r) && m.Erased == 0
 }
 
 // groupOf is for a run that it Covers. Without a union, all runs are one group.

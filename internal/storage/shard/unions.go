@@ -129,6 +129,9 @@ func isSlice(run *packed.Run) bool {
 	return period.Oldest == period.Newest && !period.Oldest.IsLoad()
 }
 
+// hasLostEntries reports whether it is too late to make a union filter that covers a run.
+func hasLostEntries(run *packed.Run) bool { return run.Erased > 0 }
+
 func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int64, building bool) (err error) {
 	rest := m.tending.withoutUnfinished(prefix, slices.DeleteFunc(s.runsOf(prefix), (*packed.Run).Deletes))
 	// The runs of batches are soon merged, and their own filters are in memory.
@@ -152,7 +155,7 @@ func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int6
 	if m.givesWay(ctx) {
 		ratio = 0
 	}
-	due, replaced := pickUnion(rest, covers, ratio)
+	due, replaced := pickUnion(slices.DeleteFunc(rest, hasLostEntries), covers, ratio)
 	if len(due) == 0 {
 		return nil
 	}
@@ -175,11 +178,11 @@ func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int6
 	return err
 }
 
-// writeUnion covers those of some runs that are still there, as they are now. If none is, it returns nil.
+// writeUnion covers those of some runs that are still there, and whole. If none is, it returns nil.
 func (m *Machine) writeUnion(ctx context.Context, s *state, due []*packed.Run, path string) (_ *packed.Union, err error) {
 	index := indexOf(due[0].Prefix()).span(s.id)
 	s.mu.RLock()
-	due = s.runs.Current(due)
+	due = slices.DeleteFunc(s.runs.Current(due), hasLostEntries)
 	iter, err := m.readRuns(s, due...)
 	s.mu.RUnlock()
 	defer func() { err = errors.Join(err, iter.Close()) }()

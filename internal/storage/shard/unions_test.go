@@ -224,3 +224,23 @@ func TestADeletedNightIsCheckedWithoutTheOlderRunsButWithTheNewer(t *testing.T) 
 	require.Equal(t, names[7:8], r.conflicts(r.prepareKeys(below, below, inFirstNight)))
 	require.Len(t, r.unions.Of(key("")), 1, "a check that had asked it would have missed its file")
 }
+
+// A crash or a snapshot can bring back entries that a run had lost, and it may then lose as many others.
+func TestAUnionDoesNotSpeakForARunThatHadLostEntries(t *testing.T) {
+	r := unitedNights(t, 8000)
+	older := r.unions.Of(key(""))[0]
+	deletion := r.claim(false)
+	r.stageDeletions(deletion, "0000008", "0000016")
+	r.publishAll(deletion)
+	r.collectAll(r.now())
+	require.NoError(t, r.purge(t.Context(), r.shard(testShard)))
+
+	runs := r.shard(testShard).runsOf(string(key("")))
+	newer, err := r.writeUnion(t.Context(), r.shard(testShard), runs, "newer")
+	require.NoError(t, err)
+	covered, rest := newer.Split(runs)
+	require.NotEmpty(t, covered)
+	require.Len(t, rest, 1)
+	require.EqualValues(t, 2, rest[0].Erased)
+	require.True(t, older.Covers(rest[0]), "it has every key that the run ever had")
+}
