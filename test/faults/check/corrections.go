@@ -195,6 +195,9 @@ func (c *checker) publications(surveys []history.Op, succeeded int) (publication
 
 // deletesSent counts the statements of a correction that is a DELETE, less those that were refused.
 func (c *checker) deletesSent(night int) (sent int) {
+	if night == history.DeleteOfOneRow {
+		return len(ops(c.History, history.Delete, history.OK, history.Unknown)) + len(ops(c.History, history.Erase, history.OK, history.Unknown))
+	}
 	if n := night - history.FirstCorrection; n < 0 || n >= len(c.Corrections.Jobs) || !c.Corrections.Jobs[n].Delete {
 		return 0
 	}

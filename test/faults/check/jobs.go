@@ -101,6 +101,9 @@ func (c *checker) outcomes() {
 			if successes[job.Night]++; successes[job.Night] > max(1, c.deletesSent(job.Night)) {
 				c.broken(OneOutcome, "job %d succeeded in what another had done", job.ID)
 			}
+			if job.Night == history.DeleteOfOneRow && job.Deleted > 1 {
+				c.broken(OneOutcome, "job %d deleted %d rows by one key", job.ID, job.Deleted)
+			}
 			if c.onlyRefused(job.Night) {
 				c.broken(OneOutcome, "job %d succeeded, and every client that sent it was told that it had failed", job.ID)
 			}
@@ -157,7 +160,7 @@ func (c *checker) correctionOf(job history.Job) history.Correction {
 	switch n := job.Night - history.FirstCorrection; {
 	case n < 0:
 		return history.Correction{}
-	case n >= len(c.Corrections.Jobs): // the DELETE that cuts the edited night, in a round with no corrections
+	case n >= len(c.Corrections.Jobs): // a DELETE that is no correction
 		return history.Correction{Delete: true}
 	default:
 		return c.Corrections.Jobs[n]

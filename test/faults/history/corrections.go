@@ -11,6 +11,8 @@ const (
 	CorrectedNight = 7
 	// FirstCorrection and the numbers after it stand for the corrections wherever a job is named by its night.
 	FirstCorrection = 100
+	// NightsCut stands for the DELETE that cuts the edited night, and DeleteOfOneRow for any client's that became a job.
+	NightsCut, DeleteOfOneRow = 200, 201
 )
 
 // Corrections is a series of jobs on the same rows. Each is sent once the one before has succeeded.

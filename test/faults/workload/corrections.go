@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -151,13 +152,21 @@ func (r *Round) loadAside(ctx context.Context, name, source string) error {
 
 func (r *Round) deletes(night int) bool { return strings.HasPrefix(r.jobText[night], "DELETE") }
 
-// deleteOf knows a DELETE, which has no label, by its condition.
-func deleteOf(source string) int {
-	if strings.Contains(source, "customer") {
-		return DeleteWhere
+// deleteOf knows a DELETE, which has no label, by the numbers in its condition. The server spells the rest its own way.
+func (r *Round) deleteOf(source string) int {
+	numbers := integer.FindAllString(source, -1)
+	for _, job := range []int{DeleteWhere, DeleteRange} {
+		if r.deletes(job) && slices.Equal(numbers, integer.FindAllString(r.jobText[job], -1)) {
+			return job
+		}
 	}
-	return DeleteRange
+	if strings.Contains(strings.ToUpper(source), "BETWEEN") {
+		return history.NightsCut
+	}
+	return history.DeleteOfOneRow
 }
+
+var integer = regexp.MustCompile(`\b\d+\b`)
 
 // neverAJob ends a DELETE that must be a transaction even where all others are jobs.
 func (r *Round) neverAJob() string {

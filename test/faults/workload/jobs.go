@@ -114,7 +114,7 @@ func (r *Round) jobsIn(t table) (jobs, others []history.Job) {
 			Replaced: number(field("replaced_rows")), Duplicates: number(field("duplicate_rows")), Deleted: number(field("deleted_rows")),
 		}
 		if field("kind") == "delete" {
-			job.Night = deleteOf(field("source"))
+			job.Night = r.deleteOf(field("source"))
 		}
 		if field("table_name") == "parcels" {
 			jobs = append(jobs, job)
