@@ -61,6 +61,8 @@ type session struct {
 	advances      map[*meter]Advance
 	manifests     map[manifestKey][]plan.Source
 	awaitingStage map[uint64]*unstaged
+	// stageOutcomes has a *stageOutcome for each of those ids that Stage was called with.
+	stageOutcomes sync.Map
 	// dryDrafts has, by shard, the paths of the files that a dry run's DraftPass has built.
 	dryDrafts sync.Map
 }

@@ -146,12 +146,14 @@ func (b *builder) isUnique(index schema.IndexID) bool {
 	return b.req.Recipe.Table.Indexes[position].Unique
 }
 
+var errFilesGone = fault.New(fault.Unavailable, "this node no longer has the files that it built")
+
 func (s *session) takeUnstaged(id uint64) (*unstaged, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d := s.awaitingStage[id]
 	if d == nil {
-		return nil, fault.New(fault.Unavailable, "this node no longer has the files that it built")
+		return nil, errFilesGone
 	}
 	delete(s.awaitingStage, id)
 	return d, nil
@@ -178,8 +180,36 @@ func (d *unstaged) load(ctx context.Context, order Order) (load store.Load, err 
 	return load, err
 }
 
-// stage is step 5 of an import for one shard. It logs the files with what their reading back found.
-func (s *session) stage(ctx context.Context, req StageRequest) (built Built, err error) {
+// stageOutcome is that of the call which took a shard's files. It is set once done is closed.
+type stageOutcome struct {
+	done  chan struct{}
+	built Built
+	err   error
+}
+
+// stage is step 5 of an import for one shard. A call that arrives twice gets the first one's outcome,
+// or the shard would be built again.
+func (s *session) stage(ctx context.Context, req StageRequest) (Built, error) {
+	stored, repeated := s.stageOutcomes.LoadOrStore(req.Unstaged, &stageOutcome{done: make(chan struct{}), err: errFilesGone})
+	outcome := stored.(*stageOutcome)
+	if repeated {
+		select {
+		case <-outcome.done:
+			return outcome.built, outcome.err
+		case <-ctx.Done():
+			return Built{}, ctx.Err()
+		}
+	}
+	defer close(outcome.done)
+	built, err := s.logAndCheck(ctx, req)
+	if ctx.Err() == nil { // or the error is only about its caller, who has left
+		outcome.built, outcome.err = built, err
+	}
+	return built, err
+}
+
+// logAndCheck logs the files with what their reading back found, and checks their keys.
+func (s *session) logAndCheck(ctx context.Context, req StageRequest) (built Built, err error) {
 	d, err := s.takeUnstaged(req.Unstaged)
 	if err != nil {
 		return built, err
