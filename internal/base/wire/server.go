@@ -10,12 +10,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime/debug"
 	"sync"
 	"syscall"
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wait"
 )
 
@@ -176,12 +176,7 @@ func (s *Server) dispatch(st *stream, others int) (response []byte, err error) {
 	case others >= mostCalls:
 		return nil, fault.New(fault.Unavailable, "the member is overloaded: %d calls from this one are open", others)
 	}
-	defer func() {
-		if cause := recover(); cause != nil {
-			slog.Error("a call panicked", "call", name, "cause", cause, "stack", string(debug.Stack()))
-			err = fault.New(fault.Internal, "%s failed: %v", name, cause)
-		}
-	}()
+	defer goroutines.Recover(name, &err)
 	result, err := handle.(handler)(st, request)
 	if err != nil {
 		return nil, err

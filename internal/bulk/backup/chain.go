@@ -7,9 +7,8 @@ import (
 	"log/slog"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
@@ -119,7 +118,7 @@ func (s Slice) Bytes() (n int64) {
 func (t Table) Slices(ctx context.Context, place source.Place, moved func()) (all []Slice, entries int64, _ error) {
 	layers := make([][]Part, len(t.Earlier)+1)
 	layers[len(t.Earlier)] = t.Parts
-	reads, ctx := errgroup.WithContext(ctx)
+	reads, ctx := goroutines.NewGroup(ctx)
 	reads.SetLimit(readsAtOnce)
 	for i, file := range t.Earlier {
 		reads.Go(func() error {

@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -36,7 +36,7 @@ func checkChain(ctx context.Context, place source.Place, names []listed, last To
 		}
 		members, token = slices.Insert(members, 0, Checked{Token: token}), m.Base
 	}
-	checks, ctx := errgroup.WithContext(ctx)
+	checks, ctx := goroutines.NewGroup(ctx)
 	checks.SetLimit(readsAtOnce)
 	for i := range members {
 		checks.Go(func() error {

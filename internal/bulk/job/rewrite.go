@@ -7,9 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/plan"
@@ -272,7 +271,7 @@ func (r *rewriting) compareCounts(ctx context.Context, copied fence.Extent) erro
 		return err
 	}
 	var want, have int64
-	both, ctx := errgroup.WithContext(ctx)
+	both, ctx := goroutines.NewGroup(ctx)
 	count := func(rows *int64, id schema.TableID, snapshot mvcc.Snapshot) {
 		both.Go(func() (err error) {
 			*rows, err = outlast(ctx, func() (int64, error) { return r.txns.CountRows(ctx, id, snapshot) })

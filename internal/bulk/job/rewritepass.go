@@ -3,9 +3,8 @@ package job
 import (
 	"context"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog"
@@ -48,7 +47,7 @@ func (c *coordinator) runRewritePass(ctx context.Context) error {
 		}
 	}
 	var l *load
-	both, bothCtx := errgroup.WithContext(ctx)
+	both, bothCtx := goroutines.NewGroup(ctx)
 	both.Go(func() error { return c.mirrorHistory(bothCtx, source, hidden, recent) })
 	both.Go(func() (err error) {
 		l, err = c.stageAndVerify(bothCtx, p)

@@ -10,9 +10,8 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 )
 
 // SuccessMarker is the file that an export writes last. It lists the others, and nothing else says that they are all
@@ -62,7 +61,7 @@ func ReadExportList(ctx context.Context, place Place) ([]string, error) {
 func (s *Sources) refuseUnfinishedExports(ctx context.Context, pattern string, l *listing) error {
 	matched := exportedByFolder(l.objects)
 	var someLeftOut atomic.Bool
-	group, groupCtx := errgroup.WithContext(ctx)
+	group, groupCtx := goroutines.NewGroup(ctx)
 	group.SetLimit(markersAtOnce)
 	for folder, names := range matched {
 		group.Go(func() error {

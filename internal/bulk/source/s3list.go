@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wait"
 )
 
@@ -67,14 +68,14 @@ func (s *objectStore) list(ctx context.Context, pattern string, found *listing) 
 	if keys.prefix == keyPattern {
 		return l.readInTurn(ctx, keyPattern)
 	}
-	all, ctx := errgroup.WithContext(ctx)
+	all, ctx := goroutines.NewGroup(ctx)
 	l.lookAround = sync.OnceFunc(func() {
-		l.findTablesAbove(ctx, all)
+		l.findTablesAbove(ctx, all.Group)
 		all.Go(func() error { return l.findCommitMarkers(ctx) })
 	})
 	all.Go(func() error {
 		if !byFolder {
-			segments, ctx := errgroup.WithContext(ctx)
+			segments, ctx := goroutines.NewGroup(ctx)
 			l.start(ctx, segments, &segment{})
 			if err := segments.Wait(); !errors.Is(err, errUnordered) {
 				return err
@@ -111,7 +112,7 @@ func (l *lister) readInTurn(ctx context.Context, named string) error {
 	}
 }
 
-func (l *lister) start(ctx context.Context, group *errgroup.Group, s *segment) {
+func (l *lister) start(ctx context.Context, group goroutines.Group, s *segment) {
 	l.running.Add(1)
 	group.Go(func() error {
 		defer l.running.Add(-1)
@@ -119,7 +120,7 @@ func (l *lister) start(ctx context.Context, group *errgroup.Group, s *segment) {
 	})
 }
 
-func (l *lister) readSegment(ctx context.Context, group *errgroup.Group, s *segment) error {
+func (l *lister) readSegment(ctx context.Context, group goroutines.Group, s *segment) error {
 	p, err := l.open(ctx, s)
 	for last := s.after; err == nil; p, err = l.readPage(ctx, "", p.token) {
 		if !slices.IsSorted(p.keys) || len(p.keys) > 0 && p.keys[0] < last {

@@ -7,9 +7,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 )
 
 // lookUp adds named objects of one bucket to a listing.
@@ -24,7 +23,7 @@ func (s *objectStore) lookUp(ctx context.Context, entries []entry, found *listin
 		size = len(entries)
 	}
 	for runs := slices.Collect(slices.Chunk(entries, size)); len(runs) > 0; {
-		group, ctx := errgroup.WithContext(ctx)
+		group, ctx := goroutines.NewGroup(ctx)
 		group.SetLimit(maxSegments)
 		for i, run := range runs {
 			group.Go(func() (err error) {

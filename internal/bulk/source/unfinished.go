@@ -9,9 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 )
 
 // halfCopiedEndings are what Hadoop, Flume, gsutil, rclone, SFTP clients and browsers add to a name until the file is whole.
@@ -85,7 +84,7 @@ func (s *Sources) refuseUncommitted(ctx context.Context, l *listing) error {
 			}
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := goroutines.NewGroup(ctx)
 	group.SetLimit(markersAtOnce)
 	for _, marker := range markers {
 		if folder, name := path.Split(marker.URL); matched[folder] != nil && strings.HasPrefix(name, committedMarker) {

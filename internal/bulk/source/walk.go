@@ -11,9 +11,8 @@ import (
 	"sync"
 	"syscall"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 )
 
 const (
@@ -34,7 +33,7 @@ type walk struct {
 	wild  string
 	files glob
 	found *listing
-	group *errgroup.Group
+	group goroutines.Group
 	// formats has the result of formatOf for each folder so far.
 	formats sync.Map
 }
@@ -68,7 +67,7 @@ func (f *folder) list(ctx context.Context, pattern string, found *listing) error
 		w.levels = append(w.levels, level)
 	}
 	w.endless, w.wild = endless, "/"+pattern[len(top):]
-	w.group, ctx = errgroup.WithContext(ctx)
+	w.group, ctx = goroutines.NewGroup(ctx)
 	w.group.SetLimit(statWorkers + 1)
 	w.group.Go(func() error { return w.visit(ctx, top, resolved, 0) })
 	return w.group.Wait()

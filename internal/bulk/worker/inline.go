@@ -6,8 +6,7 @@ import (
 	"errors"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
@@ -149,7 +148,7 @@ func inParallel(ctx context.Context, width, steps int, step func(ctx context.Con
 	if min(width, steps) == 1 { // the caller's stack has already grown
 		return work(ctx, 0)
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := goroutines.NewGroup(ctx)
 	for first := range min(width, steps) {
 		group.Go(func() error { return work(yield.Fork(ctx), first) })
 	}

@@ -7,9 +7,8 @@ import (
 	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/exchange"
@@ -35,7 +34,7 @@ func (s *session) locate(ctx context.Context, req LocateRequest) (copies []Copy,
 	}
 	for outputs := range slices.Chunk(req.Source.Outputs, runtime.GOMAXPROCS(0)) {
 		each := make([][]Copy, len(outputs))
-		group, ctx := errgroup.WithContext(ctx)
+		group, ctx := goroutines.NewGroup(ctx)
 		for i, output := range outputs {
 			group.Go(func() (err error) {
 				each[i], err = s.locateIn(yield.Fork(ctx), output, req.Tasks, wanted)

@@ -10,10 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
@@ -98,7 +97,7 @@ func (s *session) gather(ctx context.Context, req BuildRequest, wave *collector,
 		err := pull(ctx, sources[0])
 		return cmp.Or(err, g.err)
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := goroutines.NewGroup(ctx)
 	group.SetLimit(min(width, max(pullsAtOnce, len(sources)/mostRoundTrips)))
 	// In any common order, all builders would call the same worker at once.
 	for _, i := range rand.Perm(len(sources)) {

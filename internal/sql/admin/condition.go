@@ -26,6 +26,9 @@ func conditionOf(ctx *sql.Context, table statement.Name, e ast.Expr, placeholder
 	c = schema.Condition{TimeZone: session.TimeZone(ctx), Now: ctx.QueryTime().UnixMicro(), Connection: sqltype.ConnectionOf(ctx)}
 	showing, size := false, 0
 	spell := func(out *ast.TrackedBuffer, node ast.SQLNode) bool {
+		if !showing && out.Len()+size > maxCondition { // each mention of a variable or a parameter copies it
+			return true
+		}
 		switch n := node.(type) {
 		case *ast.SQLVal:
 			if value := placeholders[strings.TrimPrefix(string(n.Val), ":")]; n.Type == ast.ValArg && value != nil {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dustin/go-humanize"
-	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
@@ -313,7 +313,7 @@ func (s *stage) reduce(t *task) error {
 		*part = *t
 		part.Units, part.Inline = own, int64(max(inlineBytes/len(parts), leastInline))
 	}
-	nodes, ctx := errgroup.WithContext(s.ctx)
+	nodes, ctx := goroutines.NewGroup(s.ctx)
 	for i := range parts {
 		nodes.Go(func() error {
 			if units == 1 || len(s.nodes) == 0 {

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/pushdown"
@@ -114,7 +114,7 @@ func (s *Service) run(ctx context.Context, t *task, guest bool) (report, *output
 		if err := w.loadBroadcasts(); err != nil {
 			return err
 		}
-		workers, ctx := errgroup.WithContext(ctx)
+		workers, ctx := goroutines.NewGroup(ctx)
 		if t.rows != nil || t.emit != nil { // which belong to the statement's goroutine
 			return r.work(w.ctx, false)
 		}

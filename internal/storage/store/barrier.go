@@ -4,8 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/replica"
@@ -111,7 +110,7 @@ func (s *Store) catchUpFor(ctx context.Context, shards []int, needAt func(positi
 		}
 		return nil
 	}
-	barriers, ctx := errgroup.WithContext(ctx)
+	barriers, ctx := goroutines.NewGroup(ctx)
 	for id := range behind {
 		barriers.Go(func() error { return barrier(ctx, id) })
 	}

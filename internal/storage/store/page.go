@@ -8,8 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/framing"
@@ -39,7 +38,7 @@ func (s *Store) page(ctx context.Context, req remote.PageRequest) (remote.Page, 
 		return remote.Page{}, err
 	}
 	p := &pager{store: s, req: req, order: remote.Order{Reverse: req.Range.Reverse}, left: req.Range.Shards}
-	workers, ctx := errgroup.WithContext(ctx)
+	workers, ctx := goroutines.NewGroup(ctx)
 	if req.Long && len(req.Range.Filter) > 0 {
 		for range min(s.ScansAtOnce(), len(p.left)) - 1 {
 			workers.Go(func() error { return p.work(ctx) })

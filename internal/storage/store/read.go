@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
@@ -38,7 +39,7 @@ func (s *Store) validate(ctx context.Context, v remote.Validation) (none struct{
 	if err := s.catchUp(ctx, v.Shards); err != nil {
 		return none, err
 	}
-	shards, ctx := errgroup.WithContext(ctx)
+	shards, ctx := goroutines.NewGroup(ctx)
 	shards.SetLimit(s.ScansAtOnce())
 	for _, id := range v.Shards {
 		shards.Go(func() error { return s.replica(id).Validate(ctx, v, s.keeps) })

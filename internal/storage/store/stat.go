@@ -4,8 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"golang.org/x/sync/errgroup"
-
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store/remote"
@@ -16,7 +15,7 @@ func (s *Store) stat(ctx context.Context, req remote.StatRequest) (total remote.
 		return total, err
 	}
 	stats := make([]remote.Stat, len(req.Shards))
-	shards, ctx := errgroup.WithContext(ctx)
+	shards, ctx := goroutines.NewGroup(ctx)
 	shards.SetLimit(s.ScansAtOnce())
 	for i, id := range req.Shards {
 		shards.Go(func() (err error) {

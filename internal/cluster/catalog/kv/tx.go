@@ -19,7 +19,7 @@ import (
 func Update(ctx context.Context, store Store, transition func(*Tx) error) (int64, error) {
 	for ctx.Err() == nil {
 		tx := newTx(ctx, store)
-		err := transition(tx)
+		err := tx.run(transition)
 		switch {
 		case fault.Is(tx.err, fault.TooOld):
 			continue
@@ -42,12 +42,27 @@ func Update(ctx context.Context, store Store, transition func(*Tx) error) (int64
 // ReadAt runs a transition that only reads on the snapshot of an earlier revision.
 func ReadAt(ctx context.Context, store Store, revision int64, read func(*Tx)) error {
 	tx := &Tx{ctx: ctx, store: store, revision: revision, read: map[string]Entry{}}
-	read(tx)
-	return tx.err
+	return tx.run(func(tx *Tx) error {
+		read(tx)
+		return nil
+	})
 }
 
-// Tx is a snapshot and the writes to make on top of it. After a failed read it
-// looks empty, and Update returns that failure whatever the transition decided.
+// run ends a transition at its first failed read. It would otherwise go on with empty records, which it may not expect.
+func (tx *Tx) run(transition func(*Tx) error) (err error) {
+	tx.running = true
+	defer func() {
+		tx.running = false
+		if cause := recover(); cause == tx {
+			err = tx.err
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	return transition(tx)
+}
+
+// Tx is a snapshot and the writes to make on top of it. A failed read ends the transition, and Update returns it.
 type Tx struct {
 	ctx      context.Context
 	store    Reader
@@ -58,6 +73,8 @@ type Tx struct {
 	err      error
 	// ends is set by UseReserve.
 	ends bool
+	// running is set while run is there to end the transition.
+	running bool
 }
 
 func newTx(ctx context.Context, store Reader) *Tx {
@@ -173,6 +190,9 @@ func (tx *Tx) ask(q Query) []Entry {
 func (tx *Tx) Fail(err error) {
 	if tx.err == nil {
 		tx.err = err
+	}
+	if err != nil && tx.running {
+		panic(tx)
 	}
 }
 

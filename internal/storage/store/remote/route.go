@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
@@ -110,7 +110,7 @@ func (c *Client) fanOut(ctx context.Context, shards []int, s search, visit func(
 		}
 		return c.fanOut(ctx, groups[node], next, visit)
 	}
-	calls, groupCtx := errgroup.WithContext(ctx)
+	calls, groupCtx := goroutines.NewGroup(ctx)
 	calls.SetLimit(callsAtOnce)
 	for node := range groups {
 		if len(groups) == 1 {
