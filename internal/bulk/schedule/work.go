@@ -86,8 +86,7 @@ func (w Work[T, R]) Do(ctx context.Context) error {
 			r.add(items)
 			r.startAll()
 		case <-r.Held:
-			r.Held = nil
-			r.letGo(time.Now())
+			r.endHolding()
 		case e := <-r.events:
 			if err := r.settle(e); errors.Is(err, Drain) {
 				r.drain(errors.Is(err, Abandon))
@@ -107,6 +106,16 @@ func (w Work[T, R]) Do(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// endHolding lets the attempts go if Held is closed.
+func (r *run[T, R]) endHolding() {
+	select {
+	case <-r.Held:
+		r.Held = nil
+		r.letGo(time.Now())
+	default:
+	}
 }
 
 func (r *run[T, R]) drain(abandon bool) {
@@ -188,6 +197,7 @@ func (r *run[T, R]) launch(attempts []Attempt) {
 }
 
 func (r *run[T, R]) settle(e event[R]) error {
+	r.endHolding() // a result can be seen before the close that allowed it, and its wait must not count as work
 	now := time.Now()
 	if e.released {
 		r.Release(e.Attempt, now)

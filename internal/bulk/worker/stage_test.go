@@ -20,6 +20,7 @@ func TestARepeatedStageGetsTheFirstOutcome(t *testing.T) {
 	s := &session{awaitingStage: map[uint64]*unstaged{1: files}}
 	req := StageRequest{Unstaged: 1}
 	req.Recipe = &plan.Recipe{Table: new(schema.Table)}
+	req.Recipe.Input.Kind = plan.RestoreRows{}
 	for range 2 {
 		_, err := s.stage(t.Context(), req)
 		require.ErrorIs(t, err, io.ErrShortWrite)
