@@ -185,17 +185,17 @@ func (r *Reader) sendAvroBatch(ctx context.Context, most int) error {
 				return unreadableAvro(r.extent.Lines, r.avroColumn(slot), err)
 			}
 			cell := columns.Cell{At: nullAt}
-			if a.room -= int64(len(text) - len(a.text)); slot >= 0 && class != avro.Null {
+			if err := r.spendOnAvro(ctx, len(text)-len(a.text)); err != nil {
+				return err
+			} else if slot >= 0 && class != avro.Null {
 				cell, a.text = columns.Cell{At: uint32(len(a.text)), Len: uint32(len(text) - len(a.text))}, text
 			}
 			a.cells[i][len(a.lines)], a.traits[i][len(a.lines)] = cell, avroTraits[class]
 		}
+		a.room--
 		a.lines = append(a.lines, r.extent.Lines)
 	}
-	// A few bytes can stand for any number of NULLs, with no read to notice a cancel.
-	if a.room -= int64(len(a.lines)); a.room < 0 {
-		return unreadableAvro(r.extent.Lines, "", errors.New("it expands too far: if that is real data, write it with no codec"))
-	} else if err := ctx.Err(); err != nil {
+	if err := ctx.Err(); err != nil {
 		return err
 	}
 	columns.Extend(&a.text, columns.Slack)
@@ -206,6 +206,17 @@ func (r *Reader) sendAvroBatch(ctx context.Context, most int) error {
 		}
 	}
 	return r.send(a.lines)
+}
+
+// spendOnAvro counts a value's text, kept or not. A few bytes can stand for any number of NULLs, with no read to notice a cancel.
+func (r *Reader) spendOnAvro(ctx context.Context, length int) error {
+	const short = 64
+	if r.avro.room -= int64(length); r.avro.room < 0 {
+		return unreadableAvro(r.extent.Lines, "", errors.New("it expands too far: if that is real data, write it with no codec"))
+	} else if length > short {
+		return ctx.Err()
+	}
+	return nil
 }
 
 func (r *Reader) avroColumn(slot int) string {

@@ -87,3 +87,50 @@ func TestAvroLimits(t *testing.T) {
 		require.True(t, strings.Contains(entries[len(entries)-1], want), want)
 	}
 }
+
+// rawAvro makes a file of one block, under a schema that the library might not take.
+func rawAvro(schema string, records int64, data []byte) string {
+	text := func(s string) string { return string(binary.AppendVarint(nil, int64(len(s)))) + s }
+	const marker = "0123456789abcdef"
+	return "Obj\x01\x02" + text("avro.schema") + text(schema) + "\x00" + marker + string(binary.AppendVarint(nil, records)) + text(string(data)) + marker
+}
+
+func TestAvroTypesMayBeNamedLikeKinds(t *testing.T) {
+	for _, name := range []string{"array", "map", "record", "error", "enum", "fixed", "union", "item"} {
+		for _, namespace := range []string{"", "firm"} {
+			schema := fmt.Sprintf(`{"type": "record", "name": "row", "namespace": %q, "fields": [
+				{"name": "id", "type": {"type": "record", "name": %q, "fields": [{"name": "zip", "type": "int"}]}},
+				{"name": "a", "type": %[2]q}]}`, namespace, name)
+			in := input{name: "f.avro", content: rawAvro(schema, 1, []byte{2, 4}), columns: "id a"}
+			require.Equal(t, []string{`1: {"zip":1}|{"zip":2}`}, in.read(t, t.TempDir()).entries, name)
+		}
+	}
+}
+
+func TestAvroNeedsNoNameAndNoDefaults(t *testing.T) {
+	nested := `{"type": "record", "name": "t0", "fields": []}`
+	for i := range 40 {
+		nested = fmt.Sprintf(`{"type": "record", "name": "t%d", "fields": [
+			{"name": "a", "type": %s, "default": {}}, {"name": "b", "type": "t%d", "default": {}}]}`, i+1, nested, i)
+	}
+	schema := `{"type": "record", "name": "", "fields": [{"name": "id", "type": "long", "default": "null"},
+		{"name": "a", "type": ["null", ` + nested + `]}]}`
+	in := input{name: "f.avro", content: rawAvro(schema, 1, []byte{2, 0}), columns: "id a"}
+	require.Equal(t, []string{"1: 1|<null>"}, in.read(t, t.TempDir()).entries)
+}
+
+func TestAnAvroDecimalOfNoBytesIsZero(t *testing.T) {
+	const schema = `{"type": "record", "name": "r", "fields": [
+		{"name": "a", "type": {"type": "bytes", "logicalType": "decimal", "precision": 9, "scale": 2}}]}`
+	in := input{name: "f.avro", content: rawAvro(schema, 1, []byte{0}), columns: "a"}
+	require.Equal(t, []string{"1: 0.00"}, in.read(t, t.TempDir()).entries)
+}
+
+func TestAvroFieldsThatAreLeftOutCountAtOnce(t *testing.T) {
+	const schema = `{"type": "record", "name": "r", "fields": [{"name": "id", "type": "int"},
+		{"name": "other", "type": {"type": "array", "items": {"type": "record", "name": "e", "fields": [{"name": "%s", "type": "null"}]}}}]}`
+	row := append(binary.AppendVarint([]byte{2}, 10_000), 0) // 10 MB as JSON
+	content := rawAvro(fmt.Sprintf(schema, strings.Repeat("n", 1000)), 100, bytes.Repeat(row, 100))
+	entries := input{name: "f.avro", content: content, columns: "id", options: options{"ignore_unknown_columns": "true"}}.read(t, t.TempDir()).entries
+	require.Regexp(t, `\b14\b.*expands too far`, entries[len(entries)-1])
+}

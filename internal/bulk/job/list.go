@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/lake"
 	"bulkhead/internal/bulk/plan"
@@ -33,6 +34,8 @@ func askSource[T any](ctx context.Context, c *coordinator, call func(ctx context
 	done := make(chan error, 1)
 	go func() {
 		var err error
+		defer func() { done <- err }()
+		defer goroutines.Recover("reading the source", &err)
 		answer, err = call(ctx, func(do func()) {
 			stepping.Lock()
 			defer stepping.Unlock()
@@ -41,7 +44,6 @@ func askSource[T any](ctx context.Context, c *coordinator, call func(ctx context
 				do()
 			}
 		})
-		done <- err
 	}()
 	select {
 	case err := <-done:
@@ -69,6 +71,9 @@ func (c *coordinator) list(ctx context.Context, recipe *plan.Recipe, found func(
 	if readLog := lakeReaders[c.spec.Options.Dialect.Kind]; readLog != nil {
 		list = func(ctx context.Context, urls []string, found func(source.Batch)) (_ []source.Object, err error) {
 			table, err = readLog(ctx, c.Sources, urls[0], found)
+			if err == nil && table.Unordered != "" && c.spec.Options.OnDuplicate != "" {
+				err = fault.New(fault.BadInput, "on_duplicate needs the order of the files of %s, but %s", urls[0], table.Unordered)
+			}
 			return table.Files, err
 		}
 	} else if c.spec.Sent != nil {

@@ -166,15 +166,22 @@ func (d Deletion) fetchVector(ctx context.Context, sources *source.Sources) ([]b
 }
 
 func (d Deletion) addListed(ctx context.Context, sources *source.Sources, lease *source.Lease, all *roaring64.Bitmap) error {
+	return readPositions(ctx, sources, lease, d.File, func(path []byte, position uint64) {
+		if string(path) == d.Path {
+			all.Add(position)
+		}
+	})
+}
+
+// readPositions reads a file of position deletes.
+func readPositions(ctx context.Context, sources *source.Sources, lease *source.Lease, file source.Object, take func(path []byte, position uint64)) error {
 	columns := map[string][]string{"file_path": nil, "pos": nil}
-	return readParquet(ctx, sources, lease, d.File, columns, func(names []string, values []parquet.Values, rows int) error {
+	return readParquet(ctx, sources, lease, file, columns, func(names []string, values []parquet.Values, rows int) error {
 		if !slices.Equal(names, []string{"file_path", "pos"}) || values[0].Numbers != nil || values[1].Numbers == nil {
 			return errors.New("they are not paths and positions")
 		}
 		for i, path := range values[0].Cells[:rows] {
-			if string(path.In(values[0].Text)) == d.Path {
-				all.Add(uint64(values[1].Numbers.Values[i]))
-			}
+			take(path.In(values[0].Text), uint64(values[1].Numbers.Values[i]))
 		}
 		return nil
 	})

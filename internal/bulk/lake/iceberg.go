@@ -3,19 +3,9 @@ package lake
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
-	"math/big"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/twmb/avro"
-	"github.com/twmb/avro/ocf"
-
-	"bulkhead/internal/bulk/format/spell"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -32,11 +22,14 @@ type manifestFile struct {
 	Path     string `avro:"manifest_path"`
 	Length   *int64 `avro:"manifest_length"`
 	Sequence *int64 `avro:"sequence_number"`
+	Snapshot *int64 `avro:"added_snapshot_id"`
+	Spec     *int   `avro:"partition_spec_id"`
 }
 
 type manifestEntry struct {
 	Status   int    `avro:"status"`
 	Sequence *int64 `avro:"sequence_number"`
+	Snapshot *int64 `avro:"snapshot_id"`
 	File     struct {
 		Content   *int           `avro:"content"`
 		Path      string         `avro:"file_path"`
@@ -65,6 +58,9 @@ type scan struct {
 	// deletions have their sequence numbers as their ages.
 	deletions     map[scope][]agedDeletion
 	deletionCount int
+	// ancestors has how many commits back each known snapshot lies. Files came from the expired ones too.
+	ancestors map[int64]int64
+	expired   map[int64]bool
 }
 
 type agedDeletion struct {
@@ -102,7 +98,11 @@ func Iceberg(ctx context.Context, sources *source.Sources, url string, found fun
 	if err := s.readSnapshot(ctx); err != nil {
 		return Table{}, err
 	}
-	return r.table(ctx, columns, s.files)
+	table, err := r.table(ctx, columns, s.files)
+	if len(s.expired) > 1 {
+		table.Unordered = "its files have no sequence numbers, and the snapshots that added them have expired"
+	}
+	return table, err
 }
 
 func (s *scan) urlOf(path string) string {
@@ -126,6 +126,7 @@ func (s *scan) readSnapshot(ctx context.Context) error {
 	if snapshot.KeyID != "" || s.metadata.Properties["encryption.key-id"] != nil {
 		return s.unsupported("encryption")
 	}
+	s.ancestors, s.expired = s.metadata.ancestors(), map[int64]bool{}
 	manifests, err := s.manifestsOf(ctx, snapshot)
 	if err != nil {
 		return err
@@ -139,7 +140,7 @@ func (s *scan) readSnapshot(ctx context.Context) error {
 		return err
 	}
 	for i, o := range objects {
-		if err := s.readManifest(ctx, o, orZero(manifests[i].Sequence)); err != nil {
+		if err := s.readManifest(ctx, o, manifests[i]); err != nil {
 			return err
 		}
 	}
@@ -148,6 +149,9 @@ func (s *scan) readSnapshot(ctx context.Context) error {
 		if total, _ := snapshot.Summary[count].(string); number(total) > int64(named) {
 			return s.damaged("its %s are %s, but its manifests name %d", count, total, named)
 		}
+	}
+	if err := s.checkStrayDeletions(ctx); err != nil {
+		return err
 	}
 	return s.assignDeletions()
 }
@@ -165,46 +169,26 @@ func (s *scan) manifestsOf(ctx context.Context, snapshot icebergSnapshot) (manif
 	if err != nil {
 		return nil, err
 	}
-	err = readAvro(ctx, s.reader, list[0], func(_ *ocf.Reader, manifest manifestFile) error {
+	err = readAvro(ctx, s.reader, list[0], func(_ avroFile, manifest manifestFile) error {
 		manifests = append(manifests, manifest)
 		return s.keep(manifest.Path)
 	})
 	return manifests, err
 }
 
-func readAvro[T any](ctx context.Context, r *reader, file source.Object, take func(*ocf.Reader, T) error) error {
-	return r.read(ctx, file, func(in io.Reader) error {
-		records, err := ocf.NewReader(in, ocf.WithSchemaOpts(avro.WithLaxNames(nil)), ocf.WithDecodeOpts(avro.SkipUnknown()))
-		if err != nil {
-			return err
-		}
-		defer records.Close()
-		for {
-			var record T
-			if err := records.Decode(&record); err == io.EOF { //nolint:errorlint // a wrapped EOF is a broken connection
-				return nil
-			} else if err != nil {
-				return err
-			} else if err := take(records, record); err != nil {
-				return err
-			}
-		}
-	})
-}
-
-func (s *scan) readManifest(ctx context.Context, manifest source.Object, sequence int64) error {
-	var identities map[string]icebergField
-	return readAvro(ctx, s.reader, manifest, func(records *ocf.Reader, entry manifestEntry) (err error) {
-		if identities == nil {
-			if identities, err = s.identitiesOf(records); err != nil {
+func (s *scan) readManifest(ctx context.Context, manifest source.Object, listed manifestFile) error {
+	var spec *partitionSpec
+	return readAvro(ctx, s.reader, manifest, func(head avroFile, entry manifestEntry) (err error) {
+		if spec == nil {
+			if spec, err = s.specOf(listed, head); err != nil {
 				return err
 			}
 		}
 		if entry.Status == statusDeleted {
 			return nil
 		}
-		file, age := entry.File, *cmp.Or(entry.Sequence, &sequence)
-		partition := fmt.Sprintf("%s %q", records.Metadata()["partition-spec-id"], file.Partition)
+		file, age := entry.File, s.ageOf(entry, listed)
+		partition := spec.key(file.Partition)
 		isVector := strings.EqualFold(file.Format, "puffin") && file.DataFile != nil
 		switch content := orZero(file.Content); {
 		case content != contentData && content != contentPositionDelete:
@@ -213,7 +197,7 @@ func (s *scan) readManifest(ctx context.Context, manifest source.Object, sequenc
 			return s.unsupported("a file in the format %s", file.Format)
 		case content == contentData:
 			live := liveFile{Named: source.Named{URL: s.urlOf(file.Path), Size: &file.Size}, age: age}
-			live.Partition = identityValues(identities, file.Partition)
+			live.Partition = spec.identityValues(file.Partition)
 			s.files, s.scopes = append(s.files, live), append(s.scopes, scope{file.Path, partition})
 		default:
 			d, applies := Deletion{File: source.Object{URL: s.urlOf(file.Path)}}, scope{partition: partition}
@@ -230,88 +214,68 @@ func (s *scan) readManifest(ctx context.Context, manifest source.Object, sequenc
 	})
 }
 
+// ageOf returns an entry's sequence number. Files of format version 1 have none, and get a negative one by their snapshots.
+func (s *scan) ageOf(entry manifestEntry, listed manifestFile) int64 {
+	if sequence := orZero(cmp.Or(entry.Sequence, listed.Sequence)); sequence != 0 {
+		return sequence
+	}
+	snapshot := orZero(cmp.Or(entry.Snapshot, listed.Snapshot))
+	if back, isKnown := s.ancestors[snapshot]; isKnown {
+		return -back
+	}
+	s.expired[snapshot] = true
+	return -int64(len(s.ancestors))
+}
+
+// checkStrayDeletions reads those whose partition has no file. A compaction leaves such behind, and they name no live file.
+func (s *scan) checkStrayDeletions(ctx context.Context) error {
+	isLive := map[scope]bool{}
+	for _, own := range s.scopes {
+		isLive[scope{path: own.path}], isLive[scope{partition: own.partition}] = true, true
+	}
+	for applies, deletions := range s.deletions {
+		if applies.path != "" || isLive[applies] {
+			continue
+		}
+		for _, d := range deletions {
+			files, err := s.lookUp(ctx, source.Named{URL: d.File.URL})
+			if err != nil {
+				return err
+			}
+			named, lease := "", s.sources.NewLease()
+			err = readPositions(ctx, s.sources, lease, files[0], func(path []byte, _ uint64) {
+				if isLive[scope{path: string(path)}] {
+					named = string(path)
+				}
+			})
+			if lease.Release(); err != nil {
+				return s.explain(ctx, files[0], err)
+			} else if named != "" {
+				return s.damaged("%s deletes rows of %s, which is in another partition", d.File.URL, named)
+			}
+		}
+	}
+	return nil
+}
+
 func (s *scan) assignDeletions() error {
+	defer func(room int64) { s.room = room }(s.room) // they are counted again as part of their files' entries
 	for i, own := range s.scopes {
 		file := &s.files[i]
 		for _, d := range slices.Concat(s.deletions[scope{path: own.path}], s.deletions[scope{partition: own.partition}]) {
 			if d.Length == 0 {
 				d.Path = own.path
 			}
-			if d.age >= file.age {
-				file.Deletions = append(file.Deletions, d.Deletion)
+			if d.age < file.age {
+				continue
+			} else if err := s.keep(d.File.URL); err != nil {
+				return err
 			}
+			file.Deletions = append(file.Deletions, d.Deletion)
 		}
 		if len(file.Deletions) > mostLists {
 			return s.unsupported("a partition with more than %d files of position deletes (compact it first)", mostLists)
 		}
 	}
 	return nil
-}
-
-// identitiesOf returns the columns that a manifest's partitions hold as they are, by the partitions' names for them.
-// Files that were taken over from Hive have those columns nowhere else.
-func (s *scan) identitiesOf(manifest *ocf.Reader) (map[string]icebergField, error) {
-	var spec []struct {
-		Transform string
-		Source    int32 `json:"source-id"`
-	}
-	if err := json.Unmarshal(manifest.Metadata()["partition-spec"], &spec); err != nil {
-		return nil, fmt.Errorf("its partition-spec cannot be read: %w", err)
-	}
-	root := manifest.Schema().Root()
-	members := membersOf(membersOf(root.Fields, "data_file"), "partition")
-	if len(members) != len(spec) {
-		return nil, errors.New("its partitions do not fit its partition-spec")
-	}
-	identities := map[string]icebergField{}
-	for i, part := range spec {
-		for _, field := range s.metadata.fields() {
-			if part.Transform == "identity" && field.ID == part.Source {
-				identities[members[i].Name] = field
-			}
-		}
-	}
-	return identities, nil
-}
-
-func membersOf(fields []avro.SchemaField, name string) []avro.SchemaField {
-	if at := slices.IndexFunc(fields, func(field avro.SchemaField) bool { return field.Name == name }); at >= 0 {
-		return fields[at].Type.Fields
-	}
-	return nil
-}
-
-func identityValues(identities map[string]icebergField, partition map[string]any) map[string][]byte {
-	values := map[string][]byte{}
-	for member, field := range identities {
-		if value := partition[member]; value != nil {
-			values[field.Name] = spellValue([]byte{}, value, primitive(field.Type))
-		}
-	}
-	return values
-}
-
-func spellValue(dst []byte, value any, kind string) []byte {
-	switch v := value.(type) {
-	case []byte:
-		return append(dst, v...)
-	case [16]byte:
-		return spell.UUID(dst, v[:])
-	case bool:
-		if v {
-			return append(dst, '1')
-		}
-		return append(dst, '0')
-	case *big.Rat:
-		digits, _ := v.FloatPrec() // it is a decimal
-		return append(dst, v.FloatString(digits)...)
-	case time.Duration:
-		return spell.TimeOfDay(dst, int64(v), int64(time.Second))
-	case time.Time:
-		if kind == "date" {
-			return v.AppendFormat(dst, time.DateOnly)
-		}
-		return spell.Timestamp(dst, v, strings.HasPrefix(kind, "timestamptz"))
-	}
-	return fmt.Append(dst, value)
 }

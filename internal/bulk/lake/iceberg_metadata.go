@@ -44,6 +44,7 @@ type icebergField struct {
 
 type icebergSnapshot struct {
 	ID           int64  `json:"snapshot-id"`
+	Parent       *int64 `json:"parent-snapshot-id"`
 	ManifestList string `json:"manifest-list"`
 	// Manifests takes the list's place in the oldest tables.
 	Manifests []string
@@ -143,6 +144,21 @@ func (r *reader) readVersionHint(ctx context.Context) (string, error) {
 		return err
 	})
 	return strings.TrimSpace(hint.String()), err
+}
+
+// ancestors returns how many commits lie between the current snapshot and each that it is known to come from.
+func (m *icebergMetadata) ancestors() map[int64]int64 {
+	parents, back := map[int64]*int64{}, map[int64]int64{}
+	for _, snapshot := range m.Snapshots {
+		parents[snapshot.ID] = snapshot.Parent
+	}
+	for id := m.CurrentSnapshot; id != nil; id = parents[*id] {
+		if _, seen := back[*id]; seen {
+			break
+		}
+		back[*id] = int64(len(back))
+	}
+	return back
 }
 
 func (m *icebergMetadata) fields() []icebergField {

@@ -35,6 +35,8 @@ type Table struct {
 	Columns []Column
 	// Files come oldest first. Their Log is for Entry.
 	Files []source.Object
+	// Unordered says why the log cannot tell which file is older, if it cannot.
+	Unordered string
 }
 
 // Entry is what a table's log says of the rows of one file.
@@ -129,7 +131,7 @@ func (r *reader) table(ctx context.Context, columns []Column, files []liveFile) 
 		}
 	}
 	r.found(source.Batch{Files: len(objects)})
-	return Table{columns, objects}, nil
+	return Table{Columns: columns, Files: objects}, nil
 }
 
 // read gives a file of the log to decode, whose errors mean damage unless they have a kind.

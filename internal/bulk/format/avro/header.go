@@ -13,7 +13,6 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/flate"
-	"github.com/twmb/avro"
 	"github.com/twmb/avro/ocf"
 )
 
@@ -30,8 +29,9 @@ var ErrShort = errors.New("it is cut short")
 type Header struct {
 	Size int
 	Sync [SyncLen]byte
+	// Metadata has its schema and its codec, and whatever its writer added.
+	Metadata map[string]string
 
-	schema, codec string
 	// isJulian is set if its writer counts old dates in the Julian calendar.
 	isJulian bool
 }
@@ -45,7 +45,7 @@ func ReadHeader(data []byte) (h Header, _ error) {
 	in, metadata := input{data: rest}, map[string]string{}
 	in.items(func() { key := string(in.bytes()); metadata[key] = string(in.bytes()) })
 	copy(h.Sync[:], in.take(SyncLen))
-	h.Size, h.schema, h.codec = len(data)-len(in.data), metadata["avro.schema"], metadata["avro.codec"]
+	h.Size, h.Metadata = len(data)-len(in.data), metadata
 	spark, _, _ := strings.Cut(metadata["org.apache.spark.version"], ".")
 	major, err := strconv.Atoi(spark)
 	_, isLegacy := metadata["org.apache.spark.legacyDateTime"]
@@ -81,7 +81,7 @@ type Codecs struct {
 // Expand returns the records of a block.
 func (c *Codecs) Expand(h *Header, block Block) ([]byte, error) {
 	var codec ocf.Codec
-	switch h.codec {
+	switch name := h.Metadata["avro.codec"]; name {
 	case "", "null":
 		return block.Data, nil
 	case "deflate":
@@ -94,7 +94,7 @@ func (c *Codecs) Expand(h *Header, block Block) ([]byte, error) {
 		}
 		codec = c.zstd
 	default:
-		return nil, fmt.Errorf("its codec is %q, and only deflate, snappy and zstandard can be read", h.codec)
+		return nil, fmt.Errorf("its codec is %q, and only deflate, snappy and zstandard can be read", name)
 	}
 	return codec.(ocf.BoundedDecompressor).DecompressBounded(block.Data, c.Limit)
 }
@@ -105,14 +105,6 @@ func (c *Codecs) Close() {
 		_ = c.zstd.Close() // it has only read
 	}
 	c.zstd = nil
-}
-
-func (h *Header) parseSchema() (*avro.SchemaNode, error) {
-	schema, err := avro.Parse(h.schema, avro.WithLaxNames(nil))
-	if err != nil {
-		return nil, fmt.Errorf("its schema cannot be read: %w", err)
-	}
-	return schema.Root(), nil
 }
 
 // input reads Avro's binary encoding. After the first error it gives only zeros.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -40,8 +39,7 @@ type Records struct {
 
 	in       input
 	isJulian bool
-	root     *avro.SchemaNode
-	named    map[string]*avro.SchemaNode
+	schema   *Schema
 	// nested has a reading of each type as JSON, so that a recursive one has an end.
 	nested map[nestedType]*reading
 	fields []reading
@@ -56,64 +54,34 @@ type nestedType struct {
 
 // Open returns the names of the fields.
 func (r *Records) Open(h *Header) (names []string, err error) {
-	if r.root, err = h.parseSchema(); err != nil {
+	if r.schema, err = h.Schema(); err != nil {
 		return nil, err
-	} else if r.root.Type != "record" || len(r.root.Fields) == 0 {
-		return nil, fmt.Errorf("it holds values of the type %s, and only records with fields are rows", r.root.Type)
+	} else if r.schema.Top.Type != "record" || len(r.schema.Top.Fields) == 0 {
+		return nil, fmt.Errorf("it holds values of the type %s, and only records with fields are rows", r.schema.Top.Type)
 	}
-	r.isJulian, r.named, r.nested = h.isJulian, map[string]*avro.SchemaNode{}, map[nestedType]*reading{}
-	r.noteNames(r.root)
-	for _, field := range r.root.Fields {
+	r.isJulian, r.nested = h.isJulian, map[nestedType]*reading{}
+	for _, field := range r.schema.Top.Fields {
 		names = append(names, field.Name)
 	}
 	return names, nil
 }
 
-func (r *Records) noteNames(n *avro.SchemaNode) {
-	if n == nil {
-		return
-	}
-	if n.Name != "" && slices.Contains([]string{"record", "error", "enum", "fixed"}, n.Type) {
-		full := n.Name
-		if n.Namespace != "" && !strings.Contains(full, ".") {
-			full = n.Namespace + "." + full
-		}
-		r.named[full] = n
-	}
-	r.noteNames(n.Items)
-	r.noteNames(n.Values)
-	for i := range n.Branches {
-		r.noteNames(&n.Branches[i])
-	}
-	for i := range n.Fields {
-		r.noteNames(&n.Fields[i].Type)
-	}
-}
-
-// target is where a value goes. It is in a namespace, in which its type's name may be short.
+// target is where a value goes.
 type target struct {
 	schema.Type
 	inJSON, isDropped bool
-	namespace         string
 }
 
 // Select gives each field the type of its column, or nil if it has none.
 func (r *Records) Select(types []*schema.Type) {
 	r.fields = r.fields[:0]
 	for i, to := range types {
-		own := target{isDropped: to == nil, namespace: namespaceOf(r.root)}
+		own := target{isDropped: to == nil}
 		if to != nil {
 			own.Type = *to
 		}
-		r.fields = append(r.fields, r.compile(&r.root.Fields[i].Type, own))
+		r.fields = append(r.fields, r.compile(&r.schema.Top.Fields[i].Type, own))
 	}
-}
-
-func namespaceOf(n *avro.SchemaNode) string {
-	if dot := strings.LastIndexByte(n.Name, '.'); dot >= 0 {
-		return n.Name[:dot]
-	}
-	return n.Namespace
 }
 
 // Start begins a block's records.
@@ -135,7 +103,7 @@ func (r *Records) Finish() error {
 
 func (r *Records) compile(n *avro.SchemaNode, to target) reading {
 	in, exact := &r.in, to.Kind == schema.Int || to.Kind == schema.Decimal
-	switch n.Type {
+	switch n = r.schema.Definition(n); n.Type {
 	case "null":
 		return func(dst []byte) ([]byte, Class) { return dst, Null }
 	case "boolean":
@@ -176,11 +144,6 @@ func (r *Records) compile(n *avro.SchemaNode, to target) reading {
 		}
 	case "record", "error", "array", "map":
 		return r.document(n, to)
-	}
-	for _, name := range []string{to.namespace + "." + n.Type, strings.TrimPrefix(n.Type, ".")} {
-		if named := r.named[name]; named != nil {
-			return r.compile(named, to)
-		}
 	}
 	return r.refusal("its schema lacks the type " + n.Type)
 }
@@ -278,7 +241,7 @@ func (r *Records) document(n *avro.SchemaNode, to target) reading {
 	if body == nil {
 		body = new(reading)
 		r.nested[key] = body
-		*body = r.members(n, target{inJSON: true, isDropped: to.isDropped, namespace: to.namespace})
+		*body = r.members(n, target{inJSON: true, isDropped: to.isDropped})
 	}
 	return func(dst []byte) ([]byte, Class) {
 		if r.depth == r.MaxNesting {
@@ -314,7 +277,6 @@ func (r *Records) members(n *avro.SchemaNode, to target) reading {
 			return closed(dst, '}'), Typed
 		}
 	}
-	to.namespace = namespaceOf(n)
 	names, fields := make([][]byte, len(n.Fields)), make([]reading, len(n.Fields))
 	for i := range n.Fields {
 		names[i], _ = jsontext.AppendQuote(nil, n.Fields[i].Name) // it was read from JSON

@@ -53,7 +53,9 @@ func Decimal(scale int) func(dst, v []byte) []byte {
 			v = v[1:]
 		}
 		switch {
-		case len(v) == 0 || len(v) > MaxDecimalDigits/2:
+		case len(v) == 0: // as Polars writes zero
+			return Scaled(dst, 0, scale)
+		case len(v) > MaxDecimalDigits/2:
 			return append(dst, "(a decimal of "+strconv.Itoa(len(v))+" bytes)"...) // no column takes it, and the message shows it
 		case len(v) <= 8:
 			small := int64(int8(v[0]))

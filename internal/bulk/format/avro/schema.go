@@ -1,0 +1,134 @@
+package avro
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/twmb/avro"
+)
+
+// Schema is a file's own, with what only a reader of another schema would need left out.
+type Schema struct {
+	*avro.Schema
+	// Top is the type of its values.
+	Top   *avro.SchemaNode
+	named map[string]*avro.SchemaNode
+	// definitions has the type that each use of a name stands for.
+	definitions map[*avro.SchemaNode]*avro.SchemaNode
+}
+
+// Schema parses the header's.
+func (h *Header) Schema() (*Schema, error) {
+	var tree any
+	err := json.Unmarshal([]byte(h.Metadata["avro.schema"]), &tree)
+	s := &Schema{named: map[string]*avro.SchemaNode{}, definitions: map[*avro.SchemaNode]*avro.SchemaNode{}}
+	if err == nil {
+		prune(tree)
+		text, _ := json.Marshal(tree) // it was read from JSON
+		s.Schema, err = avro.Parse(string(text), avro.WithLaxNames(nil))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("its schema cannot be read: %w", err)
+	}
+	s.Top = s.Root()
+	s.noteNames(s.Top, "")
+	return s, nil
+}
+
+// prune drops defaults, which some writers get wrong, and which can take the library exponential time to work out.
+// It also names a record that has no name, as those of Polars.
+func prune(tree any) {
+	switch node := tree.(type) {
+	case []any:
+		for _, member := range node {
+			prune(member)
+		}
+	case map[string]any:
+		delete(node, "default")
+		if node["type"] == "record" && node["name"] == "" {
+			node["name"] = "_"
+		}
+		for _, member := range node {
+			prune(member)
+		}
+	}
+}
+
+func (s *Schema) noteNames(n *avro.SchemaNode, namespace string) {
+	if isUseOfName(n) {
+		s.definitions[n] = cmp.Or(s.named[namespace+"."+n.Type], s.named[strings.TrimPrefix(n.Type, ".")])
+		return
+	}
+	if slices.Contains(namedKinds, n.Type) {
+		full := n.Name
+		if n.Namespace != "" && !strings.Contains(full, ".") {
+			full = n.Namespace + "." + full
+		}
+		s.named[full], namespace = n, full[:max(strings.LastIndexByte(full, '.'), 0)]
+	}
+	for _, member := range membersOf(n) {
+		s.noteNames(member, namespace)
+	}
+}
+
+var namedKinds = []string{"record", "error", "enum", "fixed"}
+
+// isUseOfName goes by what the node holds, since a type may be named "array" or "record".
+func isUseOfName(n *avro.SchemaNode) bool {
+	switch n.Type {
+	case "null", "boolean", "int", "long", "float", "double", "string", "bytes":
+		return false
+	case "array", "map", "union":
+		return len(membersOf(n)) == 0
+	}
+	return n.Name == "" || !slices.Contains(namedKinds, n.Type)
+}
+
+func membersOf(n *avro.SchemaNode) (members []*avro.SchemaNode) {
+	switch {
+	case n.Type == "array" && n.Items != nil:
+		members = append(members, n.Items)
+	case n.Type == "map" && n.Values != nil:
+		members = append(members, n.Values)
+	case n.Type == "union":
+		for i := range n.Branches {
+			members = append(members, &n.Branches[i])
+		}
+	case n.Type == "record" || n.Type == "error":
+		for i := range n.Fields {
+			members = append(members, &n.Fields[i].Type)
+		}
+	}
+	return members
+}
+
+// Definition returns the type that n names, or n itself.
+func (s *Schema) Definition(n *avro.SchemaNode) *avro.SchemaNode { return cmp.Or(s.definitions[n], n) }
+
+// CheckModest refuses a schema under which few bytes can stand for very many values. The library's decoder has no such bound.
+func (s *Schema) CheckModest() error {
+	const mostTypes = 2000
+	types := 0
+	var check func(n *avro.SchemaNode, isRepeated, isBranch bool) error
+	check = func(n *avro.SchemaNode, isRepeated, isBranch bool) error {
+		n = s.Definition(n)
+		members := membersOf(n)
+		takesNoBytes := n.Type == "null" || n.Type == "fixed" && n.Size == 0 || (n.Type == "record" || n.Type == "error") && members == nil
+		if types++; types > mostTypes {
+			return fmt.Errorf("its schema, written out, has more than %d types", mostTypes)
+		} else if takesNoBytes && isRepeated && !isBranch {
+			return errors.New("its schema repeats values that take no bytes")
+		}
+		for _, member := range members {
+			if err := check(member, isRepeated || n.Type == "array" || n.Type == "map", n.Type == "union"); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return check(s.Top, false, false)
+}

@@ -1,0 +1,132 @@
+package lake
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/twmb/avro"
+
+	"bulkhead/internal/bulk/format/spell"
+)
+
+// partitionSpec is how the entries of one manifest are partitioned.
+type partitionSpec struct {
+	id      string
+	members []avro.SchemaField
+	// identities has the columns that the partitions hold as they are, by the members' names.
+	// Files that were taken over from Hive have those columns nowhere else.
+	identities map[string]icebergField
+}
+
+func (s *scan) specOf(listed manifestFile, manifest avroFile) (*partitionSpec, error) {
+	var parts []struct {
+		Transform string
+		Source    int32 `json:"source-id"`
+	}
+	if err := json.Unmarshal([]byte(manifest.metadata["partition-spec"]), &parts); err != nil {
+		return nil, fmt.Errorf("its partition-spec cannot be read: %w", err)
+	}
+	spec := &partitionSpec{id: manifest.metadata["partition-spec-id"], identities: map[string]icebergField{}}
+	if listed.Spec != nil { // a manifest of format version 1 need not have it itself
+		spec.id = strconv.Itoa(*listed.Spec)
+	}
+	if spec.members = membersOf(membersOf(manifest.schema.Top.Fields, "data_file"), "partition"); len(spec.members) != len(parts) {
+		return nil, errors.New("its partitions do not fit its partition-spec")
+	}
+	for i, part := range parts {
+		if kind := typeOf(spec.members[i]); kind.Fields != nil || kind.Items != nil || kind.Values != nil {
+			return nil, errors.New("its partitions hold nested values")
+		}
+		for _, field := range s.metadata.fields() {
+			if part.Transform == "identity" && field.ID == part.Source {
+				spec.identities[spec.members[i].Name] = field
+			}
+		}
+	}
+	return spec, nil
+}
+
+func membersOf(fields []avro.SchemaField, name string) []avro.SchemaField {
+	if at := slices.IndexFunc(fields, func(field avro.SchemaField) bool { return field.Name == name }); at >= 0 {
+		return fields[at].Type.Fields
+	}
+	return nil
+}
+
+// typeOf returns that of a member's values other than NULL.
+func typeOf(member avro.SchemaField) avro.SchemaNode {
+	for _, branch := range member.Type.Branches {
+		if branch.Type != "null" {
+			return branch
+		}
+	}
+	return member.Type
+}
+
+// key is the same for equal partitions, whichever of Avro's types their writers chose.
+func (p *partitionSpec) key(partition map[string]any) string {
+	key := []byte(p.id)
+	for _, member := range p.members {
+		value := partition[member.Name]
+		switch v := value.(type) {
+		case nil:
+			key = append(key, " null"...)
+			continue
+		case float32:
+			value = float64(v)
+		case [16]byte:
+			value = v[:]
+		case time.Duration:
+			value = v.Microseconds()
+		case time.Time:
+			if kind := typeOf(member).LogicalType; kind == "date" {
+				value = v.Unix() / spell.SecondsPerDay
+			} else if value = v.UnixMicro(); strings.HasSuffix(kind, "nanos") {
+				value = v.UnixNano()
+			}
+		}
+		key = fmt.Appendf(key, " %q", spellValue(nil, value, ""))
+	}
+	return string(key)
+}
+
+func (p *partitionSpec) identityValues(partition map[string]any) map[string][]byte {
+	values := map[string][]byte{}
+	for member, field := range p.identities {
+		if value := partition[member]; value != nil {
+			values[field.Name] = spellValue([]byte{}, value, primitive(field.Type))
+		}
+	}
+	return values
+}
+
+func spellValue(dst []byte, value any, kind string) []byte {
+	switch v := value.(type) {
+	case []byte:
+		return append(dst, v...)
+	case [16]byte:
+		return spell.UUID(dst, v[:])
+	case bool:
+		if v {
+			return append(dst, '1')
+		}
+		return append(dst, '0')
+	case *big.Rat:
+		digits, _ := v.FloatPrec() // it is a decimal
+		return append(dst, v.FloatString(digits)...)
+	case time.Duration:
+		return spell.TimeOfDay(dst, int64(v), int64(time.Second))
+	case time.Time:
+		if kind == "date" {
+			return v.AppendFormat(dst, time.DateOnly)
+		}
+		return spell.Timestamp(dst, v, strings.HasPrefix(kind, "timestamptz"))
+	}
+	return fmt.Append(dst, value)
+}
