@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/schema"
 )
 
 // buildsAtOnce is a node's cores. A build that only waits for disks and for its log takes no slot.
@@ -53,6 +54,8 @@ func (l *load) build(ctx context.Context) error {
 	sources, mayFill := l.results.Sources(), l.results.MayFill()
 	if l.plan.Options.DryRun { // each shard's part of its draft needs a keeper, even if it is empty
 		mayFill = func(int) bool { return l.totals.Bytes > 0 }
+	} else if l.rechecking {
+		mayFill = l.withFiles.Has
 	}
 	var todo []shardWork
 	for shard, staged := range l.staged {
@@ -197,6 +200,7 @@ var errDuplicate = errors.New("there are too many duplicates to count")
 func (l *load) accept(shard int, built worker.Built) error {
 	l.staged[shard] = true
 	if l.rechecking {
+		l.rechecked.Merge(built.Report.Have[schema.PrimaryID])
 		built = worker.Built{Taken: built.Taken, Rivals: built.Rivals}
 	}
 	if built.Files > 0 {

@@ -35,6 +35,7 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 		job, table, err := c.claimWithPlan(ctx, claim, encoded)
 		if fault.Is(err, fault.SchemaChanged) {
 			c.log.Info("re-planning", "generation", table.Generation)
+			testhook.Wait(ctx, "before-replan")
 			err = replan(table)
 		} else if err == nil {
 			c.job = job

@@ -139,7 +139,7 @@ func (c *coordinator) runWatched(ctx context.Context) error {
 	go c.watchShards(ctx, c.resumed)
 	go c.watchPulse(ctx)
 	go c.watchDelays(ctx)
-	err := c.run(yield.WithProgress(ctx, c.progress.beat))
+	err := contained(func() error { return c.run(yield.WithProgress(ctx, c.progress.beat)) })
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

@@ -27,6 +27,13 @@ func (c *coordinator) readSourceAt(ctx context.Context, p *plan.Plan, at mvcc.Ti
 	if c.spec.From == nil || p.Drafted != nil { // a draft has read it, at an earlier version
 		return nil
 	}
+	pinned := at
+	if c.job.IsJoint() { // tables that are published together must be of one moment
+		var err error
+		if at, err = c.Catalog.SourceTime(ctx, c.hold); err != nil {
+			return err
+		}
+	}
 	view, err := c.Catalog.ViewAt(ctx, at)
 	if err != nil {
 		return err
@@ -36,7 +43,7 @@ func (c *coordinator) readSourceAt(ctx context.Context, p *plan.Plan, at mvcc.Ti
 		return err
 	}
 	if !p.Options.DryRun {
-		if err := c.Catalog.PinSource(ctx, c.job.ID, at, source.ID); err != nil {
+		if err := c.Catalog.PinSource(ctx, c.job.ID, pinned, source.ID); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
@@ -32,6 +33,8 @@ type load struct {
 	built    worker.Built
 	// rechecking is set once every shard has been staged and verified, and only their keys are checked again.
 	rechecking bool
+	// rechecked digests the rows that the latest such check has covered.
+	rechecked verify.Digest
 	// lost has the nodes whose outputs were given up since a shard was last staged.
 	lost map[placement.NodeID]bool
 
@@ -71,8 +74,9 @@ func (l *load) encodeBuildAndStage(ctx context.Context) error {
 		if err := l.encode(ctx); err != nil {
 			return err
 		}
-		before := slices.Clone(l.staged)
+		before, whole := slices.Clone(l.staged), l.results.Clone()
 		if err := l.build(ctx); err != nil || !slices.Contains(l.staged, false) {
+			l.results = whole // later checks need what every task has read, also if its output has been lost since
 			return err
 		}
 		if fruitless++; !slices.Equal(l.staged, before) {

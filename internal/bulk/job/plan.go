@@ -29,8 +29,9 @@ func (c *coordinator) planImport(ctx context.Context) (*plan.Plan, error) {
 
 // replan fits a plan to the table that has the name now. What skip_loaded left out for another table may be needed in this one.
 func (c *coordinator) replan(ctx context.Context, p *plan.Plan, table *schema.Table) error {
-	if table.ID == p.Table.ID || p.SkippedFiles == 0 {
-		return p.Replan(c.spec, table)
+	isSame := table.ID == p.Table.ID
+	if err := p.Replan(c.spec, table); err != nil || isSame || p.SkippedFiles == 0 {
+		return err
 	}
 	fresh, err := c.planFor(ctx, table)
 	if err == nil {

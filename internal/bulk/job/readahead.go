@@ -65,7 +65,7 @@ func (c *coordinator) startReadAhead(ctx context.Context, recipe plan.Recipe) *r
 	draft := &plan.Plan{Recipe: recipe}
 	follow := func() {
 		// If the table is gone or no longer suits the input, the claim will say so.
-		if table, err := c.table(ctx); err == nil && draft.Replan(c.spec, table) == nil {
+		if table, err := c.table(ctx); err == nil && contained(func() error { return draft.Replan(c.spec, table) }) == nil {
 			r.follow(ctx, draft.Recipe)
 		}
 	}

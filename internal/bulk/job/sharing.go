@@ -2,12 +2,15 @@ package job
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
 )
 
 // Most imports of files share their table, with each other and with one DELETE. Each stages its
@@ -80,19 +83,20 @@ func (c *coordinator) noteRemoval(ctx context.Context) error {
 	return err
 }
 
-// checkKeysAgain repeats the end of step 5 on the shards that have files.
+// checkKeysAgain repeats the end of step 5 on the shards that have files. It proves that it has seen every staged row.
 func (l *load) checkKeysAgain(ctx context.Context) error {
 	if err := l.noteRemoval(ctx); err != nil {
 		return err
 	}
-	l.order.Spares, l.built.Rivals, l.rechecking = l.removal, nil, true
-	for shard := range l.staged {
-		l.staged[shard] = !l.withFiles.Has(shard)
-	}
+	l.order.Spares, l.built.Rivals, l.rechecking, l.rechecked = l.removal, nil, true, verify.Digest{}
+	clear(l.staged)
 	for slices.Contains(l.staged, false) {
 		if err := l.build(ctx); err != nil {
 			return err
 		}
+	}
+	if l.rechecked != l.built.Report.Have[schema.PrimaryID] {
+		return notVerified(errors.New("the second check of keys has not seen all the rows that are staged"))
 	}
 	return nil
 }

@@ -55,19 +55,35 @@ func namesOf(t *schema.Table, positions []int) []string {
 	return names
 }
 
-// Replan carries an import, with its listing, over to a later generation of its table.
-// It fails if the input would mean something else there.
+// Replan carries an import, with its listing, over to the table that has its name now. The statement is read afresh.
+// It fails if the input would mean something else in a later generation of the same table, rewritten or not.
 func (p *Plan) Replan(spec Spec, current *schema.Table) error {
-	if current.ID != p.Table.ID { // another table has the name, so the statement is read afresh
-		fresh, err := NewRecipe(spec, current, p.Now)
-		p.Table, p.Generation, p.Columns = current, current.Generation, fresh.Columns
-		return err
-	}
 	if err := spec.checkOrder(current); err != nil { // before any error that asks for a retry
 		return err
 	}
-	// A header says for itself which columns it fills, and a column's type can only widen.
-	byHeader := len(spec.Columns) == 0 && !spec.Options.Dialect.NoHeader
+	if current.FirstID() == p.Table.FirstID() {
+		if err := p.checkNames(spec, current); err != nil {
+			return err
+		}
+		if len(spec.Columns) == 0 && spec.Options.Dialect.NoHeader { // its files lack the columns that were added since
+			spec.Columns = namesOf(current, p.Columns)
+		}
+	}
+	fresh, err := NewRecipe(spec, current, p.Now)
+	if err != nil {
+		return err
+	}
+	p.Table, p.Generation, p.Columns = current, current.Generation, fresh.Columns
+	p.Options.Dialect.ColumnsAdded = len(spec.Order) > 0 && len(current.Writable()) > len(p.Columns)
+	if p.Removes != nil {
+		_, err = sqltype.NewMatcher(current, *p.Removes)
+	}
+	return err
+}
+
+// checkNames fails if a column that the import fills or reads has been renamed or dropped. Columns keep their positions.
+func (p *Plan) checkNames(spec Spec, current *schema.Table) error {
+	byHeader := len(spec.Columns) == 0 && !spec.Options.Dialect.NoHeader // which says for itself what it fills
 	for _, position := range p.Table.Visible {
 		was, is := p.Table.Columns[position], current.Columns[position]
 		named := p.Transform.Assigns(was.Name) || len(p.Transform.Readers(was.Name)) > 0
@@ -78,16 +94,7 @@ func (p *Plan) Replan(spec Spec, current *schema.Table) error {
 			return fault.New(fault.Conflict, "column %s of table %s was changed while the import was planned; submit it again", was.Name, current.Name)
 		}
 	}
-	if byHeader {
-		p.Columns = current.Writable()
-	}
-	p.Options.Dialect.ColumnsAdded = len(spec.Order) > 0 && len(current.Writable()) > len(p.Columns)
-	p.Table, p.Generation = current, current.Generation
-	if p.Removes == nil {
-		return nil
-	}
-	_, err := sqltype.NewMatcher(current, *p.Removes)
-	return err
+	return nil
 }
 
 // Repeats says what becomes of rows that are imported twice.

@@ -108,3 +108,9 @@ func TestWhichKeysNoticeARepeat(t *testing.T) {
 		require.Equal(t, c.want, (&Recipe{Table: c.table, Columns: c.columns}).Repeats(c.generates), "%+v", c)
 	}
 }
+
+func TestABuildRefusesAChangeThatHasComeToNeedARewrite(t *testing.T) {
+	narrow := &schema.Column{Name: "a", Type: schema.Type{Kind: schema.Int, Bits: 8}}
+	_, err := IndexBuild(table(t), schema.Change{Clauses: []schema.Clause{{Op: schema.ModifyColumn, Name: "a", Column: narrow}, unique("a")}}, 1)
+	require.True(t, fault.Is(err, fault.SchemaChanged), err)
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/lake"
@@ -160,6 +161,9 @@ func IndexBuild(t *schema.Table, change schema.Change, origin mvcc.Timestamp) (*
 	final, err := change.Apply(t)
 	if err != nil {
 		return nil, err
+	}
+	if change.Rewrites(t, final) { // which it did not when the statement was read
+		return nil, fault.New(fault.SchemaChanged, "table %s has changed, so the statement must be read again", t.Name)
 	}
 	during, _ := change.Building(t, final)
 	return &Plan{

@@ -121,6 +121,13 @@ func NewResults(tasks []Task) *Results {
 	return l
 }
 
+// Clone returns a copy that keeps the results which l goes on to forget.
+func (l *Results) Clone() *Results {
+	clone := *l
+	clone.results = slices.Clone(l.results)
+	return &clone
+}
+
 // Accept makes r its task's result, in place of any other. It ignores one of a task that the plan has left out.
 func (l *Results) Accept(r Result) {
 	if task, ok := l.position[r.Task]; ok {

@@ -7,6 +7,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/mvcc"
 )
 
 // SubmitJoint is Submit for jobs that load several tables together. See fence.SubmitJoint.
@@ -29,4 +30,18 @@ func (c *Catalog) PublishJointly(ctx context.Context, hold Hold, p Publication) 
 		_ = c.keepAllSeen(ctx) // it is published either way, and Await tries again
 	}
 	return err
+}
+
+// SourceTime waits for fence.SourceTime.
+func (c *Catalog) SourceTime(ctx context.Context, hold Hold) (at mvcc.Timestamp, err error) {
+	err = c.takeTurn(ctx, noDeadline, nil, func() (*fence.Blocker, error) {
+		return result(ctx, c, func(tx *kv.Tx) (blocker *fence.Blocker, err error) {
+			at, blocker, err = fence.SourceTime(tx, hold)
+			return blocker, err
+		})
+	})
+	if err != nil {
+		return 0, err
+	}
+	return at, c.keepAllSeen(ctx)
 }

@@ -24,8 +24,8 @@ func (c *Catalog) PastView(ctx context.Context, name Name, then time.Time) (mvcc
 		return 0, nil, fault.New(fault.BadInput, "%s is in the future", spell(then))
 	}
 	if moment.UnknownUntil != 0 {
-		return 0, nil, fault.New(fault.BadInput, "a meta was lost at about %s, and with it the exact times of the last "+
-			"commits: the nearest times that can be read are %s and %s",
+		return 0, nil, fault.New(fault.BadInput, "the exact times of the commits at about %s are not known, since they "+
+			"came too fast or a meta was lost: the nearest times that can be read are %s and %s",
 			spell(then), spell(time.UnixMicro(moment.UnknownAfter)), spell(time.UnixMicro(moment.UnknownUntil)))
 	}
 	view, err := result(ctx, c, func(tx *kv.Tx) (*View, error) { return fence.PastView(tx, name, moment.At) })

@@ -27,6 +27,8 @@ type feed struct {
 	// urgent is changed for those that are not fence.IsNews, and urgentAt is the last revision that wrote one.
 	urgent   *notify.Notifier
 	urgentAt atomic.Int64
+	// schemaAt is the last revision that wrote fence.SchemaStamp, or a later one. It is set before the log has that.
+	schemaAt atomic.Int64
 
 	mu  sync.Mutex
 	log changeLog
@@ -47,6 +49,7 @@ func (f *feed) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	f.schemaAt.Store(all.Revision)
 	f.mu.Lock()
 	f.log = newChangeLog(all)
 	f.mu.Unlock()
@@ -61,7 +64,9 @@ func (f *feed) load(ctx context.Context) error {
 func (f *feed) follow(ctx context.Context) {
 	for ctx.Err() == nil {
 		for response := range f.store.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(f.at()+1)) {
-			f.record(response.Events)
+			if n := len(response.Events); n > 0 && f.awaitReadable(ctx, response.Events[n-1].Kv.ModRevision) {
+				f.record(response.Events)
+			}
 		}
 		wait.Sleep(ctx, pollEvery)
 		if err := f.load(ctx); err != nil && ctx.Err() == nil {
@@ -70,14 +75,27 @@ func (f *feed) follow(ctx context.Context) {
 	}
 }
 
-func (f *feed) record(events []*clientv3.Event) {
-	if len(events) == 0 {
-		return
+// awaitReadable returns once etcd's reads show a revision, or reports that ctx has ended. etcd tells its watchers of a
+// write before that, and whoever heard of it then could go on to read the catalog without it.
+func (f *feed) awaitReadable(ctx context.Context, revision int64) bool {
+	for pause := 50 * time.Microsecond; ; pause = min(2*pause, pollEvery) {
+		got, err := f.store.Get(ctx, electedKey, clientv3.WithSerializable(), clientv3.WithCountOnly())
+		if err == nil && got.Header.Revision >= revision {
+			return true
+		}
+		if !wait.Sleep(ctx, pause) {
+			return false
+		}
 	}
+}
+
+func (f *feed) record(events []*clientv3.Event) {
 	var watched []kv.Entry
 	for _, event := range events {
 		if key := string(event.Kv.Key); strings.HasPrefix(key, fence.Watched) {
 			watched = append(watched, kv.Entry{Key: key, Value: event.Kv.Value, Revision: event.Kv.ModRevision})
+		} else if key == fence.SchemaStamp {
+			f.schemaAt.Store(event.Kv.ModRevision)
 		}
 	}
 	f.mu.Lock()

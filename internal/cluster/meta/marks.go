@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/rowqueue"
 	"bulkhead/internal/cluster/catalog/topology"
+	"bulkhead/internal/data/mvcc"
 )
 
 // No node hears of a revision until most metas have marked its place in the log, outside their folders. A mark outlasts
@@ -153,21 +154,28 @@ func (t *term) markRevision(ctx context.Context, revision int64) error {
 	return err
 }
 
-// revisionIn returns one that is no older than any that a reply shows. It spares statements the
+// revisionIn returns one that is no older than any that a reply shows. It spares statements and polls the
 // question to etcd, which waits whenever etcd commits its database.
 func (t *term) revisionIn(reply any) int64 {
 	switch reply := reply.(type) {
 	case metarpc.Stamps:
 		return max(reply.First.Revision(), t.marked.Load(), t.oracle.elected.Load())
+	case metarpc.Changes:
+		return max(reply.Revision, t.marked.Load(), t.oracle.elected.Load())
 	case rowqueue.Outcome:
 		return max(t.marked.Load(), t.oracle.elected.Load())
 	}
 	return t.etcd.KV().Rev()
 }
 
+// serveMarkings comes before any reply that shows a revision. So it is also where a change of a table gets its time.
 func (t *term) serveMarkings(revisions []int64) ([]struct{}, error) {
 	if slices.Max(revisions) > t.marked.Load() {
-		applied := t.etcd.KV().Rev()
+		if err := t.feed.reach(t.ctx, slices.Max(revisions)); err != nil {
+			return nil, err
+		}
+		applied := t.feed.at()
+		t.oracle.moments.note(mvcc.At(t.feed.schemaAt.Load(), 0), true)
 		if err := t.spreadMark(t.ctx); err != nil {
 			return nil, err
 		}

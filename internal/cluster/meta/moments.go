@@ -53,7 +53,7 @@ func (m *moments) note(at mvcc.Timestamp, changes bool) time.Time {
 		}
 		next.Time = max(next.Time, last.Time+1)
 		if changes && n > 1 && !m.sealed && m.paidUntil > next.Time {
-			m.list[n-1], m.busy = next, true
+			m.merge(next)
 			return now
 		}
 	}
@@ -65,6 +65,18 @@ func (m *moments) note(at mvcc.Timestamp, changes bool) time.Time {
 	default:
 	}
 	return now
+}
+
+// merge puts a moment in place of the newest. The times between the two can no longer be read: see fence.Moments.Gap.
+func (m *moments) merge(next fence.Moment) {
+	m.busy = true
+	n := len(m.list)
+	if n > 2 && m.list[n-2].At == m.list[n-3].At {
+		m.list[n-1] = next
+		return
+	}
+	m.list[n-1].At = m.list[n-2].At
+	m.list, m.paidUntil = append(m.list, next), m.paidUntil+momentCost.Microseconds()
 }
 
 func (m *moments) wakeLocked() chan struct{} {
@@ -150,14 +162,21 @@ func (t *term) momentAt(ctx context.Context, micros int64) (metarpc.Moment, erro
 		return metarpc.Moment{}, err
 	}
 	recent, _ := t.oracle.moments.unsaved(false)
-	if at := recent.At(micros); at != 0 {
-		return metarpc.Moment{At: at}, nil
+	if recent.At(micros) != 0 {
+		return momentIn(recent, micros), nil
 	}
 	return result(t, func(tx *kv.Tx) metarpc.Moment {
 		record := fence.MomentsBy(tx, micros)
 		if !record.Busy || micros <= record.Through {
-			return metarpc.Moment{At: record.At(micros)}
+			return momentIn(record, micros)
 		}
 		return metarpc.Moment{UnknownAfter: record.Through, UnknownUntil: termBegan(record, recent.List[0].Time)}
 	})
+}
+
+func momentIn(record fence.Moments, micros int64) metarpc.Moment {
+	if after, until := record.Gap(micros); until != 0 {
+		return metarpc.Moment{UnknownAfter: after, UnknownUntil: until}
+	}
+	return metarpc.Moment{At: record.At(micros)}
 }

@@ -126,7 +126,7 @@ func (o *oracle) serve(ctx context.Context, requests []metarpc.StampRequest) ([]
 	if slices.ContainsFunc(requests, func(r metarpc.StampRequest) bool { return r.Commits }) {
 		o.moments.note(last, true)
 	} else {
-		o.moments.note(mvcc.At(now.schema, 0), true) // in case the write's own call has not come to that
+		o.moments.note(mvcc.At(now.schema, 0), true) // in case serveMarkings has not come to that
 	}
 	for i, request := range requests {
 		for n, locks := range request.Locks {

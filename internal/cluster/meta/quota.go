@@ -3,7 +3,6 @@ package meta
 import (
 	"context"
 	"log/slog"
-	"slices"
 
 	"github.com/dustin/go-humanize"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -12,7 +11,6 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
-	"bulkhead/internal/data/mvcc"
 )
 
 // etcd's own quota refuses every write once it is passed, also those that end jobs, elect a meta
@@ -52,11 +50,7 @@ func (t *term) commit(ctx context.Context, c kv.Commit) (kv.Committed, error) {
 		return kv.Committed{}, nil
 	}
 	c.Guards = append(c.Guards, kv.Guard{Span: kv.Span{Key: electedKey}, Revision: t.oracle.elected.Load()})
-	done, err := t.contention.commit(ctx, t.store, c)
-	if done.OK && slices.ContainsFunc(c.Writes, func(w kv.Write) bool { return w.Key == fence.SchemaStamp }) {
-		t.oracle.moments.note(mvcc.At(done.Revision, 0), true)
-	}
-	return done, err
+	return t.contention.commit(ctx, t.store, c)
 }
 
 // clearAlarms lifts the NOSPACE alarm of a catalog that filled up before 0.4, and reports whether none is left.

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/mvcc"
 )
 
 // A joint load has one job for each of several tables. These partners run as any load does, each under its own
@@ -172,6 +174,25 @@ func (j *Job) revokeAdmission(tx *kv.Tx) {
 	}
 }
 
+func (j Job) copies() bool { return strings.HasPrefix(j.Source, CopySource) }
+
+// SourceTime returns the timestamp at which a claimed job and its partners read the tables that they copy, or a partner
+// to wait for. It is the version of the last of their claims, from which on writers keep off all that they replace.
+func SourceTime(tx *kv.Tx, hold Hold) (at mvcc.Timestamp, _ *Blocker, _ error) {
+	job, err := held(tx, hold)
+	if err != nil {
+		return 0, nil, err
+	}
+	for _, partner := range append(job.partners(tx), job) {
+		if partner.copies() && !partner.Claimed {
+			return 0, &Blocker{Job: partner.ID}, nil
+		} else if partner.copies() {
+			at = max(at, cmp.Or(partner.Draft, partner.Version))
+		}
+	}
+	return at, nil, nil
+}
+
 // Offered is the answer to an offer. All the partners are published unless one of its fields is set.
 type Offered struct {
 	// Blocker is a partner that is not ready.
@@ -254,7 +275,8 @@ func (s *State) partnerBlocker(id uint64) *Blocker {
 			continue
 		}
 		delaysAdmission := !job.Joint.Admitted && (!partner.Joint.Planned || s.tableBlocker(partner.ID) != nil)
-		if delaysAdmission || job.hasOffered() && !partner.hasOffered() {
+		delaysCopy := job.Claimed && job.copies() && partner.copies() && !partner.Claimed
+		if delaysAdmission || delaysCopy || job.hasOffered() && !partner.hasOffered() {
 			return &Blocker{Job: partner.ID}
 		}
 	}

@@ -56,11 +56,25 @@ func MomentsBy(tx *kv.Tx, micros int64) Moments {
 
 // At returns the timestamp that goes with a time, or 0 if that is before the first.
 func (m Moments) At(micros int64) mvcc.Timestamp {
-	n := sort.Search(len(m.List), func(i int) bool { return m.List[i].Time > micros })
+	n := m.countBy(micros)
 	if n == 0 {
 		return 0
 	}
 	return m.List[n-1].At
+}
+
+func (m Moments) countBy(micros int64) int {
+	return sort.Search(len(m.List), func(i int) bool { return m.List[i].Time > micros })
+}
+
+// Gap returns the nearest times that can be read, if a time lies among commits whose own times were not kept, and
+// otherwise zeros. A moment that repeats the timestamp before it begins such a gap.
+func (m Moments) Gap(micros int64) (after, until int64) {
+	n := m.countBy(micros)
+	if n < 2 || n == len(m.List) || m.List[n-1].At != m.List[n-2].At {
+		return 0, 0
+	}
+	return m.List[n-1].Time - 1, m.List[n].Time
 }
 
 // ExpiredMoments lists the records that lie wholly before the tables' safe point.

@@ -1,0 +1,84 @@
+package meta
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
+	"bulkhead/internal/data/mvcc"
+)
+
+// laggingKV answers reads as etcd does between telling its watchers of a write and raising its revision.
+type laggingKV struct {
+	clientv3.KV
+	lags  atomic.Bool
+	reads atomic.Int64
+}
+
+func (l *laggingKV) Get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	got, err := l.KV.Get(ctx, key, options...)
+	if err == nil && l.lags.Load() {
+		got.Header.Revision--
+		l.reads.Add(1)
+	}
+	return got, err
+}
+
+func TestFeedTellsOfNoRevisionThatReadsLack(t *testing.T) {
+	t.Parallel()
+	store := newStore(t)
+	reads := &laggingKV{KV: store.KV}
+	store.KV = reads
+	f := newFeed(store)
+	require.NoError(t, f.load(t.Context()))
+	reads.lags.Store(true)
+	go f.follow(t.Context())
+	revision := write(t, store, []byte{1}, fence.Watched+"key")
+	require.Eventually(t, func() bool { return reads.reads.Load() > 1 || f.at() == revision }, time.Minute, time.Millisecond)
+	require.Less(t, f.at(), revision)
+	reads.lags.Store(false)
+	require.NoError(t, f.reach(t.Context(), revision))
+}
+
+func TestAChangeOfATableHasItsTimeBeforeAnyReplyShowsIt(t *testing.T) {
+	t.Parallel()
+	store := newStore(t)
+	elected := electTerm(t, store)
+	elected.server, elected.feed = &server{marker: newMarker(t.TempDir())}, newFeed(store)
+	elected.cluster.Eras = []topology.Era{{ID: "first"}}
+	require.NoError(t, elected.feed.load(t.Context()))
+	go elected.feed.follow(t.Context())
+	revision := write(t, store, []byte{1}, fence.SchemaStamp)
+	_, err := elected.serveMarkings([]int64{revision})
+	require.Error(t, err, "this meta takes no mark, so nothing may be shown yet")
+	record, _ := elected.oracle.moments.unsaved(false)
+	require.Equal(t, mvcc.At(revision, 0), record.At(record.Through))
+}
+
+// etcd's own revision cannot be read while it syncs its database, and that wait would count as the node's lag.
+func TestAPollIsAnsweredWithoutAskingEtcd(t *testing.T) {
+	require.EqualValues(t, 7, new(term).revisionIn(metarpc.Changes{Revision: 7}))
+}
+
+func TestATimeAmongMergedMomentsIsExactOrRefused(t *testing.T) {
+	m := moments{paidUntil: time.Now().Add(time.Hour).UnixMicro()}
+	m.note(1, false)
+	var times []int64
+	for at := mvcc.Timestamp(2); at <= 5; at++ {
+		m.note(at, true)
+		times = append(times, m.list[len(m.list)-1].Time)
+	}
+	record, _ := m.unsaved(false)
+	for _, micros := range times[:3] {
+		require.Equal(t, metarpc.Moment{UnknownAfter: times[0] - 1, UnknownUntil: times[3]}, momentIn(record, micros))
+	}
+	require.Equal(t, metarpc.Moment{At: 1}, momentIn(record, times[0]-1))
+	require.Equal(t, metarpc.Moment{At: 5}, momentIn(record, times[3]))
+}

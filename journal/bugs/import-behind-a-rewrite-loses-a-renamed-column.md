@@ -1,0 +1,13 @@
+# Import behind a rewrite loses a renamed column
+
+**Found by:** a tester (a model), part "rewrites".
+
+**Showed:** An import stored NULL for a column that a rewrite had renamed.
+
+**Cause:** Replan took a rewritten table for another one.
+
+**Fix:** It goes by the table's first id, and always reads the statement afresh.
+
+**Cost:** None.
+
+**Test:** `TestAnImportBehindARewriteNoticesARenamedColumn`.

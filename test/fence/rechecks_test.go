@@ -1,0 +1,65 @@
+package fence
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
+)
+
+func TestTheSecondCheckOfKeysSeesEveryStagedRow(t *testing.T) {
+	for hook, refusal := range map[string]string{
+		"outputs-lost-while-staging":    "Duplicate entry",
+		"no-shards-in-the-second-check": "verification failed",
+	} {
+		t.Run(hook, func(t *testing.T) {
+			f, held, night := heldNight(t, "before-publish")
+			f.Hook(hook, "node-2")
+			batch := f.on(2).background(f.batch(row{5000, f.rows[0].code, "rival", 1}))
+			f.awaitWait("2", "1")
+			held.Release()
+			succeeds(t, night)
+			_, err := batch()
+			require.ErrorContains(t, err, refusal)
+			f.requireLoaded()
+		})
+	}
+}
+
+func TestAnImportBehindARewriteNoticesARenamedColumn(t *testing.T) {
+	f := start(t, testcluster.Options{}, 0)
+	held := f.Hook("before-claim", "node-1")
+	batch := f.background(f.batch(newRow(1)) + " WITH ignore_unknown_columns")
+	held.Reached()
+	f.on(2).exec("ALTER TABLE t CHANGE zone area DECIMAL(9,2)")
+	held.Release()
+	_, err := batch()
+	require.ErrorContains(t, err, "column zone of table t was changed")
+}
+
+func TestTablesThatAreCopiedTogetherAreOfOneMoment(t *testing.T) {
+	f := start(t, testcluster.Options{}, 0)
+	for _, name := range []string{"u", "t2", "u2"} {
+		f.exec("CREATE TABLE " + name + " LIKE t")
+	}
+	// The second table changes under its plan, so that its claim comes later than its partner's.
+	planned, replanning, claimed := f.Hook("before-claim"), f.Hook("before-replan"), f.Hook("after-claim")
+	copies := f.background("IMPORT INTO t2 FROM TABLE t ALSO INTO u2 FROM TABLE u")
+	planned.Reached()
+	f.awaitJob("2", func(job map[string]string) bool { return job["phase"] == "plan" })
+	f.exec("ALTER TABLE u2 COMMENT 'changed'")
+	planned.Release()
+	claimed.Reached()
+	tx, err := f.db.Begin()
+	require.NoError(t, err)
+	for _, name := range []string{"t", "u"} {
+		_, err := tx.Exec("INSERT INTO " + name + " VALUES (1, 'a', 'a', 1)")
+		require.NoError(t, err)
+	}
+	require.NoError(t, tx.Commit())
+	claimed.Release()
+	replanning.Release()
+	succeeds(t, copies)
+	require.Equal(t, f.rowsIn("t2"), f.rowsIn("u2"))
+}
