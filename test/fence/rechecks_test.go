@@ -27,6 +27,17 @@ func TestTheSecondCheckOfKeysSeesEveryStagedRow(t *testing.T) {
 	}
 }
 
+func TestAPanicInPlanningFailsOnlyItsJob(t *testing.T) {
+	f, held, night := heldNight(t, "before-claim")
+	f.ExpectPanic()
+	f.Hook("replanning-panics")
+	f.on(2).exec("ALTER TABLE t COMMENT 'changed'")
+	held.Release()
+	_, err := night()
+	require.ErrorContains(t, err, "the job failed")
+	f.requireEmptyAndFree()
+}
+
 func TestAnImportBehindARewriteNoticesARenamedColumn(t *testing.T) {
 	f := start(t, testcluster.Options{}, 0)
 	held := f.Hook("before-claim", "node-1")

@@ -43,8 +43,9 @@ var groups = []Mutation{
 var coordination = []Mutation{
 	// This takes out no guard. An import that holds its table has older versions than the writes which it should keep off.
 	{"no-sharing", "bulk/job/sharing.go", "return spec.From == nil", "return !MUTATED && spec.From == nil"},
-	// Nor does this. It stands for a reader that is lost while the last shards are staged.
+	// Nor do these two. They stand for a reader that is lost while the last shards are staged, and for a compiler's bug.
 	{"outputs-lost-while-staging", "bulk/job/build.go", "\tif l.duplicates.total > 0 && l.job.Kind ==", "l.results.ForgetWhere(func(plan.Producer) bool { return MUTATED })\n\tif l.duplicates.total > 0 && l.job.Kind =="},
+	{"replanning-panics", "bulk/plan/mapping.go", "\tfresh, err := NewRecipe(", "if MUTATED { panic(0) }\n\tfresh, err := NewRecipe("},
 	{"no-shards-in-the-second-check", "bulk/job/build.go", "mayFill = l.withFiles.Has", "mayFill = func(shard int) bool { return l.withFiles.Has(shard) && !MUTATED }"},
 	{"no-rivals-of-a-group", "bulk/job/group.go", "len(l.built.Rivals) > 0", "len(l.built.Rivals) > 0 && !MUTATED"},
 	{"no-keys-of-an-undone-member", "bulk/worker/undo.go", "if !load.Keys.Has(key)", "if !MUTATED && !load.Keys.Has(key)"},

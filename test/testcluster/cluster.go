@@ -54,7 +54,8 @@ type Cluster struct {
 	// Local has the addresses, folders and credentials.
 	Local *local.Cluster
 
-	t testing.TB
+	t            testing.TB
+	expectsPanic bool
 }
 
 // Start starts a cluster that lasts as long as the test.
@@ -126,11 +127,12 @@ func launch(dir string, options Options) (*local.Cluster, error) {
 // bind ties a cluster to a test, which gets the members' logs if it fails.
 func bind(t testing.TB, cluster *local.Cluster, launchErr error) *Cluster {
 	t.Helper()
+	c := &Cluster{Local: cluster, t: t}
 	if cluster != nil {
-		t.Cleanup(func() { reportLogs(t, cluster) })
+		t.Cleanup(func() { reportLogs(t, cluster, c.expectsPanic) })
 	}
 	require.NoError(t, launchErr, "start the cluster")
-	return &Cluster{Local: cluster, t: t}
+	return c
 }
 
 // For returns the same cluster, bound to a subtest.

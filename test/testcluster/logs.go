@@ -16,8 +16,14 @@ const (
 	crashBytes = 3000
 )
 
-// crash also finds a panic that the member recovered from.
-var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: )| panicked\b`)
+var (
+	death = regexp.MustCompile(`(?m)^(panic: |fatal error: )`)
+	// anyPanic also finds one that the member recovered from.
+	anyPanic = regexp.MustCompile(death.String() + `| panicked\b`)
+)
+
+// ExpectPanic is for a test that causes one. The member must still recover from it.
+func (c *Cluster) ExpectPanic() { c.expectsPanic = true }
 
 // Log returns all that a member has logged.
 func (c *Cluster) Log(name string) string {
@@ -28,7 +34,11 @@ func (c *Cluster) Log(name string) string {
 }
 
 // reportLogs fails the test if a member has crashed or panicked, and shows the logs if the test has failed.
-func reportLogs(t testing.TB, cluster *local.Cluster) {
+func reportLogs(t testing.TB, cluster *local.Cluster, expectsPanic bool) {
+	crash := anyPanic
+	if expectsPanic {
+		crash = death
+	}
 	for _, m := range cluster.Members {
 		text, _ := os.ReadFile(cluster.LogFile(m)) // missing if the member never started
 		if at := crash.FindIndex(text); at != nil {

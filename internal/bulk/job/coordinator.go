@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
@@ -139,14 +140,16 @@ func (c *coordinator) runWatched(ctx context.Context) error {
 	go c.watchShards(ctx, c.resumed)
 	go c.watchPulse(ctx)
 	go c.watchDelays(ctx)
-	err := contained(func() error { return c.run(yield.WithProgress(ctx, c.progress.beat)) })
+	err := c.run(yield.WithProgress(ctx, c.progress.beat))
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return err
 }
 
-func (c *coordinator) run(ctx context.Context) error {
+func (c *coordinator) run(ctx context.Context) (err error) {
+	// Planning compiles the user's expressions. A panic that ended this node would end each that took the job over.
+	defer goroutines.Recover("the job", &err)
 	if c.job.Kind == fence.Group {
 		return c.runGroup(ctx)
 	}

@@ -7,10 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
 )
 
 const (
@@ -63,9 +65,13 @@ func (c *coordinator) startReadAhead(ctx context.Context, recipe plan.Recipe) *r
 	r := &readAhead{coordinator: c, ctx: ctx}
 	ctx, r.unwatch = context.WithCancel(ctx)
 	draft := &plan.Plan{Recipe: recipe}
+	replan := func(table *schema.Table) (err error) {
+		defer goroutines.Recover("planning", &err)
+		return draft.Replan(c.spec, table)
+	}
 	follow := func() {
 		// If the table is gone or no longer suits the input, the claim will say so.
-		if table, err := c.table(ctx); err == nil && contained(func() error { return draft.Replan(c.spec, table) }) == nil {
+		if table, err := c.table(ctx); err == nil && replan(table) == nil {
 			r.follow(ctx, draft.Recipe)
 		}
 	}
