@@ -157,9 +157,12 @@ func (s *session) seatApplicant(ctx context.Context, who applicant) error {
 	return nil
 }
 
-// countOn raises the quorum for a meta that is about to join. Where it can, an empty seat keeps the catalog served
+// countOn raises the quorum for a meta that is about to vote. Where it can, an empty seat keeps the catalog served
 // meanwhile.
 func (s *session) countOn(ctx context.Context, name string) error {
+	if err := s.settleRoster(ctx); err != nil {
+		return err
+	}
 	now, voters := s.roster.Load(), s.voters()
 	if !slices.Contains(now.Added, name) {
 		return nil

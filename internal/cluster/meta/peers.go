@@ -101,27 +101,36 @@ func (s *session) admit(ctx context.Context, who applicant) (admission, error) {
 		if len(s.voters()) == 1 && len(s.members()) > 1 {
 			return fault.New(fault.Conflict, "another meta is still copying the catalog")
 		}
-		if err := s.countOn(ctx, name); err != nil {
-			return err
+		if slices.Contains(s.roster.Load().Added, name) && !s.suffice(len(s.voters())) {
+			return fault.New(fault.Conflict, "the metas that a majority needs join first")
 		}
 		_, err := s.store.MemberAddAsLearner(ctx, []string{s.raftURLs()[name]})
-		return cmp.Or(classify(err), s.reinstate())
+		return classify(err)
 	})
-	return admission{slices.Collect(maps.Keys(s.members())), s.givenUp.list(), s.roster.Load().Roster}, err
+	givenUp := slices.DeleteFunc(s.givenUp.list(), func(other string) bool { return other == name })
+	return admission{slices.Collect(maps.Keys(s.members())), givenUp, s.roster.Load().Roster}, err
 }
 
-// promote makes a voter of a learner that has caught up.
+// promote makes a voter of a learner that has caught up. Nobody counts on one before that, since it may never do so.
 func (s *session) promote(ctx context.Context, id uint64) (none struct{}, _ error) {
 	// The learner's tries are brief, and the next change must not be weighed while this one is under way.
 	return none, s.reconfigure(context.WithoutCancel(ctx), func(ctx context.Context) error {
 		if member := s.etcd.Cluster().Member(types.ID(id)); member == nil || !member.IsLearner {
 			return nil
 		}
+		for name, member := range s.members() {
+			if uint64(member.ID) != id {
+				continue
+			}
+			if err := s.countOn(ctx, name); err != nil {
+				return err
+			}
+		}
 		if err := s.vacateSeat(ctx); err != nil {
 			return err
 		}
 		_, err := s.etcd.PromoteMember(ctx, id)
-		return classify(err)
+		return cmp.Or(classify(err), s.reinstate())
 	})
 }
 
@@ -150,11 +159,11 @@ func (s *session) reconfigure(ctx context.Context, change func(context.Context) 
 	return change(ctx)
 }
 
-// reinstate counts again on the metas that were given up and have since been admitted.
+// reinstate counts again on the metas that were given up and now vote.
 func (s *session) reinstate() error {
-	members := s.members()
+	voters := s.voters()
 	return s.givenUp.replace(slices.DeleteFunc(s.givenUp.list(), func(name string) bool {
-		return members[name] != nil || s.peers()[name] == ""
+		return slices.Contains(voters, name) || s.peers()[name] == ""
 	}))
 }
 

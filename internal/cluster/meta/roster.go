@@ -109,12 +109,17 @@ func (s *session) openRoster(tx *kv.Tx, founds bool) topology.Roster {
 	stored, own := topology.ReadRoster(tx), s.roster.Load()
 	flagsChanged := own.Version == 0 && stored.Version > 0 && readdresses(own.Peers, stored)
 	lostWithOthers := own.Version > stored.Version
-	if !founds || !flagsChanged && !lostWithOthers {
-		return stored
+	next := stored
+	if founds && (flagsChanged || lostWithOthers) {
+		next = own.Roster
+		next.Version = max(own.Version, stored.Version+1)
 	}
-	next := own.Roster
-	next.Version = max(own.Version, stored.Version+1)
-	topology.ReplaceRoster(tx, next)
+	if founds && slices.Contains(next.Added, s.Name) { // it had caught up as a learner, and now votes
+		next = next.Joined(s.Name)
+	}
+	if next.Version != stored.Version {
+		topology.ReplaceRoster(tx, next)
+	}
 	return next
 }
 
