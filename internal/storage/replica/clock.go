@@ -140,7 +140,7 @@ func (g *group) tickFollower() {
 		}
 		g.shareMembers()
 	}
-	if g.adrift() {
+	if g.adrift() || g.now%idleTicks == 0 && g.bypassed() {
 		wait.Nudge(g.host.unsurveyed)
 	}
 	// Raft is not ticked on a replica that may not stand, and refuses every vote for as long as it remembers a leader.

@@ -47,6 +47,7 @@ type cluster struct {
 	carried map[link]int // bytes
 	nodes   map[nodeID]*node
 	cutoffs map[nodeID]placement.Cutoffs
+	losses  map[int]placement.Acceptance
 }
 
 type link struct{ from, to nodeID }
@@ -398,7 +399,9 @@ func (c cuttableConn) Close() error {
 }
 
 func (d directory) Evidence(_ context.Context, givenUp []nodeID) (placement.Evidence, error) {
-	e := placement.Evidence{GivenUp: map[nodeID]placement.NodeRecord{}}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	e := placement.Evidence{Accepted: d.losses, GivenUp: map[nodeID]placement.NodeRecord{}}
 	for _, id := range givenUp {
 		e.GivenUp[id] = placement.NodeRecord{}
 	}

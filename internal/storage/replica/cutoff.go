@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/etcd/pkg/v3/notify"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
@@ -43,18 +44,22 @@ type cutoffs struct {
 	wanted map[placement.NodeID]bool
 }
 
-func newCutoffs(recorded placement.Cutoffs) *cutoffs {
+func newCutoffs(config Config) *cutoffs {
+	layout, _ := config.Directory.Map()
+	recorded := config.Cutoffs.Spelled(layout, config.Node)
 	c := &cutoffs{due: make(chan struct{}, 1), lifted: notify.NewNotifier(), wanted: map[placement.NodeID]bool{}}
 	c.inForce.Store(&recorded)
 	for node := range recorded {
-		c.wanted[node] = true
+		c.want(node != placement.Everyone, node)
 	}
 	return c
 }
 
 func (c *cutoffs) ignores(node placement.NodeID) bool {
-	_, cut := (*c.inForce.Load())[node]
-	return cut
+	inForce := *c.inForce.Load()
+	_, cut := inForce[node]
+	_, all := inForce[placement.Everyone]
+	return cut || all
 }
 
 func (c *cutoffs) want(cut bool, node placement.NodeID) {
@@ -178,7 +183,7 @@ func (h *Host) nextCutoffs(nodes []placement.NodeID) placement.Cutoffs {
 		next[node] = map[int]placement.Cutoff{}
 		for _, g := range h.allGroups() {
 			g.mu.Lock()
-			if g.trusted && g.log.Config.On(node) != 0 {
+			if g.trusted && (node == placement.Everyone || g.log.Config.On(node) != 0) {
 				next[node][g.shard] = placement.Cutoff{Last: g.log.Last, Term: g.log.Term}
 			}
 			g.mu.Unlock()
@@ -200,6 +205,9 @@ func (h *Host) cutOffAll() {
 	peers = slices.DeleteFunc(slices.Compact(peers), func(node placement.NodeID) bool { return node == h.config.Node })
 	if len(peers) == 0 {
 		return
+	}
+	if compat.Active() >= 6 { // an earlier binary would keep this record while it listens
+		peers = append(peers, placement.Everyone)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), h.ticks(closingTicks))
 	defer cancel()

@@ -126,6 +126,7 @@ type Host struct {
 	clock       chan struct{} // a group woke
 	unsurveyed  chan struct{} // a group has reason to ask its peers
 	snapshotOut chan struct{} // bounds the snapshots being sent
+	urgentOut   chan struct{} // and those that a majority needs, which wait for no others
 	arrivals    arrivals
 	copies      *rate.Limiter
 	scavenger   *scavenger.Scavenger
@@ -151,8 +152,9 @@ func Open(config Config) (*Host, error) {
 		clock: make(chan struct{}, 1), unsurveyed: make(chan struct{}, 1),
 		copies:      rate.NewLimiter(rate.Inf, copyBurst),
 		scavenger:   scavenger.New(),
-		cutoffs:     newCutoffs(config.Cutoffs),
+		cutoffs:     newCutoffs(config),
 		snapshotOut: make(chan struct{}, parallelSnapshots),
+		urgentOut:   make(chan struct{}, parallelSnapshots),
 		rowRoom:     headroom.Gauge{Reserve: headroom.ForRows(), Dir: config.Dir},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())

@@ -3,9 +3,11 @@ package replica
 import (
 	"context"
 	"io"
+	"slices"
 
 	"golang.org/x/time/rate"
 
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/membership"
@@ -16,9 +18,20 @@ const copyBurst = 16 << 20
 
 // urgent reports whether a shard needs a member for its majority. Statements then wait for its snapshot.
 func (g *group) urgent(member membership.ID) bool {
-	return !g.log.Config.Majority(func(id membership.ID) bool {
+	return slices.Contains(g.log.Config.Voters, member) && !g.log.Config.Majority(func(id membership.ID) bool {
 		return id == g.verdict.ID || id != member && g.followers[id].serves
 	})
+}
+
+// awaitUrgency returns once a member has been needed for longer than a late heartbeat would explain, or ctx ends.
+func (g *group) awaitUrgency(ctx context.Context, member membership.ID) {
+	for ticks := 0; ticks < electionTicks && wait.Sleep(ctx, g.host.config.Tick); {
+		g.mu.Lock()
+		if ticks++; !g.leads() || !g.urgent(member) {
+			ticks = 0
+		}
+		g.mu.Unlock()
+	}
 }
 
 // sending is paced for the sender, who also gives way to whatever else needs the link.

@@ -11,8 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/membership"
@@ -38,7 +40,7 @@ type snapshotHeader struct {
 }
 
 // CopyCheck runs before a replica is copied to another node, and puts the copy off by an error.
-// holders are the shard's voters, less the receiver.
+// holders are the other voters that could be compared. A copy that a majority needs has none.
 type CopyCheck func(ctx context.Context, shard int, holders []placement.NodeID) error
 
 // BeforeCopy sets the check for all later snapshots.
@@ -76,16 +78,26 @@ func (g *group) sendSnapshot(header snapshotHeader) error {
 	h := g.host
 	ctx, cancel := context.WithCancel(h.ctx)
 	defer cancel()
+	slots := h.urgentOut
+	if !header.Urgent {
+		slots = h.snapshotOut
+		to := header.To
+		h.spawn(func() {
+			defer cancel() // Raft then asks for another, which is urgent
+			g.awaitUrgency(ctx, to)
+		})
+	}
 	select {
-	case h.snapshotOut <- struct{}{}:
-		defer func() { <-h.snapshotOut }()
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 	if check := h.beforeCopy.Load(); check != nil {
-		g.mu.Lock()
-		holders := slices.DeleteFunc(membership.Nodes(g.log.Config.Voters), func(node placement.NodeID) bool { return node == header.To.Node() })
-		g.mu.Unlock()
+		var holders []placement.NodeID
+		if !header.Urgent {
+			holders = g.awaitHolders(ctx, header.To)
+		}
 		if err := (*check)(ctx, g.shard, holders); err != nil {
 			return err
 		}
@@ -119,6 +131,34 @@ func (g *group) sendSnapshot(header snapshotHeader) error {
 		io.Closer
 	}{h.sending(ctx, header, body), body})
 	return errors.Join(err, body.Close(), <-written)
+}
+
+// awaitHolders gives the voters a while to show whether they have the shard. One that stays silent may have it.
+func (g *group) awaitHolders(ctx context.Context, receiver membership.ID) []placement.NodeID {
+	for ticks := 0; ; ticks++ {
+		nodes, known := g.holders(receiver)
+		if known || ticks >= stallTicks || !wait.Sleep(ctx, g.host.config.Tick) {
+			return nodes
+		}
+	}
+}
+
+// holders leaves out the voters that await a copy, if the receiver is one of them: each would wait for the other's
+// answer. A move waits for all.
+func (g *group) holders(receiver membership.ID) (nodes []placement.NodeID, known bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	voters := slices.Clone(g.log.Config.Voters)
+	if !slices.Contains(voters, receiver) {
+		return membership.Nodes(voters), true
+	}
+	voters, known = slices.DeleteFunc(voters, func(id membership.ID) bool { return g.sending[id] }), true
+	if g.raft != nil && len(voters) >= placement.DefaultCopies { // fewer are never compared
+		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			known = known && (progress.Match > 0 || !slices.Contains(voters, membership.ID(id)))
+		})
+	}
+	return membership.Nodes(voters), known
 }
 
 // capture completes the header, and takes the state that goes with it.

@@ -106,7 +106,18 @@ func (h *Host) surveyOnce(evidence *knownEvidence) (waiting bool) {
 	return waiting
 }
 
-func (g *group) surveying() bool { return (g.raft == nil || g.adrift()) && !g.joining && !g.closed }
+func (g *group) surveying() bool {
+	return (g.raft == nil || g.adrift() || g.bypassed()) && !g.joining && !g.closed
+}
+
+// bypassed reports whether this replica has run on, and has neither a leader nor a part in electing one.
+// If the voters have lost their disks, they wait for it to start the shard again.
+func (g *group) bypassed() bool {
+	if !g.trusted || g.now-g.ledAt <= stallTicks {
+		return false
+	}
+	return g.host.layout.Load().Shards[g.shard].ConfIndex > g.log.Config.Version || !slices.Contains(g.log.Config.Voters, g.verdict.ID)
+}
 
 // adrift reports whether this replica takes part and finds no leader to catch up with. The members that vouched for it may have restarted since.
 func (g *group) adrift() bool {
@@ -125,10 +136,17 @@ func (g *group) decide(survey membership.Survey) bool {
 	if slices.ContainsFunc(g.involved(survey.Place), func(id placement.NodeID) bool { return survey.Nodes[id].GivenUp != now[id].GivenUp }) {
 		return true // a node that was taken back may already count on this replica's answer
 	}
+	survey.Reports[survey.Self] = g.report(missingLoads)
+	if g.trusted { // which others may rely on, so it gives that up for nothing less
+		if survey.Decide().Outcome == membership.Salvage {
+			g.withdraw()
+		}
+		return !g.trusted
+	}
 	if g.raft != nil {
 		g.earlier = g.verdict
 	}
-	survey.Reports[survey.Self], survey.Earlier = g.report(missingLoads), g.earlier
+	survey.Earlier = g.earlier
 	if !g.foundLost && survey.Superseded() {
 		g.dropSuperseded()
 		return true

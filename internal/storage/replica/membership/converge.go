@@ -107,10 +107,20 @@ func (g Group) grow() Step {
 				next.Joining, next.Leaving = id, old
 				return Step{BeginSwap, id, next}
 			}
-			return Step{Promote, id, next}
+			if !g.awaitsPartner(id) {
+				return Step{Promote, id, next}
+			}
 		}
 	}
 	return Step{}
+}
+
+// awaitsPartner holds a fourth voter back until the fifth can follow at once. Four bear no more faults than three,
+// and two of them may share a zone.
+func (g Group) awaitsPartner(learner ID) bool {
+	isReady := func(id ID) bool { return id != learner && g.Fit(id) }
+	return len(g.Config.Voters) == placement.DefaultCopies && len(g.Target) == placement.MostCopies &&
+		!slices.ContainsFunc(g.Config.Learners, isReady)
 }
 
 // replacedBy picks the voter that makes way for a new one, or 0 if the shard needs all. It

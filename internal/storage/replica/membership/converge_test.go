@@ -93,3 +93,18 @@ func TestOnlyTheNextRemovalIsTakenFromTheCatalog(t *testing.T) {
 	require.Zero(t, recorded(7, 1, 2, 4), "the steps between are unknown")
 	require.Zero(t, recorded(6, 1, 2, 3, 4, 5), "a new learner")
 }
+
+func TestAFourthVoterWaitsUntilTheFifthCanFollow(t *testing.T) {
+	ready := false
+	g := membership.Group{
+		Leader: 1, Target: []nodeID{1, 2, 3, 4, 5}, Nodes: map[nodeID]placement.Node{1: {Live: true}},
+		Config: membership.Config{Version: 2, Voters: []membership.ID{1, 2, 3}, Learners: []membership.ID{4, 5}},
+		Fit:    func(id membership.ID) bool { return id != 5 || ready },
+	}
+	require.Equal(t, membership.None, g.Converge().Action)
+	ready = true
+	for range 2 {
+		g.Config = g.Converge().Next
+	}
+	require.Len(t, g.Config.Voters, 5)
+}

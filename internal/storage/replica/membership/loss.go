@@ -55,8 +55,9 @@ func (s Survey) lacksLoad() bool {
 func (s Survey) leftBehind() bool {
 	for _, record := range s.GivenUp {
 		heeded := slices.DeleteFunc(slices.Clone(s.Place.Replicas), func(node placement.NodeID) bool {
-			_, cutOff := record.Cutoffs[node]
-			return cutOff
+			// A log with a term that the given-up node never saw has caught up since.
+			cutoff, cutOff := record.Cutoffs[node]
+			return cutOff && s.Reports[node].Last.Term <= max(cutoff.Term, record.Reached.Term)
 		})
 		hasLog := func(node placement.NodeID) bool { return s.Reports[node].Last.Index > 0 }
 		if 2*len(heeded) > len(s.Place.Replicas) && !slices.ContainsFunc(heeded, hasLog) {

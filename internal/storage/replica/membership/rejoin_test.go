@@ -243,3 +243,15 @@ func TestForked(t *testing.T) {
 		require.False(t, membership.Found{}.Forked(entry), "an empty log")
 	}
 }
+
+func TestACutoffSaysNothingOfAReplicaThatHasCaughtUpSince(t *testing.T) {
+	for term, want := range map[uint64]membership.Outcome{5: membership.Lost, 6: membership.Lost, 7: membership.Salvage} {
+		cutter := reached(6, 8)
+		cutter.Cutoffs = cutoffs{1: {Term: 5}}
+		survey := membership.Survey{
+			Self: 1, Place: placement.Shard{Replicas: []nodeID{1, 2, 3}}, Reports: reports{1: restarted(1, term, 9)},
+			Nodes: map[nodeID]placement.Node{2: {GivenUp: true}, 3: {GivenUp: true}}, GivenUp: reports{2: cutter, 3: {}},
+		}
+		require.Equal(t, want, survey.Decide().Outcome, term)
+	}
+}
