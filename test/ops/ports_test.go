@@ -137,6 +137,7 @@ func TestMetricsHealthAndLogs(t *testing.T) {
 		}
 		_, own := get(t, m, "/metrics", s.Local.MonitorPassword)
 		require.Contains(t, own, `bulkhead_build_info{version="(devel)"} 1`)
+		require.Regexp(t, `(?m)^bulkhead_disk_free_bytes [1-9]`, own)
 		log := s.Log(m.Name)
 		require.NotContains(t, log, s.Local.Password)
 		require.NotContains(t, log, s.Local.MonitorPassword)

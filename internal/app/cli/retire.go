@@ -92,6 +92,8 @@ func drainCommand() *cobra.Command {
 			return err
 		case takenBack:
 			return fault.New(fault.BadInput, "%s is no longer draining: it was undrained or given up", args[0])
+		case node.State != health.Drained && node.Replicas == 0:
+			return fault.New(fault.Unavailable, "%s may still hold files that running jobs need, and goes on draining", args[0])
 		case node.State != health.Drained:
 			return fault.New(fault.Unavailable, "%s still has %d replicas, and goes on draining", args[0], node.Replicas)
 		case c.json:

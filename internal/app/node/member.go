@@ -61,6 +61,7 @@ func (m Member) run(ctx context.Context, role string, body func(context.Context,
 	slog.Info("starting", "role", role, "version", m.Version, "listen", m.Listen, "http", m.HTTP)
 	tasks, life := errgroup.WithContext(ctx)
 	p := process{tls: config, console: console.New(role, m.Version, password), tasks: tasks}
+	p.console.Registry.MustRegister(diskGauge(m.Dir))
 	p.raise = func(version compat.Version) error {
 		compat.Reach(version)
 		return datadir.Raise(m.Dir, role, m.Name, version)

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"bulkhead/internal/app/console"
+	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/storage/health"
 	"bulkhead/internal/storage/store"
@@ -51,7 +52,6 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	gauge("replicas", "Replicas on this node.", float64(len(self.Replicas)))
 	gauge("replicas_leading", "Replicas on this node that lead their shards.", leads)
 	gauge("replicas_catching_up", "Replicas on this node that don't count towards a majority yet.", behind)
-	gauge("disk_free_bytes", "Room on the disk of the data folder.", float64(self.DiskFree))
 	gauge("store_damaged", "Whether this node's store has a damaged file, or a replica that differs from the others.", console.Count(self.Damage != ""))
 	send(prometheus.CounterValue, "store_rebuilds_total", "Times that the store was emptied for its damage.", float64(c.store.Damage().Discards))
 
@@ -71,4 +71,12 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	gauge("store_bytes", "Disk space of this node's rows and indexes.", float64(pebble.DiskSpaceUsage()))
 	gauge("store_read_amplification", "Sorted runs that a read may have to look in.", float64(pebble.ReadAmp()))
 	send(prometheus.CounterValue, "store_compaction_seconds_total", "Time spent in compactions.", pebble.Compact.Duration.Seconds())
+}
+
+// diskGauge is for metas and nodes alike.
+func diskGauge(dir string) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "bulkhead_disk_free_bytes", Help: "Room on the disk of the data folder."}, func() float64 {
+		free, _, _ := headroom.ForLog().Room(dir) // a disk that cannot be asked shows as full
+		return float64(free)
+	})
 }

@@ -140,16 +140,16 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	}
 	defer logClose("store", n.store.Close)
 	n.scrubber = scrub.New(scrub.Config{Node: n.id, Catalog: n.catalog, Store: n.store, Server: n.server, Client: n.client})
-	n.health = health.New(health.Config{
-		Node: n.id, Dir: n.Dir, Version: n.Version, SetAside: n.store.AsideFolders,
-		Catalog: n.catalog, Host: n.store.Host(), Damage: n.store.Damage, Scrub: n.scrubber.Progress, Server: n.server, Client: n.client,
-	})
 	n.uploads, err = upload.New(upload.Config{
 		Node: n.id, Dir: filepath.Join(n.Dir, "uploads"), Catalog: n.catalog, Server: n.server, Client: n.client,
 	})
 	if err != nil {
 		return err
 	}
+	n.health = health.New(health.Config{
+		Node: n.id, Dir: n.Dir, Version: n.Version, SetAside: n.store.AsideFolders, HoldsFiles: n.uploads.HoldsAny,
+		Catalog: n.catalog, Host: n.store.Host(), Damage: n.store.Damage, Scrub: n.scrubber.Progress, Server: n.server, Client: n.client,
+	})
 	sources := source.New(source.Config{
 		FileRoot: n.FileRoot, Forbidden: append(n.Forbidden, n.Dir, string(n.Certs)), ForbidHidden: n.ForbidHidden,
 		Memory: n.memory.Bulk, IsData: format.HasEnding, OpenHeld: n.uploads.Open,

@@ -13,6 +13,7 @@ import (
 const erSpecificAccessDenied = 1227
 
 var kindOfCode = map[uint16]fault.Kind{
+	1021: fault.NoSpace,
 	1062: fault.Duplicate,
 	1205: fault.LockWait,
 	1213: fault.Conflict,
@@ -40,5 +41,6 @@ func classify(err error) error {
 
 // Retryable reports whether the same request may succeed later with nothing changed.
 func Retryable(err error) bool {
-	return fault.Is(err, fault.Unavailable, fault.NotLeader, fault.Fenced, fault.LockWait, fault.Conflict, fault.TooOld, fault.SourceDown, fault.FilesMissing)
+	return fault.Is(err, fault.Unavailable, fault.NotLeader, fault.Fenced, fault.LockWait, fault.Conflict, fault.TooOld,
+		fault.SourceDown, fault.FilesMissing, fault.NoSpace)
 }

@@ -86,3 +86,8 @@ func TestANodeWithNoConnectionLeftIsPassedOver(t *testing.T) {
 	_, err = pool.Connect(t.Context())
 	require.True(t, Retryable(err), "%v", err)
 }
+
+func TestALackOfRoomIsWorthAnotherTry(t *testing.T) {
+	require.True(t, Retryable(classify(&mysql.MySQLError{Number: 1021})))
+	require.True(t, Retryable(Job{State: "failed", ErrorKind: "no_space"}.Err()))
+}

@@ -1,35 +1,42 @@
 package sqlclient
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"database/sql"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
 	"bulkhead/internal/base/fault"
 )
 
-// Start submits a BACKUP, RESTORE or EXPORT with some options, and returns its job.
-// Those have no label, so it sends the statement only once.
+// Start submits a BACKUP, RESTORE, EXPORT or UNDO with some options, and returns its job.
+// It names the statement as one request, so that it is safe to send again when the reply is lost.
 func Start(ctx context.Context, db *sql.DB, statement string, options map[string]string) (Job, error) {
 	clauses := []string{statement + " WITH detached"}
 	for _, name := range slices.Sorted(maps.Keys(options)) {
 		if !optionName.MatchString(name) {
 			return Job{}, fault.New(fault.BadInput, "%q is not an option's name", name)
-		} else if name != "detached" {
+		} else if name != "detached" && name != "request" {
 			clauses = append(clauses, name+" = "+QuoteText(options[name]))
 		}
 	}
-	if err := reach(ctx, db); err != nil {
-		return Job{}, err
+	statement = strings.Join(clauses, ", ")
+	jobs, err := jobsOf(Repeat(ctx, db, statement+", request = "+QuoteText(cmp.Or(options["request"], rand.Text()))))
+	if fault.Is(err, fault.BadInput) && unknownRequest.MatchString(err.Error()) {
+		jobs, err = jobsOf(queryWatched(ctx, db, statement))
 	}
-	jobs, err := jobsOf(queryWatched(ctx, db, strings.Join(clauses, ", ")))
 	if err != nil {
 		return Job{}, err
 	}
 	return jobs[0], nil
 }
+
+// unknownRequest is how a cluster of version 5 refuses that option. It gets the statement only once.
+var unknownRequest = regexp.MustCompile(`option \W?request\b`)
 
 var textEscapes = strings.NewReplacer(`\`, `\\`, `'`, `''`)
 

@@ -4,25 +4,31 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/placement"
 )
 
 // peersTried bounds the nodes that are asked to take the second copy.
 const peersTried = 3
 
-// copyAway prefers a node that would not fail with this one. With no copy an import can still succeed, so that is no error.
-func (s *Store) copyAway(ctx context.Context, id string, stored *growing) (peer placement.NodeID, copied bool) {
+// copyAway prefers a node that would not fail with this one. It returns 0 if no other is up. If some are and none
+// takes the copy, this node may be cut off, and no job could read the file.
+func (s *Store) copyAway(ctx context.Context, id string, stored *growing) (peer placement.NodeID, failure error) {
 	layout, _ := s.Catalog.Map()
 	self := layout.Nodes[s.Node]
 	peers := slices.DeleteFunc(slices.Clone(layout.SortedNodes()), func(n placement.Node) bool { return !n.Live || n.ID == s.Node })
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	drawbacks := func(n placement.Node) (count int) {
-		for _, has := range []bool{n.Slow, n.Draining, n.SameMachine(self), n.SameZone(self)} {
+		if n.Draining { // it may have been called empty, and be switched off at any moment
+			return math.MaxInt32
+		}
+		for _, has := range []bool{n.Slow, n.SameMachine(self), n.SameZone(self)} {
 			if has {
 				count++
 			}
@@ -33,13 +39,18 @@ func (s *Store) copyAway(ctx context.Context, id string, stored *growing) (peer 
 	for _, node := range peers[:min(len(peers), peersTried)] {
 		err := s.copyTo(ctx, node, id, stored)
 		if err == nil {
-			return node.ID, true
-		} else if ctx.Err() != nil || stored.failed() {
+			return node.ID, nil
+		}
+		kind := fault.Unavailable
+		if fault.Is(err, fault.NoSpace) {
+			kind = fault.NoSpace
+		}
+		if failure = fault.New(kind, "no other node took a copy of the file: %v", err); ctx.Err() != nil || stored.failed() {
 			break
 		}
 		slog.Warn("a node did not take a copy of a client's file", "node", node.Name, "error", err)
 	}
-	return 0, false
+	return 0, failure
 }
 
 func (s *Store) copyTo(ctx context.Context, node placement.Node, id string, stored *growing) error {

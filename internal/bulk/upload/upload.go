@@ -61,10 +61,12 @@ func (s *Store) Receive(ctx context.Context, name string, write func(io.Writer) 
 	s.open.Store(id, true)
 	var blocks *blockWriter
 	var copying sync.WaitGroup
+	var uncopied error
 	held, stored := id, newGrowing()
 	err := s.create(id, func(file io.Writer) error {
 		copying.Go(func() {
-			if peer, copied := s.copyAway(ctx, id, stored); copied {
+			var peer placement.NodeID
+			if peer, uncopied = s.copyAway(ctx, id, stored); peer != 0 {
 				held += fmt.Sprint(" ", peer)
 			}
 		})
@@ -78,10 +80,19 @@ func (s *Store) Receive(ctx context.Context, name string, write func(io.Writer) 
 		s.open.Delete(id)
 		return source.Object{}, err
 	}
-	copying.Wait()
+	if copying.Wait(); uncopied != nil {
+		s.open.Delete(id)
+		return source.Object{}, uncopied
+	}
 	// The version has the form of an ETag, since it too stands for the bytes.
 	version := fmt.Sprintf(`"%x"`, blocks.whole.Sum128().Bytes())
 	return source.Object{URL: source.LocalScheme + name, Size: blocks.size, Version: version, Held: held}, nil
+}
+
+// HoldsAny reports whether the node has a file that is yet to be swept, or cannot tell.
+func (s *Store) HoldsAny() bool {
+	entries, err := os.ReadDir(s.Dir)
+	return len(entries) > 0 || err != nil
 }
 
 // Release lets a file go once no job needs it.

@@ -30,8 +30,10 @@ func (c *Catalog) submit(ctx context.Context, record func(tx *kv.Tx, token strin
 	token := rand.Text()
 	err = c.decide(ctx, func(ctx context.Context) error {
 		return c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) (err error) {
-			stored, attached, err = record(tx, token)
-			return err
+			return oncePerRequest(ctx, tx, token, func() error {
+				stored, attached, err = record(tx, token)
+				return err
+			})
 		})
 	})
 	return stored, attached, err

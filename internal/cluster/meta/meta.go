@@ -179,6 +179,7 @@ func newServer(config Config) (*server, *wire.Server, error) {
 	calls := wire.NewServer(tls)
 	s.handle(calls)
 	echo.Handle(calls, s.answerEcho)
+	metarpc.RelayHealth.Handle(calls, s.relayHealth)
 	return s, calls, nil
 }
 

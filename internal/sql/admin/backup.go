@@ -78,7 +78,7 @@ func (a *Admin) jointStatement(
 		if err != nil {
 			return nil, err
 		}
-		submitted, err := submit(call, options)
+		submitted, err := a.submitOnce(call, name, options, submit)
 		if err != nil || detached {
 			return submitted, err
 		}

@@ -86,7 +86,7 @@ func (r *Report) assessNodes(m *placement.Map, metas []metarpc.Status, answers m
 		switch {
 		case member.GivenUp:
 			node.State = GivenUp
-		case member.Draining && node.Replicas == 0 && !receives(m, member.ID, answer):
+		case member.Draining && node.Replicas == 0 && !receives(m, member.ID, answer) && !answer.HoldsFiles && (answered || !member.Live):
 			node.State = Drained
 		case !answered:
 			node.State = Down

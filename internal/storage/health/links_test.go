@@ -59,3 +59,14 @@ func TestNoRestartIsSafeWithTwoReplicasAmongMoreNodes(t *testing.T) {
 	delete(c.layout.Nodes, 4)
 	require.True(t, Assess(c.layout, c.metas, c.answers).SafeToRestart, "a cluster that was made with two nodes expects no better")
 }
+
+func TestANodeIsNotDrainedWhileItHoldsAJobsFile(t *testing.T) {
+	c := newCluster()
+	node := c.layout.Nodes[4]
+	node.Draining = true
+	c.layout.Nodes[4] = node
+	for holds, want := range map[bool]MemberState{true: Draining, false: Drained} {
+		c.answers[4] = Answer{HoldsFiles: holds}
+		require.Equal(t, want, Assess(c.layout, c.metas, c.answers).Nodes[3].State)
+	}
+}

@@ -129,6 +129,8 @@ type Answer struct {
 	RebuiltAt time.Time
 	Scrub     scrub.Progress
 	SetAside  []string
+	// HoldsFiles says that a job may need a file which a client has sent, and this node keeps.
+	HoldsFiles bool `cbor:",omitempty"`
 }
 
 // Replica is a node's copy of a shard.

@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/base/liveness"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/damage"
 	"bulkhead/internal/storage/replica"
@@ -26,7 +27,7 @@ const (
 )
 
 const (
-	ask   = wire.Method[struct{}, Answer]("health.ask")
+	ask   = wire.Method[struct{}, Answer](metarpc.AskHealth)
 	greet = wire.Method[struct{}, placement.NodeID]("health.greet")
 )
 
@@ -38,6 +39,7 @@ type Config struct {
 	Host         *replica.Host
 	Damage       func() damage.Record
 	SetAside     func() []string
+	HoldsFiles   func() bool
 	Scrub        func() scrub.Progress
 	Server       *wire.Server
 	Client       *wire.Client
@@ -87,7 +89,7 @@ func (r *Reporter) unreached(ctx context.Context) (nodes []placement.NodeID) {
 func (r *Reporter) Self() Answer {
 	record := r.config.Damage()
 	answer := Answer{Node: r.config.Node, Version: r.config.Version, RebuiltAt: record.DiscardedAt, Scrub: r.config.Scrub()}
-	answer.SetAside = r.config.SetAside()
+	answer.SetAside, answer.HoldsFiles = r.config.SetAside(), r.config.HoldsFiles()
 	if record.Damaged() {
 		what := "the damaged file " + record.File
 		if record.File == "" {
@@ -105,13 +107,16 @@ func (r *Reporter) Self() Answer {
 	return answer
 }
 
-// Ready is nil if the node reaches the catalog and all of its replicas have caught up.
+// Ready is nil if the node reaches the catalog and most replicas of its shards, and all of its replicas have caught up.
 func (r *Reporter) Ready(ctx context.Context) error {
 	if _, _, err := r.config.Catalog.Now(ctx); err != nil {
 		return fmt.Errorf("the catalog is out of reach: %w", err)
 	}
 	layout, _ := r.config.Catalog.Map()
-	return caughtUp(layout, r.Self())
+	if err := caughtUp(layout, r.Self()); err != nil {
+		return err
+	}
+	return r.reachesMajorities(ctx, layout)
 }
 
 func caughtUp(layout *placement.Map, self Answer) error {
@@ -147,6 +152,7 @@ func (r *Reporter) Survey(ctx context.Context) (*Report, error) {
 	answers := wire.Survey(ctx, r.config.Client, ask, layout.Addrs(func(n placement.Node) bool { return !n.GivenUp }), struct{}{})
 	maps.DeleteFunc(answers, func(id placement.NodeID, answer Answer) bool { return answer.Node != id })
 	asking.Wait()
+	r.askThroughMeta(ctx, layout, metas, answers)
 	report := Assess(layout, metas, answers)
 	if view != nil {
 		report.assessTables(view)
