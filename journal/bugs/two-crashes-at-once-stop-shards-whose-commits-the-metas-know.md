@@ -6,7 +6,7 @@
 
 **Cause:** Nothing shows that the restarted disk is current.
 
-**Fix:** None yet. The metas' marks cannot show it: an entry is committed, applied and read before they hear of it. `TestTheMetasMarksCannotSpareAnAbsentReplica` goes on from a log that reaches the marks, beside an old and an empty disk, and overwrites a committed entry. Not tried: have every replica mark its log in its machine's memory before it acknowledges an entry or votes. That would cover a crash of the process, though no reboot.
+**Fix:** None. The tester proposed that a replica go on if its log reaches the metas' marks, and the simulation shows that this loses confirmed data: an entry is committed, applied and read before they hear of it. `TestTheMetasMarksCannotSpareAnAbsentReplica` goes on from a log that reaches the marks, beside an old and an empty disk, and overwrites a committed entry. Not tried: have every replica mark its log in its machine's memory before it acknowledges an entry or votes. That would cover a crash of the process, though no reboot.
 
 **Cost:** The shards wait until the absent node is started or given up.
 
