@@ -92,11 +92,12 @@ func TestClockGoesByTheSessionsZoneAndNotTheMachines(t *testing.T) {
 }
 
 func TestWhatTheParserLacksIsRunOrRefusedByName(t *testing.T) {
-	c := connect(t, "CREATE TABLE t (id INT PRIMARY KEY, n INT, j JSON)", "SELECT id FROM t FOR SHARE NOWAIT", "RENAME TABLES t TO u, u TO t")
+	c := connect(t, "CREATE TABLE t (id INT PRIMARY KEY, n INT, j JSON)", "SELECT id FROM t FOR SHARE", "RENAME TABLES t TO u, u TO t")
 	for _, statement := range []string{
 		"INSERT INTO t (id, n) VALUES (1, id * 2)", "INSERT INTO t SET id = 2 AS new ON DUPLICATE KEY UPDATE n = new.id",
 		"DELETE FROM `t` AS x WHERE x.id = 9", "DO 0", "SET PASSWORD FOR nobody = 'b'", "ALTER USER USER() IDENTIFIED BY 'c'",
 		"SELECT 1 MEMBER OF (j) FROM t", "SELECT JSON_VALUE(j, '$.a' RETURNING SIGNED) FROM t",
+		"SELECT id FROM t FOR SHARE NOWAIT", "SELECT id FROM t FOR SHARE SKIP LOCKED",
 	} {
 		c.fails(1235, statement)
 	}

@@ -115,8 +115,8 @@ func (p Parser) ParseOneWithOptions(ctx context.Context, text string, options sq
 const opaque = `'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|` + "`[^`]*`" + `|/\*(?:[^!].*?)??\*/|#[^\n]*|--(?:\n|$|[\x00- ][^\n]*)`
 
 var (
-	newerSyntax   = regexp.MustCompile(`(?is)` + opaque + `|\b(for\s+share(?:\s+nowait)?)\b|\b(use|force|ignore)\s+(?:index|key)\s*(\([^)]*\))|\bblob\s*\(\s*(\d+)\s*\)|\b(rename\s+tables)\b`)
-	missingSyntax = regexp.MustCompile(`(?is)` + opaque + `|(\bwith\s+rollup\b|\bdelete\s+ignore\b|\bmember\s+of\b|:=|\b(?:year|day|hour|minute|second)_(?:month|hour|minute|(?:micro)?second)\b)|[<>=]\s*(any|all|some)\s*\(`)
+	newerSyntax   = regexp.MustCompile(`(?is)` + opaque + `|\b(for\s+share)\b|\b(use|force|ignore)\s+(?:index|key)\s*(\([^)]*\))|\bblob\s*\(\s*(\d+)\s*\)|\b(rename\s+tables)\b`)
+	missingSyntax = regexp.MustCompile(`(?is)` + opaque + `|(\bwith\s+rollup\b|\bfor\s+share\s+(?:nowait|skip\s+locked)\b|\bdelete\s+ignore\b|\bmember\s+of\b|:=|\b(?:year|day|hour|minute|second)_(?:month|hour|minute|(?:micro)?second)\b)|[<>=]\s*(any|all|some)\s*\(`)
 	columnList    = regexp.MustCompile(`(?is)` + opaque + `|\badd(?:\s+column)?\s*\(|[(),]`)
 	barePrimary   = regexp.MustCompile(`(?i)([(,]\s*)primary(\s*[,)])`)
 )

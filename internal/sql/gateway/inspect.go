@@ -83,11 +83,6 @@ func lockTables(from sqlparser.TableExprs, lock *sqlparser.Lock) error {
 	if lock.Type == "" {
 		return nil
 	}
-	if strings.Contains(lock.Type, "skip locked") {
-		return fault.NotSupported("SKIP LOCKED")
-	} else if strings.HasSuffix(lock.Type, " nowait") {
-		return fault.NotSupported("NOWAIT")
-	}
 	return sqltree.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		switch n := node.(type) {
 		case *sqlparser.Subquery:

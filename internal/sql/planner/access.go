@@ -6,6 +6,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
 )
 
 // The parser's marks on a statement's tables are not trusted: it asks for UPDATE on all that an UPDATE
@@ -66,6 +68,15 @@ func (b *binder) authorizeLock(tables []*source, lock *ast.Lock) {
 		}
 		if b.allow(t, ast.AuthType_LOCK) != nil && b.allow(t, ast.AuthType_DELETE) != nil {
 			fail(b.allow(t, ast.AuthType_UPDATE))
+		}
+	}
+}
+
+// refuseLockOptions follows authorizeLock, since a missing privilege is the first error.
+func refuseLockOptions(lock *ast.Lock) {
+	for _, option := range []string{"SKIP LOCKED", "NOWAIT"} {
+		if lock != nil && strings.HasSuffix(lock.Type, " "+strings.ToLower(option)) {
+			fail(fault.NotSupported("%s", option))
 		}
 	}
 }

@@ -134,6 +134,7 @@ func (b *binder) selection(outside *scope, e *ast.Select) *query {
 	before := len(b.read)
 	q, s := b.open(outside, e.From, e.Where)
 	b.authorizeLock(q.from.tables, e.Lock)
+	refuseLockOptions(e.Lock)
 	q.distinct, q.namedWindows = e.QueryOpts.Distinct, e.Window
 	for _, item := range e.SelectExprs {
 		b.selectItem(s.in(inSelect), item)
