@@ -93,7 +93,7 @@ func (h History) PersistMoving(ctx context.Context, attempt func(quiet History, 
 		steps := 0
 		return attempt(quiet, func() {
 			steps++
-			if steps > furthest && steps%digestsAtOnce == 0 {
+			if steps > furthest {
 				furthest = steps
 				h.progressed()
 			}

@@ -9,14 +9,14 @@ import (
 )
 
 func TestAttemptsThatGetNoFurtherAreNoProgress(t *testing.T) {
-	batches, progress := []int{3, 3, 1, 4}, 0
+	entries, progress := []int{3, 3, 1, 4}, 0
 	err := History{Progress: func() { progress++ }}.PersistMoving(t.Context(), func(quiet History, step func()) error {
-		for range batches[0] * digestsAtOnce {
+		for range entries[0] {
 			quiet.progressed()
 			step()
 		}
-		batches = batches[1:]
-		if len(batches) > 0 {
+		entries = entries[1:]
+		if len(entries) > 0 {
 			return fault.New(fault.Unavailable, "a shard is away")
 		}
 		return nil
