@@ -162,3 +162,21 @@ func TestATimeWithAnOffsetIsTheSameInEveryZone(t *testing.T) {
 		require.Equal(t, []string{"1"}, c.rowsOf(asOf("t", strings.Replace(text, "T", " ", 1))))
 	}
 }
+
+func TestAGrantOnANameOpensNoEarlierTableOfThatName(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t))
+	c.do("CREATE TABLE t (n INT)", "INSERT INTO t VALUES (1)", "CREATE USER $db IDENTIFIED BY 'secret'", "GRANT SELECT, DROP ON $db.t TO $db")
+	time.Sleep(50 * time.Millisecond) // a commit may count as 10 ms later than it was
+	clerk, read := c.as(c.database, "secret"), "SELECT * FROM "+asOf("t", c.now())
+	c.do("ALTER TABLE t FORCE")
+	clerk.do(read)
+	c.do("RENAME TABLE t TO wages", "CREATE TABLE t (n INT)")
+	clerk.refuses(read, "SELECT privilege")
+	c.do("GRANT SELECT ON $db.wages TO $db")
+	clerk.do(read)
+	c.do("DROP TABLE wages")
+	clerk.refuses(read, "DROP privilege")
+	c.do("GRANT DROP ON $db.* TO $db")
+	require.Equal(t, []string{"1"}, clerk.lines(read))
+}

@@ -74,3 +74,20 @@ func (c *Catalog) StandingLoads(
 		return fence.StandingLoads(tx, tables, after), nil
 	})
 }
+
+// LastName returns the name that a table of the past has now, or else the one under which it was dropped or truncated.
+func (c *Catalog) LastName(ctx context.Context, then *schema.Table) (_ Name, dropped bool, _ error) {
+	_, view, err := c.Now(ctx)
+	if err != nil {
+		return Name{}, false, err
+	}
+	now, found := view.TableByID(then.ID)
+	if !found {
+		now, found = view.SuccessorOf(then.ID)
+	}
+	if found {
+		return fence.NameOf(now), false, nil
+	}
+	name, err := result(ctx, c, func(tx *kv.Tx) (Name, error) { return fence.DroppedAs(tx, then) })
+	return name, true, err
+}

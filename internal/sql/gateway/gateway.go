@@ -109,6 +109,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 
 	definitions := &ddl.Runner{Catalog: config.Catalog, Bulk: config.Bulk}
 	provider := backend.NewProvider(config.Catalog, nodes)
+	provider.AuthorizePast = g.admin.AuthorizePast
 	g.engine = newEngine(provider, g.admin.Parser(definitions.Parser(sqlexpr.Parser{Parser: sql.DefaultMySQLParser})))
 	g.planner = planner.Planner{
 		Engine: g.engine, Nodes: nodes, Spilling: spilling,

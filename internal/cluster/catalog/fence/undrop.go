@@ -135,3 +135,14 @@ func lastDropped(tx *kv.Tx, name Name) (last dropped, revision int64) {
 	}
 	return last, revision
 }
+
+// DroppedAs returns the name under which a table, or what rewrites made of it, was dropped or truncated.
+// It is NotFound if no such table is kept.
+func DroppedAs(tx *kv.Tx, t *schema.Table) (Name, error) {
+	for _, record := range kv.List[dropped](tx, droppedPrefix) {
+		if !record.Rewritten && cmp.Or(record.FirstID, record.ID) == t.FirstID() {
+			return record.Name, nil
+		}
+	}
+	return Name{}, NoSuchTable(NameOf(t))
+}

@@ -21,6 +21,9 @@ func (d database) pastTable(ctx *sql.Context, name string, how access) (sql.Tabl
 	if !found {
 		return nil, false, nil
 	}
+	if err := d.provider.AuthorizePast(ctx, stored); err != nil {
+		return nil, false, err
+	}
 	t, err := newTable(ctx, d.provider, newLayout(stored), how)
 	if err != nil {
 		return nil, false, err

@@ -22,6 +22,9 @@ const maxLayouts = 4096
 
 // Provider finds databases and tables in the snapshot of the statement's transaction.
 type Provider struct {
+	// AuthorizePast refuses a table of the past that the caller may not read.
+	AuthorizePast func(*sql.Context, *schema.Table) error
+
 	catalog   *catalog.Catalog
 	nodes     *parallel.Service
 	functions map[string]sql.Function
