@@ -62,3 +62,45 @@ func TestAnExportHasTheRowsOfItsCondition(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportKeepsTheDecimalsInJSON(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t))
+	c.do("CREATE TABLE t (doc JSON)", "INSERT INTO t VALUES (JSON_ARRAY(1234567890.123456789012345678, 1.50, 1e300, 'x')), (JSON_OBJECT('a', 2.00))")
+	for _, format := range []string{"csv", "jsonl", "parquet"} {
+		c.do("EXPORT INTO 'file://$db/"+format+"' FROM TABLE t WITH format = "+format,
+			"CREATE TABLE t_"+format+" LIKE t", "IMPORT INTO t_"+format+" FROM 'file://$db/"+format+"/*'")
+		require.Equal(t, c.rowsOf("t"), c.rowsOf("t_"+format))
+	}
+}
+
+func TestAnExportNamesAValueThatWouldNotImport(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t))
+	for i, kind := range []string{"DATE", "DATETIME", "TIMESTAMP NULL", "ENUM('a')"} {
+		c.do("CREATE TABLE t (id INT PRIMARY KEY, v "+kind+")", "INSERT IGNORE INTO t VALUES (1, NULL), (4711, '0000-00-00')")
+		c.refuses(fmt.Sprintf("EXPORT INTO 'file://$db/all%d' FROM TABLE t", i), "'4711', column v holds")
+		c.do(fmt.Sprintf("EXPORT INTO 'file://$db/valid%d' FROM TABLE t WHERE id = 1", i), "DROP TABLE t")
+	}
+}
+
+func TestARenamedExportAsksHowItsBytesAreSpelt(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t))
+	c.do("CREATE TABLE t (id INT, b VARBINARY(40))")
+	for name, text := range map[string]string{".csv": "id,b\n1,\\x6162\n", ".jsonl": `{"id":1,"b":"\\x6162"}` + "\n"} {
+		load := "IMPORT INTO t FROM '" + c.WriteFile(c.database+name, []byte(text)) + "'"
+		c.refuses(load, "binary_format = 'hex'")
+		c.do(load + " WITH binary_format = 'hex'")
+	}
+	c.do(`INSERT INTO t VALUES (2, '\\x61')`)
+	require.Equal(t, []string{"1|ab", "1|ab", `2|\x61`}, c.rowsOf("t"))
+}
+
+func TestExportsAndBackupsLeaveTheDisksReserve(t *testing.T) {
+	c := withHooks(t)
+	c.Hook("disk-full")
+	backup := c.row("BACKUP TABLE keyed TO 'file://b' WITH detached")
+	c.refuses("EXPORT INTO 'file://e' FROM TABLE keyed", "is full")
+	require.Contains(t, c.await(backup)["error"], "is full")
+}

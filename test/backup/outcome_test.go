@@ -9,6 +9,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestAJobThatTheStoreHasCannotBeCancelled(t *testing.T) {
+	c := withHooks(t)
+	for _, statement := range []string{"BACKUP TABLE keyed TO 'file://b'", "EXPORT INTO 'file://e' FROM TABLE keyed"} {
+		written := c.Hook("after-manifest")
+		job := c.row(statement + " WITH detached")
+		written.Reached()
+		c.refuses("CANCEL IMPORT JOB "+job["job_id"], "already being published")
+		written.Release()
+		c.succeeds(job)
+	}
+}
+
 func TestAnImportGoesByTheListOfAnExportsFiles(t *testing.T) {
 	t.Parallel()
 	c := connect(t, shared.Get(t))

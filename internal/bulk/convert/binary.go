@@ -18,6 +18,7 @@ var (
 	errNotBase64    = errors.New("is not base64: check the option binary_format")
 	errNotBytea     = errors.New(`is not a bytea value, which begins with \x: export with bytea_output = 'hex', or give the option binary_format`)
 	errNotBracketed = errors.New("is not bytes as Spark writes them, such as [00 4B]: if it is a string, give binary_format = 'raw'")
+	errMayBeHex     = errors.New("may be hexadecimal or the bytes themselves: give binary_format = 'hex' or 'raw'")
 	errMayBeBase64  = errors.New("may be base64 or the bytes themselves: give binary_format = 'base64' or 'raw'")
 )
 
@@ -65,6 +66,9 @@ func (t *binaryString) decode(field *format.Field) ([]byte, error) {
 			return nil, errMayBeBase64
 		}
 	case format.Bracketed, "":
+		if t.spelling == "" && !field.Typed && t.mayBeBytea(text) {
+			return nil, errMayBeHex
+		}
 		// JSON has no bytes, and most of its writers use base64.
 		if field.Delimiter == 0 && !field.Typed && t.mayBeBase64(text) && !isWord(text) {
 			return nil, errMayBeBase64
@@ -81,6 +85,16 @@ func (t *binaryString) decodeHex(digits []byte, refusal error) (_ []byte, err er
 		return nil, refusal
 	}
 	return t.decoded, nil
+}
+
+// mayBeBytea knows bytes as an export and PostgreSQL spell them.
+func (t *binaryString) mayBeBytea(text []byte) bool {
+	digits, found := bytes.CutPrefix(text, []byte(`\x`))
+	if !found {
+		return false
+	}
+	_, err := t.decodeHex(digits, errNotHex)
+	return err == nil
 }
 
 func (t *binaryString) decodeBase64(text []byte) bool {

@@ -34,6 +34,8 @@ type Settings struct {
 	BinaryFormat     format.BinaryFormat
 	// KeepZeroID stores a 0 in an AUTO_INCREMENT column, where it would generate an id.
 	KeepZeroID bool
+	// Exported is set for the files of an export, which spell JSON as it was stored.
+	Exported bool
 	// Transform is SET and WHERE, or nil. Inputs are the fields that it reads.
 	Transform *Transform
 	Inputs    []Input
@@ -263,10 +265,12 @@ type spelling struct {
 	binary format.BinaryFormat
 	// exactJSON refuses a typed number that a JSON column would round.
 	exactJSON bool
+	// storedJSON keeps the digits of the decimals in a document.
+	storedJSON bool
 }
 
 func newSpelling(settings Settings) (s spelling, err error) {
-	s.binary, s.exactJSON = settings.BinaryFormat, true
+	s.binary, s.exactJSON, s.storedJSON = settings.BinaryFormat, true, settings.Exported
 	switch settings.DecimalSeparator {
 	case "":
 	case ".", ",":
@@ -302,7 +306,7 @@ func (s spelling) parser(t schema.Type) parser {
 	case schema.Enum:
 		return newEnum(t)
 	case schema.JSON:
-		return &document{exact: s.exactJSON}
+		return &document{exact: s.exactJSON, stored: s.storedJSON}
 	default:
 		return parserFunc(func(*codec.Value, *format.Field) error { return errors.New("cannot be imported into this type") })
 	}

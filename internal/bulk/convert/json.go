@@ -2,6 +2,7 @@ package convert
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strconv"
 	"unicode/utf8"
@@ -22,7 +23,7 @@ const longestDouble = 2048
 // document is JSON, which is stored in MySQL's normal form.
 type document struct {
 	sqljson.Normalizer
-	exact bool
+	exact, stored bool
 	// long holds the numbers of the last document that may have more than doubleDigits.
 	long [][]byte
 }
@@ -37,12 +38,30 @@ func (d *document) parse(v *codec.Value, field *format.Field) (err error) {
 	if v.Bytes, err = d.Normalize(field.Text); err != nil {
 		return fmt.Errorf("is not valid JSON: %.200s", err.Error())
 	}
+	if d.stored {
+		return keepDecimals(v, field.Text)
+	}
 	for _, number := range d.long {
 		if d.exact && field.Typed && losesDigits(string(number), field.UTF8) {
 			return fmt.Errorf("holds the number %.80s, whose digits a JSON column would round: write it as a string, or import into a TEXT column", number)
 		}
 	}
 	return nil
+}
+
+// keepDecimals reads a document that was stored once again, if its normal form has made doubles of some decimals.
+func keepDecimals(v *codec.Value, text []byte) error {
+	if bytes.Equal(v.Bytes, text) {
+		return nil
+	}
+	if err := sqljson.CheckDocument(text); err != nil {
+		return err
+	}
+	parsed, err := sqljson.ParseStored(text)
+	if err == nil {
+		v.Bytes, err = sqljson.Stored(context.Background(), parsed)
+	}
+	return err
 }
 
 // survey returns a document's depth, and notes its long numbers.

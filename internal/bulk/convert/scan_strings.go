@@ -48,6 +48,10 @@ func (t *binaryString) scan(v *codec.Vector, column *format.Column, left *rowLis
 	if t.spelling == "" && column.Delimiter == 0 && (column.Traits == nil || slices.Contains(column.Traits, 0)) {
 		left.addAll(len(column.Cells))
 	}
+	mayBeBytea := func(cell columns.Cell) bool { return format.HasText(cell) && t.mayBeBytea(cell.In(column.Text)) }
+	if t.spelling == "" && slices.ContainsFunc(column.Cells, mayBeBytea) {
+		left.addAll(len(column.Cells))
+	}
 }
 
 // shortLabel is a label of at most 16 bytes, as two words.

@@ -109,6 +109,9 @@ func (w *Writer) Add(ctx context.Context, rows *columns.Batch) error {
 		if w.values+sizeOf(w.vectors) >= fileBytes {
 			w.read(rows, from, from+w.rowsToFill())
 		}
+		if err := w.refuseInvalid(); err != nil {
+			return err
+		}
 		if err := w.file.add(w.vectors, w.part.Len); err != nil {
 			return err
 		}

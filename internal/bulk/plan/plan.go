@@ -48,7 +48,9 @@ type Recipe struct {
 	TimeZone   string
 	Connection *schema.Connection `cbor:",omitempty"`
 	KeepZeroID bool
-	Now        time.Time
+	// Exported is as in convert.Settings.
+	Exported bool `cbor:",omitempty" since:"6"`
+	Now      time.Time
 	// Secret keeps others from working out what UUID() and RAND() give. A plan from before 0.6.0 has none.
 	Secret string `cbor:",omitempty"`
 
@@ -92,7 +94,8 @@ func (r *Recipe) Converter() (*convert.Converter, error) {
 	return convert.New(r.Table, positions, convert.Settings{
 		Transform: r.Transform, Inputs: inputs,
 		TimeZone: r.TimeZone, Now: r.Now, DateFormat: r.Options.DateFormat, DecimalSeparator: r.Options.DecimalSeparator,
-		KeepZeroID: r.KeepZeroID, BinaryFormat: r.Options.Dialect.BinaryFormat, Connection: r.Connection, Required: r.required(),
+		Exported: r.Exported, KeepZeroID: r.KeepZeroID,
+		BinaryFormat: r.Options.Dialect.BinaryFormat, Connection: r.Connection, Required: r.required(),
 		Secret: r.Secret, Updates: r.updates(),
 	})
 }

@@ -45,6 +45,10 @@ func (r *Backoffs) suspended(id placement.NodeID, now time.Time) bool {
 	return r.of[id].suspended && r.Paused(id, now)
 }
 
+func (r *Backoffs) keepsFailing(id placement.NodeID) bool {
+	return r.of[id].length == maxBackoff && !r.of[id].suspended
+}
+
 func (r *Backoffs) failed(id placement.NodeID, now time.Time) {
 	if !r.Paused(id, now) {
 		length := min(max(2*r.of[id].length, firstBackoff), maxBackoff)

@@ -572,6 +572,6 @@ func (s *Scheduler) awaitsBusyNode(u *unit, err error, now time.Time) bool {
 		if n.ID == u.failedOn || len(n.running) == 0 || !u.suits(n) {
 			return false
 		}
-		return !slices.Contains(u.tried, n.ID) || s.age(n.running[0], n.ID, now) > patience
+		return !slices.Contains(u.tried, n.ID) && !s.backoffs.keepsFailing(n.ID) || s.age(n.running[0], n.ID, now) > patience
 	})
 }

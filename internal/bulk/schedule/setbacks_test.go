@@ -165,3 +165,21 @@ func TestAUnitThatFailsOnEveryNodeEndsBesideBusyOnes(t *testing.T) {
 		require.Less(t, time.Since(began), 2*patience, "in virtual time")
 	})
 }
+
+func TestWorkEndsIfEveryOwnerKeepsFailing(t *testing.T) {
+	fleet, layout := fleetOf(3, 3)
+	synctest.Test(t, func(t *testing.T) {
+		began, full := time.Now(), fault.New(fault.NoSpace, "the disk is full")
+		var units []Unit
+		for shard := range layout.Shards {
+			units = append(units, fleet.Hosted(shard))
+		}
+		_, err := inLayout(t, layout, units, func(ctx context.Context, _ placement.NodeID) error {
+			if time.Since(began) > 10*patience {
+				return fault.New(fault.BadInput, "the work goes on")
+			}
+			return after(ctx, 7*time.Second, full)
+		})
+		require.ErrorIs(t, err, full)
+	})
+}

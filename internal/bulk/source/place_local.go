@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/headroom"
 )
 
 // What jobs write may be read by the node's group, so that another account can carry it away.
@@ -83,7 +84,7 @@ func (p localPlace) Open(ctx context.Context, name string) (io.ReadCloser, int64
 func (p localPlace) Put(_ context.Context, name string, content *io.SectionReader) error {
 	return p.change(name, func(dir int, name string) error {
 		temporary := "." + name + "." + rand.Text() // wildcards pass over it
-		err := writeIn(dir, temporary, content)
+		err := p.writeIn(dir, temporary, content)
 		if err == nil {
 			err = unix.Renameat(dir, temporary, dir, name)
 		}
@@ -96,7 +97,7 @@ func (p localPlace) Put(_ context.Context, name string, content *io.SectionReade
 
 func (p localPlace) Create(_ context.Context, name string, content []byte) error {
 	return p.change(name, func(dir int, name string) error {
-		if err := writeIn(dir, name, Content(content)); !errors.Is(err, fs.ErrExist) {
+		if err := p.writeIn(dir, name, Content(content)); !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 		return nil
@@ -123,10 +124,11 @@ func (p localPlace) change(name string, do func(dir int, name string) error) err
 	if err != nil {
 		return err
 	}
-	if err := p.inFolder(resolved, func(dir int) error { return do(dir, filepath.Base(path)) }); err != nil {
-		return unwritable(unreadable(path, err))
+	err = headroom.Classify(p.inFolder(resolved, func(dir int) error { return do(dir, filepath.Base(path)) }))
+	if err == nil || fault.Is(err, fault.NoSpace) {
+		return err
 	}
-	return nil
+	return unwritable(unreadable(path, err))
 }
 
 func (p localPlace) inFolder(resolved string, do func(dir int) error) error {
@@ -152,13 +154,19 @@ func (p localPlace) inFolder(resolved string, do func(dir int) error) error {
 	return dir.Sync()
 }
 
-func writeIn(dir int, name string, content *io.SectionReader) error {
+func (p localPlace) writeIn(dir int, name string, content *io.SectionReader) error {
 	fd, err := unix.Openat(dir, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, fileMode)
 	if err != nil {
 		return err
 	}
 	file := os.NewFile(uintptr(fd), name)
-	if _, err = io.Copy(file, io.NewSectionReader(content, 0, content.Size())); err == nil {
+	// A small file may use the reserve, since DROP BACKUPS may have to put a manifest back while it frees room.
+	const small = 4 << 10
+	out := io.Writer(file)
+	if content.Size() > small {
+		out = headroom.ForFiles().Writer(file, p.path)
+	}
+	if _, err = io.Copy(out, io.NewSectionReader(content, 0, content.Size())); err == nil {
 		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())

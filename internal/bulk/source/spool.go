@@ -6,11 +6,14 @@ import (
 	"errors"
 	"io"
 	"os"
+
+	"bulkhead/internal/base/headroom"
 )
 
 // Spool gathers one file after another on the node's own disk. A store wants a file's length and sum
 // before its bytes, and again at each retry. It serves one goroutine.
 type Spool struct {
+	dir    string
 	file   *os.File
 	buffer *bufio.Writer
 	size   int64
@@ -27,7 +30,9 @@ func NewSpool(dir string, moved func(bytes uint64)) (*Spool, error) {
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &Spool{file: file, buffer: bufio.NewWriterSize(file, 256<<10), moved: moved}, nil
+	s := &Spool{dir: dir, file: file, buffer: bufio.NewWriterSize(nil, 256<<10), moved: moved}
+	s.Reset()
+	return s, nil
 }
 
 func (s *Spool) Write(p []byte) (int, error) {
@@ -55,7 +60,7 @@ func (s *Spool) Put(ctx context.Context, place Place, name string) error {
 
 // Reset drops what has been written.
 func (s *Spool) Reset() {
-	s.buffer.Reset(io.NewOffsetWriter(s.file, 0))
+	s.buffer.Reset(headroom.ForFiles().Writer(io.NewOffsetWriter(s.file, 0), s.dir))
 	s.size = 0
 }
 

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"sync"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/source"
@@ -122,7 +121,7 @@ func (s *Store) create(id string, fill func(io.Writer) error) error {
 	if err != nil {
 		return headroom.Classify(err)
 	}
-	err = fill(sparing{file, &headroom.Gauge{Reserve: headroom.ForFiles(), Dir: s.Dir}})
+	err = fill(headroom.ForFiles().Writer(file, s.Dir))
 	if closing := file.Close(); err == nil {
 		err = closing
 	}
@@ -130,17 +129,4 @@ func (s *Store) create(id string, fill func(io.Writer) error) error {
 		_ = os.Remove(s.path(id)) // or else a sweep does
 	}
 	return headroom.Classify(err)
-}
-
-// sparing leaves the last of a disk free.
-type sparing struct {
-	file io.Writer
-	disk *headroom.Gauge
-}
-
-func (s sparing) Write(p []byte) (int, error) {
-	if s.disk.Full() {
-		return 0, fault.New(fault.NoSpace, "this node's disk has no room for the file")
-	}
-	return s.file.Write(p)
 }

@@ -1,0 +1,41 @@
+package export
+
+import (
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
+)
+
+// refuseInvalid fails at a value that stands for a wrong one, as IGNORE stores them. No import would take it back.
+func (w *Writer) refuseInvalid() error {
+	for i, position := range w.table.Visible {
+		column, vector := &w.table.Columns[position], &w.vectors[i]
+		invalid, what := types.ZeroTime.UnixMicro(), "the date 0000-00-00"
+		switch column.Type.Kind {
+		case schema.DateTime, schema.Timestamp:
+		case schema.Date:
+			invalid = types.ZeroTime.Unix() / codec.SecondsPerDay
+		case schema.Enum:
+			invalid, what = 0, "the empty value that is none of its labels"
+		default:
+			continue
+		}
+		for row := range w.part.Len {
+			if vector.Ints[row] == invalid && !vector.IsNull(row) {
+				return w.cannotHold(column.Name, row, what)
+			}
+		}
+	}
+	return nil
+}
+
+func (w *Writer) cannotHold(column string, row int, what string) error {
+	which := "a row"
+	if _, hidden := w.table.RowIDColumn(); !hidden {
+		which = "the row with primary key " + w.codec.DescribePrimaryOf(&w.part, row)
+	}
+	return fault.AboutStored(fault.New(fault.BadInput, "in %s, column %s holds %s, which would not import: "+
+		"change such values, or leave their rows out with WHERE", which, column, what))
+}
