@@ -1,11 +1,14 @@
 package backup_test
 
 import (
+	"archive/zip"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,6 +44,19 @@ func TestAWiderSourceHasItsGeneratedColumnsWorkedOutAgain(t *testing.T) {
 		"INSERT INTO t (id, f, n) VALUES (1, 2.3, 2)", "ALTER TABLE t MODIFY n INT",
 		"BACKUP DATABASE $db TO 'file://$db'", "RESTORE DATABASE $db AS $db_back FROM 'file://$db'")
 	require.Equal(t, c.contents(), c.in(1, c.database+"_back").contents())
+}
+
+func TestAnIndexOnAnExpressionFollowsItsSourcesType(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t))
+	c.do("CREATE TABLE t (id INT PRIMARY KEY, n INT, UNIQUE above ((n + 1)), KEY plain (n))", "INSERT INTO t VALUES (1, 1)")
+	before := c.lines("SHOW CREATE TABLE t")[0]
+	c.do("ALTER TABLE t MODIFY n BIGINT")
+	require.Equal(t, strings.Replace(before, "`n` int", "`n` bigint", 1), c.lines("SHOW CREATE TABLE t")[0])
+	c.do("ALTER TABLE t MODIFY n DECIMAL(30,2), RENAME INDEX above TO finer", "INSERT INTO t VALUES (2, 1.25)")
+	c.refuses("INSERT INTO t VALUES (3, 1)", "finer")
+	require.Equal(t, []string{"2"}, c.lines("SELECT id FROM t WHERE n + 1 = 2.25"))
+	require.Len(t, c.contents(), 1)
 }
 
 func TestABackupIsFullOnceItsChainHasLostAnyFile(t *testing.T) {
@@ -87,6 +103,19 @@ func TestAFullBackupBeginsAChainThoughAnIncrementalOneOvertakesIt(t *testing.T) 
 	require.Equal(t, []string{"full", "incremental", "incremental"}, c.kinds("b"))
 }
 
+func TestARestoreTakesTheLatestSnapshotThoughAnEarlierOneEndedLast(t *testing.T) {
+	c := withHooks(t)
+	const backUp = "BACKUP TABLE keyed TO 'file://b'"
+	publish := c.Hook("before-publish", "node-1")
+	slow := c.row(backUp + " WITH detached")
+	publish.Reached()
+	c.in(2, c.database).do("DELETE FROM keyed WHERE id < 10", backUp, "BACKUP TABLE keyless TO 'file://b'")
+	publish.Release()
+	c.succeeds(slow)
+	c.do("RESTORE TABLE keyed AS latest FROM 'file://b'", "RESTORE TABLE keyed AS named FROM 'file://b' WITH backup = 3")
+	require.Equal(t, []string{"4990|5000"}, c.lines("SELECT (SELECT COUNT(*) FROM latest), (SELECT COUNT(*) FROM named)"))
+}
+
 // An interrupted drop has removed a manifest that a later backup needed, and has not put it back.
 func TestADropKeepsWhatIsNeededBeyondAGap(t *testing.T) {
 	t.Parallel()
@@ -124,4 +153,32 @@ func TestARestoreNeedsSelectOnTheNameInTheBackup(t *testing.T) {
 	clerk.refuses(restore, "SELECT")
 	c.do("GRANT SELECT ON $db.wages TO $db")
 	clerk.do(restore)
+}
+
+func TestAClustersRestoreSetsItsReplicasOrWarns(t *testing.T) {
+	t.Parallel()
+	c := connect(t, testcluster.Start(t, testcluster.Options{Nodes: 5, Shards: 1, Memory: "256MiB"}))
+	const restore = "RESTORE CLUSTER FROM 'file://b'"
+	c.do("SET GLOBAL shards = 2", "SET GLOBAL replicas = 5", "BACKUP CLUSTER TO 'file://b'", "SET GLOBAL replicas = 3", restore)
+	require.Eventually(t, func() bool { return c.lines("SELECT @@global.replicas")[0] == "5" }, patience, 20*time.Millisecond)
+
+	small := connect(t, testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, FileRoot: c.Local.FileRoot}))
+	small.db.SetMaxOpenConns(1) // for the session's warnings
+	small.do(restore)
+	require.Regexp(t, "had 5 replicas.*had 2 shards", strings.Join(small.lines("SHOW WARNINGS"), " "))
+}
+
+// 0.6.0 wrote these backups, and could not restore them.
+func TestTheChainsThatAnEarlierReleaseCouldNotReadRestore(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t))
+	archive, err := zip.OpenReader("testdata/generated-0.6.0.zip")
+	require.NoError(t, err)
+	defer archive.Close()
+	require.NoError(t, os.CopyFS(filepath.Join(c.Local.FileRoot, c.database), archive))
+	c.do("RESTORE DATABASE d AS $db FROM 'file://$db'")
+	require.Equal(t, []string{"1|1|1000"}, c.rowsOf("mended"))
+	require.Equal(t, []string{"1|2.3|2|2.3"}, c.rowsOf("widened"))
+	c.do("ALTER TABLE widened FORCE")
+	require.Len(t, c.contents(), 2)
 }

@@ -9,10 +9,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/backup"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -196,4 +198,33 @@ func TestLabelsComeBackInGroupsThatTheCatalogTakes(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, len(jobs), read)
+}
+
+func TestABackupAfterALossIsNotTakenUnasked(t *testing.T) {
+	place, _ := localPlace(t)
+	name, lostAt := fence.Name{Database: "d", Table: "t"}, time.Unix(1000, 0)
+	commit := func(id uint64, takenAt, lostAt time.Time) backup.Manifest {
+		m, err := writerAt(t, place, backup.NewToken()).Commit(t.Context(), id, backup.Contents{
+			Scope: name, TakenAt: takenAt, Databases: []fence.Database{{Name: "d"}}, Tables: []backup.Entry{{Name: name, LostAt: lostAt}},
+		})
+		require.NoError(t, err)
+		return m
+	}
+	after := commit(2, lostAt.Add(time.Hour), lostAt)
+	require.NoError(t, backup.RefuseAfterLoss(t.Context(), place, after, name), "there is no better one")
+	commit(1, lostAt.Add(-time.Hour), time.Time{})
+	require.ErrorContains(t, backup.RefuseAfterLoss(t.Context(), place, after, name), "WITH backup = 1")
+}
+
+func FuzzAFileOfFramesIsReadOrCalledDamaged(f *testing.F) {
+	f.Add([]byte("\x00\x00\x00\x01\xff\xff\xff\xfe12345678x"))
+	f.Add([]byte(`{"format": 2, "backup_id": 1, "contents": {"name": "x", "size": -1, "sum": "0"}}`))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		const name = "backup-000001-abc.json"
+		place, root := localPlace(t)
+		require.NoError(t, os.WriteFile(filepath.Join(root, name), content, 0o600))
+		require.True(t, backup.IsDamage(backup.File{Name: name, Size: int64(len(content)), Sum: 1}.Check(t.Context(), place)))
+		_, err := backup.Find(t.Context(), place, 0, fence.Name{})
+		require.True(t, fault.Is(err, fault.BadInput, fault.Unsupported), err)
+	})
 }

@@ -77,6 +77,8 @@ type Contents struct {
 	// Accounts and Settings are set only in the backup of a whole cluster.
 	Accounts []byte          `cbor:",omitempty"`
 	Settings *fence.Settings `cbor:",omitempty"`
+	// Replicas and Shards are those two settings, where the operator had set them.
+	Replicas, Shards int `cbor:",omitempty"`
 }
 
 // Chain is the backups that an incremental one needs.

@@ -78,13 +78,24 @@ func (l listed) contents(ctx context.Context, place source.Place) (Contents, err
 	return readRecord[Contents](ctx, place, m.Contents)
 }
 
-func readManifests(ctx context.Context, place source.Place, names []listed) ([]Manifest, error) {
+// readIfWhole gives the zero Manifest for one that is damaged, or has just been dropped.
+func (l listed) readIfWhole(ctx context.Context, place source.Place) (Manifest, error) {
+	m, err := l.read(ctx, place)
+	if errors.Is(err, errDamaged) || fault.Is(err, fault.NotFound) {
+		return Manifest{}, nil
+	}
+	return m, err
+}
+
+func readManifests(
+	ctx context.Context, place source.Place, names []listed, read func(listed, context.Context, source.Place) (Manifest, error),
+) ([]Manifest, error) {
 	manifests := make([]Manifest, len(names))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(readsAtOnce)
 	for i, name := range names {
 		reads.Go(func() (err error) {
-			manifests[i], err = name.read(ctx, place)
+			manifests[i], err = read(name, ctx, place)
 			return err
 		})
 	}
@@ -100,20 +111,30 @@ func List(ctx context.Context, place source.Place) ([]Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readManifests(ctx, place, names)
+	return readManifests(ctx, place, names, listed.read)
 }
 
-// Find returns the backup with an id, or for 0 the one with the highest. It reads no other's manifest, so damage there does no harm.
-// Of several with the id, it takes the latest that holds what is wanted.
+// Find returns the backup with an id, or for 0 the latest. Damage to another's manifest does no harm.
 func Find(ctx context.Context, place source.Place, id uint64, wanted fence.Name) (Manifest, error) {
 	names, err := listManifests(ctx, place)
+	switch {
+	case err != nil:
+		return Manifest{}, err
+	case len(names) == 0:
+		return Manifest{}, fault.New(fault.BadInput, "there is no backup in %s", place.URL(""))
+	case id != 0:
+		return withID(ctx, place, names, id, wanted)
+	}
+	last, err := withID(ctx, place, names, names[len(names)-1].id, wanted)
 	if err != nil {
 		return Manifest{}, err
-	} else if len(names) == 0 {
-		return Manifest{}, fault.New(fault.BadInput, "there is no backup in %s", place.URL(""))
 	}
-	id = cmp.Or(id, names[len(names)-1].id)
-	found, err := readManifests(ctx, place, slices.DeleteFunc(names, func(l listed) bool { return l.id != id }))
+	return latestSnapshot(ctx, place, names, last, wanted)
+}
+
+// withID takes, of several with the id, the latest that holds what is wanted.
+func withID(ctx context.Context, place source.Place, names []listed, id uint64, wanted fence.Name) (Manifest, error) {
+	found, err := readManifests(ctx, place, slices.DeleteFunc(slices.Clone(names), func(l listed) bool { return l.id != id }), listed.read)
 	if err != nil {
 		return Manifest{}, err
 	} else if len(found) == 0 {
@@ -125,6 +146,31 @@ func Find(ctx context.Context, place source.Place, id uint64, wanted fence.Name)
 		}
 	}
 	return found[0], nil
+}
+
+// latestSnapshot returns the backup that ended last, unless one that holds what is wanted had overtaken it. That must be
+// later by its time and by its snapshot, since nodes' clocks differ, and two clusters' snapshots have no order.
+func latestSnapshot(ctx context.Context, place source.Place, names []listed, last Manifest, wanted fence.Name) (Manifest, error) {
+	all, err := readManifests(ctx, place, names, listed.readIfWhole)
+	if err != nil {
+		return last, err
+	}
+	best, err := readRecord[Contents](ctx, place, last.Contents)
+	if err != nil {
+		return last, err
+	}
+	for _, m := range all {
+		if !m.TakenAt.After(last.TakenAt) {
+			continue
+		}
+		contents, err := m.Select(ctx, place, wanted, wanted)
+		if err != nil && !errors.Is(err, errNotHeld) {
+			return m, err
+		} else if err == nil && contents.Snapshot >= best.Snapshot {
+			last, best = m, contents
+		}
+	}
+	return last, nil
 }
 
 func readRecord[T any](ctx context.Context, place source.Place, file File) (record T, _ error) {
@@ -153,7 +199,7 @@ func (m Manifest) Select(ctx context.Context, place source.Place, from, to fence
 	} else if from.Database == "" {
 		return c, nil
 	}
-	c.Accounts, c.Settings = nil, nil
+	c.Accounts, c.Settings, c.Replicas, c.Shards = nil, nil, 0, 0
 	c.Databases = slices.DeleteFunc(c.Databases, func(d fence.Database) bool { return !sameName(d.Name, from.Database) })
 	c.Tables = slices.DeleteFunc(c.Tables, func(e Entry) bool {
 		return !sameName(e.Name.Database, from.Database) || from.Table != "" && !sameName(e.Name.Table, from.Table)

@@ -135,7 +135,8 @@ func (b *backingUp) takeSnapshot(ctx context.Context) error {
 	}
 	b.state.Tables = idsOf(tables)
 	if b.name.Database == "" {
-		contents.Settings = new(b.Catalog.Settings())
+		layout, _ := b.Catalog.Map()
+		contents.Settings, contents.Replicas, contents.Shards = new(b.Catalog.Settings()), layout.Scale.Copies, layout.Scale.Wanted
 		if contents.Accounts, err = b.Catalog.UsersAt(ctx, at); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package job
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -18,6 +19,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
 
@@ -36,6 +38,8 @@ type Restore struct {
 	From, To                  catalog.Name
 	MayCreateDatabase, DryRun bool
 	Access                    catalog.Access
+	// Warn is told of each setting that will not be restored.
+	Warn func(message string)
 }
 
 // Restore starts a job as Import does. A backup that is not there, or a name that is taken, is refused here and makes no job.
@@ -80,7 +84,39 @@ func (s *Service) checkRestore(ctx context.Context, r Restore, chosen backup.Con
 		}
 	}
 	layout, _ := s.Catalog.Map()
+	warnOfScale(r.Warn, chosen, layout)
 	return s.checkRoom(ctx, "restore", len(layout.Shards), uint64(backup.Total(chosen.Tables).Bytes))
+}
+
+// warnOfScale names the settings that depend on the cluster's size. Shards can never be taken away, so a restore adds none.
+func warnOfScale(warn func(string), chosen backup.Contents, layout *placement.Map) {
+	staying := len(layout.Addrs(func(n placement.Node) bool { return !n.Draining && !n.GivenUp }))
+	if chosen.Replicas > max(staying, placement.DefaultCopies) {
+		warn(fmt.Sprintf("the backup's cluster had %d replicas, and this one has too few nodes: "+
+			"add some, then SET GLOBAL replicas = %[1]d", chosen.Replicas))
+	}
+	if chosen.Shards > layout.OpenShards() {
+		warn(fmt.Sprintf("the backup's cluster had %d shards, and the restored tables get this one's %d: "+
+			"for more, SET GLOBAL shards before a restore", chosen.Shards, layout.OpenShards()))
+	}
+}
+
+// checkNaming refuses, before any row is read, tables that are too many to be given their names in one write.
+func (r *restoring) checkNaming(ctx context.Context, accounts []byte) error {
+	size := len(accounts)
+	for _, entry := range r.tables {
+		table, err := entry.Read(ctx, r.place)
+		if err != nil {
+			return err
+		}
+		size += fence.NamingSize(table.Definition)
+		r.progress.beat()
+	}
+	if size > fence.MaxNaming {
+		return fault.New(fault.BadInput, "these tables' definitions take %d MiB in the catalog, and one restore has room for %d: "+
+			"restore a database or a table at a time", size>>20, fence.MaxNaming>>20)
+	}
+	return nil
 }
 
 // restoring is a restore under one coordinator.
@@ -108,6 +144,9 @@ func (c *coordinator) runRestore(ctx context.Context) error {
 		return err
 	}
 	r := &restoring{coordinator: c, place: place, tables: slices.Clone(chosen.Tables), total: backup.Total(chosen.Tables), shares: make([]float64, len(chosen.Tables))}
+	if err := r.checkNaming(ctx, chosen.Accounts); err != nil {
+		return err
+	}
 	if c.job.Kind == fence.DryRun {
 		c.progress.enter(phaseCheck)
 		for i := range r.tables {
@@ -119,7 +158,7 @@ func (c *coordinator) runRestore(ctx context.Context) error {
 	}
 
 	c.progress.enter(phaseRestore)
-	restored := fence.Restored{Settings: chosen.Settings, Permit: fence.Granted(c.permit)}
+	restored := fence.Restored{Settings: chosen.Settings, Replicas: chosen.Replicas, Permit: fence.Granted(c.permit)}
 	filling, fillCtx := errgroup.WithContext(ctx)
 	filling.SetLimit(tablesAtOnce)
 	for i, entry := range chosen.Tables {

@@ -157,9 +157,6 @@ func (a alteration) checkSource(position, source int) error {
 		return fault.New(fault.BadInput, "Generated column '%s' cannot refer to auto-increment column.", column.Name).WithCode(3109)
 	case read.Generated != nil && isLater && !hidden:
 		return fault.New(fault.BadInput, "Generated column can refer only to generated columns defined prior to it.").WithCode(3107)
-	case hidden && position < len(a.old.Columns) && !read.Type.ComputesLike(a.old.Columns[source].Type):
-		// The type of the expression has followed from the column's.
-		return fault.NotSupported("this change of '%s', unless the statement also drops and adds the index on %s,", read.Name, column.Name)
 	}
 	return nil
 }
@@ -186,9 +183,12 @@ func regenerates(old, final *Table) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(final.GeneratedColumns(), func(position int) bool {
-		return slices.ContainsFunc(final.Columns[position].Generated.Columns, func(source int) bool {
-			return source < len(old.Columns) && !final.Columns[source].Type.ComputesLike(old.Columns[source].Type)
-		})
+	return slices.ContainsFunc(final.GeneratedColumns(), func(position int) bool { return SourcesChange(old, final, position) })
+}
+
+// SourcesChange reports whether a generated column of final reads one that no longer computes as it did in old.
+func SourcesChange(old, final *Table, position int) bool {
+	return slices.ContainsFunc(final.Columns[position].Generated.Columns, func(source int) bool {
+		return source < len(old.Columns) && !final.Columns[source].Type.ComputesLike(old.Columns[source].Type)
 	})
 }

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 
@@ -73,6 +74,34 @@ func apply(change schema.Change, t *schema.Table) (*schema.Table, error) {
 		}
 	}
 	return change.Apply(t)
+}
+
+// rebuildRetypedKeys makes a change drop and add each index with an expression to which it gives another type.
+func rebuildRetypedKeys(change schema.Change, t *schema.Table) (schema.Change, error) {
+	final, err := change.Apply(t)
+	if err != nil {
+		return change, err
+	}
+	isRetyped := func(position int) bool {
+		column := &final.Columns[position]
+		if !column.IsKeyExpression() || !schema.SourcesChange(t, final, position) {
+			return false
+		}
+		typ, err := keyType(final, column) // which fails again when the index is added
+		return err != nil || !reflect.DeepEqual(typ, column.Type)
+	}
+	for _, index := range final.Indexes {
+		i, isOld := t.Index(index.ID)
+		if !isOld || !slices.ContainsFunc(index.Columns, isRetyped) {
+			continue
+		}
+		name := t.Indexes[i].Name
+		change.Clauses = slices.DeleteFunc(change.Clauses, func(c schema.Clause) bool {
+			return c.Op == schema.RenameIndex && strings.EqualFold(c.Name, name)
+		})
+		change.Clauses = append(change.Clauses, schema.Clause{Op: schema.DropIndex, Name: name}, final.Redefinition(index))
+	}
+	return change, nil
 }
 
 // keyType returns a type that holds every value of an expression, even once its columns have been widened.

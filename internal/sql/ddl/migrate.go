@@ -125,6 +125,9 @@ func checkedChange(
 	if change, err = readChange(ctx, t, stmt); err != nil {
 		return change, "", err
 	}
+	if change, err = rebuildRetypedKeys(change, t); err != nil {
+		return change, "", err
+	}
 	final, err := apply(change, t)
 	if err != nil {
 		return change, "", err

@@ -7,6 +7,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/schema"
 )
 
@@ -98,6 +99,8 @@ type Restored struct {
 	// Accounts, unless nil, returns the record of accounts that replaces the given one. It must do no I/O.
 	Accounts func(current []byte) ([]byte, error)
 	Settings *Settings
+	// Replicas, unless 0, is set if the cluster has that many nodes.
+	Replicas int
 	Permit   Permit
 }
 
@@ -125,6 +128,9 @@ func NameRestored(tx *kv.Tx, restore uint64, r Restored) error {
 	}
 	if r.Settings != nil {
 		tx.Put(settingsKey, r.Settings)
+	}
+	if r.Replicas != 0 {
+		_ = topology.SetCopies(tx, r.Replicas) // the statement has warned if the nodes are too few
 	}
 	if r.Accounts == nil {
 		return nil

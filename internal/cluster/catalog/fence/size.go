@@ -3,8 +3,12 @@ package fence
 import (
 	"strings"
 
+	"github.com/klauspost/compress/s2"
+
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
 )
 
 const (
@@ -30,4 +34,14 @@ func abridged(cause *fault.Error) *fault.Error {
 	short, text := *cause, cause.Message
 	short.Message = strings.ToValidUTF8(text[:maxError/2]+" … "+text[len(text)-maxError/4:], "")
 	return &short
+}
+
+// MaxNaming bounds the NamingSize of a restore's tables. The rest of its last write fits into an ordinary one.
+const MaxNaming = kv.MaxReservedWrite - kv.MaxWrite
+
+// NamingSize is at least what NameRestored writes for a table: its definition, a compressed copy, and some names.
+func NamingSize(t *schema.Table) int {
+	const keysAndNames = 512
+	encoded, _ := wire.Marshal(FirstGeneration(t, t.ID)) // it has just been decoded
+	return len(encoded) + len(s2.EncodeBetter(nil, encoded)) + keysAndNames
 }
