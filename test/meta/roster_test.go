@@ -132,3 +132,10 @@ func TestALostMetaIsReplacedAtAnotherAddress(t *testing.T) {
 	c.check()
 	c.NewDatabase()
 }
+
+func TestAChangeOfTheMetasIsAudited(t *testing.T) {
+	c := start(t, 3)
+	c.mustChange("remove-meta", "meta-3")
+	require.Regexp(t, `"statement ended".*"log":"audit".*"from":"127\.[^"]+","statement":"remove-meta meta-3","error":0`,
+		c.Log("meta-1")+c.Log("meta-2")+c.Log("meta-3"))
+}

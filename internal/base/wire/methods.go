@@ -16,7 +16,16 @@ type Method[Req, Resp any] string
 
 // Handle serves the method on s. The handler's context ends when the caller leaves.
 func (m Method[Req, Resp]) Handle(s *Server, handle func(context.Context, Req) (Resp, error)) {
-	route(s, string(m), func(st *stream, req Req) (any, error) { return handle(st.ctx, req) })
+	route(s, string(m), func(st *stream, req Req) (any, error) {
+		return handle(context.WithValue(st.ctx, callerKey{}, st.session), req)
+	})
+}
+
+type callerKey struct{}
+
+// CallerAddr tells a Method's handler where its call has come from.
+func CallerAddr(ctx context.Context) string {
+	return ctx.Value(callerKey{}).(*session).tls.RemoteAddr().String()
 }
 
 // Call runs the method on the member at addr. After fault.Unavailable it may or may not have run.

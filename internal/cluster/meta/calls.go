@@ -23,7 +23,7 @@ const maxRelays = 64
 
 func (s *server) handle(calls *wire.Server) {
 	metarpc.Describe.Handle(calls, func(context.Context, struct{}) (metarpc.Status, error) { return s.status(), nil })
-	metarpc.GiveUp.Handle(calls, func(ctx context.Context, name string) (struct{}, error) {
+	metarpc.GiveUp.Handle(calls, audited(spellGiveUp, func(ctx context.Context, name string) (struct{}, error) {
 		if err := s.checkUnseen(ctx, name); err != nil {
 			return struct{}{}, err
 		}
@@ -31,8 +31,8 @@ func (s *server) handle(calls *wire.Server) {
 			return struct{}{}, err
 		}
 		return struct{}{}, s.giveUp(ctx, name, func() bool { return false })
-	})
-	metarpc.ExcuseSilentNodes.Handle(calls, s.excuseSilentNodes)
+	}))
+	metarpc.ExcuseSilentNodes.Handle(calls, audited(spellExcuse, s.excuseSilentNodes))
 	metarpc.TellConfirmed.Handle(calls, s.hearConfirmed)
 	metarpc.SpreadConfirmed.Handle(calls, s.spreadConfirmed)
 	askConfirmed.Handle(calls, func(context.Context, struct{}) (confirmed.News, error) { return s.confirmed.All(), nil })
@@ -45,9 +45,9 @@ func (s *server) handle(calls *wire.Server) {
 	metarpc.AnswerSightings(calls, s.client)
 	metarpc.TryLinks.Handle(calls, s.tryLinks)
 	metarpc.RunsSteadily.Handle(calls, runsSteadily)
-	atLeader(s, calls, admit, (*session).admit)
-	atLeader(s, calls, metarpc.ChangeMetas, (*session).changeMetas)
-	atLeader(s, calls, promote, (*session).promote)
+	admit.Handle(calls, atLeader(s, admit, (*session).admit))
+	metarpc.ChangeMetas.Handle(calls, audited(spellChange, atLeader(s, metarpc.ChangeMetas, (*session).changeMetas)))
+	promote.Handle(calls, atLeader(s, promote, (*session).promote))
 
 	elected(s, calls, metarpc.Read, func(t *term, ctx context.Context, q kv.Query) (kv.Result, error) { return t.store.Read(ctx, q) })
 	elected(s, calls, metarpc.Commit, (*term).commit)
@@ -78,8 +78,10 @@ func (s *server) running() (*session, error) {
 
 // atLeader has etcd's leader serve a change of members, so that one meta weighs them in turn.
 // A relay goes to the leader of a later term, and so never in a circle.
-func atLeader[Req, Resp any](s *server, calls *wire.Server, method wire.Method[Req, Resp], serve func(*session, context.Context, Req) (Resp, error)) {
-	method.Handle(calls, func(ctx context.Context, req Req) (none Resp, _ error) {
+func atLeader[Req, Resp any](
+	s *server, method wire.Method[Req, Resp], serve func(*session, context.Context, Req) (Resp, error),
+) func(context.Context, Req) (Resp, error) {
+	return func(ctx context.Context, req Req) (none Resp, _ error) {
 		session, err := s.running()
 		if err != nil {
 			return none, err
@@ -89,7 +91,7 @@ func atLeader[Req, Resp any](s *server, calls *wire.Server, method wire.Method[R
 			return relay(ctx, changed, func(ctx context.Context) (Resp, error) { return method.Call(ctx, s.client, leader, req) })
 		}
 		return serve(session, ctx, req)
-	})
+	}
 }
 
 // elected serves a method if this meta is the elected one, and otherwise relays it.

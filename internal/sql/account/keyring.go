@@ -1,6 +1,7 @@
 package account
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/pbkdf2"
@@ -10,6 +11,7 @@ import (
 	"encoding/base64"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 )
@@ -18,6 +20,8 @@ const (
 	// sealedPrefix starts a stored credential. It also stands for hashRounds: other rounds need another prefix.
 	sealedPrefix = "$B$"
 	hashRounds   = 100_000
+	// keySaltPrefix marks the last part of a stored credential. 0.6.0 takes that for a digest under a key that it lacks.
+	keySaltPrefix = "salt of the keys:"
 )
 
 // Keyring has the keys with which a node encrypts the digests of passwords.
@@ -25,10 +29,35 @@ const (
 // MySQL's challenges can only be checked against unsalted digests, and some drivers can log in by nothing else.
 // So an account stores a salted hash, and those digests only under keys that the catalog never holds.
 // There is one copy for each key, so that the secrets behind the keys can be replaced one at a time.
-type Keyring []cipher.AEAD
+type Keyring struct {
+	salt    []byte
+	secrets []string
+	keys    []cipher.AEAD
+	// underOtherSalts has the keys that the secrets give under each salt of an earlier keyring.
+	underOtherSalts *sync.Map
+}
 
 // NewKeyring derives a key from each secret. The salt must be the same on all of a cluster's nodes.
-func NewKeyring(salt []byte, secrets ...string) (keys Keyring, err error) {
+// It is stored beside the digests, so that it can be replaced too.
+func NewKeyring(salt []byte, secrets ...string) (Keyring, error) {
+	keys, err := deriveKeys(salt, secrets)
+	return Keyring{salt, secrets, keys, new(sync.Map)}, err
+}
+
+// keysUnder takes no salt for the keyring's own, since 0.6.0 stored none.
+func (k Keyring) keysUnder(salt []byte) []cipher.AEAD {
+	if salt == nil || bytes.Equal(salt, k.salt) {
+		return k.keys
+	}
+	if known, found := k.underOtherSalts.Load(string(salt)); found {
+		return known.([]cipher.AEAD)
+	}
+	keys, _ := deriveKeys(salt, k.secrets) // with none, the credential stays sealed
+	k.underOtherSalts.Store(string(salt), keys)
+	return keys
+}
+
+func deriveKeys(salt []byte, secrets []string) (keys []cipher.AEAD, _ error) {
 	for _, secret := range secrets {
 		key, err := saltedHash(secret, salt)
 		if err != nil {
@@ -57,11 +86,12 @@ type sealed struct {
 	salt, hash []byte
 	// digests has the unsalted credential, encrypted with each key of a keyring.
 	digests [][]byte
+	keySalt []byte
 }
 
 func (s sealed) String() string {
 	var parts []string
-	for _, part := range append([][]byte{s.salt, s.hash}, s.digests...) {
+	for _, part := range slices.Concat([][]byte{s.salt, s.hash}, s.digests, [][]byte{append([]byte(keySaltPrefix), s.keySalt...)}) {
 		parts = append(parts, base64.RawStdEncoding.EncodeToString(part))
 	}
 	return sealedPrefix + strings.Join(parts, "$")
@@ -77,7 +107,15 @@ func parseSealed(stored string) (sealed, bool) {
 	if !ok || len(parts) < 2 {
 		return sealed{}, false
 	}
-	return sealed{parts[0], parts[1], parts[2:]}, true
+	s := sealed{salt: parts[0], hash: parts[1]}
+	for _, part := range parts[2:] {
+		if salt, isSalt := bytes.CutPrefix(part, []byte(keySaltPrefix)); isSalt {
+			s.keySalt = salt
+		} else {
+			s.digests = append(s.digests, part)
+		}
+	}
+	return s, true
 }
 
 func (s sealed) matches(nativeDigest []byte) bool {
@@ -97,7 +135,7 @@ func (s sealed) open(key cipher.AEAD) (Credential, bool) {
 // Open returns an account's digests if one of the keys decrypts them, and else its credential as it is stored.
 func (k Keyring) Open(user *mysql_db.User) Credential {
 	stored, _ := parseSealed(user.AuthString) // another form has no digests to decrypt
-	for _, key := range k {
+	for _, key := range k.keysUnder(stored.keySalt) {
 		if digests, ok := stored.open(key); ok {
 			return digests
 		}
@@ -108,8 +146,8 @@ func (k Keyring) Open(user *mysql_db.User) Credential {
 func (k Keyring) seal(digests Credential) (string, error) {
 	salt := []byte(rand.Text())
 	hash, err := saltedHash(string(digests.digest(1)), salt)
-	stored := sealed{salt: salt, hash: hash}
-	for _, key := range k {
+	stored := sealed{salt: salt, hash: hash, keySalt: k.salt}
+	for _, key := range k.keys {
 		stored.digests = append(stored.digests, key.Seal(nil, nil, []byte(digests), hash))
 	}
 	return stored.String(), err
@@ -118,7 +156,7 @@ func (k Keyring) seal(digests Credential) (string, error) {
 // isCurrent reports whether an account's credential is sealed, and every key decrypts it.
 func (k Keyring) isCurrent(user *mysql_db.User) bool {
 	stored, ok := parseSealed(user.AuthString)
-	return ok && !slices.ContainsFunc(k, func(key cipher.AEAD) bool {
+	return ok && bytes.Equal(stored.keySalt, k.salt) && !slices.ContainsFunc(k.keys, func(key cipher.AEAD) bool {
 		_, opens := stored.open(key)
 		return !opens
 	})

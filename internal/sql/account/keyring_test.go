@@ -55,3 +55,16 @@ func TestSealedPasswordSurvivesChangesOfSecrets(t *testing.T) {
 	_, root = sealRoot(t, replaced, data)
 	require.Equal(t, digests, replaced.Open(root))
 }
+
+func TestSealedPasswordSurvivesANewAuthority(t *testing.T) {
+	unsalted, err := First("right")
+	require.NoError(t, err)
+	data, _ := sealRoot(t, keyringOf(t, "key 1", "root 1"), unsalted)
+	replaced, err := NewKeyring([]byte("another authority"), "key 2", "root 1")
+	require.NoError(t, err)
+	_, root := sealRoot(t, replaced, data)
+	later, err := NewKeyring([]byte("another authority"), "key 3", "root 1")
+	require.NoError(t, err)
+	require.Equal(t, newCredential("right"), later.Open(root))
+	require.True(t, replaced.isCurrent(root))
+}

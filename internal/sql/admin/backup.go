@@ -15,7 +15,6 @@ import (
 	"bulkhead/internal/bulk/backup"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/job"
-	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
@@ -45,12 +44,9 @@ func readScope(t *tokens) (s scope) {
 
 func (s scope) isCluster() bool { return s.database == "" && s.table.IsEmpty() }
 
-// authorize requires FILE too, and for the cluster SUPER.
+// authorize requires SUPER too for the cluster.
 func (s scope) authorize(call *statement.Call, privileges ...sql.PrivilegeType) (statement.Name, error) {
 	name := statement.Name{Database: s.database}
-	if err := call.Require(cluster, sql.PrivilegeType_File); err != nil {
-		return name, err
-	}
 	if !s.table.IsEmpty() {
 		return call.Authorize(s.table, privileges...)
 	}
@@ -196,7 +192,7 @@ func (a *Admin) readShowBackups(t *tokens) ast.Statement {
 	t.need("IN")
 	url := t.literal("the backups' URL")
 	return backups.query("SHOW BACKUPS", func(call *statement.Call) ([]backup.Manifest, error) {
-		place, err := a.place(call, url, sql.PrivilegeType_File)
+		place, err := a.Bulk.Sources.Place(url)
 		if err != nil {
 			return nil, err
 		}
@@ -214,7 +210,7 @@ func (a *Admin) readDropBackups(t *tokens) ast.Statement {
 	t.need("BEFORE")
 	text := t.literal("a date or a time")
 	return backups.query("DROP BACKUPS", func(call *statement.Call) ([]backup.Manifest, error) {
-		place, err := a.place(call, url, sql.PrivilegeType_File, sql.PrivilegeType_Super) // they may be anybody's
+		place, err := a.Bulk.Sources.Place(url)
 		if err != nil {
 			return nil, err
 		}
@@ -225,11 +221,4 @@ func (a *Admin) readDropBackups(t *tokens) ast.Statement {
 		}
 		return nil, fault.New(fault.BadInput, "BEFORE takes a time in UTC, such as '2027-01-01' or '2027-01-01 04:30:00', not %q", text)
 	})
-}
-
-func (a *Admin) place(call *statement.Call, url string, privileges ...sql.PrivilegeType) (source.Place, error) {
-	if err := call.Require(cluster, privileges...); err != nil {
-		return nil, err
-	}
-	return a.Bulk.Sources.Place(url)
 }

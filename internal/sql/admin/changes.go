@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -20,7 +22,7 @@ var changePrivileges = map[fence.Kind]sql.PrivilegeType{
 
 // ChangesJob returns what applies a statement's file of changes, and then gives that statement's result.
 func (a *Admin) ChangesJob(changes job.Changes, result func(*sql.Context) sql.Row) ast.Statement {
-	return statement.Query(string(changes.Kind), types.OkResultSchema, func(call *statement.Call) ([]sql.Row, error) {
+	return statement.Query(strings.ToUpper(string(changes.Kind)), types.OkResultSchema, func(call *statement.Call) ([]sql.Row, error) {
 		if err := requireToWrite(call, changes.Target, changePrivileges[changes.Kind]); err != nil {
 			return nil, err
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -15,9 +14,6 @@ var status = result[[]byte]{{"status", types.LongText, func(report []byte) any {
 
 func (a *Admin) showStatus() ast.Statement {
 	return status.query("SHOW CLUSTER STATUS", func(call *statement.Call) ([][]byte, error) {
-		if err := call.Require(cluster, sql.PrivilegeType_Process); err != nil {
-			return nil, err
-		}
 		report, err := a.Survey(call)
 		if err != nil {
 			return nil, err
@@ -29,9 +25,6 @@ func (a *Admin) showStatus() ast.Statement {
 
 func changeMember(name string, change func(context.Context, string) error) ast.Statement {
 	return statement.Exec("member change", func(call *statement.Call) error {
-		if err := call.Require(cluster, sql.PrivilegeType_Super); err != nil {
-			return err
-		}
 		return change(call, name)
 	})
 }

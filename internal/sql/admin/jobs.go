@@ -74,12 +74,28 @@ func timeline(job catalog.Job) any {
 }
 
 // job reads a job for its owner, or for a caller with the privilege over others' jobs.
+// A part of a larger job comes with that job's owner and table, since it has no owner and fills a hidden table.
 func (a *Admin) job(call *statement.Call, id uint64, overOthers sql.PrivilegeType) (catalog.Job, error) {
 	job, err := a.Catalog.Job(call, id)
+	if err == nil && job.Parent != 0 {
+		job, err = a.asItsParents(call, job)
+	}
 	if err == nil && !call.Caller().Owns(job) {
 		err = call.Require(cluster, overOthers)
 	}
 	return call.Caller().RedactJob(job), err
+}
+
+func (a *Admin) asItsParents(ctx context.Context, part catalog.Job) (catalog.Job, error) {
+	parent, err := a.Catalog.Job(ctx, part.Parent)
+	if fault.Is(err, fault.NotFound) {
+		return part, nil
+	}
+	part.User, part.Host, part.AccountID = parent.User, parent.Host, parent.AccountID
+	if parent.TableName != "" {
+		part.Database, part.TableName = parent.Database, parent.TableName
+	}
+	return part, err
 }
 
 func (a *Admin) showJobs(wanted filter) ast.Statement {

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -63,9 +62,6 @@ func (a *Admin) showLosses() ast.Statement { return lossRows.query("SHOW LOSSES"
 
 // findLosses gives a row without a table if some lost shards hold none.
 func (a *Admin) findLosses(call *statement.Call) ([]health.Loss, error) {
-	if err := call.Require(cluster, sql.PrivilegeType_Super); err != nil {
-		return nil, err
-	}
 	report, err := a.awaitReport(call, verdictTime, func(r *health.Report) bool {
 		return r.Count(health.Unavailable) <= len(r.LostShards)
 	})

@@ -111,12 +111,6 @@ func setsGlobal(set *ast.Set) bool {
 // setGlobal stores the statement's cluster settings together, and leaves its session's and user variables
 // to the engine. It refuses any other global variable, which the engine would set on this node alone.
 func (a *Admin) setGlobal(call *statement.Call, set *ast.Set) error {
-	if err := a.Refresh(call); err != nil { // a SET takes no snapshot
-		return err
-	}
-	if err := call.Require(cluster, sql.PrivilegeType_Super); err != nil {
-		return err
-	}
 	values := map[string]int64{}
 	var others ast.SetVarExprs
 	for _, e := range set.Exprs {

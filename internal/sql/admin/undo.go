@@ -1,9 +1,12 @@
 package admin
 
 import (
+	"cmp"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/sql/session"
@@ -23,19 +26,30 @@ func (a *Admin) readUndo(t *tokens) ast.Statement {
 	return a.jointStatement("UNDO IMPORT JOB", readOptions(t), submit)
 }
 
-// undo needs what an import with replace_where does.
 func (a *Admin) undo(call *statement.Call, id uint64) ([]catalog.Job, error) {
 	loads, err := a.Bulk.FindUndoable(call, id)
-	if err != nil {
-		return nil, err
+	for i := 0; i < len(loads) && err == nil; i++ {
+		err = authorizeUndo(call, fence.NameOf(loads[i].Table))
 	}
-	for _, u := range loads {
-		if err := call.Require(fence.NameOf(u.Table), sql.PrivilegeType_Insert, sql.PrivilegeType_Delete); err != nil {
-			return nil, err
-		}
-		if err := call.Require(statement.Name{Database: u.Table.Database}, sql.PrivilegeType_LockTables); err != nil {
-			return nil, err
-		}
+	if err != nil {
+		return nil, cmp.Or(a.authorizeToKnow(call, id), err)
 	}
 	return a.Bulk.Undo(call, loads, call.Access(), session.LockWait(call.Context))
+}
+
+// authorizeUndo requires what an import with replace_where does.
+func authorizeUndo(call *statement.Call, table statement.Name) error {
+	return cmp.Or(call.Require(table, sql.PrivilegeType_Insert, sql.PrivilegeType_Delete),
+		call.Require(statement.Name{Database: table.Database}, sql.PrivilegeType_LockTables))
+}
+
+// authorizeToKnow guards the reason for which a job cannot be undone, since that tells its table, kind or state.
+func (a *Admin) authorizeToKnow(call *statement.Call, id uint64) error {
+	job, err := a.Catalog.Job(call, id)
+	if err != nil && !fault.Is(err, fault.NotFound) {
+		return err
+	} else if err == nil && (call.Caller().Owns(job) || job.Joint.ID() == 0 && call.Has(job.Name(), sql.PrivilegeType_Insert)) {
+		return nil
+	}
+	return call.Require(cluster, sql.PrivilegeType_Process)
 }

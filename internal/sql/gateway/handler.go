@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/server"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/sql/account"
@@ -80,6 +81,7 @@ func (h *handler) ComInitDB(c *mysql.Conn, name string) error {
 	return h.gateway.unlessStopping(toMySQL(session.Peek(ctx, func() error {
 		if name != "" {
 			if _, err := h.gateway.engine.Analyzer.Catalog.Database(ctx, name); err != nil {
+				h.gateway.logDenial(ctx, "USE "+sqlparser.String(sqlparser.NewTableIdent(name)), err)
 				return err
 			}
 		}

@@ -31,7 +31,7 @@ var errNoAccounts = fault.New(fault.Unavailable, "the accounts are out of reach:
 func newKeyring(member tls.Certificate, firstRootPassword string) (account.Keyring, error) {
 	memberKey, err := x509.MarshalPKCS8PrivateKey(member.PrivateKey)
 	if err != nil {
-		return nil, err
+		return account.Keyring{}, err
 	}
 	return account.NewKeyring(member.Leaf.RawIssuer, string(memberKey), firstRootPassword)
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -12,8 +13,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"bulkhead/internal/data/sqltext"
-	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/session"
+	"bulkhead/internal/sql/statement"
 )
 
 // The audit log and the slow log are lines of the node's log. They give an error's number but never its text, which may quote a row.
@@ -36,15 +37,18 @@ type slowLog struct {
 
 var denials = []int{mysql.ERDBAccessDenied, mysql.ERAccessDeniedError, erTableAccessDenied, mysql.ERSpecifiedAccessDenied, mysql.ERKillDenied}
 
-// isAudited is true of all of Bulkhead's own statements but those that only look, so that a new one is audited unless it is listed here.
+// isAudited is false only of what is listed here or is declared so, so that a new kind of statement is audited.
 func (s Statement) isAudited() bool {
-	switch s.Parsed.(type) {
-	case *sqlparser.Kill, *ddl.CreateSelect:
-		return true
+	switch parsed := s.Parsed.(type) {
 	case sqlparser.InjectedStatement:
-		return !slices.Contains([]string{"show", "check", "start", "explain"}, sqltext.FirstWord(s.Text))
-	default:
+		return statement.IsAudited(parsed)
+	case nil, sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Set, *sqlparser.Use,
+		*sqlparser.Show, *sqlparser.ShowPrivileges, *sqlparser.Explain, *sqlparser.Analyze, *sqlparser.Flush, *sqlparser.Signal, *sqlparser.Call,
+		*sqlparser.Begin, *sqlparser.Commit, *sqlparser.Rollback, *sqlparser.LockTables, *sqlparser.UnlockTables,
+		*sqlparser.Savepoint, *sqlparser.RollbackSavepoint, *sqlparser.ReleaseSavepoint:
 		return false
+	default:
+		return true
 	}
 }
 
@@ -52,7 +56,7 @@ func (s Statement) isAudited() bool {
 func (c *connection) logStatement(ctx *sql.Context, stmt Statement) (ended func(error)) {
 	started, audited := time.Now(), stmt.isAudited()
 	if audited {
-		c.loggerOf(ctx, stmt).Info("statement began", inAuditLog)
+		loggerOf(ctx, c.conn, stmt.Text).Info("statement began", inAuditLog)
 	}
 	return func(err error) {
 		took, code := time.Since(started), 0
@@ -61,12 +65,12 @@ func (c *connection) logStatement(ctx *sql.Context, stmt Statement) (ended func(
 		}
 		switch {
 		case audited:
-			c.loggerOf(ctx, stmt).Info("statement ended", inAuditLog, "seconds", took.Seconds(), "error", code)
+			loggerOf(ctx, c.conn, stmt.Text).Info("statement ended", inAuditLog, "seconds", took.Seconds(), "error", code)
 		case slices.Contains(denials, code):
-			c.loggerOf(ctx, stmt).Info("statement denied", inAuditLog, "error", code)
+			loggerOf(ctx, c.conn, stmt.Text).Info("statement denied", inAuditLog, "error", code)
 		case took <= session.LongQueryTime(ctx):
 		case c.gateway.slowLog.limit.Allow():
-			c.loggerOf(ctx, stmt).Info("slow statement", inSlowLog, "seconds", took.Seconds(), "error", code,
+			loggerOf(ctx, c.conn, stmt.Text).Info("slow statement", inSlowLog, "seconds", took.Seconds(), "error", code,
 				"unlogged", c.gateway.slowLog.unlogged.Swap(0))
 		default:
 			c.gateway.slowLog.unlogged.Add(1)
@@ -74,10 +78,18 @@ func (c *connection) logStatement(ctx *sql.Context, stmt Statement) (ended func(
 	}
 }
 
-func (c *connection) loggerOf(ctx *sql.Context, stmt Statement) *slog.Logger {
+// logDenial is for a statement that is refused before it gets to run.
+func (g *Gateway) logDenial(ctx *sql.Context, text string, err error) {
+	denial, _ := errors.AsType[*mysql.SQLError](toMySQL(err))
+	if conn, found := g.connections.Load(ctx.ID()); found && denial != nil && slices.Contains(denials, denial.Num) {
+		loggerOf(ctx, conn.(*mysql.Conn), text).Info("statement denied", inAuditLog, "error", denial.Num)
+	}
+}
+
+func loggerOf(ctx *sql.Context, conn *mysql.Conn, text string) *slog.Logger {
 	account := ctx.Client()
-	return slog.With("user", account.User+"@"+account.Address, "from", c.conn.RemoteAddr().String(), "connection", c.conn.ConnectionID,
-		"database", ctx.GetCurrentDatabase(), "statement", sqltext.Masked(stmt.Text, sql.LoadSqlMode(ctx).ParserOptions()))
+	return slog.With("user", account.User+"@"+account.Address, "from", conn.RemoteAddr().String(), "connection", conn.ConnectionID,
+		"database", ctx.GetCurrentDatabase(), "statement", sqltext.Masked(text, sql.LoadSqlMode(ctx).ParserOptions()))
 }
 
 // logRefusedLogin is called as a connection ends. One that never named a user, such as a load balancer's probe, is no login.

@@ -70,6 +70,7 @@ func (g *Gateway) prepare(ctx *sql.Context, text string) (_ *session.Prepared, f
 		fields, err = g.describe(ctx, stmt)
 		return err
 	})
+	g.logDenial(ctx, text, err)
 	return p, fields, err
 }
 

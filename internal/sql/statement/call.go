@@ -16,8 +16,14 @@ import (
 // Call is one run of a statement.
 type Call struct {
 	*sql.Context
-	accounts sql.AuthorizationHandler
+	accounts accounts
 	required []catalog.Privilege
+}
+
+type accounts interface {
+	sql.AuthorizationHandler
+	// Refresh reads them from the catalog.
+	Refresh(context.Context) error
 }
 
 // Name is a table's full name. With no Table it is a database, and with neither the whole cluster.

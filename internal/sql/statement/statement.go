@@ -9,12 +9,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/sql/session"
 )
 
 // Query makes a statement that returns rows. A prepared one runs many times.
-// run must check the caller's privileges itself.
+// Its name must be among the Declarations.
 func Query(name string, columns sql.Schema, run func(*Call) ([]sql.Row, error)) ast.Statement {
 	return HeadedQuery(name, func(*sql.Context) sql.Schema { return columns }, run)
 }
@@ -45,6 +46,11 @@ func As(kind session.Kind, stmt ast.Statement) ast.Statement {
 
 // KindOf tells what a statement of Query's or Exec's does to the transaction.
 func KindOf(stmt ast.InjectedStatement) session.Kind { return stmt.Statement.(node).kind }
+
+// IsAudited tells whether the audit log records a statement of Query's or Exec's.
+func IsAudited(stmt ast.InjectedStatement) bool {
+	return !Declarations[stmt.Statement.(node).name].Unaudited
+}
 
 // Fail makes a statement that fails with err.
 func Fail(err error) ast.Statement { return Exec("refusal", func(*Call) error { return err }) }
@@ -79,7 +85,20 @@ func (n *node) WithDatabaseProvider(databases sql.DatabaseProvider) (sql.Node, e
 }
 
 func (n *node) RowIter(ctx *sql.Context, _ sql.Row) (sql.RowIter, error) {
-	rows, err := n.run(&Call{Context: ctx, accounts: n.databases.(sql.Catalog).AuthorizationHandler()})
+	declared, found := Declarations[n.name]
+	if !found {
+		return nil, fault.New(fault.Internal, "the statement %s does not declare its privileges", n.name)
+	}
+	call := &Call{Context: ctx, accounts: n.databases.(sql.Catalog).AuthorizationHandler().(accounts)}
+	if declared.Global != nil && !n.kind.NeedsView() { // no snapshot has brought the accounts up to date
+		if err := call.accounts.Refresh(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := call.Require(Name{}, declared.Global...); err != nil {
+		return nil, err
+	}
+	rows, err := n.run(call)
 	if err != nil {
 		return nil, err
 	}
