@@ -241,3 +241,15 @@ func TestOnlyThoseWhoMayReadTheTableSeeItsBadRows(t *testing.T) {
 		}
 	}
 }
+
+func TestANullIsNumberedAboveAllRows(t *testing.T) {
+	w := newWorld(t)
+	lines := []string{"id,n", "1,"}
+	for n := 2; n <= 4000; n++ {
+		lines = append(lines, fmt.Sprintf("%d,%[1]d", n))
+	}
+	w.exec("CREATE TABLE t (id INT PRIMARY KEY, n INT, KEY (n))", w.load("rows", lines...))
+	w.Hook("small-slices")
+	w.exec("ALTER TABLE t MODIFY n INT AUTO_INCREMENT")
+	w.want("SELECT n FROM t WHERE id = 1", "4001")
+}

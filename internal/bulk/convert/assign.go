@@ -169,7 +169,8 @@ func scalarField(kind schema.Kind, text []byte) (field format.Field, err error) 
 func doubleField(ctx *sql.Context, kind schema.Kind, x float64) (format.Field, error) {
 	switch kind {
 	case schema.Int, schema.Year:
-		return scalarField(kind, fmt.Append(nil, math.RoundToEven(x)))
+		const digits = 20 // of the largest integer. The shortest spelling of a DOUBLE past 2^53 is another number.
+		return scalarField(kind, strconv.AppendFloat(nil, math.RoundToEven(x), 'g', digits, 64))
 	case schema.Decimal, schema.Float:
 		return scalarField(kind, fmt.Append(nil, x))
 	case schema.Text, schema.Binary:

@@ -105,7 +105,8 @@ func (c *coordinator) claimForRewrite(ctx context.Context) (*plan.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.rangesPerPass(shard.Keys*int64(table.Shards)) < maxRanges {
+	// Only a pass that has read every row knows which numbers are free for the NULLs.
+	if c.rangesPerPass(shard.Keys*int64(table.Shards)) < maxRanges && !schema.NumbersNulls(table, p.Table) {
 		p.Bounds = shard.Bounds
 	}
 	if err := c.checkCopySpace(ctx, p); err != nil {

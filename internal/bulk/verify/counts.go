@@ -21,3 +21,12 @@ func (c Counts) Merge(o Counts) {
 func (c Counts) Differing(t *schema.Table, indexes []int) []int {
 	return slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return c[t.Indexes[index].ID] == c[schema.PrimaryID] })
 }
+
+// Counts is for a report of Stored. That has no digest of the rows, but each of them calls for one entry of each index.
+func (r *Report) Counts() Counts {
+	counts := Counts{}
+	for id, have := range r.Have {
+		counts[id], counts[schema.PrimaryID] = int64(have.Count), int64(r.Want[id].Count)
+	}
+	return counts
+}

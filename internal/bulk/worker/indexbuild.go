@@ -114,11 +114,7 @@ func (s *session) digestEntries(ctx context.Context, req CheckIndexesRequest) (r
 
 func (s *session) countEntries(ctx context.Context, req CheckIndexesRequest) (verify.Counts, error) {
 	report, err := s.digestEntries(ctx, req)
-	counts := verify.Counts{}
-	for id, digest := range report.Have {
-		counts[id] = int64(digest.Count)
-	}
-	return counts, err
+	return report.Counts(), err
 }
 
 func (s *session) probeIndex(ctx context.Context, req CheckIndexesRequest) (found verify.Findings, err error) {

@@ -103,7 +103,7 @@ func (b *batch) at(scale int) *batch {
 	switch {
 	case b == nil || scale == b.scale:
 		return b
-	case scale > mostDigits:
+	case max(scale, b.scale) > mostDigits:
 		return nil
 	case scale > b.scale:
 		return b.times(tenTo[scale-b.scale], scale)

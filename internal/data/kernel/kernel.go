@@ -94,7 +94,7 @@ func (c compiler) compile(e sql.Expression) *Kernel {
 	k.Kind = kindOf(k.typ)
 	if text, collation := sqlexpr.Collated(e); collation != "" {
 		k.collate(c.compile(text), collation)
-	} else if len(sqltype.FieldsOf(c.ctx, e)) == 0 {
+	} else if len(sqltype.FieldsOf(c.ctx, e)) == 0 && sqlexpr.IsValue(e) {
 		c.constant(k, e)
 	} else if k.Kind != other {
 		c.operation(k, e)
@@ -172,6 +172,9 @@ func (c compiler) operation(k *Kernel, e sql.Expression) {
 		if len(operands) > longestList {
 			return
 		}
+	}
+	if len(operands) == 0 {
+		return
 	}
 	args := make([]*Kernel, len(operands))
 	for i, operand := range operands {

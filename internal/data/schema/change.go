@@ -100,6 +100,9 @@ func (c Change) Apply(t *Table) (*Table, error) {
 	if err := a.settleGenerated(); err != nil {
 		return nil, err
 	}
+	if err := a.validateChecks(); err != nil {
+		return nil, err
+	}
 	if err := a.validate(); err != nil {
 		return nil, err
 	}

@@ -113,8 +113,6 @@ func (t *Table) addCheck(c Clause) error {
 		switch {
 		case !ok:
 			return fault.New(fault.BadInput, "Check constraint '%s' refers to non-existing column '%s'.", check.Name, name).WithCode(3820)
-		case t.Columns[position].AutoIncrement:
-			return fault.New(fault.BadInput, "Check constraint '%s' cannot refer to an auto-increment column.", check.Name).WithCode(3818)
 		case !slices.Contains(check.Columns, position):
 			check.Columns = append(check.Columns, position)
 		}
@@ -123,6 +121,32 @@ func (t *Table) addCheck(c Clause) error {
 	return nil
 }
 
+// validateChecks refuses a CHECK of an AUTO_INCREMENT column, whichever of the two the change brings.
+func (a alteration) validateChecks() error {
+	position, counts := a.AutoIncrementColumn()
+	was, counted := a.old.AutoIncrementColumn()
+	for _, check := range a.Checks {
+		isKept := counted && was == position && a.old.HasCheck(check)
+		if counts && slices.Contains(check.Columns, position) && !isKept {
+			return fault.New(fault.BadInput, "Check constraint '%s' cannot refer to an auto-increment column.", check.Name).WithCode(3818)
+		}
+	}
+	return nil
+}
+
+// Rename gives t another name. As in MySQL, the CHECKs that are named after it follow.
+func (t *Table) Rename(database, name string) {
+	t.Checks = slices.Clone(t.Checks)
+	for i, check := range t.Checks {
+		if number, follows := strings.CutPrefix(check.Name, t.Name+checkInfix); follows && t.checkNamed(name+checkInfix+number) < 0 {
+			t.Checks[i].Name = name + checkInfix + number
+		}
+	}
+	t.Database, t.Name = database, name
+}
+
+const checkInfix = "_chk_"
+
 // checkNamed returns the position of a CHECK, or -1.
 func (t *Table) checkNamed(name string) int {
 	return slices.IndexFunc(t.Checks, func(check Check) bool { return strings.EqualFold(check.Name, name) })
@@ -130,7 +154,7 @@ func (t *Table) checkNamed(name string) int {
 
 // freeCheckName numbers the constraints that have no name, as MySQL does.
 func (t *Table) freeCheckName() string {
-	prefix, n := t.Name+"_chk_", 1
+	prefix, n := t.Name+checkInfix, 1
 	for _, check := range t.Checks {
 		if strings.HasPrefix(check.Name, prefix) {
 			n++

@@ -23,11 +23,15 @@ func (c Change) MadeUp(final *Table) (positions []int) {
 	return positions
 }
 
+// NumbersNulls reports whether a rewrite adds AUTO_INCREMENT to a column that may have both numbers and NULLs.
+func NumbersNulls(old, final *Table) bool {
+	counter, counts := final.AutoIncrementColumn()
+	return counts && counter < len(old.Columns) && old.Columns[counter].Nullable
+}
+
 // Hidden returns the definition of the table that a rewrite fills.
 func (c Change) Hidden(old, final *Table) *Table {
-	counter, counts := final.AutoIncrementColumn()
-	numbersNulls := counts && counter < len(old.Columns) && old.Columns[counter].Nullable
-	if !numbersNulls && len(c.MadeUp(final)) == 0 {
+	if !NumbersNulls(old, final) && len(c.MadeUp(final)) == 0 {
 		return final
 	}
 	t, position := final.Clone(), len(final.Columns)

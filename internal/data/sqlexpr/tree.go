@@ -2,8 +2,10 @@ package sqlexpr
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqltree"
 )
 
@@ -23,6 +25,8 @@ func correctSyntax(node sqlparser.SQLNode) (descend bool, err error) {
 		if derived, ok := n.Expr.(*sqlparser.Subquery); ok && materialized(derived.Select) {
 			dropSpareDigits(derived.Select)
 		}
+	case *sqlparser.Insert:
+		return true, checkRowLengths(n)
 	case *sqlparser.SQLVal:
 		spellBitsAsHex(n)
 	case *sqlparser.SetVarExpr:
@@ -43,6 +47,20 @@ func correctSyntax(node sqlparser.SQLNode) (descend bool, err error) {
 		n.Left, n.Right = keepDigits(n.Left), keepDigits(n.Right)
 	}
 	return true, nil
+}
+
+// checkRowLengths refuses an empty row among others, which the engine would fill with defaults.
+func checkRowLengths(insert *sqlparser.Insert) error {
+	rows, listed := insert.Rows.(*sqlparser.AliasedValues)
+	if !listed {
+		return nil
+	}
+	for n, row := range rows.Values {
+		if (len(row) == 0) != (len(insert.Columns)+len(rows.Values[0]) == 0) {
+			return fault.New(fault.BadInput, "Column count doesn't match value count at row %d", n+1).WithCode(mysql.ERWrongValueCountOnRow)
+		}
+	}
+	return nil
 }
 
 // yieldToConstant takes the character set off N'a' beside a plain constant, whose collation wins in MySQL.

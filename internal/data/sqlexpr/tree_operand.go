@@ -126,7 +126,7 @@ func withOwnType(e sqlparser.Expr) sqlparser.Expr {
 			return onceBuilt(e, correctOperator)
 		}
 	case *sqlparser.ColName:
-		if sqltree.IsVariable(written) && !strings.HasPrefix(written.Name.String(), "@@") {
+		if sqltree.IsVariable(written) {
 			return onceBuilt(e, correctOperator)
 		}
 	case *sqlparser.ComparisonExpr:
@@ -198,12 +198,16 @@ func correctOperator(ctx *sql.Context, e sql.Expression) (sql.Expression, error)
 		}
 	case *expression.UserVar: // it has the engine's type for the value that was set
 		value, err := e.Eval(ctx, nil)
-		if t := e.Type(ctx); types.IsUnsigned(t) && t != types.Uint64 {
+		if t := e.Type(ctx); types.IsUnsigned(t) && t != types.Uint64 || value == true || value == false {
 			return converted(e, types.Int64), err
 		} else if text, ok := t.(sql.StringType); ok && isText(t) && text.CharacterSet() != sql.CharacterSet_utf8mb4 { // it yields to any column
 			return ranked(retyped(e, t), constantCoercibility), err
 		} else if number, ok := value.(*apd.Decimal); ok {
 			return retyped(e, Fixed(int(max(-number.Exponent, 0)))), err
+		}
+	case *expression.SystemVar: // the engine's types for its text are none that a column or a constant can have
+		if !isNumber(e.Type(ctx)) {
+			return ranked(retyped(e, types.CreateLongText(nearest(sql.Collation_utf8mb3_general_ci))), constantCoercibility), nil
 		}
 	case *arithmetic:
 	case *expression.BitOp:

@@ -111,7 +111,7 @@ func fromString(t sql.StringType) (stored schema.Type, err error) {
 		Kind:   schema.Binary,
 		Length: t.MaxCharacterLength(),
 		Fixed:  base == sqltypes.Char || base == sqltypes.Binary,
-		Large:  base == sqltypes.Text || base == sqltypes.Blob,
+		Large:  base == sqltypes.Text || base == sqltypes.Blob || t.MaxCharacterLength() > types.TextBlobMax, // as a system variable has
 	}
 	if stored.Large {
 		stored.Length = t.MaxByteLength()

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -17,10 +18,11 @@ func TestEveryZoneIsFoundInAnyCase(t *testing.T) {
 	zones, err := zip.OpenReader(filepath.Join(strings.TrimSpace(string(root)), "lib/time/zoneinfo.zip"))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = zones.Close() })
+	utc := regexp.MustCompile(`^(Etc/)?(GMT([+-]?0)?|Greenwich|UCT|UTC|Universal|Zulu|Factory)$`)
 	for _, file := range zones.File {
 		zone, err := Load(strings.ToLower(file.Name))
 		if assert.NoError(t, err) {
-			assert.Equal(t, file.Name, zone.String())
+			assert.Equal(t, utc.ReplaceAllString(file.Name, "UTC"), zone.String())
 		}
 	}
 }

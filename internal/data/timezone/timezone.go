@@ -39,6 +39,10 @@ func Load(name string) (*time.Location, error) {
 	if !ok {
 		return nil, fault.New(fault.BadInput, "Unknown or incorrect time zone: '%s'", name).WithCode(1298)
 	}
+	epoch := time.Unix(0, 0).In(zone)
+	if from, until := epoch.ZoneBounds(); from.IsZero() && until.IsZero() && offsetOf(epoch) == 0 {
+		zone = time.UTC // which callers know by its address
+	}
 	loaded.Store(strings.ToLower(name), zone)
 	return zone, nil
 }

@@ -44,7 +44,7 @@ func (r *Runner) createTable(call *statement.Call, stmt *ast.DDL) error {
 	if err != nil {
 		return err
 	}
-	def.Table.Database, def.Table.Name = database.Name, name.Table
+	def.Table.Rename(database.Name, name.Table)
 	if session.Restores(call.Context) {
 		def.Table.RestoredAt = time.Now().UnixNano()
 	}
@@ -128,7 +128,7 @@ func readTable(ctx *sql.Context, database catalog.Database, stmt *ast.DDL, selec
 		}
 		clauses = append(clauses, check)
 	}
-	if def.Table, err = apply(schema.Change{Clauses: clauses}, t); err != nil {
+	if def.Table, err = apply(ctx, schema.Change{Clauses: clauses}, t); err != nil {
 		return def, err
 	}
 	return def, checkExpressions(ctx, &schema.Table{}, def.Table)

@@ -133,7 +133,7 @@ func checkExpressions(ctx *sql.Context, old, t *schema.Table) error {
 			}
 		}
 	}
-	return checkGenerated(t)
+	return checkGenerated(ctx, old, t)
 }
 
 // checkRewritten is checkExpressions for a table whose rows will all meet its CHECKs anew, and whose ENUMs may have
@@ -188,7 +188,7 @@ func backfill(ctx *sql.Context, column schema.Column) (_ []byte, varies bool, _ 
 		return codec.Encode(column.Type, v), false, err
 	case column.Nullable:
 		return nil, false, nil
-	case kind.HasDate():
+	case kind.HasDate() && column.Generated == nil:
 		return nil, false, fault.NotSupported("ADD COLUMN %s NOT NULL without a DEFAULT", column.Type)
 	case kind == schema.Enum:
 		v.Int = 1

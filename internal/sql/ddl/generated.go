@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -13,6 +14,7 @@ import (
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/sql/session"
 )
 
 // readGenerated reads the expression of a generated column or of an index.
@@ -60,14 +62,20 @@ func readKeyExpression(e ast.Expr) (schema.Column, error) {
 
 var errExpressionInPrimaryKey = fault.New(fault.BadInput, "The primary key cannot be a functional index").WithCode(3756)
 
-// apply is Change.Apply. It first gives the expressions of the change's indexes their types, which depend on the result.
-func apply(change schema.Change, t *schema.Table) (*schema.Table, error) {
+// apply is Change.Apply. It first gives the change's expressions their collations and types, which depend on the result.
+func apply(ctx *sql.Context, change schema.Change, t *schema.Table) (*schema.Table, error) {
 	final, err := change.Apply(t)
-	if err != nil || !change.HasExpressions() {
-		return final, err
+	if err != nil {
+		return nil, err
 	}
 	for _, clause := range change.Clauses {
+		if err := keepCollation(ctx, final, clause.Column); err != nil {
+			return nil, err
+		}
 		for _, hidden := range clause.Expressions {
+			if err := keepCollation(ctx, final, hidden); err != nil {
+				return nil, err
+			}
 			if hidden.Type, err = keyType(final, hidden); err != nil {
 				return nil, err
 			}
@@ -102,6 +110,16 @@ func rebuildRetypedKeys(change schema.Change, t *schema.Table) (schema.Change, e
 		change.Clauses = append(change.Clauses, schema.Clause{Op: schema.DropIndex, Name: name}, final.Redefinition(index))
 	}
 	return change, nil
+}
+
+// keepCollation takes a clause's column, or nil. It leaves a stored expression, as a dump or a rebuilt index has it.
+func keepCollation(ctx *sql.Context, t *schema.Table, column *schema.Column) (err error) {
+	if column != nil && column.Generated != nil && column.Generated.Columns == nil && !session.Restores(ctx) {
+		kept := *column.Generated
+		kept.Expression, err = sqltype.KeepCollation(ctx, t, kept.Expression)
+		column.Generated = &kept
+	}
+	return err
 }
 
 // keyType returns a type that holds every value of an expression, even once its columns have been widened.
@@ -146,11 +164,18 @@ func unusable(column *schema.Column, cause error) error {
 }
 
 // checkGenerated refuses an expression that would fail on every row, or give a session's own answer.
-func checkGenerated(t *schema.Table) error {
+func checkGenerated(ctx *sql.Context, old, t *schema.Table) error {
 	for _, position := range t.GeneratedColumns() {
 		column := &t.Columns[position]
-		if _, _, err := sqltype.BindGenerated(t, column.Generated); err != nil {
+		generating, e, err := sqltype.BindGenerated(t, column.Generated)
+		if err != nil {
 			return unusable(column, err)
+		}
+		// 0.6.0 took these, with the date 1970-01-01. Its tables can still be altered and restored.
+		isKept := session.Restores(ctx) || position < len(old.Columns) && old.Columns[position].Type.Kind == column.Type.Kind &&
+			reflect.DeepEqual(old.Columns[position].Generated, column.Generated)
+		if !isKept && (sqlexpr.ReadsToday(generating, e) || column.Type.Kind.HasDate() && types.IsTimespan(e.Type(generating))) {
+			return fault.NotSupported("generating %s, which would put a TIME on today's date (use TIMESTAMP(day, time)),", column.Name)
 		}
 		zoned, err := sqltype.DependsOnZone(t, column.Generated.Expression)
 		if err != nil {

@@ -128,7 +128,7 @@ func checkedChange(
 	if change, err = rebuildRetypedKeys(change, t); err != nil {
 		return change, "", err
 	}
-	final, err := apply(change, t)
+	final, err := apply(ctx, change, t)
 	if err != nil {
 		return change, "", err
 	}

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"errors"
 	"math"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -107,19 +108,26 @@ func (p *Probe) Run(ctx *sql.Context, frame sql.Row, emit func() error) error {
 
 // consider builds the hash table if its time has come. If that fails, as for lack of memory, Direct goes on.
 // It meets the error again if that concerns its own rows.
-func (p *Probe) consider(ctx *sql.Context, frame sql.Row) error {
+func (p *Probe) consider(ctx *sql.Context, frame sql.Row) (err error) {
 	p.runs++
 	switch most := p.runs * p.Cost; {
 	case p.Direct == nil:
 		return p.build(ctx, frame, math.MaxInt)
 	case !p.Indexed && p.runs == 2:
-		_ = p.build(ctx, frame, math.MaxInt)
-	case p.Indexed && p.runs == max(p.nextTry, firstTry):
-		if p.Worth != nil && !p.Worth(ctx, p.runs) || p.build(ctx, frame, min(most, mostOptional)) == nil && most < mostOptional {
+		err = p.build(ctx, frame, math.MaxInt)
+	case !p.Indexed || p.runs != max(p.nextTry, firstTry):
+	case p.Worth != nil && !p.Worth(ctx, p.runs):
+		p.nextTry = 4 * p.runs
+	default:
+		if err = p.build(ctx, frame, min(most, mostOptional)); err == nil && most < mostOptional {
 			p.nextTry = 4 * p.runs
 		}
 	}
-	return nil
+	if !errors.Is(err, ErrLarge) {
+		return nil
+	}
+	p.runs-- // so that the build is tried again if the nodes hand the query back
+	return err
 }
 
 // build keeps the table, unless it has more than most rows.

@@ -2,12 +2,16 @@ package executor
 
 import (
 	"context"
+	"errors"
 
 	"github.com/dolthub/go-mysql-server/sql"
 )
 
 // Meter is told what the operators under it cost, in rows read. Its error ends their run.
 type Meter func(rows int) error
+
+// ErrLarge is the error of a Meter. The operators that it has stopped may be run again.
+var ErrLarge = errors.New("the query is left to the nodes")
 
 type meterKey struct{}
 

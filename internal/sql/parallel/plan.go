@@ -164,7 +164,9 @@ type Window struct {
 	Input     Node
 	Partition []int
 	Order     []SortKey
-	Call      WindowCall
+	// Ties are slots that settle the order of peers, though in no ascending one.
+	Ties []int
+	Call WindowCall
 }
 
 // WindowCall is one whose Bounds have no Value, and whose Aggregate, if any, is a Func.

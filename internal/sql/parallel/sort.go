@@ -21,6 +21,8 @@ type ordering struct {
 	First int
 	// With a Window, each unit of the input is sorted by itself.
 	Window *WindowCall
+	// Ties are the slots that come first in a window's rows, and so decide between equal ones.
+	Ties []int `cbor:",omitempty"`
 }
 
 // kept returns the slots that are sorted, given those that are read afterwards.
@@ -28,7 +30,7 @@ func (o *ordering) kept(live []int) []int {
 	if o.Window == nil {
 		return live
 	}
-	return union(without(live, o.Window.Slot), o.Window.Arguments)
+	return slices.Concat(o.Ties, without(union(without(live, o.Window.Slot), o.Window.Arguments), o.Ties...))
 }
 
 // A record is a row's sort key, the row, and the lengths of its partition's key and of the whole key.

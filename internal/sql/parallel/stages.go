@@ -50,14 +50,14 @@ func (s stream) compute(slot int, value pushdown.Expr) stream {
 }
 
 func (x *execution) planWindow(w *Window, need []int) (stream, error) {
-	need = union(without(need, w.Call.Slot), w.Call.Arguments, w.Partition, slotsOf(w.Order))
+	need = union(without(need, w.Call.Slot), w.Call.Arguments, w.Partition, slotsOf(w.Order), w.Ties)
 	s, err := x.plan(w.Input, need)
 	if err != nil {
 		return s, err
 	}
 	rows, err := x.write(s, need, w.Partition)
 	keys := append(Ascending(w.Partition...), w.Order...)
-	return stream{input: rows}.then(step{Sort: &ordering{Keys: keys, Partitioned: len(w.Partition), Window: &w.Call}}), err
+	return stream{input: rows}.then(step{Sort: &ordering{Keys: keys, Partitioned: len(w.Partition), Window: &w.Call, Ties: w.Ties}}), err
 }
 
 // The types of counts, and of sums of DOUBLEs.

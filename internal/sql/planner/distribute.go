@@ -47,13 +47,13 @@ type distribution struct {
 
 // newDistribution returns nil if a query is not worth the nodes' while, however large its tables are.
 func (b *binder) newDistribution(q *query, from executor.Operator, sorted bool) *distribution {
-	if b.Naive || b.Nodes == nil || q.volatile || len(q.from.tables) == 0 {
+	if b.Naive || b.Nodes == nil || q.volatile || len(q.from.tables) == 0 || q.inheritsOrder() {
 		return nil
 	}
 	d := &distribution{binder: b, q: q, sorted: sorted}
 	d.scan, _ = from.(*backend.Scan)
 	merges := q.isGrouped() || q.distinct && !sorted && len(q.windows) == 0
-	d.eager = d.scan != nil && merges && !d.joinsQuery() && d.carriesOnlyKeys()
+	d.eager = d.scan != nil && merges && !d.joinsQuery() && b.carriesOnlyKeys(q)
 	switch {
 	case d.eager:
 	case b.scansHere || len(q.outer) > 0:
@@ -74,15 +74,6 @@ func (d *distribution) joinsQuery() bool {
 	}
 	return slices.ContainsFunc(subqueriesOf(all...), func(s *executor.Subquery) bool {
 		return d.readsAny(executor.Slots(s), d.q.from.tables)
-	})
-}
-
-// carriesOnlyKeys reports whether it makes no difference which row stands for a group. If it does, MySQL takes the
-// first.
-func (d *distribution) carriesOnlyKeys() bool {
-	keys := executor.Slots(d.q.groupBy...)
-	return !d.q.isGrouped() || !slices.ContainsFunc(d.needed(d.q), func(slot int) bool {
-		return !slices.Contains(keys, slot)
 	})
 }
 
@@ -184,8 +175,6 @@ const (
 	scannedPerRow = 200
 )
 
-var errLarge = errors.New("the query is left to the nodes")
-
 // tryHere runs the gateway's own plan, unless that proves large, or too large for its memory, before its first row.
 func (d *distributed) tryHere(ctx *sql.Context, frame sql.Row, emit func() error) (large bool, err error) {
 	if d.eager && !d.scan.IsShort(ctx, frame) || d.Eager {
@@ -199,7 +188,7 @@ func (d *distributed) tryHere(ctx *sql.Context, frame sql.Row, emit func() error
 			_ = t.spend(0) // its verdict stays
 		}
 		if t.isLarge {
-			return errLarge
+			return executor.ErrLarge
 		}
 		t.isOver = true
 		return emit()
@@ -234,7 +223,7 @@ func (t *trial) spend(cost int) error {
 	}
 	t.isLarge = t.allowed > 0 && max(t.spent, t.bound) >= t.allowed
 	if t.isLarge {
-		return errLarge
+		return executor.ErrLarge
 	}
 	return nil
 }

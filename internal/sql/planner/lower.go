@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
@@ -65,9 +66,27 @@ func (d *distribution) lower(ctx *sql.Context, frame sql.Row, upTo level) (_ par
 		}
 	}
 	l.plan.Root, l.plan.Tidy = root, len(l.plan.Order) == 0
+	if upTo == joined && l.addsDoubles(q) {
+		ties, l.plan.Tidy = l.readingOrder(&l.plan.Root), false
+	}
 	l.plan.Order = append(l.plan.Order, parallel.Ascending(ties...)...)
 	l.plan.Slots = l.filledOf(root, l.readAfter(q, upTo))
 	return l.plan, nil
+}
+
+// readingOrder returns slots that sort a join's rows by the primary keys of its tables, from the one that the gateway
+// would read first. Other rows go by their values, so that a sum of DOUBLEs never depends on which node was quickest.
+func (l *lowering) readingOrder(root *parallel.Node) []int {
+	keys := []int{l.slotOf(root, one)}
+	for _, t := range append([]*source{l.q.from.first}, l.q.from.tables...) {
+		for _, scan := range l.scans {
+			if scan.RowKey < 0 && slices.ContainsFunc(scan.Slots, func(slot int) bool { return slot >= 0 && l.columns[slot].source == t }) {
+				scan.RowKey = l.plan.AddSlot(backend.BytesType)
+				keys = append(keys, scan.RowKey)
+			}
+		}
+	}
+	return keys
 }
 
 // isScanned reports whether the plan's first scan is that of the query's only table.
@@ -85,7 +104,7 @@ func (l *lowering) readAfter(q *query, done level) (slots []int) {
 		slots = append(slots, executor.Slots(q.afterGrouping()...)...)
 	}
 	if done < grouped {
-		slots = append(slots, executor.Slots(q.groupBy...)...)
+		slots = slices.Concat(slots, executor.Slots(q.groupBy...), executor.Slots(q.drawn.Values...))
 		for _, a := range q.aggregates {
 			slots = append(slots, a.reads...)
 		}
@@ -130,14 +149,15 @@ func (l *lowering) block(q *query, upTo level) (node parallel.Node, keys []int) 
 	}
 	node = l.relation(q.from, q.from.conditions)
 	if upTo >= grouped && q.isGrouped() {
+		stayUnless(len(q.drawn.Slots) == 0)
 		keys = l.slotsOf(&node, l.keys(q.groupBy))
 		node = l.group(q, node, keys)
 	}
 	if upTo >= groupsFiltered {
 		node = l.filter(node, splitAll(l.ctx, q.having))
 	}
-	for i := 0; upTo >= ranked && i < len(q.windows); i++ {
-		node, keys = l.window(q.windows[i], node), nil
+	if upTo >= ranked && len(q.windows) > 0 {
+		node, keys = l.windows(q.windows, node), nil
 	}
 	if upTo >= deduplicated && q.distinct {
 		var values []sql.Expression
@@ -154,6 +174,7 @@ func (l *lowering) block(q *query, upTo level) (node parallel.Node, keys []int) 
 // table gives all of a query's outputs, in no order.
 func (l *lowering) table(q *query) parallel.Node {
 	stayUnless(q.limit == nil && q.kept == nil && len(q.order) == 0 && len(q.outer) == 0)
+	stayUnless(len(q.windows) == 0 || !q.inheritsOrder())
 	node, _ := l.block(q, deduplicated)
 	for _, o := range q.outputs {
 		l.output(&node, o)
@@ -243,7 +264,26 @@ func (l *lowering) group(q *query, node parallel.Node, keys []int) parallel.Node
 	return g
 }
 
-func (l *lowering) window(w window, node parallel.Node) parallel.Node {
+// windows sorts the rows anew for each function. If several see the ties of one ordering, it first numbers the rows, and
+// they all settle ties by those numbers.
+func (l *lowering) windows(all []window, node parallel.Node) parallel.Node {
+	numbers := map[string][]int{}
+	for i, w := range all {
+		lowered := l.window(w, node)
+		shares := func(other window) bool { return other.ordering == w.ordering && other.seesTies() }
+		if numbers[w.ordering] == nil && w.seesTies() && slices.ContainsFunc(all[i+1:], shares) {
+			stayUnless(compat.Active() >= 6) // an older node would pass over Ties
+			slot := l.plan.AddSlot(schema.Type{Kind: schema.Int, Bits: 64})
+			numbering := *lowered
+			numbering.Call = parallel.WindowCall{WindowCall: executor.WindowCall{Name: "row_number"}, Slot: slot}
+			lowered.Input, numbers[w.ordering] = &numbering, []int{slot}
+		}
+		lowered.Ties, node = numbers[w.ordering], lowered
+	}
+	return node
+}
+
+func (l *lowering) window(w window, node parallel.Node) *parallel.Window {
 	stayUnless(w.Start.Value == nil && w.End.Value == nil)
 	arguments := w.Args
 	if w.Aggregate != nil {

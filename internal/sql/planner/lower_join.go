@@ -272,7 +272,7 @@ func (l *lowering) subquery(node *parallel.Node, s *executor.Subquery, onlyTruth
 	if s.Constant {
 		inner = l.tableOr(func() parallel.Node { return l.table(q) }, s.Plan, s.Columns)
 	} else {
-		stayUnless(q.combined == nil && q.limit == nil && len(q.groupBy)+len(q.having)+len(q.windows) == 0)
+		stayUnless(!q.settled && q.combined == nil && q.limit == nil && len(q.groupBy)+len(q.having)+len(q.windows) == 0)
 		inner, conditions = l.inner(q.from)
 	}
 	if s.Test == nil && !s.Exists {

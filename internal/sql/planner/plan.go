@@ -18,7 +18,7 @@ func (q *query) isOneRow() bool {
 
 // afterGrouping lists the expressions that read a query's groups, or its rows if it has none.
 func (q *query) afterGrouping() []sql.Expression {
-	all := slices.Concat(q.having, valuesOf(q.order))
+	all := slices.Concat(q.having, valuesOf(q.order), q.windowKeys.Values)
 	for _, w := range q.windows {
 		all = slices.Concat(all, w.reads, valuesOf(w.By))
 	}
@@ -141,7 +141,10 @@ func (b *binder) planWindows(q *query, op executor.Operator) executor.Operator {
 	if len(q.windows) == 0 {
 		return op
 	}
-	kept := b.needed(q)
+	kept := append(b.needed(q), q.windowKeys.Slots...)
+	if len(q.windowKeys.Slots) > 0 {
+		q.windowKeys.Input, op = op, &q.windowKeys
+	}
 	for _, a := range q.aggregates {
 		kept = append(kept, a.Slot)
 	}

@@ -32,8 +32,10 @@ type query struct {
 	ignoresDuplicates bool
 	// outer are the slots that it reads from the queries around it.
 	outer []int
-	// kept, if set, has the rows that it shares with other uses of a common table.
+	// kept, if set, has the rows that it gives on every run, and in every use of a common table.
 	kept *executor.Kept
+	// settled is set for an arbitrary subquery that only the gateway may run, since it is evaluated in several places.
+	settled bool
 	// read are the tables of a database that it and the queries inside it name.
 	read []*source
 	// isResult says that the statement takes all its rows.
@@ -44,8 +46,9 @@ type query struct {
 type block struct {
 	from    *relation
 	groupBy []sql.Expression
-	// drawn works out the volatile items that are keys, once for each row.
+	// drawn works out the keys that may vary, once for each row, and windowKeys does that for its windows.
 	drawn      executor.Project
+	windowKeys executor.Project
 	aggregates []aggregate
 	having     []sql.Expression
 	windows    []window
@@ -56,7 +59,7 @@ type block struct {
 	// reads are the slots of all its expressions, and volatile is set if any of them is.
 	reads    []int
 	volatile bool
-	// arbitrary is set if it, or a table that it derives, has a LIMIT or a window, which settle ties in any way.
+	// arbitrary is set if it, or a query inside it, depends on the order in which its rows come. See ties.go.
 	arbitrary bool
 }
 
@@ -122,7 +125,7 @@ func (b *binder) close(q *query, s *scope, order ast.OrderBy, limit *ast.Limit) 
 			q.limit.Offset = b.count(b.expr(&scope{}, limit.Offset))
 		}
 	}
-	q.outer, q.arbitrary = b.foreign(q.block), q.arbitrary || limit != nil || len(q.windows) > 0
+	q.outer, q.arbitrary = b.foreign(q.block), q.arbitrary || b.isArbitrary(q)
 }
 
 // foreign lists the slots that a block reads and does not fill.
@@ -280,14 +283,14 @@ func (b *binder) groupKey(s *scope, tree ast.Expr) {
 		key = o.value
 	} else {
 		key = b.expr(s, tree)
-		if at := slices.IndexFunc(k.outputs, func(o *output) bool { return isVolatile(key) && o.value.String() == key.String() }); at >= 0 {
+		if at := slices.IndexFunc(k.outputs, func(o *output) bool { return b.mayVary(key) && o.value.String() == key.String() }); at >= 0 {
 			o = k.outputs[at]
 		}
 	}
 	if slices.ContainsFunc(executor.Slots(key), func(slot int) bool { return b.columns[slot].block == k && b.columns[slot].role != plain }) {
 		refuse(mysql.ERWrongGroupField, "Can't group on '%s'", ast.String(tree))
 	}
-	if o != nil && isVolatile(key) {
+	if o != nil && b.mayVary(key) {
 		k.drawn.Values, k.drawn.Slots = append(k.drawn.Values, key), append(k.drawn.Slots, o.slot)
 		key, o.raw, o.value = o.field, o.field, o.field
 	}

@@ -31,7 +31,9 @@ func (b *binder) subquery(q *query, tree *ast.Subquery, more ...int) *executor.S
 }
 
 func (b *binder) inner(s *scope, tree *ast.Subquery) *query {
-	return b.query(&scope{parent: s, common: s.common}, tree.Select)
+	q := b.query(&scope{parent: s, common: s.common}, tree.Select)
+	settle(q, s)
+	return q
 }
 
 // scalarSubquery gives a row if the query has several columns.
@@ -151,7 +153,9 @@ func (b *binder) in(s *scope, left sql.Expression, tree *ast.Subquery) sql.Expre
 	in.Test = b.finish(nil, expression.NewEquals(left, rowOrValue(row)))
 	if !b.Naive && !in.Volatile {
 		in.Keys = b.equalities(expression.SplitConjunction(b.ctx, in.Test), func(slot int) bool { return slices.Contains(in.Columns, slot) })
-		in.Probing = b.probing(s, left, q, tree)
+		if !q.settled {
+			in.Probing = b.probing(s, left, q, tree)
+		}
 	}
 	return in
 }

@@ -18,6 +18,8 @@ import (
 type window struct {
 	*executor.Window
 	reads []sql.Expression
+	// ordering is shared by the functions that must see the rows in one order.
+	ordering string
 }
 
 // windowFunction completes a call from as many arguments as it takes, and gives an expression of its type.
@@ -109,7 +111,7 @@ func (b *binder) window(s *scope, e *ast.FuncExpr) sql.Expression {
 	}
 	c := b.computed(k, result)
 	c.role, c.Name, c.Nullable, w.Slot = windowed, name+"()", true, c.slot
-	k.windows = append(k.windows, w)
+	b.addWindow(k, w)
 	return sqlexpr.Rounded(b.ctx, b.field(c)) // MySQL keeps it in a temporary table
 }
 
@@ -143,8 +145,10 @@ func (b *binder) define(s *scope, w *window, definition ast.WindowDef) {
 		order = append(order, &ast.Order{Expr: tree})
 	}
 	w.Partitioned = len(order)
-	w.By = b.sortKeys(append(order, definition.OrderBy...), func(tree ast.Expr) sql.Expression { return b.expr(s, tree) })
-	w.reads = append(w.reads, valuesOf(w.By)...)
+	w.By = b.sortKeys(append(order, definition.OrderBy...), func(tree ast.Expr) sql.Expression {
+		return b.windowKey(s.block, b.expr(s, tree))
+	})
+	w.reads, w.ordering = append(w.reads, valuesOf(w.By)...), orderingOf(w.Window)
 	frame := definition.Frame
 	if frame == nil {
 		w.Start.Unbounded = true

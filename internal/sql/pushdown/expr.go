@@ -51,13 +51,22 @@ func binary[E sql.Expression](build func(a, b sql.Expression) E) builder {
 	}
 }
 
+// isTrue makes a constant again of the TRUE or FALSE that Literal has described.
+func isTrue(e sql.Expression) sql.Expression {
+	if literal, ok := e.(*expression.Literal); ok && literal.Typ == types.Boolean {
+		whole, _ := types.CoalesceInt(literal.Value())
+		return expression.NewLiteral(whole != 0 || literal.Value() == true, types.Boolean)
+	}
+	return expression.NewIsTrue(e)
+}
+
 // operators travel by their names alone: they read nothing of the session.
 var operators = func() map[string]builder {
 	known := map[string]builder{
 		"And":                binary(expression.NewAnd),
 		"Or":                 binary(expression.NewOr),
 		"Xor":                binary(expression.NewXor),
-		"IsTrue":             unary(expression.NewIsTrue),
+		"IsTrue":             unary(isTrue),
 		"IsFalse":            unary(expression.NewIsFalse),
 		"Not":                unary(expression.NewNot),
 		"IsNull":             unary(expression.NewIsNull),
@@ -163,7 +172,11 @@ func Literal(ctx *sql.Context, value any, typ sql.Type) (Expr, bool) {
 		order, err := typ.Compare(ctx, sqltype.Decode(stored, encoded), value)
 		ok = err == nil && order == 0
 	}
-	return Expr{Op: opLiteral, Type: &stored, Value: &encoded}, ok
+	literal := Expr{Op: opLiteral, Type: &stored, Value: &encoded}
+	if _, isTruth := value.(bool); isTruth { // which is stored as 1 or 0, though JSON tells them apart
+		return Apply("IsTrue", literal), ok && stored.Boolean
+	}
+	return literal, ok
 }
 
 // Constant describes the value of an expression that is the same for all rows. Unlike a Literal, it keeps the

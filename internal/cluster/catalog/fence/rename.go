@@ -169,7 +169,7 @@ func Rename(moves []Move) Migration {
 				return err
 			}
 			final := old.Clone()
-			final.Database, final.Name = move.To.Database, move.To.Table
+			final.Rename(move.To.Database, move.To.Table)
 			old.Lineage = old.Lineage.Leaving(move.From.full(), tx.Revision())
 			tx.Delete(nameKey(move.From))
 			if err := takeName(tx, nextGeneration(tx, old, final)); err != nil {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/pushdown"
@@ -19,6 +21,9 @@ import (
 type keyExpression struct {
 	pushdown.Expr
 	position int
+	// The values hold only for a session that gives the expression these collations, and with onlyUTC has that zone.
+	collations []sql.CollationID
+	onlyUTC    bool
 }
 
 // keyExpressionsOf lists those of a table's readable indexes.
@@ -33,6 +38,9 @@ func keyExpressionsOf(t *schema.Table) (found []keyExpression) {
 		if err != nil {
 			continue // writers report it
 		}
+		if clause, ok := e.(*expression.CollatedExpression); ok { // which changes no value, and is the column's collation
+			e = clause.Child()
+		}
 		described, ok := pushdown.Describe(ctx, t, e, func(e sql.Expression) (pushdown.Expr, bool) {
 			field, ok := e.(*expression.GetField)
 			if !ok {
@@ -40,11 +48,23 @@ func keyExpressionsOf(t *schema.Table) (found []keyExpression) {
 			}
 			return pushdown.Column(field.Index()), true
 		})
-		if ok {
-			found = append(found, keyExpression{described, position})
+		if ok && !sqlexpr.ReadsToday(ctx, e) {
+			found = append(found, keyExpression{uncollated(described), position, sqlexpr.CollationsIn(ctx, e), sqlexpr.ReadsOffsets(ctx, e)})
 		}
 	}
 	return found
+}
+
+// uncollated leaves out the collations of constants, which count only as far as sqlexpr.CollationsIn says.
+func uncollated(e pushdown.Expr) pushdown.Expr {
+	if e.Type != nil {
+		typ := *e.Type
+		typ.Collation, typ.Revised, e.Type = "", false, &typ
+	}
+	for i, arg := range e.Args {
+		e.Args[i] = uncollated(arg)
+	}
+	return e
 }
 
 // keyPositions returns the columns that hold e's value: the one that it names, or the hidden ones of its indexes.
@@ -58,7 +78,8 @@ func (s *Scan) keyPositions(ctx *sql.Context, e sql.Expression) (positions []int
 	}
 	described, ok := s.describe(ctx, e, nil)
 	for _, key := range s.Table.keyExpressions {
-		if ok && reflect.DeepEqual(key.Expr, described) {
+		if ok && reflect.DeepEqual(key.Expr, uncollated(described)) && (!key.onlyUTC || s.Table.zone == time.UTC) &&
+			slices.Equal(key.collations, sqlexpr.CollationsIn(ctx, e)) {
 			positions = append(positions, key.position)
 		}
 	}

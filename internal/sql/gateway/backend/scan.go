@@ -140,7 +140,7 @@ func (s *Scan) Run(ctx *sql.Context, frame sql.Row, emit func() error) error {
 		return err
 	}
 	var seen *seenRows
-	if session.Of(ctx).Writes() && t.losesIdentity() {
+	if session.Of(ctx).Writes() && t.losesIdentity() && t.past == nil { // a row of the past is never the one to change
 		seen = t.seen(ctx)
 	}
 	rows, err := s.open(ctx, frame, seen != nil)

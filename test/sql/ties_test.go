@@ -1,0 +1,88 @@
+package sql_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// tied imports three rows of one day for each tracking number, under shuffled ids. A row's a and b add up to 0.
+func tied(t *testing.T, numbers int) client {
+	c := connect(t, "CREATE TABLE s (id INT PRIMARY KEY, customer INT, tracking INT, day DATE, a INT, b INT, kg DOUBLE)",
+		"CREATE TABLE c (id INT PRIMARY KEY, name VARCHAR(9))")
+	csv, random := []byte("id,customer,tracking,day,a,b,kg\n"), rand.New(rand.NewPCG(1, 1))
+	for n, id := range random.Perm(3 * numbers) {
+		a := random.IntN(3) * 128
+		csv = fmt.Appendf(csv, "%d,%d,%d,2027-01-05,%d,%d,%v\n", id, n/3%100, n/3, a, -a, float64(random.IntN(50_000))/1000)
+	}
+	c.do("IMPORT INTO s FROM '" + c.cluster.WriteFile(c.database+"/s.csv", csv) + "'")
+	c.fill("c", 100, "n - 1, n")
+	return c
+}
+
+func TestFunctionsOfOneWindowSettleTiesAlike(t *testing.T) {
+	c := tied(t, 12_000)
+	for _, zero := range []string{
+		"FIRST_VALUE(a) OVER w + FIRST_VALUE(b) OVER w",
+		"LAST_VALUE(a) OVER w + LAST_VALUE(b) OVER w",
+		"LAG(a) OVER w + LAG(b) OVER w",
+		"SUM(a) OVER (w ROWS UNBOUNDED PRECEDING) + SUM(b) OVER (w ROWS 2 PRECEDING)",
+		"SUM(100) OVER (w ROWS UNBOUNDED PRECEDING) - 100 * ROW_NUMBER() OVER w",
+		"LAG(a) OVER w + 0 * COUNT(*) OVER (PARTITION BY tracking ORDER BY kg) + LAG(b) OVER (PARTITION BY tracking ORDER BY day)",
+	} {
+		query := "SELECT SUM(z <> 0) FROM (SELECT " + zero + " z FROM s WHERE # WINDOW w AS (PARTITION BY tracking ORDER BY day)) d"
+		for _, condition := range []string{"TRUE", "RAND() < 2"} {
+			c.gives("0", strings.Replace(query, "#", condition, 1))
+		}
+		require.Contains(t, c.query("EXPLAIN ANALYZE "+strings.Replace(query, "#", "TRUE", 1)), "over sorted rows")
+	}
+	c.gives("0", "SELECT SUM(z <> 0) FROM (SELECT LAG(a) OVER w + LAG(b) OVER w z FROM s WINDOW w AS (PARTITION BY tracking ORDER BY RAND())) d")
+}
+
+func TestASubqueryThatSettlesTiesRunsOnce(t *testing.T) {
+	c := tied(t, 9000)
+	const ranked = "(SELECT id, ROW_NUMBER() OVER (PARTITION BY tracking ORDER BY day) n FROM s) r"
+	for _, isFirst := range []string{"id IN (SELECT id FROM " + ranked + " WHERE n = 1)", "EXISTS (SELECT * FROM " + ranked + " WHERE n = 1 AND r.id = s.id)"} {
+		groups := c.query("SELECT IF(" + isFirst + ", 'billed', 'repeat') state, COUNT(*) FROM s GROUP BY customer, state")
+		require.Equal(t, []int{100, 100}, []int{strings.Count(groups, "billed,90"), strings.Count(groups, "repeat,180")}, isFirst)
+		require.Equal(t, 100, strings.Count(c.query("SELECT DISTINCT customer, IF("+isFirst+", 'billed', 'repeat') FROM s"), "billed"), isFirst)
+	}
+}
+
+func TestASumOfDoublesOverAJoinRepeats(t *testing.T) {
+	c := tied(t, 15_000)
+	const totals = "SELECT name, SUM(kg) kg FROM s JOIN c ON c.id = customer WHERE TRUE GROUP BY name"
+	want := c.query(strings.Replace(totals, "TRUE", "RAND() < 2", 1) + " ORDER BY name")
+	for range 5 {
+		c.gives("100", "WITH t AS ("+totals+") SELECT COUNT(*) FROM t JOIN t u USING (name, kg)")
+		c.gives(want, totals+" ORDER BY name")
+	}
+}
+
+func TestACommonTableOfListsIsTheSameInEachUse(t *testing.T) {
+	c := tied(t, 15_000)
+	for range 5 {
+		c.gives("15000", "WITH t AS (SELECT tracking, GROUP_CONCAT(s.id) ids FROM s JOIN c ON c.id = customer GROUP BY tracking) "+
+			"SELECT COUNT(*) FROM t JOIN t u USING (tracking, ids)")
+	}
+}
+
+func TestAQueryKeepsTheOrderOfItsOnlyTable(t *testing.T) {
+	c := tied(t, 15_000)
+	const ordered, rare = "SELECT id FROM s ORDER BY kg DESC, id", " WHERE id NOT IN (SELECT id FROM s WHERE customer > 0)"
+	want := c.query("SELECT id FROM s WHERE customer = 0 ORDER BY kg DESC, id LIMIT 5")
+	c.gives(want, "WITH l AS ("+ordered+") SELECT id FROM l"+rare+" LIMIT 5")
+	c.gives(want, "SELECT id FROM (SELECT * FROM ("+ordered+") l) m"+rare+" LIMIT 5")
+	c.gives(want, "SELECT id FROM (SELECT id, ROW_NUMBER() OVER () n FROM ("+ordered+") l"+rare+") m WHERE n <= 5 ORDER BY n")
+}
+
+func TestAJoinThatTheNodesRefuseStillGetsItsHashTable(t *testing.T) {
+	c := tied(t, 15_000)
+	c.do("ALTER TABLE s ADD at TIMESTAMP NULL", "SET time_zone = '+01:00'")
+	const join = "SELECT COUNT(*), MAX(at) FROM c LEFT JOIN s ON s.customer = c.id"
+	require.Regexp(t, `Scan s.*\(rows=\d+, runs=2,`, c.query("EXPLAIN ANALYZE "+join)) // the build that proved large, and a whole one
+	c.gives("45000,NULL", join)
+}
