@@ -117,11 +117,11 @@ const notSupported = 1235
 var spareZeros = regexp.MustCompile(`(\.\d*[1-9])0+"|\.0+"`)
 
 func (p pair) compare(ctx context.Context, s Statement) Finding {
-	got, gotErr := answer(ctx, p[0], s)
+	got, gotErr := answer(ctx, p[0], s.spelling(asOf))
 	if errors.Is(gotErr, &mysql.MySQLError{Number: notSupported}) {
 		return Finding{Refused, s.Text, gotErr.Error(), ""}
 	}
-	want, wantErr := answer(ctx, p[1], s)
+	want, wantErr := answer(ctx, p[1], s.spelling(asCopy))
 	spell := func(rows []string, change func(string) string) string {
 		rows = slices.Clone(rows)
 		for i, row := range rows {

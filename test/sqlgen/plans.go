@@ -25,8 +25,8 @@ func (p pair) underOtherPlans(ctx context.Context, g *Generator, database string
 	keyless := database + "_keyless"
 	defer func() { err = errors.Join(err, reference("USE "+database, "DROP DATABASE "+keyless, optimized)) }()
 	setup := []string{"DROP DATABASE IF EXISTS " + keyless, "CREATE DATABASE " + keyless}
-	for _, t := range g.tables {
-		setup = append(setup, fmt.Sprintf("CREATE TABLE %s.%s AS SELECT * FROM %[2]s", keyless, t.name))
+	for _, name := range g.tableNames() {
+		setup = append(setup, fmt.Sprintf("CREATE TABLE %s.%s AS SELECT * FROM %[2]s", keyless, name))
 	}
 	if err := reference(setup...); err != nil {
 		return first, err
@@ -52,4 +52,16 @@ func (p pair) underOtherPlans(ctx context.Context, g *Generator, database string
 		}
 	}
 	return first, nil
+}
+
+func (g *Generator) tableNames() (names []string) {
+	for _, t := range g.tables {
+		if names = append(names, t.name); g.past != nil {
+			names = append(names, t.name+"_then")
+		}
+	}
+	if g.past != nil {
+		names = append(names, "docs")
+	}
+	return names
 }

@@ -7,6 +7,7 @@ package sqlgen
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 )
 
@@ -30,11 +31,13 @@ type Generator struct {
 	// collation is that of most texts that have one. MySQL refuses to compare two others.
 	collation string
 	wide      bool
+	// past has the tables as they were at first, in a case from FirstBillingSeed on.
+	past []*table
 }
 
 // New returns the generator of a seed, and the statements that make and fill its tables.
 func New(seed uint64) (*Generator, []string) {
-	g := &Generator{random: rand.New(rand.NewPCG(seed, 0)), wide: seed >= FirstWideSeed}
+	g := &Generator{random: rand.New(rand.NewPCG(seed, 0)), wide: seed >= FirstWideSeed && seed < FirstBillingSeed}
 	g.collation = g.pick(collations...)
 	var setup []string
 	for range 3 {
@@ -47,6 +50,9 @@ func New(seed uint64) (*Generator, []string) {
 	for g.wide && !strings.HasPrefix(setup[len(setup)-1], "SET @") {
 		setup = append(setup, g.setting())
 	}
+	if seed >= FirstBillingSeed {
+		setup = slices.Concat(setup, g.documents(), g.remember())
+	}
 	return g, setup
 }
 
@@ -55,8 +61,10 @@ func (g *Generator) Next() Statement {
 	switch n := g.random.IntN(100); {
 	case g.wide && g.chance(6):
 		return Statement{Text: g.setting()}
+	case g.past != nil && g.chance(70):
+		return g.billingStatement()
 	case n < 2:
-		return Statement{Text: "SET time_zone = " + g.pick("'+00:00'", "'+05:30'", "'-08:00'", "'Europe/Oslo'")}
+		return Statement{Text: "SET time_zone = " + pick(g, zones)}
 	case n < 4:
 		return g.alter()
 	case n < 16:

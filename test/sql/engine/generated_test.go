@@ -3,6 +3,7 @@ package engine_test
 import (
 	"database/sql"
 	"flag"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -15,14 +16,10 @@ import (
 
 	"bulkhead/internal/sql/gateway"
 	"bulkhead/test/sqlgen"
-	"bulkhead/test/unmet"
 )
 
 var (
-	mySQL      = flag.String("mysql", "", "the DSN of a MySQL with time zone tables, in which databases named seed… may be replaced")
-	cluster    = flag.String("cluster", "", "the DSN of a cluster to compare with it, likewise, in place of a node in the test's process")
-	distribute = flag.Bool("distribute", false, "have that node's plans for MySQL's comparison run in stages, however small")
-	spill      = flag.Bool("spill", false, "have those stages go through its disk")
+	cluster    = flag.String("cluster", "", "the DSN of a cluster to compare with MySQL, in which databases named seed… may be replaced")
 	firstSeed  = flag.Uint64("seed", 1, "the first generated case")
 	cases      = flag.Uint64("cases", 12, "how many generated cases to run")
 	statements = flag.Int("statements", 100, "where each case ends, which leaves its tables as they were then")
@@ -46,16 +43,22 @@ func TestPlansOnAllNodesAgreeWithNaiveOnes(t *testing.T) {
 }
 
 func TestAnswersAgreeWithMySQL(t *testing.T) {
-	if *mySQL == "" {
-		unmet.Skip(t, "the comparison of generated statements with MySQL needs -mysql")
+	reference := startMySQL(t)
+	compare := func(t *testing.T, subject *sql.DB) {
+		for _, first := range []uint64{0, sqlgen.FirstWideSeed, sqlgen.FirstBillingSeed} {
+			t.Run(fmt.Sprint("from ", first), func(t *testing.T) { compareGenerated(t, subject, reference, *firstSeed+first, sqlgen.Different) })
+		}
 	}
-	var subject *sql.DB
 	if *cluster != "" {
-		subject = openDSN(t, *cluster)
-	} else {
-		_, subject = serve(t, func(c *gateway.Config) { c.DistributeAll, c.SpillAll = *distribute, *spill })
+		compare(t, openDSN(t, *cluster))
+		return
 	}
-	compareGenerated(t, subject, openDSN(t, *mySQL), *firstSeed, sqlgen.Different)
+	for _, mode := range []string{"plain", "stages", "spills"} {
+		t.Run(mode, func(t *testing.T) {
+			_, subject := serve(t, func(c *gateway.Config) { c.DistributeAll, c.SpillAll = mode != "plain", mode == "spills" })
+			compare(t, subject)
+		})
+	}
 }
 
 func openDSN(t *testing.T, dsn string) *sql.DB {
