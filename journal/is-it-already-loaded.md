@@ -74,6 +74,22 @@ The next gain would be one key for an object instead of two, with its first name
 - An undo of the first of two copies. The second had left out the marks that the first had made. A mark for each copy was tried first, and made the history of a table that is copied to and fro 3.8 times as large.
   So the first copy's record lists the later ones. While one of those stands, its marks count as doubtful: the file is refused, and never skipped. The mark into which a file's oldest loads are folded had the same hole.
 
+## Only the primary key
+
+Testers then found 23 more ways to double or skip a night in 0.6.0. Most broke the proof that some unique key would notice, which each writer and migration had to keep true.
+
+| Option | Outcome |
+|---|---|
+| Leave a note from REPLACE, corrections and migrations too | Each new feature would have to remember it, and to forget it doubles rows. |
+| Refuse unless the table is empty | It refuses a deleted night and a standing `on_duplicate` import. |
+| **Trust only the primary key** | A row that is replaced keeps it, and no index change touches it. Only UPDATE, a query's INSERT, a copy and a rewrite can give a row another. |
+
+The Reading now covers all of a key column's definition but for a list of exceptions, so a forgotten field refuses a load. Where the records prove nothing, as for those of 0.5.0,
+a job under `on_duplicate` looks up the file's keys in the table.
+
+Three guesses were wrong. A load under an AUTO_INCREMENT key was taken to have a Reading, though only its end shows whether the file gave the ids. A file with a mark under its stamp
+was taken for one of 0.6.0's, but 0.5.0 wrote that mark too. And a table's identity was first given by those who create tables, so that TRUNCATE kept it. It is now given where the id is.
+
 ## What is left
 
 - If an accepted loss takes a job's `Seal`, the job before it no longer counts either. Its files are then treated as after a restore.

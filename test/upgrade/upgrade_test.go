@@ -36,6 +36,7 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 			accountsHold(t, c)
 			oldKeysRefuseDuplicates(t, db)
 			oldFilesGoWithACopy(t, db)
+			oldFilesMayStayInAStandingImport(t, db)
 			workGoesOn(t, db)
 			oldRowsCanBeCorrected(t, db)
 			oldRowsCanBeDeletedByAJob(t, c)
@@ -159,6 +160,12 @@ func oldFilesGoWithACopy(t *testing.T, db *sql.DB) {
 	}
 	assert.Equal(t, fmt.Sprint(rowsPerNight), query(t, db, "IMPORT INTO second_copy FROM 's3://nights/3.csv' WITH skip_loaded").Records("")[0]["rows"])
 	query(t, db, "DROP TABLE first_copy, second_copy")
+}
+
+func oldFilesMayStayInAStandingImport(t *testing.T, db *sql.DB) {
+	job := query(t, db, "IMPORT INTO unlinked FROM 's3://nights/?.csv' WITH on_duplicate = 'skip'").Records("")[0]
+	expect(t, db, "SELECT COUNT(*) FROM unlinked", 3*rowsPerNight)
+	query(t, db, "UNDO IMPORT JOB "+job["job_id"])
 }
 
 func oldRowsCanBeCorrected(t *testing.T, db *sql.DB) {

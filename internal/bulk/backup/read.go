@@ -225,6 +225,7 @@ func (e Entry) Read(ctx context.Context, place source.Place) (Table, error) {
 	} else if t.Definition == nil {
 		return t, damaged(place, e.Table.Name, "is no table's record")
 	}
+	t.Definition.Lineage = t.Definition.Lineage.Moving(t.Definition.Database, e.Name.Database)
 	t.Definition.Database, t.Definition.Name = e.Name.Database, e.Name.Table
 	return t, nil
 }

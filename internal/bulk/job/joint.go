@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 )
 
 // An import of several tables has an ordinary job for each. The fence admits, publishes and ends them together.
@@ -50,12 +51,13 @@ func (s *Service) ImportAll(ctx context.Context, parts []Import) ([]catalog.Job,
 func joinFingerprints(jobs []catalog.Job) {
 	var all []string
 	for _, job := range jobs {
-		all = append(all, job.Fingerprint)
+		all = append(all, fence.WithoutBytes(job.Fingerprint))
 	}
 	slices.Sort(all)
 	whole := sha256.Sum256([]byte(strings.Join(all, ",")))
 	for i := range jobs {
-		jobs[i].Fingerprint, jobs[i].FormerFingerprint = fmt.Sprintf("%s of %x", jobs[i].Fingerprint, whole), ""
+		statement := fence.WithoutBytes(jobs[i].Fingerprint)
+		jobs[i].Fingerprint, jobs[i].FormerFingerprint = fmt.Sprintf("%s of %x%s", statement, whole, jobs[i].Fingerprint[len(statement):]), ""
 	}
 }
 

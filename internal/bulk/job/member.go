@@ -34,7 +34,7 @@ func (l *load) tryInGroup(ctx context.Context, guard *reloadGuard) (published bo
 	}
 	// Any refusal will come again, after that for duplicates, which says more.
 	publication, err := l.conclude(ctx, guard, totals.Keys)
-	if err != nil || len(guard.found.Rivals) > 0 {
+	if err != nil || len(guard.found.Rivals) > 0 || !guard.found.IsNew() { // a known file is judged after its keys are checked
 		guard.refused = false
 		return false, ctx.Err()
 	}

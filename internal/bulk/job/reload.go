@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/bulk/lake"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
@@ -35,6 +38,16 @@ func (c *coordinator) withoutLoaded(ctx context.Context, recipe *plan.Recipe, ob
 		return nil, err
 	}
 	skipped, err := c.historyOf(recipe.Table.ID).Loaded(ctx, loaded.Input{Files: objects, Filter: filter})
+	if err == nil && len(skipped) > 0 && !c.spec.Options.DryRun {
+		known := slices.DeleteFunc(slices.Clone(objects), func(o source.Object) bool { return !skipped[o.URL] || !o.NeedsSum() })
+		err = c.historyOf(recipe.Table.ID).Renew(ctx, known, func(files []source.Object) (loaded.Input, error) {
+			summed, err := c.withSums(ctx, files)
+			if err != nil {
+				return loaded.Input{}, err
+			}
+			return c.inputOf(ctx, recipe, summed)
+		})
+	}
 	return slices.DeleteFunc(slices.Clone(objects), func(o source.Object) bool { return skipped[o.URL] }), err
 }
 
@@ -47,6 +60,7 @@ type reloadGuard struct {
 	// background reads and writes the history beside the load.
 	background errgroup.Group
 	found      loaded.Found
+	overlap    loaded.Overlap
 	// refused is set once the history has refused the input.
 	refused bool
 }
@@ -61,12 +75,15 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadG
 	if err := g.settleInput(ctx); err != nil {
 		return nil, err
 	}
+	if err := g.findOverlap(ctx); err != nil {
+		return nil, err
+	}
 	// Where no key can notice a row, the verdict need not wait for the rows.
 	if p.Repeats(true) == plan.RepeatsLoad {
 		if err := g.find(ctx, g.history, nil); err != nil {
 			return nil, err
 		}
-		if err := g.judge(ctx, false); err != nil {
+		if err := g.judge(ctx, true); err != nil {
 			return nil, err
 		}
 	} else if !c.job.Shared {
@@ -77,13 +94,16 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadG
 	}
 	// A copy must inherit before any draft is done, since the job then lets go of the source's snapshot.
 	if from := g.input.From; from != nil && from.ID != p.Table.ID && p.Drafted == nil {
-		if err := g.history.Inherit(ctx, c.job, from.ID); err != nil {
+		if err := g.history.Inherit(ctx, c.job, g.input); err != nil {
 			return nil, err
 		}
 	}
-	job := c.job
+	job, saving := c.job, g.history
+	if p.Options.SkipLoaded { // a later epoch may leave out some of these files
+		saving = saving.Within(job)
+	}
 	g.background.Go(func() error {
-		saved, err := g.history.Save(ctx, job.ID, g.input)
+		saved, err := saving.Save(ctx, job.ID, g.input)
 		if err != nil || !job.Shared {
 			return err
 		}
@@ -95,17 +115,38 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadG
 	return g, nil
 }
 
-func (g *reloadGuard) find(ctx context.Context, history loaded.History, sharers []uint64) (err error) {
-	p := g.plan
-	if !p.Options.Reload && !p.Options.MarkLoaded && p.Removes == nil {
-		g.found, err = history.Find(ctx, g.input, sharers...)
+// isJudged is false if the statement itself says that its input may have been loaded before.
+func (g *reloadGuard) isJudged() bool {
+	return !g.plan.Options.Reload && !g.plan.Options.MarkLoaded && g.plan.Removes == nil
+}
+
+// findOverlap is for a copy, since a night may come again by way of another table.
+func (g *reloadGuard) findOverlap(ctx context.Context) (err error) {
+	p, from := g.plan, g.plan.Source()
+	if from == nil || from.Table.ID == p.Table.ID || !g.isJudged() {
+		return nil
 	}
-	// A night may come again by way of another table.
-	from := g.found.From
-	if err == nil && from != nil && from.ID != p.Table.ID && p.Drafted == nil && p.Repeats(false) != plan.RepeatsCollide {
-		g.found, err = g.history.FindCopied(ctx, g.found, p.Source().At)
+	if p.Drafted != nil {
+		if g.overlap = p.Overlap; g.overlap == nil {
+			return g.beginAgain(ctx, "it must compare the files of its source with those of its table")
+		}
+		return nil
+	}
+	g.overlap, err = g.history.FindOverlap(ctx, g.input, from.At, p.CopiesKeys(from))
+	if compat.Active() >= 6 {
+		p.Overlap = g.overlap
 	}
 	return err
+}
+
+func (g *reloadGuard) find(ctx context.Context, history loaded.History, sharers []uint64) (err error) {
+	if !g.isJudged() {
+		return nil
+	}
+	if g.found, err = history.Find(ctx, g.input, sharers...); err != nil || g.overlap == nil {
+		return err
+	}
+	return g.found.Add(g.overlap)
 }
 
 // findBesideSharers comes after the job's own marks are saved. Any job that claims the table later will find those.
@@ -133,8 +174,14 @@ func (g *reloadGuard) skipLoaded(ctx context.Context, filter uint64) error {
 	if g.job.Shared && p.SkippedAt == claimed {
 		return nil
 	}
+	if err := g.checkSkipped(ctx); err != nil {
+		return err
+	}
 	skipped, err := g.history.Loaded(ctx, loaded.Input{Files: p.Objects(), Listing: p.Listing, Filter: filter})
 	if err != nil {
+		return err
+	}
+	if err := g.withdraw(ctx, slices.DeleteFunc(p.Objects(), func(o source.Object) bool { return !skipped[o.URL] })); err != nil {
 		return err
 	}
 	p.Skip(func(o source.Object) bool { return skipped[o.URL] })
@@ -144,6 +191,50 @@ func (g *reloadGuard) skipLoaded(ctx context.Context, filter uint64) error {
 	}
 	p.SkippedAt = claimed
 	return g.savePlan(ctx, p)
+}
+
+// checkSkipped has the job begin again from a new listing, if a file that was left out before the claim may no longer be loaded.
+func (g *reloadGuard) checkSkipped(ctx context.Context) error {
+	p := g.plan
+	listedUnderClaim := len(g.job.Abandoned) > 0 && p.Origin > slices.Max(g.job.Abandoned) && !g.job.GaveWay
+	if p.SkippedFiles == 0 || p.Options.DryRun || listedUnderClaim {
+		return nil
+	}
+	if changed, err := g.Catalog.LoadsWithdrawn(ctx, p.Table.ID, p.Origin); err != nil || !changed {
+		return err
+	}
+	if err := g.withdraw(ctx, p.Objects()); err != nil {
+		return err
+	}
+	fresh, err := g.planFor(ctx, p.Table)
+	if err != nil {
+		return err
+	}
+	if err := g.savePlan(ctx, fresh); err != nil {
+		return err
+	}
+	return g.beginAgain(ctx, "a file that it left out may have been undone")
+}
+
+// withdraw is for files that leave the plan, which an earlier epoch may have marked as this job's.
+func (g *reloadGuard) withdraw(ctx context.Context, files []source.Object) error {
+	if g.job.Epoch == 1 {
+		return nil
+	}
+	left, err := g.inputOf(ctx, &g.plan.Recipe, files)
+	if err != nil {
+		return err
+	}
+	return g.history.Withdraw(ctx, g.job, left)
+}
+
+// inputOf adds what else the history knows files by.
+func (c *coordinator) inputOf(ctx context.Context, recipe *plan.Recipe, files []source.Object) (in loaded.Input, err error) {
+	in = loaded.Input{Files: files, FolderValues: recipe.Target().FolderValues}
+	if len(files) > 0 {
+		in.Heads, err = c.headsOf(ctx, files)
+	}
+	return in, err
 }
 
 // settleInput applies skip_loaded and mark_loaded to the plan, and notes what the job will record.
@@ -158,28 +249,56 @@ func (g *reloadGuard) settleInput(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	g.input = loaded.Input{Files: p.Objects(), Listing: p.Listing, Filter: filter, FolderValues: p.Target().FolderValues}
+	if g.input, err = g.inputOf(ctx, &p.Recipe, p.Objects()); err != nil {
+		return err
+	}
+	g.input.Listing, g.input.Filter = p.Listing, filter
 	if p.Source() != nil {
 		g.input.From = p.Source().Table
-	}
-	// A key that notices a row makes this read needless.
-	if p.Repeats(true) != plan.RepeatsCollide && len(g.input.Files) > 0 {
-		if g.input.Heads, err = g.headsOf(ctx, g.input.Files); err != nil {
+	} else if p.Options.Dialect.Kind.IsLake() {
+		if g.input.Lake, err = lake.Folder(g.Sources, g.spec.Patterns()[0]); err != nil {
 			return err
 		}
+	}
+	if compat.Active() >= 6 && !p.Options.DryRun {
+		g.input.RowsFrom = g.leastSizeWithRows(ctx)
 	}
 	if p.Options.MarkLoaded { // nothing is known of how the files were read
 		p.Skip(func(source.Object) bool { return true })
 		g.progress.measure(p)
 		return nil
 	}
+	if !p.GivesKeys(false) { // its Reading would prove nothing
+		return nil
+	}
 	g.input.Reading, err = p.Reading(p.Source() != nil || slices.ContainsFunc(g.input.Files, p.Options.Dialect.IsTyped))
 	return err
 }
 
-func (g *reloadGuard) judge(ctx context.Context, keysNotice bool) error {
+// leastSizeWithRows reads a few of the smallest files. Of a lone file the job's own record will tell.
+// One that cannot be read counts as having rows, and is left to the tasks, whose errors say more.
+func (g *reloadGuard) leastSizeWithRows(ctx context.Context) int64 {
+	const mostRead, longestWithoutRows = 8, 1 << 20
+	small := map[int64]source.Object{} // by size
+	for _, file := range g.input.Files {
+		if 0 < file.Size && file.Size <= longestWithoutRows && len(g.input.Files) > 1 {
+			small[file.Size] = file
+		}
+	}
+	least := int64(1)
+	for _, size := range slices.Sorted(maps.Keys(small))[:min(len(small), mostRead)] {
+		if hasRows, err := g.findRow(ctx, small[size], false); hasRows || err != nil {
+			break
+		}
+		least = size + 1
+	}
+	return least
+}
+
+func (g *reloadGuard) judge(ctx context.Context, generatedIDs bool) error {
 	err := g.history.Judge(ctx, g.found, loaded.Attempt{
-		KeysNotice: keysNotice, SkipsLoaded: g.plan.Options.SkipLoaded, ResolvesDuplicates: g.plan.NeedsDraft(), HasRows: g.hasRows,
+		GivesKeys: g.plan.GivesKeys(generatedIDs), KeysNotice: g.plan.Repeats(generatedIDs) == plan.RepeatsCollide,
+		SkipsLoaded: g.plan.Options.SkipLoaded, ResolvesDuplicates: g.plan.NeedsDraft(), HasRows: g.addsRows,
 	})
 	g.refused = fault.Is(err, fault.BadInput)
 	return err
@@ -193,7 +312,7 @@ func (g *reloadGuard) finish(ctx context.Context, l *load) error {
 	p, generatedIDs := g.plan, l.totals.NeedIDs > 0
 	addsRows := int64(l.totals.Rows.Count) > l.totals.Corrected.Replaced
 	if addsRows || p.Options.SkipLoaded {
-		if err := g.judge(ctx, p.Repeats(generatedIDs) == plan.RepeatsCollide); err != nil {
+		if err := g.judge(ctx, generatedIDs); err != nil {
 			return err
 		}
 	}
@@ -207,21 +326,28 @@ func (g *reloadGuard) finish(ctx context.Context, l *load) error {
 func (g *reloadGuard) records() bool { return !g.plan.Options.DryRun && !g.input.IsEmpty() }
 
 // keysOf says where the rows of the job's input lie.
-func (g *reloadGuard) keysOf(l *load, keys verify.KeyRange) schema.KeySpan {
-	rows := l.totals.Rows.Count
-	switch {
+func (g *reloadGuard) keysOf(l *load, keys verify.KeyRange) (span schema.KeySpan) {
+	span.Generated = compat.Active() >= 6 && g.plan.GivesKeys(false) && !g.plan.GivesKeys(l.totals.NeedIDs > 0)
+	switch rows := l.totals.Rows.Count; {
 	case g.plan.Options.MarkLoaded || l.totals.Corrected.Skipped.Count > 0: // the table has rows of the input that the job did not stage
-		return schema.KeySpan{}
 	case rows == 0:
-		return schema.KeySpan{NoRows: true}
-	case keys.Rows != rows: // an earlier release has staged some
-		return schema.KeySpan{}
+		span.NoRows = true
+	case keys.Rows == rows: // or else an earlier release has staged some
+		span.Lo, span.Hi = keys.First, codec.After(keys.Last)
 	}
-	return schema.KeySpan{Lo: keys.First, Hi: codec.After(keys.Last)}
+	return span
 }
 
-// hasRows reads a file as far as its first batch. One with a bad row has rows too.
-func (g *reloadGuard) hasRows(ctx context.Context, file source.Object) (bool, error) {
+// addsRows reports whether the job may add a row of the file.
+func (g *reloadGuard) addsRows(ctx context.Context, file source.Object) (bool, error) {
+	p := g.plan
+	// The draft's keys are guarded, so those that the table has at the job's version stay until the publish.
+	return g.findRow(ctx, file, p.Drafted != nil && !p.Options.SkipLoaded && p.GivesKeys(p.Drafted.NeedIDs > 0))
+}
+
+// findRow reads a file as far as its first batch. One with a bad row has rows too.
+// For onlyNew it reads on past the rows whose primary keys the table has.
+func (g *reloadGuard) findRow(ctx context.Context, file source.Object, onlyNew bool) (bool, error) {
 	recipe := g.plan.Recipe
 	pieces, err := format.Cut(file, recipe.Options.Dialect, format.Weight(file, recipe.Options.Dialect))
 	if err != nil {
@@ -231,10 +357,28 @@ func (g *reloadGuard) hasRows(ctx context.Context, file source.Object) (bool, er
 	return askSource(ctx, g.coordinator, func(ctx context.Context, step func(func())) (bool, error) {
 		defer step(g.progress.beat)
 		whole, table := plan.Assignment{Task: plan.Task{Pieces: pieces}}, codec.New(recipe.Table)
-		result, err := encode.Read(ctx, g.Sources, &recipe, table, whole, func(encode.Rows) error { return errFound })
+		result, err := encode.Read(ctx, g.Sources, &recipe, table, whole, func(rows encode.Rows) error {
+			if !onlyNew {
+				return errFound
+			}
+			step(g.progress.beat)
+			if stored, err := g.hasKeysOf(ctx, table, rows); stored || err != nil {
+				return err
+			}
+			return errFound
+		})
 		if errors.Is(err, errFound) {
 			return true, nil
 		}
-		return result.Failure != nil || len(result.BadRows) > 0, err
+		return result.Failure != nil || len(result.BadRows) > 0 && !onlyNew, err
 	})
+}
+
+// hasKeysOf reports whether the table had a row with each of the primary keys, at the job's version.
+func (g *reloadGuard) hasKeysOf(ctx context.Context, table *codec.Table, rows encode.Rows) (bool, error) {
+	reader, keys := table.NewRowReader(g.plan.Table.Indexes[0].Columns), make([][]byte, len(rows.Places))
+	for i := range keys {
+		keys[i] = table.AppendRowKey(nil, reader.Read(rows.Batch, i))
+	}
+	return g.history.HasRows(ctx, g.job.Version, keys)
 }

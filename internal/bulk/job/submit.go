@@ -101,6 +101,8 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	spec.Sent = i.Sent
 	spec.NoteOrder(i.Table)
 	job := catalog.Job{Kind: catalog.Import, Access: i.Access, Source: url, Label: options.Label, Fingerprint: current, FormerFingerprint: former}
+	sent := fingerprintOfBytes(i.Sent)
+	job.Fingerprint, job.FormerFingerprint = current+sent, former+sent
 	job.Shared, job.Corrects = sharesTable(spec), options.OnDuplicate != ""
 	if options.DryRun {
 		job.Kind = catalog.DryRun
@@ -125,6 +127,19 @@ func fingerprints(spec plan.Spec, given map[string]string) (current, former stri
 	}
 	current = "0.5 " + sum(spec)
 	return current, former, err
+}
+
+// fingerprintOfBytes binds a label to the files that a client has sent, since it may send any bytes under a name.
+func fingerprintOfBytes(sent []source.Object) string {
+	if len(sent) == 0 {
+		return ""
+	}
+	var versions []byte
+	for _, file := range sent {
+		versions = append(versions, file.Version...)
+	}
+	hash := sha256.Sum256(versions)
+	return fence.WithBytes + hex.EncodeToString(hash[:16])
 }
 
 // input returns the URL and From of the statement's Spec.

@@ -70,11 +70,7 @@ type agedDeletion struct {
 
 // Iceberg returns the current snapshot of the table in a folder, or of one of its metadata files. It tells found of its progress.
 func Iceberg(ctx context.Context, sources *source.Sources, url string, found func(source.Batch)) (Table, error) {
-	root, file := url, ""
-	if metadataEnding.MatchString(url) {
-		root = strings.TrimSuffix(url[:strings.LastIndexByte(url, '/')+1], icebergLog)
-		file = url[len(root):]
-	}
+	root, file := splitMetadata(url)
 	r, place, err := newReader(sources, root, found)
 	if err != nil {
 		return Table{}, err

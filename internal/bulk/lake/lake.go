@@ -72,6 +72,25 @@ type reader struct {
 	room int64
 }
 
+// Folder returns the one spelling of a table's folder, given that or a metadata file in it.
+func Folder(sources *source.Sources, url string) (string, error) {
+	root, _ := splitMetadata(url)
+	r, _, err := newReader(sources, root, nil)
+	if err != nil {
+		return "", err
+	}
+	return r.root, nil
+}
+
+// splitMetadata parts the URL of an Iceberg table into its folder and, if it names one, its metadata file.
+func splitMetadata(url string) (root, file string) {
+	if !metadataEnding.MatchString(url) {
+		return url, ""
+	}
+	root = strings.TrimSuffix(url[:strings.LastIndexByte(url, '/')+1], icebergLog)
+	return root, url[len(root):]
+}
+
 func newReader(sources *source.Sources, root string, found func(source.Batch)) (*reader, source.Place, error) {
 	place, err := sources.Place(root)
 	if err != nil {

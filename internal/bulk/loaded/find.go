@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/mvcc"
 )
 
 // Found is an input, with the published jobs that have read it before.
@@ -18,8 +19,18 @@ type Found struct {
 	marks [][]mark
 	// alike has, for each file, those of the files that cannot be told from it. It is nil without Heads.
 	alike [][]mark
+	// touched is as findTouched returns it.
+	touched map[string]uint64
+	// ofLake has those of the input's Lake.
+	ofLake []mark
 	// Rivals are the sharers that have marked a part of the input too.
 	Rivals []uint64
+}
+
+// IsNew reports whether no published job has read any part of the input.
+func (f Found) IsNew() bool {
+	some := func(marks []mark) bool { return len(marks) > 0 }
+	return !some(f.ofLake) && !slices.ContainsFunc(f.marks, some) && !slices.ContainsFunc(f.alike, some)
 }
 
 // Find looks up an input's bytes, under any name. Sharers are the other jobs that may publish before this one does.
@@ -44,6 +55,13 @@ func (h History) Find(ctx context.Context, in Input, sharers ...uint64) (Found, 
 	found := Found{Input: in, marks: marks}
 	if err == nil && in.Heads != nil {
 		found.alike, err = h.lookUp(ctx, len(in.Files), func(i int) []Digest { return in.lookalikes(in.Files[i]) })
+	}
+	if err == nil && converted {
+		found.touched, err = h.findTouched(ctx, found)
+	}
+	if err == nil && in.Lake != "" {
+		marks, err = h.lookUp(ctx, 1, func(int) []Digest { return []Digest{byLake(in.Lake)} })
+		found.ofLake = marks[0]
 	}
 	found.Rivals = h.rivals.met
 	return found, err
@@ -142,4 +160,20 @@ func (h History) lookUp(ctx context.Context, count int, digestsOf func(i int) []
 		group.Go(func() error { return h.view(ctx, read) })
 	}
 	return found, group.Wait()
+}
+
+// HasRows reports whether the table had a row under each of the keys, at a timestamp that the safe point has not passed.
+func (h History) HasRows(ctx context.Context, at mvcc.Timestamp, keys [][]byte) (all bool, _ error) {
+	defer h.watch(ctx)()
+	err := persist(ctx, func() error {
+		return h.viewAt(ctx, at, func(r *reader) error {
+			items, err := r.tx.BatchGet(ctx, keys)
+			all = err == nil
+			for _, item := range items {
+				all = all && item.Found
+			}
+			return err
+		})
+	})
+	return all, err
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -21,6 +22,11 @@ type Entry struct {
 	Reading, Filter uint64 `cbor:",omitempty"`
 	// Lost is set if the table may have lost some of the rows.
 	Lost bool `cbor:",omitempty"`
+	// OfRows is as in a mark.
+	OfRows bool `cbor:",omitempty"`
+
+	// moved is set if rows of the table may have got other primary keys since the load.
+	moved bool
 }
 
 // Summary is what a history knows beside its entries.
@@ -30,39 +36,67 @@ type Summary struct {
 	Converted bool `cbor:",omitempty"`
 }
 
+// copiedInPart is the Filter of what a copy with a WHERE inherits. No import is known to keep the same rows.
+const copiedInPart = 1
+
 // Inherit gives the table, as a copy's own, the history and the labels of that copy's source. It reads them at the
 // job's version, like the rows, whatever has become of the source since. It may be repeated.
-func (h History) Inherit(ctx context.Context, job catalog.Job, from schema.TableID) error {
+func (h History) Inherit(ctx context.Context, job catalog.Job, in Input) error {
 	return h.PersistMoving(ctx, func(quiet History, step func()) error {
 		return quiet.Adopt(ctx, job.ID, func(add func(Entry) error) (Summary, error) {
-			return quiet.of(from).Export(ctx, job.Version, func(e Entry) error {
+			return quiet.of(in.From.ID).Export(ctx, job.Version, func(e Entry) error {
 				step()
+				if in.Filter != 0 {
+					e.Filter = copiedInPart
+				}
 				return add(e)
 			})
 		})
 	})
 }
 
-// FindCopied adds to what Find gave for a copy the table's loads of the files that its source had loaded at a
-// timestamp. It goes by name and bytes, since the files cannot be read to see whether like ones have any rows.
-func (h History) FindCopied(ctx context.Context, found Found, at mvcc.Timestamp) (Found, error) {
-	met := slices.Clone(found.marks[0])
-	err := h.PersistMoving(ctx, func(quiet History, step func()) error {
-		var batch []Digest
+// Overlap has a table's loads of the files that a copy's source has loaded too. It is never empty, so that a plan can tell
+// it from none.
+type Overlap []byte
+
+// FindOverlap reads the source's history at a timestamp. CopiesKeys says that the copy gives rows the primary keys that
+// they have in its source.
+func (h History) FindOverlap(ctx context.Context, in Input, at mvcc.Timestamp, copiesKeys bool) (Overlap, error) {
+	earlier, err := h.Find(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	var met []mark
+	seen := map[mark]bool{}
+	meet := func(e Entry, m mark) {
+		// An earlier copy of this very source speaks for the rows that it brought, while the source has them as it did.
+		if m.Origin == e.Job && !e.moved && slices.ContainsFunc(earlier.marks[0], func(own mark) bool { return own.standsFor(m.Job) }) {
+			return
+		}
+		sameKeys := copiesKeys && e.Reading != 0 && e.Reading == m.Reading
+		if m.Reading = 0; sameKeys {
+			m.Reading = in.Reading
+		}
+		if !seen[m] {
+			seen[m], met = true, append(met, m)
+		}
+	}
+	err = h.PersistMoving(ctx, func(quiet History, step func()) error {
+		var batch []Entry
 		flush := func() error {
-			marks, err := quiet.lookUp(ctx, len(batch), func(i int) []Digest { return batch[i : i+1] })
-			batch = nil
-			for _, m := range slices.Concat(marks...) {
-				if !slices.Contains(met, m) {
-					met = append(met, m)
+			marks, err := quiet.lookUp(ctx, len(batch), func(i int) []Digest { return []Digest{batch[i].Digest} })
+			for i, e := range batch {
+				for _, m := range marks[i] {
+					meet(e, m)
 				}
 			}
+			batch = nil
 			return err
 		}
-		_, err := quiet.of(found.From.ID).Export(ctx, at, func(e Entry) error {
+		_, err := quiet.of(in.From.ID).Export(ctx, at, func(e Entry) error {
 			step()
-			if !bytes.HasSuffix(e.Digest[:], namelessEnding) {
-				batch = append(batch, e.Digest)
+			if e.OfRows || !bytes.HasSuffix(e.Digest[:], namelessEnding) { // files without rows are often alike
+				batch = append(batch, e)
 			}
 			if len(batch) < digestsAtOnce {
 				return nil
@@ -74,8 +108,18 @@ func (h History) FindCopied(ctx context.Context, found Found, at mvcc.Timestamp)
 		}
 		return flush()
 	})
-	found.marks = [][]mark{met}
-	return found, err
+	if err != nil {
+		return nil, err
+	}
+	return wire.Marshal(met)
+}
+
+// Add completes what Find gave for a copy.
+func (f *Found) Add(o Overlap) error {
+	var met []mark
+	err := wire.Unmarshal(o, &met)
+	f.marks[0] = append(f.marks[0], met...)
+	return err
 }
 
 func (h History) of(table schema.TableID) History {
@@ -151,23 +195,31 @@ func (h History) summarize(ctx context.Context, r *reader) (Summary, []formerRec
 
 // entriesOf returns a function that visits the entries of one digest's marks.
 func (r *reader) entriesOf(ctx context.Context, visit func(Entry) error) func(digest []byte, marks []mark) error {
-	rekeyed := map[uint64]bool{} // by job
+	moved := map[uint64]bool{} // by job
 	return func(digest []byte, marks []mark) error {
 		if err := r.readRecords(ctx, marks); err != nil {
 			return err
 		}
 		for _, m := range r.counting(marks) {
-			if _, known := rekeyed[m.Job]; !known {
-				_, changed, err := r.notesSince(ctx, r.records[m.Job].Version)
+			noRows := m.Origin == 0 && r.records[m.Job].NoRows
+			if noRows && m.Filter != 0 { // its WHERE kept nothing
+				continue
+			}
+			if _, known := moved[m.Job]; !known {
+				changed, err := r.hasNote(ctx, Moved, r.records[m.Job].Version)
 				if err != nil {
 					return err
 				}
-				rekeyed[m.Job] = changed
+				moved[m.Job] = changed
 			}
-			if rekeyed[m.Job] {
+			if moved[m.Job] {
 				m.Reading = 0
 			}
-			if err := visit(Entry{Digest(digest), cmp.Or(m.Origin, m.Job), r.readingOf(m), m.Filter, r.isLost(m)}); err != nil {
+			err := visit(Entry{
+				Digest: Digest(digest), Job: cmp.Or(m.Origin, m.Job), Reading: r.readingOf(m), Filter: m.Filter,
+				Lost: r.isLost(m), OfRows: m.OfRows && !noRows, moved: moved[m.Job],
+			})
+			if err != nil {
 				return err
 			}
 		}
@@ -181,7 +233,7 @@ func (h History) Adopt(ctx context.Context, job uint64, export func(add func(Ent
 	var summary Summary
 	err := h.write(ctx, job, func(add func(Digest, mark) error) (err error) {
 		summary, err = export(func(e Entry) error {
-			return add(e.Digest, mark{Job: job, Reading: e.Reading, Filter: e.Filter, Origin: e.Job, Lost: e.Lost})
+			return add(e.Digest, mark{Job: job, Reading: e.Reading, Filter: e.Filter, Origin: e.Job, Lost: e.Lost, OfRows: e.OfRows})
 		})
 		return err
 	})

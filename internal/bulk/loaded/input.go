@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,12 +19,16 @@ type Input struct {
 	Files []source.Object
 	// FolderValues spells the values that a file's folders give to its rows.
 	FolderValues func(url string) string
-	// Heads has the hash of each file's first bytes, by URL. It is nil if the table's keys notice a row that comes twice.
+	// Heads has the hash of each file's first bytes, by URL.
 	Heads map[string]uint64
+	// RowsFrom, unless 0, is the size from which the files are taken to have rows.
+	RowsFrom int64
 	// Listing names the exact set of Files, which is all that a release before 0.4 recorded.
 	Listing string
 	From    *schema.Table
-	// Reading stands for all else that decides the rows' unique keys. The same input under the same
+	// Lake is the URL of the table in a lake that has the Files, if any.
+	Lake string
+	// Reading stands for all else that decides the rows' primary keys. The same input under the same
 	// Reading gives the same keys. Zero equals no Reading.
 	Reading uint64
 	// Filter stands for the WHERE that leaves out some of the input's rows. It is 0 if there is none.
@@ -39,7 +44,7 @@ func digestOf(text string, size int64) Digest {
 	return xxh3.Hash128(binary.BigEndian.AppendUint64([]byte(text), uint64(size))).Bytes()
 }
 
-// namelessEnding tells a stored digest that names no file. A few others have it by chance, and FindCopied misses those.
+// namelessEnding tells a stored digest that names no file. A few others have it by chance, and FindOverlap misses those.
 var namelessEnding = []byte{0, 0, 0}
 
 func namelessDigest(text string, size int64) Digest {
@@ -83,8 +88,11 @@ func (in Input) lookalikes(o source.Object) []Digest {
 }
 
 // byTable recognizes the source of a copy, and byLabel the label of an import into such a source.
-func byTable(t *schema.Table) Digest { return namelessDigest("table", int64(t.FirstID())) }
+func byTable(t *schema.Table) Digest { return namelessDigest("table", t.Identity()) }
 func byLabel(label string) Digest    { return namelessDigest("label "+label, 0) }
+
+// byLake recognizes a table in a lake, whichever files have its rows by now.
+func byLake(url string) Digest { return digestOf("lake "+url, 0) }
 
 func byVersion(o source.Object, detail string) Digest {
 	return digestOf(o.URL+"\x00"+o.Version+detail, o.Size)
@@ -113,22 +121,39 @@ func (in Input) identities(o source.Object) []Digest {
 	return []Digest{in.byBytes(o)}
 }
 
-// readings returns all the digests that a job marks, with the Reading of each. Only under a file's identities can that
-// prove anything: the others serve skip_loaded, or tables whose keys would not notice a row.
-func (in Input) readings() map[Digest]uint64 {
+func (in Input) digestsOf(o source.Object) []Digest {
+	return append(append(byName(o), in.byHead(o, o.NeedsSum())...), in.byBytes(o))
+}
+
+// digests returns all that a job marks, in order.
+func (in Input) digests() []Digest {
 	if in.From != nil {
-		return map[Digest]uint64{byTable(in.From): in.Reading}
+		return []Digest{byTable(in.From)}
 	}
-	readings := make(map[Digest]uint64, 2*len(in.Files))
+	digests := make([]Digest, 0, 3*len(in.Files))
 	for _, o := range in.Files {
-		for _, d := range append(byName(o), in.byHead(o, o.NeedsSum())...) {
-			readings[d] = 0
+		digests = append(digests, in.digestsOf(o)...)
+	}
+	if in.Lake != "" && len(in.Files) > 0 {
+		digests = append(digests, byLake(in.Lake))
+	}
+	slices.SortFunc(digests, compareDigests)
+	return slices.Compact(digests)
+}
+
+// ofRows returns the digests whose marks are OfRows.
+func (in Input) ofRows() map[Digest]bool {
+	digests := map[Digest]bool{}
+	for _, o := range in.Files {
+		if in.RowsFrom == 0 || o.Size < in.RowsFrom {
+			continue
 		}
-		for _, d := range in.identities(o) {
-			readings[d] = in.Reading
+		digests[in.byBytes(o)] = true
+		for _, d := range in.byHead(o, false) {
+			digests[d] = true
 		}
 	}
-	return readings
+	return digests
 }
 
 // IsEmpty reports whether there is nothing to remember.

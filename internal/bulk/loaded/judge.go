@@ -13,11 +13,14 @@ import (
 
 // Attempt is what Judge must know of the job that wants to load an input.
 type Attempt struct {
-	// KeysNotice is set if some unique key takes all of its values from the input, so that a row collides with itself.
+	// GivesKeys is set if the rows' primary keys follow from the input and its Reading alone.
+	GivesKeys bool
+	// KeysNotice is set if some unique key takes all of its values from the input. Any writer may change such values,
+	// so that counts only for a file of which the history knows nothing.
 	KeysNotice bool
 	// SkipsLoaded is the option skip_loaded, and ResolvesDuplicates the option on_duplicate.
 	SkipsLoaded, ResolvesDuplicates bool
-	// HasRows reads the start of a file. Files without rows are often alike, and do no harm.
+	// HasRows reads a file until it finds a row that the job could add. Files without rows are often alike, and do no harm.
 	HasRows func(context.Context, source.Object) (bool, error)
 }
 
@@ -29,22 +32,24 @@ func (a Attempt) keysRefuse() bool { return a.KeysNotice && (!a.SkipsLoaded || !
 // loaded before passes only on proof, for each of those loads, that no row can be stored twice:
 //
 //   - the table is empty; or
-//   - the load's rows kept their primary keys, and the range of those keys is now empty; or
-//   - the load's rows kept their unique keys, and get the same ones again, so any that remain will collide.
+//   - no row has got another primary key since, and the load's range of primary keys is now empty; or
+//   - no row has got another primary key since, and the input gives the same ones again, so any that remain will collide.
 //
 // A file that a Gap in the history may hide has no such proof, unless the keys would notice it.
 func (h History) Judge(ctx context.Context, found Found, attempt Attempt) error {
 	// The usual case needs no call: the input is new, and the keys would have refused any row that the table has.
-	isNew := !slices.ContainsFunc(found.marks, func(marks []mark) bool { return len(marks) > 0 })
-	if found.IsEmpty() || isNew && attempt.keysRefuse() {
+	if found.IsEmpty() || found.IsNew() && attempt.keysRefuse() {
 		return nil
 	}
 	return h.view(ctx, func(r *reader) error {
-		j := &judge{reader: r, Found: found, Attempt: attempt, verdicts: map[mark]bool{}, rowless: map[Digest]bool{}}
+		j := &judge{reader: r, Found: found, Attempt: attempt, verdicts: map[mark]bool{}, rowless: map[Digest]bool{}, moved: map[uint64]bool{}}
 		if found.From != nil {
 			return j.judgeCopy(ctx)
 		}
-		return j.judgeFiles(ctx)
+		if err := j.judgeFiles(ctx); err != nil {
+			return err
+		}
+		return j.judgeLake(ctx)
 	})
 }
 
@@ -55,6 +60,8 @@ type judge struct {
 	// verdicts has what isHarmless has said, and rowless the bytes in which HasRows found no row.
 	verdicts map[mark]bool
 	rowless  map[Digest]bool
+	// moved has what hasMoved has said, by job.
+	moved map[uint64]bool
 	// occupied is nil until the table has been asked for a row.
 	occupied *bool
 }
@@ -66,6 +73,16 @@ func (j *judge) judgeCopy(ctx context.Context) error {
 	}
 	return fault.New(fault.BadInput, "job %d already copied table %s, or loaded one of its files, into %s, and %s: "+
 		"add the option reload if its rows were deleted or are wanted twice", job, j.From.Name, j.table.Name, j.risk())
+}
+
+// judgeLake is for the rows that a lake has moved to new files.
+func (j *judge) judgeLake(ctx context.Context) error {
+	job, err := j.firstAtRisk(ctx, j.ofLake)
+	if err != nil || job == 0 {
+		return err
+	}
+	return fault.New(fault.BadInput, "job %d already loaded the table at %s into %s, and %s: "+
+		"load it with replace_where, or add the option reload if its rows are new or are wanted twice", job, j.Lake, j.table.Name, j.risk())
 }
 
 func (j *judge) judgeFiles(ctx context.Context) error {
@@ -132,12 +149,39 @@ func (j *judge) firstAtRisk(ctx context.Context, marks []mark) (job uint64, err 
 	return 0, nil
 }
 
-// lookalikeAtRisk is firstAtRisk for the files that may have had the bytes of file i. Keys that notice a row know better.
+// lookalikeAtRisk is firstAtRisk for the files that may have had the bytes of file i.
 func (j *judge) lookalikeAtRisk(ctx context.Context, i int) (job uint64, err error) {
-	if j.KeysNotice || j.alike == nil {
+	if j.alike == nil {
 		return 0, nil
 	}
-	return j.firstAtRisk(ctx, j.alike[i])
+	var marks []mark
+	for _, m := range j.alike[i] {
+		// Even under skip_loaded the primary key may decide, since this may be a corrected file.
+		if collides, err := j.collides(ctx, m); err != nil {
+			return 0, err
+		} else if !collides {
+			marks = append(marks, m)
+		}
+	}
+	return j.firstAtRisk(ctx, marks)
+}
+
+// collides reports whether each row that is left of a load has the primary key that the input would give it again.
+func (j *judge) collides(ctx context.Context, m mark) (bool, error) {
+	moved, err := j.hasMoved(ctx, m)
+	return !moved && j.GivesKeys && j.readingOf(m) != 0 && j.readingOf(m) == j.Reading, err
+}
+
+func (j *judge) hasMoved(ctx context.Context, m mark) (moved bool, err error) {
+	moved, known := j.moved[m.Job]
+	if known {
+		return moved, nil
+	}
+	if err := j.readRecords(ctx, []mark{m}); err != nil {
+		return true, err
+	}
+	j.moved[m.Job], err = j.hasNote(ctx, Moved, j.records[m.Job].Version)
+	return j.moved[m.Job], err
 }
 
 // isHarmless looks for one of the proofs that Judge lists, the cheapest first.
@@ -146,19 +190,16 @@ func (j *judge) isHarmless(ctx context.Context, m mark) (bool, error) {
 		return false, err
 	}
 	load := j.records[m.Job]
-	if m.Origin == 0 && load.NoRows {
+	if load.spans(m) && load.NoRows {
 		return true, nil
 	}
 	if j.SkipsLoaded { // it must neither bring deleted rows back nor undo later writes
 		return false, nil
 	}
-	moved, rekeyed, err := j.notesSince(ctx, load.Version)
-	switch {
-	case err != nil:
-		return false, err
-	case j.KeysNotice && !rekeyed && j.readingOf(m) != 0 && j.readingOf(m) == j.Reading:
-		return true, nil
-	case !moved && m.Origin == 0 && load.Keys != nil:
+	if collides, err := j.collides(ctx, m); collides || err != nil {
+		return err == nil, err
+	}
+	if !j.moved[m.Job] && load.spans(m) && load.Keys != nil {
 		remain, err := j.hasRows(ctx, *load.Keys)
 		return !remain, err
 	}
@@ -168,7 +209,7 @@ func (j *judge) isHarmless(ctx context.Context, m mark) (bool, error) {
 
 // isUnknown reports whether a file may be in the table although the history cannot say so.
 func (j *judge) isUnknown(ctx context.Context, file source.Object, gap Gap) (bool, error) {
-	if !gap.hides(file.Modified) || j.keysRefuse() {
+	if !gap.hides(file.Modified) && j.touched[file.URL] == 0 || j.keysRefuse() {
 		return false, nil
 	}
 	return j.isOccupied(ctx)
@@ -195,7 +236,9 @@ func (j *judge) fileHasRows(ctx context.Context, file source.Object) (bool, erro
 }
 
 func (j *judge) risk() string {
-	if j.KeysNotice {
+	if j.KeysNotice && !j.GivesKeys {
+		return "the stored rows may have got other values in their unique keys"
+	} else if j.KeysNotice {
 		return "the rows may get other keys than those that are stored"
 	}
 	return "no key of the table would notice the rows a second time"
@@ -229,7 +272,10 @@ func (j *judge) loadedBefore(ctx context.Context, file source.Object, job uint64
 		job, file.URL, j.table.Name, others, j.risk(), remedies)
 }
 
-const remedies = "import such files with the option reload to add their rows, or with mark_loaded if the table has them"
+const (
+	remedies     = "import such files with the option reload to add their rows, or with mark_loaded if the table has them"
+	declareFirst = "first import all the files that it holds with the option mark_loaded, or add the option reload to load this one anyway"
+)
 
 func (j *judge) loadedLookalike(file source.Object, job uint64) error {
 	return fault.New(fault.BadInput, "job %d already loaded a file with the size and the first bytes of %s into %s. "+
@@ -237,10 +283,13 @@ func (j *judge) loadedLookalike(file source.Object, job uint64) error {
 }
 
 func (j *judge) predatesHistory(file source.Object, gap Gap) error {
+	if job := j.touched[file.URL]; job != 0 {
+		return fault.New(fault.BadInput, "table %s may already hold %s, since job %d is from before 0.6.0 and recorded no file's bytes: %s",
+			j.table.Name, file.URL, job, declareFirst)
+	}
 	until, remedy := time.Unix(0, gap.UnknownUntil).UTC().Format(time.DateTime), remedies
 	if !gap.Declared {
-		remedy = "first import all the files that it holds with the option mark_loaded, " +
-			"or add the option reload to load this one anyway"
+		remedy = declareFirst
 	}
 	return fault.New(fault.BadInput, "table %s does not know which files it loaded before %s UTC, as after a restore, "+
 		"and may already hold %s: %s", j.table.Name, until, file.URL, remedy)

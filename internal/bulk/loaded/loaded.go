@@ -39,6 +39,7 @@ const (
 	kindMoved     = 'n' // + the version of the last load that it covers + its writer's snapshot: see notes.go
 	kindRekeyed   = 'u' // likewise
 	kindConverted = 'v' // the history has digests that a release before 0.6 made
+	kindDeclared  = 'w' // + job: see touched.go
 )
 
 const (
@@ -66,6 +67,8 @@ type History struct {
 
 	// rivals is set during Find.
 	rivals *rivals
+	// writer, if set, is the job whose epoch a change of marks must be in.
+	writer *catalog.Job
 	// vacant is set by Save.
 	vacant *vacancies
 }
@@ -81,6 +84,8 @@ type record struct {
 	// Keys, if known, spans the primary keys of the job's rows. NoRows is set if its input had none.
 	Keys   *txn.Span `cbor:",omitempty"`
 	NoRows bool      `cbor:",omitempty"`
+	// Generated is as in schema.KeySpan.
+	Generated bool `cbor:",omitempty"`
 	// ChangedKeys is set for a copy that may have given rows other keys than its source had.
 	ChangedKeys bool `cbor:",omitempty"`
 	Gap
@@ -90,10 +95,15 @@ type record struct {
 
 // complete adds what a job has learnt only after its Seal. The next job's Seal stores that.
 func (r *record) complete(keys schema.KeySpan) {
-	r.NoRows = keys.NoRows
+	r.NoRows, r.Generated = keys.NoRows, keys.Generated
 	if len(keys.Lo) > 0 {
 		r.Keys = &txn.Span{Lo: keys.Lo, Hi: keys.Hi}
 	}
+}
+
+// spans reports whether Keys and NoRows speak for all the rows that one of the job's marks stands for.
+func (r *record) spans(m mark) bool {
+	return m.Origin == 0 || m.Origin != m.Job && !m.Folded && len(r.Repeaters) == 0
 }
 
 // keyspace is where a table's history lies.

@@ -15,15 +15,21 @@ type mark struct {
 	Reading uint64
 	Filter  uint64
 	// Origin is the job that read the input, if its rows have come by a copy or the mark stands for several jobs.
-	// Job's record then does not say where those rows are.
 	Origin uint64
-	// Lost is set if Origin's rows may have been lost before they were copied.
+	// Lost is set if some of the rows may have been lost or undone.
 	Lost bool
 	// Folded is set if the mark stands for later jobs too. Their rows may be left when Job has been undone.
 	Folded bool
+	// OfRows is set under a digest that names no file, if it stands for the bytes of one with rows.
+	OfRows bool
 }
 
-const flagLost, flagFolded = 1, 2
+const flagLost, flagFolded, flagOfRows = 1, 2, 4
+
+// standsFor reports whether the mark says that the given job has itself read the input.
+func (m mark) standsFor(job uint64) bool {
+	return (m.Origin == 0 || m.Origin == m.Job) && (job == m.Job || m.Folded && job > m.Job)
+}
 
 // MarshalBinary gives the fields as varints, without the zeros at the end. A night has hundreds of thousands of marks.
 func (m mark) MarshalBinary() (encoded []byte, _ error) {
@@ -33,6 +39,9 @@ func (m mark) MarshalBinary() (encoded []byte, _ error) {
 	}
 	if m.Folded {
 		flags |= flagFolded
+	}
+	if m.OfRows {
+		flags |= flagOfRows
 	}
 	for _, field := range []uint64{m.Job, m.Origin, m.Reading, m.Filter, flags} {
 		encoded = binary.AppendUvarint(encoded, field)
@@ -50,6 +59,6 @@ func (m *mark) UnmarshalBinary(encoded []byte) error {
 	if len(encoded) > 0 {
 		return fault.New(fault.Corrupt, "the mark of a loaded file is malformed")
 	}
-	m.Lost, m.Folded = flags&flagLost != 0, flags&flagFolded != 0
+	m.Lost, m.Folded, m.OfRows = flags&flagLost != 0, flags&flagFolded != 0, flags&flagOfRows != 0
 	return nil
 }

@@ -85,12 +85,6 @@ func (r *reader) mirror(record Record) error {
 // NoteRewrite tells the hidden table if its source's loads have other keys there: by its definition, or by a
 // backfill that calls for the given note.
 func (h History) NoteRewrite(ctx context.Context, source, hidden *schema.Table, note Note) error {
-	for _, position := range source.IdentifyingColumns() {
-		isCopied := hidden.Columns[position].Type.CopiesWhole(source.Columns[position].Type)
-		if !isCopied || schema.MayRegenerate(source, hidden, position) {
-			note = Rekeyed
-		}
-	}
 	if !schema.KeepsKeys(source, hidden) {
 		note = Moved
 	}

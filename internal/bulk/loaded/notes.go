@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -23,7 +24,7 @@ const (
 	Unchanged Note = 0
 	// Moved rows have another primary key.
 	Moved Note = kindMoved
-	// Rekeyed rows have another value in some other unique key.
+	// Rekeyed rows have another value in some other unique key. Only a node of 0.6 asks for that, during an upgrade.
 	Rekeyed Note = kindRekeyed
 )
 
@@ -41,7 +42,7 @@ func NoteFor(t *schema.Table, before, after []codec.Value, fromQuery bool) Note 
 		return Unchanged
 	case before == nil && fromQuery && t.MayGenerateKey(), before != nil && changes(t.Indexes[0].Columns):
 		return Moved
-	case before != nil && changes(t.IdentifyingColumns()):
+	case before != nil && compat.Active() < 6 && changes(t.IdentifyingColumns()):
 		return Rekeyed
 	}
 	return Unchanged
@@ -92,16 +93,6 @@ func (r *reader) addNote(ctx context.Context, n Note, upTo mvcc.Timestamp) error
 
 func (r *reader) hasNote(ctx context.Context, n Note, load mvcc.Timestamp) (bool, error) {
 	return r.hasKey(ctx, r.rangeOf(0, byte(n), appendVersion(nil, load)))
-}
-
-// notesSince reports whether a load's rows may have other primary keys by now, and other unique keys of any kind.
-func (r *reader) notesSince(ctx context.Context, load mvcc.Timestamp) (moved, rekeyed bool, err error) {
-	moved, err = r.hasNote(ctx, Moved, load)
-	if moved || err != nil {
-		return moved, moved, err
-	}
-	rekeyed, err = r.hasNote(ctx, Rekeyed, load)
-	return false, rekeyed, err
 }
 
 // AsLoaded returns the table for the notes of a job, which may find a load where its statement found none.

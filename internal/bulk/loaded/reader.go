@@ -64,7 +64,29 @@ func (r *reader) marks(ctx context.Context, digests []Digest) ([][]mark, error) 
 	if err != nil {
 		return nil, err
 	}
-	return marks, r.readRecords(ctx, slices.Concat(marks...))
+	if err := r.readRecords(ctx, slices.Concat(marks...)); err != nil {
+		return nil, err
+	}
+	for _, ofDigest := range marks {
+		r.doubtAfterUndo(ofDigest)
+	}
+	return marks, nil
+}
+
+// doubtAfterUndo takes the marks of one digest. A job that is not known to have stored all of its input may have
+// relied on the rows of an earlier load, so its mark is Lost once that load has been undone.
+func (r *reader) doubtAfterUndo(marks []mark) {
+	for _, undone := range marks {
+		if !r.isUndone(undone.Job) {
+			continue
+		}
+		load := r.records[undone.Job]
+		for i, m := range marks {
+			if own := r.records[m.Job]; own.Keys == nil && load.Version < own.Version && own.Version < r.records[load.UndoneBy].Version {
+				marks[i].Lost = true
+			}
+		}
+	}
 }
 
 func (r *reader) getMarks(ctx context.Context, digests []Digest) ([][]mark, error) {
@@ -187,7 +209,7 @@ func (r *reader) counting(marks []mark) []mark {
 
 // readingOf returns the Reading that gives the keys which a mark's rows were stored under, or 0.
 func (r *reader) readingOf(m mark) uint64 {
-	if m.Origin != 0 && r.records[m.Job].ChangedKeys {
+	if load := r.records[m.Job]; load.Generated || m.Origin != 0 && load.ChangedKeys {
 		return 0
 	}
 	return m.Reading

@@ -3,13 +3,13 @@ package loaded
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sort"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog"
@@ -21,17 +21,45 @@ const maxMarks = 8
 // Save marks the input with a job. It may be repeated. The History that it returns is for the Find that follows at
 // once, which need not read the digests that were vacant until now: whoever marks one later will find this job.
 func (h History) Save(ctx context.Context, job uint64, in Input) (History, error) {
-	readings := in.readings()
 	h.vacant = new(vacancies)
 	return h, h.write(ctx, job, func(add func(Digest, mark) error) error {
+		ofRows := in.ofRows()
 		// In their order, each transaction commits to few shards.
-		for _, d := range slices.SortedFunc(maps.Keys(readings), compareDigests) {
-			if err := add(d, mark{Job: job, Reading: readings[d], Filter: in.Filter}); err != nil {
+		for _, d := range in.digests() {
+			if err := add(d, mark{Job: job, Reading: in.Reading, Filter: in.Filter, OfRows: ofRows[d]}); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+// Within returns a History whose Save is fault.Fenced once the job's epoch is over, so that it cannot follow a Withdraw.
+func (h History) Within(job catalog.Job) History {
+	h.writer = &job
+	return h
+}
+
+// Withdraw takes back what an earlier epoch's Save has marked of an input.
+func (h History) Withdraw(ctx context.Context, job catalog.Job, in Input) error {
+	for batch := range slices.Chunk(in.digests(), digestsAtOnce) {
+		err := h.update(ctx, func(r *reader) error {
+			stored, err := r.marks(ctx, batch)
+			if err == nil {
+				err = h.checkEpoch(ctx, job)
+			}
+			// Every key is written, so that a Save which is still under way conflicts.
+			for i := 0; i < len(batch) && err == nil; i++ {
+				err = r.put(r.digestKey(batch[i]), slices.DeleteFunc(stored[i], func(m mark) bool { return m.Job == job.ID }))
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		h.progressed()
+	}
+	return nil
 }
 
 // vacancies are the digests that had no mark before a Save. It may be nil.
@@ -78,7 +106,14 @@ func (h History) write(ctx context.Context, job uint64, produce func(add func(Di
 		digests, marks = nil, nil
 		group.Go(func() error {
 			defer h.progressed()
-			add := func(r *reader) error { return r.addMarks(ctx, batch, added, hasEnded) }
+			add := func(r *reader) error {
+				if h.writer != nil {
+					if err := h.checkEpoch(ctx, *h.writer); err != nil {
+						return err
+					}
+				}
+				return r.addMarks(ctx, batch, added, hasEnded)
+			}
 			if len(batch) == digestsAtOnce && h.updateUnread(ctx, add) == nil {
 				h.vacant.note(batch)
 				return nil
@@ -192,6 +227,7 @@ func (r *reader) compact(marks []mark) []mark {
 	if r.readingOf(counting[1]) != folded.Reading {
 		folded.Reading = 0
 	}
+	folded.Lost = folded.Lost || counting[1].Filter < folded.Filter && r.isLost(counting[1])
 	folded.Filter = min(folded.Filter, counting[1].Filter) // either is true of the input, and 0 says most
 	return slices.Concat([]mark{folded}, counting[2:], slices.DeleteFunc(marks, r.counts))
 }
@@ -255,6 +291,11 @@ func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 		earlier.Published = true
 		r.records[m.Job] = earlier
 		if err := r.put(r.jobKey(m.Job), earlier); err != nil {
+			return err
+		}
+	}
+	if outcome.Declares && compat.Active() >= 6 {
+		if err := r.declare(job.ID); err != nil {
 			return err
 		}
 	}

@@ -150,10 +150,11 @@ func (r *Recipe) fills(position int) bool {
 	if !r.Transform.Assigns(name) {
 		return slices.Contains(r.Columns, position) && r.Table.Columns[position].Generated == nil
 	}
-	_, reads := r.Transform.Behind(name)
+	assignments, reads := r.Transform.Behind(name)
 	return !r.Transform.Varies(name) && !slices.ContainsFunc(reads, func(read string) bool {
 		other, isColumn := r.Table.Column(read)
-		if !isColumn || r.Transform.Replaces(read) {
+		setsDefault := func(a convert.Assignment) bool { return a.Value.Text == "" && strings.EqualFold(a.Column, read) }
+		if !isColumn || r.Transform.Replaces(read) && !slices.ContainsFunc(assignments, setsDefault) {
 			return false
 		}
 		byDefault := r.Table.Columns[other].Default

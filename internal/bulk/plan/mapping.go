@@ -113,15 +113,24 @@ func (r *Recipe) Repeats(generatesIDs bool) Repeats {
 		if !index.Unique || index.WriteOnly { // an unfinished index may not have the first load's rows yet
 			continue
 		}
-		tells := RepeatsCollide
-		for _, position := range index.Columns {
-			if column := r.Table.Columns[position]; !r.fills(position) {
-				tells = RepeatsLoad
-			} else if column.Nullable || column.AutoIncrement && generatesIDs {
-				tells = min(tells, RepeatsMayLoad)
-			}
-		}
-		best = max(best, tells)
+		best = max(best, r.repeatsIn(index, generatesIDs))
 	}
 	return best
+}
+
+// GivesKeys reports whether the rows' primary keys follow from the input and the Reading alone.
+func (r *Recipe) GivesKeys(generatesIDs bool) bool {
+	return r.repeatsIn(r.Table.Indexes[0], generatesIDs) == RepeatsCollide
+}
+
+func (r *Recipe) repeatsIn(index schema.Index, generatesIDs bool) Repeats {
+	tells := RepeatsCollide
+	for _, position := range index.Columns {
+		if column := r.Table.Columns[position]; !r.fills(position) {
+			tells = RepeatsLoad
+		} else if column.Nullable || column.AutoIncrement && generatesIDs {
+			tells = min(tells, RepeatsMayLoad)
+		}
+	}
+	return tells
 }

@@ -112,6 +112,8 @@ type Plan struct {
 	SkippedFiles, IgnoredFiles int
 	// SkippedAt is the version under which skip_loaded last took files out of a job that shares its table.
 	SkippedAt mvcc.Timestamp `cbor:",omitempty"`
+	// Overlap is the loaded.Overlap of a copy, which cannot be found again once the draft is done.
+	Overlap []byte `cbor:",omitempty" since:"6"`
 	// Listing names the exact set of object versions, as releases before 0.4 recorded it.
 	Listing string
 	// Final is the table that an index build publishes, and Generation the one that it starts from.

@@ -12,7 +12,7 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// Reading stands for all that decides which unique keys the rows of a given input get. Tables store it.
+// Reading stands for all that decides which primary keys the rows of a given input get. Tables store it.
 // A typed input has instants, which a text column spells in the session's zone.
 func (r *Recipe) Reading(typed bool) (uint64, error) {
 	dialect := r.Options.Dialect
@@ -22,9 +22,8 @@ func (r *Recipe) Reading(typed bool) (uint64, error) {
 	if !slices.Equal(r.Columns, r.Table.Writable()) || !slices.IsSorted(r.Columns) {
 		settings["columns"] = r.Columns
 	}
-	for _, position := range r.Table.IdentifyingColumns() {
-		// A column that joins a key may have been updated before, when that left no note.
-		settings["key "+strings.ToLower(r.Table.Columns[position].Name)] = true
+	for _, position := range r.Table.Indexes[0].Columns {
+		settings["key "+strings.ToLower(r.Table.Columns[position].Name)] = keyForm(r.Table.Columns[position])
 		kind := r.Table.Columns[position].Type.Kind
 		if kind.HasDate() || kind == schema.Text && typed {
 			settings["zone"], settings["dates"] = r.TimeZone, r.Options.DateFormat
@@ -47,10 +46,22 @@ func (r *Recipe) Reading(typed bool) (uint64, error) {
 	return xxh3.Hash(encoded), err
 }
 
-// keyAssignments returns the part of SET that the unique keys depend on.
+// keyForm is all of a column's definition but what is known to change no value, so a new field counts by itself.
+func keyForm(c schema.Column) any {
+	if (c.Type.Kind == schema.Int || c.Type.Kind == schema.Date) && c.Default == "" && c.Generated == nil {
+		return true // as 0.6 recorded any column. No widening gives these other values.
+	}
+	c.Name, c.Comment, c.Backfill, c.Type.Labels = "", "", nil, nil
+	if c.Type.Kind == schema.Text || !c.Type.Fixed {
+		c.Type.Length, c.Type.Precision = 0, 0
+	}
+	return c
+}
+
+// keyAssignments returns the part of SET that the primary key depends on.
 func (r *Recipe) keyAssignments() []convert.Assignment {
 	var names []string
-	for _, position := range r.Table.IdentifyingColumns() {
+	for _, position := range r.Table.Indexes[0].Columns {
 		names = append(names, r.Table.Columns[position].Name)
 	}
 	assignments, _ := r.Transform.Behind(names...)
@@ -74,9 +85,9 @@ func (r *Recipe) Filter() (uint64, error) {
 
 // CopiesKeys reports whether a copy gives its rows the very keys by which its source knows them.
 func (r *Recipe) CopiesKeys(from *CopyRows) bool {
-	for _, position := range r.Table.IdentifyingColumns() {
+	for _, position := range r.Table.Indexes[0].Columns {
 		i := slices.Index(r.Columns, position)
-		if i < 0 || r.Table.Columns[position].Generated != nil || !slices.Contains(from.Table.IdentifyingColumns(), from.Columns[i]) {
+		if i < 0 || r.Table.Columns[position].Generated != nil || !slices.Contains(from.Table.Indexes[0].Columns, from.Columns[i]) {
 			return false
 		}
 		was, is := from.Table.Columns[from.Columns[i]].Type, r.Table.Columns[position].Type

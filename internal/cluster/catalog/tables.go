@@ -28,6 +28,7 @@ func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID 
 	token := rand.Text()
 	var id uint64
 	var shards int
+	var lineage schema.Lineage
 	create := func(tx *kv.Tx) (err error) {
 		id, err = fence.Once(tx, token, func() (uint64, error) {
 			shards = fence.ShardsOfNewTable(tx)
@@ -35,6 +36,7 @@ func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID 
 			fence.StartIDs(tx, id, firstID)
 			return uint64(id), cmp.Or(heldIn(ctx).Check(tx), err)
 		})
+		lineage = fence.LineageOf(tx, schema.TableID(id))
 		return err
 	}
 	err := c.decide(ctx, func(ctx context.Context) error {
@@ -46,7 +48,9 @@ func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID 
 	if err != nil {
 		return nil, err
 	}
-	return fence.FirstGeneration(t, schema.TableID(id)).WithShards(shards), nil
+	t = fence.FirstGeneration(t, schema.TableID(id)).WithShards(shards)
+	t.Lineage = lineage
+	return t, nil
 }
 
 // Migrate makes a schema change at its turn at the fence, if the permit still holds then. It waits for at

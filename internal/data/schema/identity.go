@@ -36,6 +36,8 @@ type KeySpan struct {
 	Hi []byte `json:"hi,omitempty"`
 	// NoRows is set if there are none.
 	NoRows bool `json:"no_rows,omitempty"`
+	// Generated is set if some of the rows got their key by AUTO_INCREMENT.
+	Generated bool `json:"generated,omitempty" since:"6"`
 }
 
 // Has takes a key without its prefix. It and Overlaps go by the bounds alone, of which an empty Hi is none.

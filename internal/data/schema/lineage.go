@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -25,6 +26,50 @@ type Lineage struct {
 	FormerIDs []TableID `json:"former_ids,omitempty"`
 	// SameKeysSince is the oldest of those that only backfills have followed, or 0.
 	SameKeysSince TableID `json:"same_keys_since,omitempty"`
+	// Identity, unless 0, is what the table's Identity returns.
+	Identity int64 `json:"identity,omitempty" since:"6"`
+}
+
+// Identity tells the table from all others, in any cluster, and lasts through rewrites and restores.
+// A table from before cluster version 6 has only its first id.
+func (t *Table) Identity() int64 { return cmp.Or(t.Lineage.Identity, int64(t.FirstID())) }
+
+// Doubting returns the lineage of a table that is no longer known to be as fresh as any of its sources.
+func (l Lineage) Doubting() Lineage {
+	l.Sources = slices.Clone(l.Sources)
+	for i, source := range l.Sources {
+		if !source.Replaced {
+			l.Sources[i].Snapshot = sawNothing
+		}
+	}
+	return l
+}
+
+// sawNothing is older than any write.
+var sawNothing = mvcc.Snapshot{At: 1}
+
+// InDoubt reports whether nobody knows what the copy has of the source.
+func (s Source) InDoubt() bool { return s.Snapshot == sawNothing }
+
+// Restored returns what is left of the lineage in a cluster whose ids and timestamps are others: the sources' names.
+func (l Lineage) Restored() (restored Lineage) {
+	for _, source := range l.Sources {
+		if !source.Replaced {
+			restored.Sources = append(restored.Sources, Source{Name: source.Name, Snapshot: sawNothing})
+		}
+	}
+	return restored
+}
+
+// Moving returns the lineage of a table that is restored into another database, where its sources may have gone too.
+func (l Lineage) Moving(from, to string) Lineage {
+	for _, source := range l.Sources {
+		if table, found := strings.CutPrefix(source.Name, FullName(from, "")); found && FullName(to, table) != source.Name {
+			source.Name = FullName(to, table)
+			l.Sources = append(slices.Clip(l.Sources), source)
+		}
+	}
+	return l
 }
 
 // Continues reports whether t is the table with an id, or what backfills have made of it. A row of that table then
@@ -50,6 +95,7 @@ func (t *Table) FirstID() TableID {
 
 // Source is a table as a copy read it.
 type Source struct {
+	// ID is 0 if the copy has been restored from a backup since.
 	ID TableID `json:"id"`
 	// Name is the FullName that it had then, or the one that the copy has taken from it.
 	Name string `json:"name"`
@@ -57,6 +103,13 @@ type Source struct {
 	Snapshot mvcc.Snapshot `json:"snapshot"`
 	// Replaced is set once the copy has taken its name.
 	Replaced bool `json:"replaced,omitempty"`
+}
+
+func (s Source) is(other Source) bool {
+	if s.ID == 0 || other.ID == 0 {
+		return s.Name == other.Name
+	}
+	return s.ID == other.ID
 }
 
 // FormerName is a FullName that a table had until a revision of the catalog.
@@ -92,7 +145,7 @@ func (t *Table) AsSource(at mvcc.Timestamp) []Source {
 // HasCopyOf reports whether the table holds rows of one of the sources, and has not replaced that source.
 func (l Lineage) HasCopyOf(sources ...Source) bool {
 	return slices.ContainsFunc(l.Sources, func(own Source) bool {
-		return !own.Replaced && slices.ContainsFunc(sources, func(s Source) bool { return s.ID == own.ID })
+		return !own.Replaced && slices.ContainsFunc(sources, own.is)
 	})
 }
 
@@ -105,7 +158,7 @@ func (l Lineage) Copying(sources []Source, keepsRows bool) Lineage {
 			continue
 		}
 		superseded := func(s Source) bool {
-			return s.ID == source.ID || s.Name == source.Name && !slices.Contains(sources, s)
+			return s.is(source) || s.Name == source.Name && !slices.Contains(sources, s)
 		}
 		next = append(slices.DeleteFunc(next, superseded), source)
 	}

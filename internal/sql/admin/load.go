@@ -45,8 +45,11 @@ func (l *Load) Close() {
 // NeedsInserts reports whether AsJob has failed, with nothing changed, for a cause that AsInserts does not have.
 func (l *Load) NeedsInserts() bool { return l.needsInserts && !l.hasOptions }
 
-// name leaves out the file's folders, since one such as night=5 would fill a column.
-func (l *Load) name() string { return path.Base(strings.ReplaceAll(l.file, `\`, "/")) }
+// name escapes the file's folders, since one such as night=5 would fill a column.
+func (l *Load) name() string {
+	folders, file := path.Split(path.Clean(strings.ReplaceAll(l.file, `\`, "/")))
+	return strings.NewReplacer("%", "%25", "=", "%3D").Replace(folders) + file
+}
 
 func (l *Load) receive(call *statement.Call, t *schema.Table) (source.Object, error) {
 	if l.received == nil {

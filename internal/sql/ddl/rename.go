@@ -81,7 +81,13 @@ func (r *Runner) swapsIn(ctx context.Context, moves []fence.Move) (swaps []fence
 	if err != nil {
 		return nil, err
 	}
-	for _, swap := range view.Swaps(moves, dropped) {
+	var jobs []fence.Job
+	if view.MayMoveFormerCopy(moves) {
+		if jobs, err = r.Catalog.Jobs(ctx); err != nil {
+			return nil, err
+		}
+	}
+	for _, swap := range view.Swaps(moves, dropped, jobs...) {
 		if swap.UndoneAt != 0 {
 			reused, err := r.Bulk.ChangedSince(ctx, swap.Copy.ID, mvcc.Snapshot{At: swap.UndoneAt, LastLoad: swap.UndoneAt})
 			if err != nil {
@@ -119,7 +125,7 @@ func (r *Runner) refuseStale(ctx context.Context, swaps []fence.Swap) error {
 		if err != nil {
 			return err
 		}
-		if changed || swap.Displaced {
+		if changed || swap.Displaced || swap.Unknown {
 			return swap.Stale()
 		}
 	}

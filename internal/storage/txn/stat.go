@@ -10,8 +10,8 @@ import (
 	"bulkhead/internal/storage/store/remote"
 )
 
-// ChangedSince reports whether a commit or a load that the snapshot does not see has changed a table's rows.
-// The snapshot may be of any age. A dropped table counts for as long as it is kept.
+// ChangedSince reports whether a commit or a load that the snapshot does not see may have changed a table's rows.
+// That is so of a dropped table that is no longer kept, since nobody can tell.
 func (c *Client) ChangedSince(ctx context.Context, id schema.TableID, snapshot mvcc.Snapshot) (bool, error) {
 	now, view, err := c.catalog.Now(ctx)
 	if err != nil {
@@ -21,7 +21,7 @@ func (c *Client) ChangedSince(ctx context.Context, id schema.TableID, snapshot m
 	if !found {
 		dropped, err := c.catalog.Dropped(ctx, []schema.TableID{id})
 		if err != nil || len(dropped) == 0 {
-			return false, err
+			return true, err
 		}
 		table = dropped[0]
 	}

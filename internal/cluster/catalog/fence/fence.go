@@ -259,6 +259,7 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication, now time.Time) error {
 // recordLoad notes what the table must remember of the job whose rows it gets.
 func recordLoad(tx *kv.Tx, job *Job, table *schema.Table, p Publication) error {
 	p.Provenance.addTo(table, job)
+	undoLineage(tx, table, p.Undoes)
 	raiseIDs(tx, job.Table, p.MaxID)
 	return logLoad(tx, *job, p)
 }

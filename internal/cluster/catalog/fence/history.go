@@ -71,7 +71,7 @@ func Attach(tx *kv.Tx, job Job) (_ Job, attached bool, err error) {
 			"load its files under another label, with reload or replace_where", earlier.ID, job.Label)
 	case earlier.State == "":
 		return Job{}, false, fault.New(fault.BadInput, "job %d has already loaded label '%s', and is too old to attach to", earlier.ID, job.Label)
-	case earlier.Fingerprint != job.Fingerprint && earlier.Fingerprint != cmp.Or(job.FormerFingerprint, job.Fingerprint):
+	case !job.repeats(earlier):
 		return Job{}, false, fault.New(fault.BadInput, "label '%s' belongs to job %d, which has another source or other options", job.Label, earlier.ID)
 	}
 	job, err = FindJob(tx, earlier.ID)

@@ -129,3 +129,25 @@ func ArchiveMark(tx *kv.Tx, mark kv.Entry) {
 	jobs[name] = job
 	tx.Put(bucketKey(marks, name), jobs)
 }
+
+// LoadsWithdrawn reports whether a load of the table may have been undone, or declared lost, since a revision.
+func LoadsWithdrawn(tx *kv.Tx, table schema.TableID, since int64) bool {
+	forgotten := safePoints(tx).Of(table).Revision() > since
+	return forgotten || HistoryChanged(tx, table, since) || tx.WrittenAt(lossesKey) > since
+}
+
+// WithBytes begins the part of a Fingerprint that stands for the bytes which a client has sent.
+const WithBytes = " with bytes "
+
+// WithoutBytes returns the rest of a Fingerprint.
+func WithoutBytes(fingerprint string) string {
+	statement, _, _ := strings.Cut(fingerprint, WithBytes)
+	return statement
+}
+
+// repeats reports whether j may attach to the job that has its label. A statement that comes with no bytes
+// only asks for that job, as a client does that has lost its connection.
+func (j Job) repeats(earlier Job) bool {
+	return j.Fingerprint == earlier.Fingerprint || j.Fingerprint == WithoutBytes(earlier.Fingerprint) ||
+		j.FormerFingerprint != "" && j.FormerFingerprint == earlier.Fingerprint
+}

@@ -36,6 +36,8 @@ type Swap struct {
 	Displaced bool
 	// Dropped is set if the source has been dropped, and can still be brought back.
 	Dropped bool
+	// Unknown is set if the source can no longer be asked, or nobody knows what the copy has of it.
+	Unknown bool
 	// UndoneAt, unless 0, is when the copy gave the name back after an earlier swap. If it
 	// has been written since, it is in use as a staging table, and this is no swap.
 	UndoneAt mvcc.Timestamp
@@ -43,6 +45,10 @@ type Swap struct {
 
 // Stale is the refusal of a swap whose source has changed.
 func (s Swap) Stale() error {
+	if s.Unknown {
+		return fault.New(fault.BadInput, "cannot tell whether table %[1]s has changed since it was copied to %[2]s, as after an undo, a restore or a DROP: "+
+			"make a new copy, or SET allow_stale_copy = ON to go on with this one", s.Name.Table, s.Copy.Name)
+	}
 	if s.Dropped && !s.Displaced {
 		return fault.New(fault.BadInput, "table %[1]s has changed since it was copied to %[2]s, and was then dropped: "+
 			"bring it back with UNDROP TABLE and make a new copy, or SET allow_stale_copy = ON to go on without those changes", s.Name.Table, s.Copy.Name)
@@ -67,7 +73,8 @@ func (v *View) MissingSources(moves []Move) (ids []schema.TableID) {
 
 // Swaps returns those that the moves would make, given the MissingSources that are still kept. Only the name that
 // a table has after all of them counts. It returns none for moves that Rename will refuse.
-func (v *View) Swaps(moves []Move, dropped []*schema.Table) (swaps []Swap) {
+// It needs the history of jobs if MayMoveFormerCopy.
+func (v *View) Swaps(moves []Move, dropped []*schema.Table, jobs ...Job) (swaps []Swap) {
 	moved := map[string]*schema.Table{} // nil for a name that has been given up
 	holder := func(name Name) *schema.Table {
 		if table, found := moved[name.full()]; found {
@@ -86,7 +93,7 @@ func (v *View) Swaps(moves []Move, dropped []*schema.Table) (swaps []Swap) {
 	}
 	for _, move := range moves {
 		if table := holder(move.To); table != nil && !NameOf(table).overlaps(move.To) {
-			swaps = append(swaps, v.swapsOf(table, move.To, dropped)...)
+			swaps = slices.Concat(swaps, v.swapsOf(table, move.To, dropped), formerSwaps(table, move.To, jobs))
 		}
 	}
 	return swaps
@@ -103,6 +110,7 @@ func (v *View) swapsOf(table *schema.Table, name Name, dropped []*schema.Table) 
 		if i := slices.IndexFunc(dropped, func(t *schema.Table) bool { return t.ID == source.ID }); i >= 0 {
 			swap.Dropped, others = true, append(others, dropped[i])
 		}
+		swap.Unknown = source.InDoubt() || v.byID[source.ID] == nil && !swap.Dropped
 		since, hadName := source.Snapshot.At, source.Name == name.full()
 		if source.Replaced { // the copy is a table in its own right, unless the source has had its name back
 			swap.UndoneAt = table.Lineage.GaveUp(source.Name)

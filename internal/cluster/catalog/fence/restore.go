@@ -36,6 +36,7 @@ func StageTable(tx *kv.Tx, hold Hold, definition *schema.Table, nextID uint64) (
 		return nil, err
 	}
 	t.Database, t.Name = name.Database, name.Table
+	restoreLineage(tx, hold, t, definition)
 	tx.Put(nameKey(name), t.ID)
 	putTable(tx, t)
 	StartIDs(tx, t.ID, nextID)

@@ -57,7 +57,9 @@ func newTable(tx *kv.Tx, t *schema.Table) (*schema.Table, error) {
 		return nil, fault.New(fault.NoSpace, "the cluster has used up its table ids")
 	}
 	tx.Put(lastTableKey, last+1)
-	return FirstGeneration(t, last+1).WithShards(ShardsOfNewTable(tx)), nil
+	t = FirstGeneration(t, last+1).WithShards(ShardsOfNewTable(tx))
+	identify(t, newIdentity())
+	return t, nil
 }
 
 // ShardsOfNewTable is all that the cluster has opened.

@@ -1,0 +1,65 @@
+package fence
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"bulkhead/internal/base/compat"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
+)
+
+// identify gives a table its identity, once all members can store one.
+func identify(t *schema.Table, identity int64) {
+	if compat.Active() >= 6 {
+		t.Lineage.Identity = identity
+	}
+}
+
+// newIdentity is above all ids, and exact as a JSON number.
+func newIdentity() int64 { return 1<<52 + rand.Int64N(1<<52) }
+
+// LineageOf is empty for a table that does not exist.
+func LineageOf(tx *kv.Tx, id schema.TableID) schema.Lineage {
+	t, _ := getTable(tx, id)
+	return t.Lineage
+}
+
+// restoreLineage lets a restored table stay the one that others have copied, and a copy of its own sources.
+func restoreLineage(tx *kv.Tx, hold Hold, staged, backedUp *schema.Table) {
+	if job, _ := activeJob(tx, hold.Job); job.Kind == Restore {
+		staged.Lineage = backedUp.Lineage.Restored()
+		identify(staged, backedUp.Identity())
+	}
+}
+
+// undoLineage keeps a table from passing for a fresh copy, unless the undone load is known to have been no copy.
+func undoLineage(tx *kv.Tx, table *schema.Table, undone *PastLoad) {
+	if undone == nil {
+		return
+	}
+	if job, err := FindJob(tx, undone.Job); err != nil || strings.HasPrefix(job.Source, CopySource) {
+		table.Lineage = table.Lineage.Doubting()
+	}
+}
+
+// MayMoveFormerCopy reports whether one of the moved tables may have been filled by a release that kept no lineage.
+func (v *View) MayMoveFormerCopy(moves []Move) bool {
+	return slices.ContainsFunc(moves, func(move Move) bool {
+		table, found := v.Table(move.From.Database, move.From.Table)
+		return found && table.LastLoad != 0 && table.Lineage.Identity == 0
+	})
+}
+
+// formerSwaps is swapsOf for a copy of which only its job tells.
+func formerSwaps(table *schema.Table, name Name, jobs []Job) []Swap {
+	copied := slices.ContainsFunc(jobs, func(job Job) bool {
+		return job.State == Succeeded && job.Kind == Import && job.Table == table.FirstID() && strings.EqualFold(job.Source, CopySource+name.String())
+	})
+	recorded := slices.ContainsFunc(table.Lineage.Sources, func(s schema.Source) bool { return s.Name == name.full() })
+	if !copied || recorded || table.Lineage.GaveUp(name.full()) != 0 {
+		return nil
+	}
+	return []Swap{{Copy: table, Name: name, Unknown: true}}
+}

@@ -1,0 +1,55 @@
+package sources_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
+)
+
+// Each scenario returns a statement that would double or lose rows.
+func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Mutable: true})
+	staged := func(c *client) string {
+		load := "IMPORT INTO staging FROM '" + c.write("a.csv", "id\n1\n") + "'"
+		c.run("CREATE TABLE t (k INT AUTO_INCREMENT PRIMARY KEY, id INT)", importOf(c.url("a.csv"), ""),
+			"CREATE TABLE staging (k INT AUTO_INCREMENT PRIMARY KEY, id INT) AUTO_INCREMENT = 1000000", load)
+		return "IMPORT INTO t FROM TABLE staging"
+	}
+	for guard, scenario := range map[string]func(c *client) string{
+		"no-overlap-of-a-copy":        staged,
+		"no-record-of-generated-keys": staged,
+		"no-types-in-a-reading": func(c *client) string {
+			load := importOf(c.write("a.csv", "k\n59.91\n"), "")
+			c.run("CREATE TABLE t (k FLOAT PRIMARY KEY)", load, "ALTER TABLE t MODIFY k DOUBLE NOT NULL")
+			return load
+		},
+		"no-filter-of-a-copy": func(c *client) string {
+			url := c.write("a.csv", numbered(0, 2))
+			c.run(keyless, "CREATE TABLE whole LIKE t", "IMPORT INTO whole FROM '"+url+"'", "IMPORT INTO t FROM TABLE whole WHERE id > 0")
+			return importOf(url, "skip_loaded")
+		},
+		"no-doubt-after-an-undo": func(c *client) string {
+			c.run(notes)
+			url := c.write("a.csv", numbered(0, 2))
+			first := c.load(url, "")["job_id"]
+			c.run(importOf(url, "on_duplicate = 'skip'"), "UNDO IMPORT JOB "+first)
+			return importOf(url, "skip_loaded")
+		},
+		"no-doubt-of-an-undone-copy": func(c *client) string {
+			c.run(notes, "CREATE TABLE fresh LIKE t", "INSERT INTO t (id) VALUES (1)")
+			c.run("UNDO IMPORT JOB " + c.job("%s", copyToFresh)["job_id"])
+			return swapInFresh
+		},
+	} {
+		t.Run(guard, func(t *testing.T) {
+			c := connect(t, cluster)
+			require.EqualValues(t, 1105, c.refused(scenario(c)).Number)
+			defer cluster.Hook(guard).Release()
+			c = connect(t, cluster)
+			c.run(scenario(c))
+		})
+	}
+}

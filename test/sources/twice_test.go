@@ -1,0 +1,294 @@
+package sources_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/test/testcluster"
+)
+
+func TestOnlyAnUnchangedPrimaryKeyIsTrustedWithALoadedFile(t *testing.T) {
+	const unique, mend = "(id INT AUTO_INCREMENT PRIMARY KEY, k INT NOT NULL, UNIQUE KEY u (k))", "UPDATE t SET k = 2"
+	for name, test := range map[string]struct {
+		table, set, value string
+		between           []string
+	}{
+		"a replaced row":     {unique, "", "1", []string{"REPLACE INTO t VALUES (1, 2)"}},
+		"an index made anew": {unique, "", "1", []string{"DROP INDEX u ON t", mend, "CREATE UNIQUE INDEX u ON t (k)"}},
+		"a key from SET":     {"(id CHAR(36) PRIMARY KEY, k INT NOT NULL UNIQUE)", "SET id = UUID()", "1", []string{mend}},
+		"a default":          {"(id CHAR(36) DEFAULT (UUID()) PRIMARY KEY, k INT)", "SET id = DEFAULT", "1", nil},
+		"a finer time":       {"(k DATETIME PRIMARY KEY)", "", "2027-01-05 10:00:00.25", []string{"ALTER TABLE t MODIFY k DATETIME(3) NOT NULL"}},
+		"a wider float":      {"(k FLOAT PRIMARY KEY)", "", "59.91", []string{"ALTER TABLE t MODIFY k DOUBLE NOT NULL"}},
+		"padded text":        {"(k CHAR(8) PRIMARY KEY)", "", `"OSL  "`, []string{"ALTER TABLE t MODIFY k VARCHAR(9) NOT NULL"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := connect(t, shared.Get(t), "CREATE TABLE t "+test.table)
+			statement := fmt.Sprintf("IMPORT INTO t %s FROM '%s'", test.set, c.write("a.csv", "k\n"+test.value+"\n"))
+			c.run(statement)
+			c.run(test.between...)
+			c.refused(statement, "already loaded", "reload")
+		})
+	}
+}
+
+func TestAFileIsKnownByItsFirstBytesWhateverKeysItsTableHad(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT NOT NULL, UNIQUE KEY u (id))")
+	c.load(c.write("a.csv", "id\n1\n"), "")
+	c.run("DROP INDEX u ON t")
+	c.db.SetMaxOpenConns(1)
+	name := clientFile(t, strings.NewReader("id\n1\n")) // it is known as an object is, by an ETag
+	c.run("SEND LOCAL INFILE '" + name + "' AS 'b.csv' FOR TABLE t")
+	c.refused(importOf("local://b.csv", ""), "first bytes")
+}
+
+func TestACompactedLakeIsNotLoadedTwice(t *testing.T) {
+	c := connect(t, shared.Get(t), generatedKey)
+	type row struct {
+		ID int64 `parquet:"id"`
+	}
+	add := func(name string, rows ...row) string {
+		data := parquetOf(t, rows)
+		c.write("lake/"+name, data)
+		return fmt.Sprintf(`{"add": {"path": %q, "size": %d}}`+"\n", name, len(data))
+	}
+	c.write("lake/_delta_log/00000000000000000000.json", `{"protocol": {"minReaderVersion": 1}}
+		{"metaData": {"format": {"provider": "parquet"}, "schemaString": "{\"fields\": [{\"name\": \"id\", \"type\": \"long\"}]}"}}
+		`+add("a.parquet", row{1})+add("b.parquet", row{2}))
+	statement := importOf(c.url("lake"), "format = 'delta'")
+	c.run(statement)
+	c.write("lake/_delta_log/00000000000000000001.json", add("c.parquet", row{1}, row{2})+`{"remove": {"path": "a.parquet"}}
+		{"remove": {"path": "b.parquet"}}`)
+	c.refused(statement, "already loaded the table", "replace_where")
+	c.refused(importOf("file://"+c.name+"/lake/", "format = 'delta'"), "already loaded the table")
+}
+
+func TestANightDoesNotComeTwiceThroughAStagingTable(t *testing.T) {
+	for name, test := range map[string]struct{ key, empty, folder string }{
+		"with no ids":           {"", "TRUNCATE staging", "1"},
+		"with the stage's ids":  {"AUTO_INCREMENT PRIMARY KEY", "DELETE FROM staging", "1"},
+		"under other names too": {"", "TRUNCATE staging", "again"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := connect(t, shared.Get(t), "CREATE TABLE t (k INT AUTO_INCREMENT PRIMARY KEY, id INT)", "CREATE TABLE staging (k INT "+test.key+", id INT)")
+			for folder, id := range map[string]string{"1": "1", "2": "2", "again": "1"} {
+				c.write(folder+"/a.csv", "id\n"+id+"\n")
+				c.write(folder+"/none.csv", "id\n")
+			}
+			const publish = "IMPORT INTO t FROM TABLE staging"
+			stage := func(folder string) string { return "IMPORT INTO staging FROM '" + c.url(folder+"/*.csv") + "'" }
+			c.run(stage("1"), publish, test.empty, stage("2"), publish, test.empty, stage(test.folder)+" WITH reload")
+			c.refused(publish, "loaded one of its files", "reload")
+			c.requireCount(2)
+		})
+	}
+}
+
+func TestAClientsFileIsKnownByItsPathAndItsBytes(t *testing.T) {
+	c := connect(t, shared.Get(t), keyless)
+	load := func(name, content, options string) string {
+		c.write(name, content)
+		mysql.RegisterLocalFile(c.path(name))
+		return fmt.Sprintf("LOAD DATA LOCAL INFILE '%s' INTO TABLE t (id) WITH %s", c.path(name), options)
+	}
+	t.Run("bytes", func(t *testing.T) {
+		c.t = t
+		c.run(load("a.txt", "1\n", "label = 'n'"), load("a.txt", "1\n", "label = 'n'"))
+		c.refused(load("a.txt", "2\n", "label = 'n'"), "another source")
+	})
+	t.Run("path", func(t *testing.T) {
+		c.t = t
+		c.run(load("note=5/b.txt", "3\n", "skip_loaded"))
+		c.refused(load("note=6/b.txt", "3\n", "skip_loaded"), "under another name")
+		require.Equal(t, []string{null}, c.lines("SELECT note FROM t WHERE id = 3"))
+	})
+}
+
+func TestSkipLoadedDoesNotTrustARerunOfAnUndoneImport(t *testing.T) {
+	c := connect(t, shared.Get(t), notes)
+	url := c.write("a.csv", numbered(0, 2))
+	first := c.load(url, "on_duplicate = 'skip'")["job_id"]
+	c.load(url, "on_duplicate = 'skip'")
+	c.run("UNDO IMPORT JOB " + first)
+	for range 2 {
+		c.refused(importOf(url, "skip_loaded"), "undone", "reload")
+	}
+	c.load(url, "on_duplicate = 'skip'")
+	c.load(url, "skip_loaded")
+	c.requireCount(2)
+}
+
+func TestSkipLoadedDoesNotTrustAFilteredCopy(t *testing.T) {
+	c := connect(t, shared.Get(t), keyless, "CREATE TABLE whole LIKE t")
+	url := c.write("a.csv", numbered(0, 2))
+	c.run("IMPORT INTO whole FROM '"+url+"'", "IMPORT INTO t FROM TABLE whole WHERE id > 0")
+	c.refused(importOf(url, "skip_loaded"), "another WHERE", "mark_loaded")
+	c.run(importOf(url, "mark_loaded"), importOf(url, "skip_loaded"))
+	c.requireCount(1)
+}
+
+func TestARestoredTableRemembersWhatItHolds(t *testing.T) {
+	c := connect(t, shared.Get(t), generatedKey, "CREATE TABLE staging (id INT)", "INSERT INTO staging VALUES (9)")
+	const again = "IMPORT INTO t FROM TABLE staging"
+	url, place := c.write("a.csv", numbered(0, 2)), "'"+c.url("backups")+"'"
+	c.run(again, importOf(url, "")+" WHERE id > 5", "BACKUP DATABASE "+c.name+" TO "+place, "DROP TABLE t, staging",
+		"RESTORE TABLE "+c.name+".t FROM "+place, "RESTORE TABLE "+c.name+".staging FROM "+place)
+	c.refused(again, "already copied")
+	require.Equal(t, "2", c.load(url, "skip_loaded")["rows"])
+}
+
+func TestARenameThatCannotTellIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
+	for name, between := range map[string]func(c *client){
+		"undone": func(c *client) {
+			c.run("UNDO IMPORT JOB " + c.job("%s WITH replace_where = 'id > 0'", copyToFresh)["job_id"])
+		},
+		"restored": func(c *client) {
+			place := "'" + c.url("backups") + "'"
+			c.run("BACKUP TABLE fresh TO "+place, "DROP TABLE fresh", "RESTORE TABLE "+c.name+".fresh FROM "+place)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := connect(t, cluster, notes, "CREATE TABLE fresh LIKE t", "INSERT INTO t (id) VALUES (1)", copyToFresh, "INSERT INTO t (id) VALUES (2)")
+			between(c)
+			c.refused(swapInFresh, "cannot tell", "allow_stale_copy")
+			c.run(copyToFresh+" WITH replace_where = 'id > 0'", swapInFresh)
+			c.requireCount(2)
+		})
+	}
+}
+
+func (c *client) ended(id string) (job map[string]string) {
+	require.Eventually(c.t, func() bool {
+		job = c.job("SHOW IMPORT JOB %s", id)
+		return job["state"] != "running"
+	}, 2*time.Minute, 20*time.Millisecond)
+	return job
+}
+
+func TestAVerdictOnFilesOutlastsNoWait(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Hooks: true})
+	t.Run("for an undo", func(t *testing.T) {
+		c := connect(t, cluster, notes)
+		url := c.write("a.csv", numbered(0, 2))
+		first := c.load(url, "")["job_id"]
+		staged := cluster.Hook("before-publish")
+		undo := c.job("UNDO IMPORT JOB %s WITH detached", first)["job_id"]
+		staged.Reached()
+		second := c.load(url, "skip_loaded, detached")["job_id"]
+		require.Eventually(t, func() bool { return c.job("SHOW IMPORT JOB %s", second)["waiting_for"] == undo }, time.Minute, 20*time.Millisecond)
+		staged.Release()
+		require.Equal(t, "succeeded", c.ended(second)["state"])
+		c.requireCount(2)
+	})
+	t.Run("for a rival", func(t *testing.T) {
+		c := connect(t, cluster, notes)
+		staged := cluster.Hook("before-publish")
+		first := c.load(c.write("a.csv", numbered(0, 2)), "detached")["job_id"]
+		staged.Reached()
+		c.write("b.csv", numbered(2, 3))
+		second := c.load(c.url("*.csv"), "skip_loaded, detached")["job_id"]
+		require.Eventually(t, func() bool { return c.job("SHOW IMPORT JOB %s", second)["waiting_for"] == first }, time.Minute, 20*time.Millisecond)
+		staged.Release()
+		require.Equal(t, "1", c.ended(second)["rows"])
+		c.run("UNDO IMPORT JOB "+first, importOf(c.url("*.csv"), "skip_loaded"))
+		c.requireCount(3)
+	})
+	t.Run("for a group", func(t *testing.T) {
+		c := connect(t, cluster, notes)
+		url := c.write("a.csv", numbered(1, 2))
+		c.load(url, "")
+		defer cluster.Hook("always-group").Release()
+		queued := cluster.Hook("before-group")
+		second := c.load(url, "detached")["job_id"]
+		require.Eventually(t, func() bool {
+			logs := cluster.Log("node-1") + cluster.Log("node-2") + cluster.Log("node-3")
+			return strings.Contains(logs, "waiting for a group") || c.job("SHOW IMPORT JOB %s", second)["state"] != "running"
+		}, time.Minute, 20*time.Millisecond)
+		c.run("UPDATE t SET id = -id")
+		queued.Release()
+		require.Equal(t, "failed", c.ended(second)["state"])
+	})
+	t.Run("for another coordinator", func(t *testing.T) {
+		c := connect(t, cluster, "CREATE TABLE t (k INT AUTO_INCREMENT PRIMARY KEY, ref INT UNIQUE, id INT)", "CREATE TABLE staging (ref INT, id INT)")
+		url := c.write("a.csv", "ref,id\n,1\n")
+		c.run(importOf(url, ""), "IMPORT INTO staging FROM '"+url+"'")
+		drafted := cluster.Hook("after-draft")
+		id := c.job("IMPORT INTO t FROM TABLE staging WITH on_duplicate = 'skip', detached")["job_id"]
+		cluster.Kill(drafted.Reached())
+		drafted.Release()
+		c.db = cluster.Open(2, c.name)
+		require.Contains(t, c.ended(id)["error"], "already copied")
+	})
+}
+
+// Each night has two rows, which say where they came from whatever becomes of their keys.
+func TestNoMixOfOperationsDoublesOrOmitsANight(t *testing.T) {
+	const nights, steps = 3, 60
+	for seed, key := range []string{"", "", "%d", "%d"} { // the table's, or the file's
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(seed), 52))
+			c := connect(t, shared.Get(t), "CREATE TABLE staging (id BIGINT, code BIGINT, night INT)",
+				"CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY, code BIGINT NOT NULL UNIQUE, night INT)")
+			var urls, loadedBy [nights]string
+			var deleted [nights]bool
+			for night := range urls {
+				content := "id,code,night\n"
+				for _, n := range []int{night + 1, night + 11} {
+					content += strings.ReplaceAll(key+",%d,", "%d", fmt.Sprint(n)) + fmt.Sprintln(night)
+				}
+				urls[night] = c.write(fmt.Sprint(night, ".csv"), content)
+			}
+			for step := range steps {
+				night, place := random.IntN(nights), c.url(fmt.Sprint("backup", step))
+				loads := [][]string{
+					{importOf(urls[night], "skip_loaded")},
+					{importOf(urls[night], "")},
+					{importOf(urls[night], "on_duplicate = 'skip'")},
+					{importOf(urls[night], "on_duplicate = 'replace'")},
+					{importOf(urls[night], fmt.Sprintf("replace_where = 'night = %d'", night))},
+					{"TRUNCATE staging", "IMPORT INTO staging FROM '" + urls[night] + "'", "IMPORT INTO t FROM TABLE staging"},
+				}
+				all := slices.Concat(loads, [][]string{
+					{fmt.Sprint("DELETE FROM t WHERE night = ", night)},
+					{"UNDO IMPORT JOB 0" + loadedBy[night]},
+					{fmt.Sprint("UPDATE t SET id = id + 1000000 WHERE night = ", night)},
+					{fmt.Sprint("UPDATE t SET code = code + 100 WHERE night = ", night)},
+					{"CREATE TABLE fresh LIKE t", copyToFresh, swapInFresh, "DROP TABLE old"},
+					{"BACKUP TABLE t TO '" + place + "'", "DROP TABLE t", "RESTORE TABLE " + c.name + ".t FROM '" + place + "'"},
+					{fmt.Sprintf("ALTER TABLE t MODIFY code DECIMAL(20, %d) NOT NULL", step%5)},
+				})
+				pick := random.IntN(len(all))
+				last := len(all[pick]) - 1
+				c.run(all[pick][:last]...)
+				result, err := c.query(all[pick][last])
+				t.Log(all[pick], err)
+				deleted[night] = deleted[night] || pick == len(loads)
+				if skipsDeleted := pick == 0 && deleted[night]; err == nil && pick < len(loads) && !skipsDeleted {
+					require.Equal(t, []string{"2"}, c.lines("SELECT COUNT(*) FROM t WHERE night = %d", night))
+					if job := result.Records(null)[0]; job["rows"] != "0" {
+						loadedBy[night] = job["job_id"]
+					}
+				}
+				require.Empty(t, c.lines("SELECT night FROM t GROUP BY night HAVING COUNT(*) <> 2"))
+			}
+		})
+	}
+}
+
+func TestATableThatIsNoLongerKeptMayHaveChanged(t *testing.T) {
+	_, txns := connect(t, shared.Get(t)).asMember()
+	changed, err := txns.ChangedSince(t.Context(), 1<<30, mvcc.Snapshot{})
+	require.NoError(t, err)
+	require.True(t, changed)
+}
