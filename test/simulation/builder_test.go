@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"os"
 	"path/filepath"
@@ -41,7 +42,7 @@ func (c *coordinator) encode() (e encoded, err error) {
 		var cutter columns.Cutter
 		cutter.Add(key[codec.PrefixLen:], value)
 		rows := cutter.Cut(planned.Layout(0))
-		a.must(planned.NewBackfiller(nil).Fill(rows))
+		a.must(planned.NewBackfiller(nil).Fill(context.Background(), rows))
 		return rows
 	}
 	send := func(a *actor, rows *columns.Batch, shard int, into *[shards][]entry) *columns.Batch {
@@ -57,7 +58,7 @@ func (c *coordinator) encode() (e encoded, err error) {
 	}
 	added, err := c.correct(&e.keeps, func(a *actor, table *codec.Table, stored entry, shard int) {
 		rows, removal := cut(a, stored.key, stored.value), encode.NewRemoval(table, shard)
-		a.must(removal.Reduce(rows))
+		a.must(removal.Reduce(context.Background(), rows))
 		send(a, rows, shard, &e.deletions)
 		e.removed.Merge(removal.Report())
 	})

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -168,7 +169,7 @@ func (c *coordinator) selects(a *actor, table *codec.Table, stored entry) bool {
 	if c.plan.Removes == nil {
 		return false
 	}
-	selection, err := encode.NewSelection(table, *c.plan.Removes)
+	selection, err := encode.NewSelection(context.Background(), table, *c.plan.Removes)
 	a.must(err)
 	selected, err := selection.Has(stored.key, stored.value)
 	a.must(err)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"bulkhead/internal/base/fault"
@@ -53,7 +54,7 @@ func (c *coordinator) rivalsOn(s server, id int, load *shard.Load, spares *schem
 		return rivals, err
 	}
 	table := codec.New(c.plan.Table)
-	selection, err := encode.NewSelection(table, spares.Condition)
+	selection, err := encode.NewSelection(context.Background(), table, spares.Condition)
 	s.must(err)
 	for _, r := range c.statement.rows {
 		key, value := table.AppendRow(nil, nil, r.values())

@@ -68,7 +68,7 @@ type layer struct {
 // only when it returns nil. It returns how many rows and deletions its parts have in its range.
 func (r SliceReader) Rows(ctx context.Context, s Slice, visit func(*columns.Batch) error) (entries int64, err error) {
 	backfiller := r.Table.NewBackfiller(nil)
-	whole := func(rows *columns.Batch) error { return backfiller.Each(rows, visit) }
+	whole := func(rows *columns.Batch) error { return backfiller.Each(ctx, rows, visit) }
 	if part, only := s.Only(); only {
 		return int64(part.Rows.Count), part.Read(ctx, r.Place, r.Table.Layout(0), func(page Page) error {
 			if err := r.Read(page.Size, page.Stored); err != nil {

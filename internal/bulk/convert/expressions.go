@@ -1,6 +1,7 @@
 package convert
 
 import (
+	"context"
 	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
@@ -26,6 +27,7 @@ type expressions struct {
 	table   *schema.Table
 	session *sql.Context
 	taken   *spareSession
+	task    context.Context // or nil
 	now     time.Time
 	secret  string
 	zone    *time.Location
@@ -155,6 +157,9 @@ func (d *drawn) Eval(*sql.Context, sql.Row) (any, error) { return d.draw(), nil 
 
 // judge applies the CHECKs and replace_where to a finished row.
 func (e *expressions) judge(row []codec.Value) *BadValue {
+	if err := e.stopped(); err != nil {
+		return &BadValue{Cause: err.Error()}
+	}
 	for i := range e.checks {
 		c := &e.checks[i]
 		if c.passes != nil && c.passes(row) {

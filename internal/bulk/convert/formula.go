@@ -137,6 +137,9 @@ func (f *formula) remembered() (codec.Value, error) {
 }
 
 func (f *formula) byEngine() (v codec.Value, err error) {
+	if err := f.stopped(); err != nil {
+		return v, err
+	}
 	defer clear(f.boxed)
 	for _, position := range f.reads {
 		if f.boxed[position], err = sqltype.Load(f.wide.Columns[position].Type, f.stored[position], f.zone); err != nil {

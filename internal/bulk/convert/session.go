@@ -1,6 +1,7 @@
 package convert
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -37,6 +38,16 @@ func takeSession(settings Settings) (*spareSession, error) {
 	}
 	session, err := sqltype.NewSession(settings.TimeZone, settings.Now, settings.Connection)
 	return &spareSession{session, wanted}, err
+}
+
+// StopWith makes all costly expressions fail once ctx ends. The caller must then discard the batch, bad rows and all.
+func (c *Converter) StopWith(ctx context.Context) { c.expressions.task = ctx }
+
+func (e *expressions) stopped() error {
+	if e.task == nil {
+		return nil
+	}
+	return e.task.Err()
 }
 
 // Close may follow the Converter's last use, and makes the job's next one cheaper.

@@ -216,6 +216,9 @@ func (t *transformer) apply(vectors []codec.Vector, load loader, bad []*BadValue
 			}
 			clear(bad)
 			return false
+		} else if computedBytes-room > codec.MaxRowSize {
+			tooLong := codec.ErrRowGrowsTooLong
+			refuse(t.faultsOf(s.column, bad), 0, &BadValue{s.Name, tooLong.Error(), tooLong.Code})
 		}
 	}
 	for i := range bad {

@@ -1,6 +1,7 @@
 package encode
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -22,9 +23,9 @@ type Breach struct {
 }
 
 // NewBreach binds a constraint to the table.
-func NewBreach(table *codec.Table, constraint schema.Constraint) (*Breach, error) {
+func NewBreach(ctx context.Context, table *codec.Table, constraint schema.Constraint) (*Breach, error) {
 	t, where := table.Schema, constraint.BrokenBy
-	selection, err := NewSelection(table, where)
+	selection, err := NewSelection(ctx, table, where)
 	if err != nil || constraint.NotNull {
 		return &Breach{Selection: selection}, err
 	}
@@ -49,12 +50,12 @@ func NewBreach(table *codec.Table, constraint schema.Constraint) (*Breach, error
 
 // Find calls found with the rows of a batch that break the constraint, if any do.
 func (b *Breach) Find(rows *columns.Batch, found func(broken *columns.Batch) error) error {
-	return b.backfiller.Each(rows, func(part *columns.Batch) error {
+	return b.backfiller.Each(b.ctx, rows, func(part *columns.Batch) error {
 		if b.isSurelySound(part) {
 			return nil
 		}
 		if err := b.narrow(part); err != nil {
-			return failsOnRow(err)
+			return err
 		} else if part.Len > 0 {
 			return found(part)
 		}

@@ -30,7 +30,7 @@ func TestShortcutsHideNoRowThatBreaksACheck(t *testing.T) {
 		require.NoError(t, err)
 		during, _ := change.Building(old.WithShards(1), final)
 		table, constraint := codec.New(during.AsConstrained()), during.Unproven.Constraints[0]
-		breach, err := NewBreach(table, constraint)
+		breach, err := NewBreach(t.Context(), table, constraint)
 		require.NoError(t, err)
 		for _, n := range numbers {
 			for _, s := range texts {

@@ -1,6 +1,7 @@
 package encode
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 
@@ -17,10 +18,10 @@ import (
 type Scan func(visit func(*columns.Batch) error) error
 
 // Copy is Read for a task of FROM TABLE. A place's line is the number of its row in the scan.
-func Copy(scan Scan, from plan.CopyRows, recipe *plan.Recipe, table *codec.Table, a plan.Assignment, visit func(Rows) error) (plan.Result, error) {
+func Copy(ctx context.Context, scan Scan, from plan.CopyRows, recipe *plan.Recipe, table *codec.Table, a plan.Assignment, visit func(Rows) error) (plan.Result, error) {
 	c := &copying{from: from, source: codec.New(from.Table), derivedID: -1}
 	var err error
-	c.rows, err = newRows(recipe, table, a, func(rows Rows) error {
+	c.rows, err = newRows(ctx, recipe, table, a, func(rows Rows) error {
 		rows.SourceKey = c.sourceKey
 		return visit(rows)
 	})
@@ -34,7 +35,7 @@ func Copy(scan Scan, from plan.CopyRows, recipe *plan.Recipe, table *codec.Table
 	}
 	if from.Backfills() {
 		c.converter.DrawByKey(c.keyOf)
-		if c.selection, err = NewSelection(c.source, *from.Where); err != nil {
+		if c.selection, err = NewSelection(ctx, c.source, *from.Where); err != nil {
 			return plan.Result{}, err
 		}
 	} else if from.Rewrites != nil {
@@ -103,7 +104,7 @@ func (c *copying) addPart(from int, lines []int64) error {
 	if c.selection != nil {
 		c.batch.Slice(&c.part, from, from+len(lines))
 		if err := c.selection.findOthers(&c.part); err != nil {
-			return failsOnRow(err)
+			return err
 		}
 		unpicked = c.selection.others
 		c.result.Corrected.Picked += int64(len(lines) - len(unpicked))

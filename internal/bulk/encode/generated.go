@@ -11,7 +11,7 @@ func (r *rows) generate(bad []*convert.BadValue) (fits bool) {
 		return true
 	}
 	r.awaitMigration = r.awaitMigration[:0]
-	isGood := func(row int) bool { return bad[row] == nil }
+	isGood := func(row int) bool { return bad[row] == nil && r.ctx.Err() == nil }
 	fits = r.generator.FillVectors(r.vectors, len(bad), isGood, func(row int, failure *codec.GenerateError) {
 		if failure.Pending {
 			r.awaitMigration = append(r.awaitMigration, row)

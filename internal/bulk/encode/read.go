@@ -49,7 +49,7 @@ const mostUnreported = 8 * columns.BatchLen
 // A fault in the input is part of the result, since a wrong guess of where a piece starts may be its cause.
 // So is a task's need for generated ids: until it has its block of them, its rows are only counted.
 func Read(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, table *codec.Table, a plan.Assignment, visit func(Rows) error) (plan.Result, error) {
-	r, err := newRows(recipe, table, a, visit)
+	r, err := newRows(ctx, recipe, table, a, visit)
 	if err != nil {
 		return plan.Result{}, err
 	}
@@ -87,6 +87,7 @@ func rowTest(recipe *plan.Recipe) func([]format.Field) bool {
 
 // rows is the format.Sink that turns a task's fields into batches of rows.
 type rows struct {
+	ctx        context.Context
 	recipe     *plan.Recipe
 	table      *codec.Table
 	assignment plan.Assignment
@@ -111,13 +112,14 @@ type rows struct {
 	result   plan.Result
 }
 
-func newRows(recipe *plan.Recipe, table *codec.Table, a plan.Assignment, visit func(Rows) error) (*rows, error) {
+func newRows(ctx context.Context, recipe *plan.Recipe, table *codec.Table, a plan.Assignment, visit func(Rows) error) (*rows, error) {
 	converter, err := recipe.Converter()
 	if err != nil {
 		return nil, err
 	}
+	converter.StopWith(ctx)
 	r := &rows{
-		recipe: recipe, table: table, assignment: a, converter: converter, visit: visit, builder: table.NewRowBuilder(),
+		ctx: ctx, recipe: recipe, table: table, assignment: a, converter: converter, visit: visit, builder: table.NewRowBuilder(),
 		rowID: -1, auto: -1, piece: -1, vectors: make([]codec.Vector, len(recipe.Table.Columns)),
 		generator: table.NewGenerator(),
 	}
@@ -175,6 +177,9 @@ func (r *rows) add(lines []int64, fill filler) error {
 
 // addFilled takes the rows that are in the vectors.
 func (r *rows) addFilled(lines []int64) error {
+	if err := r.ctx.Err(); err != nil { // the rows may be unfinished
+		return err
+	}
 	bad := r.bad[:len(lines)]
 	if err := r.judge(bad); err != nil {
 		return err

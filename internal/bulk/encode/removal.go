@@ -1,6 +1,7 @@
 package encode
 
 import (
+	"context"
 	"slices"
 
 	"bulkhead/internal/base/fault"
@@ -14,6 +15,7 @@ import (
 
 // Selection finds the stored rows that meet a condition. It belongs to one goroutine.
 type Selection struct {
+	ctx        context.Context
 	table      *codec.Table
 	matcher    *sqltype.Matcher
 	reads      []bool // by column
@@ -23,14 +25,14 @@ type Selection struct {
 	others     []int
 }
 
-// NewSelection binds a condition to the table.
-func NewSelection(table *codec.Table, where schema.Condition) (*Selection, error) {
+// NewSelection binds a condition to the table. It stops between any two rows once ctx ends, since a condition can be costly.
+func NewSelection(ctx context.Context, table *codec.Table, where schema.Condition) (*Selection, error) {
 	matcher, err := sqltype.NewMatcher(table.Schema, where)
 	if err != nil {
 		return nil, err
 	}
 	width := len(table.Schema.Columns)
-	s := &Selection{table: table, matcher: matcher, reads: make([]bool, width), reader: table.NewRowReader(matcher.Columns()), row: make([]codec.Value, width)}
+	s := &Selection{ctx: ctx, table: table, matcher: matcher, reads: make([]bool, width), reader: table.NewRowReader(matcher.Columns()), row: make([]codec.Value, width)}
 	for _, position := range matcher.Columns() {
 		s.reads[position] = true
 	}
@@ -70,10 +72,10 @@ func (s *Selection) Constraints() []columns.Constraint {
 
 // Each visits the rows of a batch that meet the condition, in parts, and tells how many were judged for each.
 func (s *Selection) Each(rows *columns.Batch, visit func(matches *columns.Batch, judged int) error) error {
-	return s.backfiller.Each(rows, func(part *columns.Batch) error {
+	return s.backfiller.Each(s.ctx, rows, func(part *columns.Batch) error {
 		judged := part.Len
 		if err := s.narrow(part); err != nil {
-			return failsOnRow(err)
+			return err
 		}
 		return visit(part, judged)
 	})
@@ -88,8 +90,10 @@ func failsOnRow(cause error) error {
 func (s *Selection) findOthers(rows *columns.Batch) error {
 	s.others = s.others[:0]
 	for i := range rows.Len {
-		if matches, err := s.matcher.Matches(s.reader.Read(rows, i)); err != nil {
+		if err := s.ctx.Err(); err != nil {
 			return err
+		} else if matches, err := s.matcher.Matches(s.reader.Read(rows, i)); err != nil {
+			return failsOnRow(err)
 		} else if !matches {
 			s.others = append(s.others, i)
 		}
@@ -111,7 +115,9 @@ func (s *Selection) narrow(rows *columns.Batch) error {
 
 // Has reports whether one stored row meets the condition.
 func (s *Selection) Has(key, payload []byte) (bool, error) {
-	if err := s.table.DecodeRow(s.row, key, payload, s.reads); err != nil {
+	if err := s.ctx.Err(); err != nil {
+		return false, err
+	} else if err := s.table.DecodeRow(s.row, key, payload, s.reads); err != nil {
 		return false, err
 	}
 	matches, err := s.matcher.Matches(s.row)
@@ -151,8 +157,8 @@ func NewRemoval(table *codec.Table, shard int) *Removal {
 func (r *Removal) Columns() []bool { return r.tally.Columns() }
 
 // Reduce changes a batch of stored rows into their deletions.
-func (r *Removal) Reduce(rows *columns.Batch) error {
-	if err := r.backfiller.Fill(rows); err != nil {
+func (r *Removal) Reduce(ctx context.Context, rows *columns.Batch) error {
+	if err := r.backfiller.Fill(ctx, rows); err != nil {
 		return err
 	}
 	if err := r.tally.Want(rows); err != nil {

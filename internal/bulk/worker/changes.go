@@ -20,7 +20,7 @@ func (t *task) applyChanges(ctx context.Context) (plan.Result, error) {
 	removed := t.takePartitioner()
 	defer t.putPartitioner(removed)
 	result, err := t.readChanges(ctx, t.req.Assignment, t.adding(ctx), func(rows *columns.Batch) error {
-		if err := cmp.Or(t.pace(ctx, columns.Size(rows.Columns)), yield.Pause(ctx), removal.Reduce(rows)); err != nil {
+		if err := cmp.Or(t.pace(ctx, columns.Size(rows.Columns)), yield.Pause(ctx), removal.Reduce(ctx, rows)); err != nil {
 			return err
 		}
 		return removed.Add(rows, encode.AnyShard, deletions)

@@ -20,7 +20,7 @@ func (c *checker) countViolations() error {
 			continue
 		}
 		name := ViolationName(constraint)
-		breaking, err := encode.NewSelection(free, constraint.BrokenBy)
+		breaking, err := encode.NewSelection(c.ctx, free, constraint.BrokenBy)
 		if err != nil {
 			c.Unjudged = append(c.Unjudged, name)
 			continue
@@ -35,7 +35,7 @@ func (c *checker) countViolations() error {
 			if failure != nil && !slices.Contains(c.Unjudged, name) {
 				c.Unjudged = append(c.Unjudged, name)
 			}
-			return nil
+			return c.ctx.Err()
 		})
 		if err != nil {
 			return err

@@ -81,13 +81,13 @@ func (t *task) correct(ctx context.Context, rest func(*corrector) error) (_ plan
 	c.remove = func(rows *columns.Batch) error {
 		if rows.Len == 0 {
 			return nil
-		} else if err := c.removal.Reduce(rows); err != nil {
+		} else if err := c.removal.Reduce(ctx, rows); err != nil {
 			return err
 		}
 		return removed.Add(rows, shard, deletions)
 	}
 	if where := req.Recipe.Removes; where != nil {
-		if c.selection, err = encode.NewSelection(c.table, *where); err == nil {
+		if c.selection, err = encode.NewSelection(ctx, c.table, *where); err == nil {
 			err = c.removeSelected(ctx)
 		}
 	}
@@ -340,7 +340,7 @@ func (c *corrector) addDraft(ctx context.Context, file shard.DraftFile, narrow f
 // sample counts the rows of one shard that meet a condition, until it has enough.
 func (w *Worker) sample(ctx context.Context, req SampleRequest) (enough bool, err error) {
 	table := codec.New(req.Table)
-	selection, err := encode.NewSelection(table, req.Where)
+	selection, err := encode.NewSelection(ctx, table, req.Where)
 	if err != nil {
 		return false, err
 	}

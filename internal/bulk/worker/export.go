@@ -57,7 +57,7 @@ func (s *session) scanExported(ctx context.Context, req ExportRequest, visit fun
 	if req.Spec.Where == nil {
 		return s.scanRows(ctx, s.planned, req.At, req.Shard, plan.KeyRange{}, nil, visit)
 	}
-	selection, err := encode.NewSelection(s.planned, *req.Spec.Where)
+	selection, err := encode.NewSelection(ctx, s.planned, *req.Spec.Where)
 	if err != nil {
 		return err
 	}

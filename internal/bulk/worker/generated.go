@@ -50,6 +50,6 @@ func (c *checker) scanGenerated(positions []int, proves bool, visit func(*column
 	scan, backfiller := c.whole(schema.PrimaryID), c.table.NewBackfiller(want)
 	scan.Fields, scan.Denied, backfiller.Proves = c.table.Fields(0, want), nil, proves
 	return c.store.ScanBatches(c.ctx, scan, c.table.Layout(0), func(rows *columns.Batch) error {
-		return backfiller.Each(rows, visit)
+		return backfiller.Each(c.ctx, rows, visit)
 	})
 }

@@ -63,7 +63,7 @@ func (w *Worker) survey(ctx context.Context, req SurveyRequest) (found Surveyed,
 	var sampled, read, packed uint64
 	backfiller := table.NewBackfiller(indexed)
 	err = w.Store.ScanBatches(ctx, scan, table.Layout(0), func(rows *columns.Batch) error {
-		return backfiller.Each(rows, func(rows *columns.Batch) error {
+		return backfiller.Each(ctx, rows, func(rows *columns.Batch) error {
 			for _, index := range indexes {
 				packed += packedSize(table.Layout(index), table.NewDeriver(index).Derive(rows))
 			}

@@ -30,7 +30,7 @@ func (s *session) readTask(ctx context.Context, a plan.Assignment, visit func(en
 		return s.readChanges(ctx, a, visit, func(*columns.Batch) error { return nil })
 	case plan.CopyRows:
 		scan := func(visit func(*columns.Batch) error) error { return s.scanSource(ctx, kind, a.ID, visit) }
-		return encode.Copy(scan, kind, s.recipe, s.planned, a, visit)
+		return encode.Copy(ctx, scan, kind, s.recipe, s.planned, a, visit)
 	default:
 		return plan.Result{}, fault.New(fault.Internal, "a task of the kind %T reads no rows", kind)
 	}
@@ -72,7 +72,7 @@ func (r rowScan) each(ctx context.Context, from *store.Store, visit func(*column
 	backfiller.Proves = r.proves
 	var scanned int64
 	err := from.ScanBatches(ctx, r.LocalScan, r.table.Layout(0), func(rows *columns.Batch) error {
-		return backfiller.Each(rows, func(rows *columns.Batch) error {
+		return backfiller.Each(ctx, rows, func(rows *columns.Batch) error {
 			scanned += int64(rows.Len)
 			return visit(rows)
 		})

@@ -70,7 +70,7 @@ func (t *task) removeCopied(ctx context.Context) (result plan.Result, err error)
 	}
 	removal, deletions := encode.NewRemoval(t.planned, encode.AnyShard), laterStreams{t.out, len(t.shuffled)}
 	remove := func(copies *columns.Batch) error {
-		if err := removal.Reduce(copies); err != nil {
+		if err := removal.Reduce(ctx, copies); err != nil {
 			return err
 		}
 		return t.partitioner.Add(copies, encode.AnyShard, deletions)
@@ -84,7 +84,7 @@ func (t *task) removeCopied(ctx context.Context) (result plan.Result, err error)
 		}))
 	} else {
 		scan := func(visit func(*columns.Batch) error) error { return superseded(source.NewBatcher(visit)) }
-		result, err = encode.Copy(scan, from, t.recipe, t.planned, t.req.Assignment, func(rows encode.Rows) error {
+		result, err = encode.Copy(ctx, scan, from, t.recipe, t.planned, t.req.Assignment, func(rows encode.Rows) error {
 			return remove(rows.Batch)
 		})
 	}

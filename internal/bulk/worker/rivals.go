@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -32,7 +33,7 @@ func (s *session) meetsCondition(ctx context.Context, shard int, load *store.Loa
 	if err != nil {
 		return false, err
 	}
-	selection, err := encode.NewSelection(table, where)
+	selection, err := encode.NewSelection(ctx, table, where)
 	if err != nil {
 		return false, err
 	}
@@ -40,7 +41,7 @@ func (s *session) meetsCondition(ctx context.Context, shard int, load *store.Loa
 	errMeets, rows := errors.New("a row meets the condition"), 0
 	judge := func(key, payload []byte) error {
 		if meets, err := selection.Has(key, payload); meets || err != nil {
-			return errMeets
+			return cmp.Or(ctx.Err(), errMeets)
 		}
 		if rows++; rows%rowsBetweenPauses == 0 {
 			return yield.Pause(ctx)

@@ -21,7 +21,7 @@ func (s *session) scanSource(ctx context.Context, from plan.CopyRows, shard int,
 	if from.Where == nil {
 		return s.scanRows(ctx, table, from.At, shard, plan.KeyRange{}, needed, visit)
 	}
-	selection, err := encode.NewSelection(table, *from.Where)
+	selection, err := encode.NewSelection(ctx, table, *from.Where)
 	if err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func (s *session) scanSource(ctx context.Context, from plan.CopyRows, shard int,
 			if judged += int64(of); matches.Len == 0 {
 				return nil
 			}
-			return backfiller.Each(matches, visit)
+			return backfiller.Each(ctx, matches, visit)
 		})
 	})
 	if err != nil {

@@ -26,7 +26,7 @@ func (c *checker) prove() error {
 	}
 	table := codec.New(t.AsConstrained())
 	for _, constraint := range t.Unproven.Constraints {
-		breaking, err := encode.NewBreach(table, constraint)
+		breaking, err := encode.NewBreach(c.ctx, table, constraint)
 		if err != nil {
 			return err
 		}
@@ -69,13 +69,14 @@ func (b *builder) keepToUnproven(ctx context.Context, claimed *schema.Table) err
 	}
 	table := codec.New(claimed.AsConstrained())
 	for _, constraint := range claimed.Unproven.Constraints {
-		breaking, err := encode.NewBreach(table, constraint)
+		breaking, err := encode.NewBreach(ctx, table, constraint)
 		if err != nil {
 			return err
 		}
 		judge := func(rows *columns.Batch) error {
 			if breaking.Find(rows, func(*columns.Batch) error { return errEnough }) != nil {
-				return fault.New(fault.SchemaChanged, "a row breaks the %s, which is being added", constraint).WithCode(verify.CodeUnproven)
+				broken := fault.New(fault.SchemaChanged, "a row breaks the %s, which is being added", constraint).WithCode(verify.CodeUnproven)
+				return cmp.Or[error](ctx.Err(), broken)
 			}
 			return yield.Pause(ctx)
 		}

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"context"
 	"slices"
 
 	"bulkhead/internal/base/fault"
@@ -27,7 +28,7 @@ func (c *Table) NewBackfiller(want []bool) *Backfiller {
 }
 
 // Each completes a batch in parts, since it was cut by its stored size, and each row gets a copy of defaults that may be long.
-func (b *Backfiller) Each(rows *columns.Batch, visit func(*columns.Batch) error) error {
+func (b *Backfiller) Each(ctx context.Context, rows *columns.Batch, visit func(*columns.Batch) error) error {
 	const partBytes = 256 << 10
 	added := 0
 	for k := range b.table.stored {
@@ -38,7 +39,7 @@ func (b *Backfiller) Each(rows *columns.Batch, visit func(*columns.Batch) error)
 	step := max(partBytes/max(added, 1), 1)
 	for from := 0; from < rows.Len; from += step {
 		rows.Slice(&b.part, from, min(from+step, rows.Len))
-		if err := b.Fill(&b.part); err != nil {
+		if err := b.Fill(ctx, &b.part); err != nil {
 			return err
 		}
 		if err := visit(&b.part); err != nil {
@@ -53,13 +54,16 @@ func (b *Backfiller) lacks(rows *columns.Batch, stored int) bool {
 }
 
 // Fill completes a whole batch, until the next call. It is for short columns, such as an index has.
-func (b *Backfiller) Fill(rows *columns.Batch) error {
+func (b *Backfiller) Fill(ctx context.Context, rows *columns.Batch) error {
+	if b.generator != nil {
+		b.generator.begin(rows.Len)
+	}
 	for _, generated := range []bool{false, true} { // one statement may add a generated column before one that it reads
 		for k := range b.table.stored {
 			if b.table.stored[k].generated != generated || !b.lacks(rows, k) {
 				continue
 			}
-			if err := b.fill(rows, k); err != nil {
+			if err := b.fill(ctx, rows, k); err != nil {
 				return err
 			}
 		}
@@ -67,7 +71,7 @@ func (b *Backfiller) Fill(rows *columns.Batch) error {
 	return nil
 }
 
-func (b *Backfiller) fill(rows *columns.Batch, stored int) error {
+func (b *Backfiller) fill(ctx context.Context, rows *columns.Batch, stored int) error {
 	f, c, made := &b.table.stored[stored], &rows.Payload()[stored], &b.made[stored]
 	if f.generated {
 		b.generator.read(rows, f)
@@ -77,6 +81,8 @@ func (b *Backfiller) fill(rows *columns.Batch, stored int) error {
 		text := c.AppendField(made.Text, i)
 		switch {
 		case len(text) > len(made.Text):
+		case f.generated && ctx.Err() != nil:
+			return ctx.Err()
 		case f.generated:
 			if failure := b.generator.evaluate(f.position, i); failure != nil && (b.Proves || !failure.Pending) {
 				return b.inRow(failure, rows, i)

@@ -1,6 +1,8 @@
 package codec
 
 import (
+	"context"
+
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/columns"
 )
@@ -22,7 +24,7 @@ func (c *Table) NewBatcher(visit func(*columns.Batch) error) *Batcher {
 		if len(rows.Columns) != len(b.layout.Key)+len(b.layout.Payload) {
 			return fault.New(fault.Corrupt, "table %s: some rows have fields that it lacks", c.Schema.Name)
 		}
-		return backfiller.Each(rows, visit)
+		return backfiller.Each(context.Background(), rows, visit)
 	}
 	return b
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dustin/go-humanize"
+
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
@@ -34,6 +36,9 @@ type GenerateError struct {
 // ErrNull is the Cause if the expression of a NOT NULL column gives NULL.
 var ErrNull = errors.New("it is NULL, and the column is NOT NULL")
 
+// ErrRowGrowsTooLong stops the making of a row's values, of which each may be long.
+var ErrRowGrowsTooLong = fault.New(fault.BadInput, "the row grows past the limit of %s", humanize.IBytes(MaxRowSize)).WithCode(1118)
+
 func (e *GenerateError) Error() string {
 	if e.Column.IsKeyExpression() {
 		return fmt.Sprintf("the indexed expression %s fails: %v", e.Column.Name, e.Cause)
@@ -49,6 +54,8 @@ type Generator struct {
 	inputs   []*Vector
 	own      []Vector
 	value    Value
+	// lengths has the bytes that have been made for each row of the batch.
+	lengths []int
 	// Scratch space.
 	made, stored []byte
 }
@@ -61,6 +68,9 @@ func (c *Table) NewGenerator() *Generator {
 	n := len(c.fields)
 	return &Generator{table: c, formulas: make([]Formula, n), inputs: make([]*Vector, n), own: make([]Vector, n)}
 }
+
+// begin comes before the values of a batch of rows.
+func (g *Generator) begin(rows int) { clear(columns.Resize(&g.lengths, rows)) }
 
 // evaluate leaves a column's value in g.value, which is NULL after a failure.
 func (g *Generator) evaluate(position, row int) *GenerateError {
@@ -75,11 +85,15 @@ func (g *Generator) evaluate(position, row int) *GenerateError {
 	if err == nil && g.value.Null && !t.Columns[position].Nullable {
 		err = ErrNull
 	}
-	if err == nil {
-		return nil
+	if err != nil {
+		g.value = Value{Null: true}
+		return &GenerateError{t.Columns[position], t.Pending(position), err}
 	}
-	g.value = Value{Null: true}
-	return &GenerateError{t.Columns[position], t.Pending(position), err}
+	if g.lengths[row] += len(g.value.Bytes); g.lengths[row] > MaxRowSize {
+		g.value = Value{Null: true}
+		return &GenerateError{Column: t.Columns[position], Cause: ErrRowGrowsTooLong}
+	}
+	return nil
 }
 
 // generatedBytes bounds what is made of a batch of several rows. A short column can give a value of many megabytes.
@@ -96,6 +110,7 @@ func (g *Generator) FillVectors(vectors []Vector, n int, wanted func(row int) bo
 			g.own[position].Fill(fixed)
 		}
 	}
+	g.begin(n)
 	size := 0
 	for _, position := range g.table.generated {
 		vectors[position].Reset(n)
@@ -118,43 +133,72 @@ func (g *Generator) FillVectors(vectors []Vector, n int, wanted func(row int) bo
 
 // Generate sets all generated columns of a row.
 func (c *Table) Generate(row []Value) *GenerateError {
+	if len(c.generated) == 0 {
+		return nil
+	}
+	g := c.takeGenerator()
+	defer c.generators.Put(g)
 	for _, position := range c.generated {
-		if failure := c.generate(&row[position], position, row); failure != nil {
+		if failure := g.generate(position, row); failure != nil {
 			return failure
 		}
 	}
 	return nil
 }
 
-func (c *Table) generate(v *Value, position int, row []Value) *GenerateError {
+// takeGenerator returns one for a single row.
+func (c *Table) takeGenerator() *Generator {
 	g, _ := c.generators.Get().(*Generator)
 	if g == nil {
 		g = c.NewGenerator()
 	}
-	defer c.generators.Put(g)
-	for _, source := range c.fields[position].reads {
+	g.begin(1)
+	return g
+}
+
+func (g *Generator) generate(position int, row []Value) *GenerateError {
+	for _, source := range g.table.fields[position].reads {
 		g.inputs[source] = &g.own[source]
 		g.own[source].Reset(1)
-		g.own[source].Set(0, c.fields[source].of(row))
+		g.own[source].Set(0, g.table.fields[source].of(row))
 	}
 	failure := g.evaluate(position, 0)
-	*v = g.value
-	v.Bytes = bytes.Clone(v.Bytes)
+	row[position] = g.value
+	row[position].Bytes = bytes.Clone(g.value.Bytes)
 	return failure
 }
 
-// generateAbsent works out a column for a stored row that is older than it. A pending column that fails is NULL:
-// its migration will find the row, unless a writer mends it first.
-func (c *Table) generateAbsent(v *Value, f *field, key, value []byte) error {
-	row, want := make([]Value, len(c.fields)), make([]bool, len(c.fields))
-	for _, source := range f.reads {
-		want[source] = true
+// decodeOlder is DecodeRow for a row that holds only the first of the stored columns, and lacks a generated one.
+// A pending column that fails is NULL: its migration will find the row, unless a writer mends it first.
+func (c *Table) decodeOlder(row []Value, key, value []byte, want []bool, held int) error {
+	needed, lacked := c.withSources(want), make([]bool, len(c.fields))
+	if want == nil {
+		needed = slices.Repeat([]bool{true}, len(c.fields))
 	}
-	if err := c.DecodeRow(row, key, value, want); err != nil {
+	absent := c.stored[held:]
+	for i := range absent {
+		if position := absent[i].position; absent[i].generated {
+			lacked[position], needed[position] = needed[position], false
+		}
+	}
+	all := make([]Value, len(c.fields))
+	if err := c.DecodeRow(all, key, value, needed); err != nil {
 		return err
 	}
-	if failure := c.generate(v, f.position, row); failure != nil && !failure.Pending {
-		return fault.AboutStored(fault.New(fault.BadInput, "in a stored row %w", failure))
+	g := c.takeGenerator()
+	defer c.generators.Put(g)
+	for _, position := range c.generated {
+		if !lacked[position] {
+			continue
+		}
+		if failure := g.generate(position, all); failure != nil && !failure.Pending {
+			return fault.AboutStored(fault.New(fault.BadInput, "in a stored row %w", failure))
+		}
+	}
+	for i := range absent {
+		if position := absent[i].position; want == nil || want[position] {
+			row[position] = all[position]
+		}
 	}
 	return nil
 }
@@ -184,6 +228,7 @@ func (g *Generator) read(rows *columns.Batch, f *field) {
 // Check works out the generated columns of some rows again, and calls wrong for each row that stores another value.
 // The rows must not lack any of those columns or of their sources. Failure is nil if the expression has a value.
 func (g *Generator) Check(rows *columns.Batch, wrong func(row, position int, failure *GenerateError) error) error {
+	g.begin(rows.Len)
 	for _, position := range g.table.generated {
 		f := &g.table.fields[position]
 		g.read(rows, f)

@@ -184,10 +184,7 @@ func (c *Table) DecodeRow(row []Value, key, value []byte, want []bool) error {
 			}
 			encoded, value = value[:n], value[n:]
 		} else if f.generated && (want == nil || want[f.position]) {
-			if err := c.generateAbsent(&row[f.position], f, key, whole); err != nil {
-				return err
-			}
-			continue
+			return c.decodeOlder(row, key, whole, want, i)
 		}
 		if want == nil || want[f.position] {
 			f.readValue(&row[f.position], encoded)

@@ -112,10 +112,12 @@ func errColumnLikeInput(name string) error {
 	return fault.NotSupported("a column named %s beside the fields of an import", name)
 }
 
+var errLongClauses = fault.NotSupported("an import's SET and WHERE of more than %s", humanize.IBytes(maxCondition))
+
 // parseClauses has the parser read SET and WHERE as those of an UPDATE.
 func (a *Admin) parseClauses(ctx *sql.Context, r importRequest) (*ast.Update, error) {
 	if len(r.set)+len(r.where) > maxCondition {
-		return nil, fault.NotSupported("an import's SET and WHERE of more than %s", humanize.IBytes(maxCondition))
+		return nil, errLongClauses
 	}
 	text := "UPDATE t SET " + cmp.Or(r.set, "c = 0")
 	if r.where != "" {
@@ -144,7 +146,9 @@ type speller struct {
 	// session, if set, has a variable for each @name that is not listed.
 	session *sql.Context
 	listed  []string
-	err     error
+	// variableBytes counts each mention, since each copies the value.
+	variableBytes int
+	err           error
 }
 
 func (s *speller) isSessionVariable(n *ast.ColName) bool {
@@ -174,9 +178,7 @@ func (s *speller) spellNode(e *convert.Expression, out *ast.TrackedBuffer, node 
 	switch n := node.(type) {
 	case *ast.ColName:
 		if s.isSessionVariable(n) {
-			out.WriteByte('(')
-			defer out.WriteByte(')')
-			return true, showVariable(s.session, out, n)
+			return true, s.spellVariable(out, n)
 		}
 		name, err := s.spellName(out, n)
 		e.Reads = append(e.Reads, name)
@@ -199,6 +201,20 @@ func (s *speller) spellNode(e *convert.Expression, out *ast.TrackedBuffer, node 
 		}
 	}
 	return false, statement.RefuseInJob(node)
+}
+
+func (s *speller) spellVariable(out *ast.TrackedBuffer, n *ast.ColName) error {
+	if s.err != nil {
+		return nil
+	}
+	before := out.Len()
+	out.WriteByte('(')
+	err := showVariable(s.session, out, n)
+	out.WriteByte(')')
+	if s.variableBytes += out.Len() - before; s.variableBytes > maxCondition {
+		return errLongClauses
+	}
+	return err
 }
 
 func (s *speller) spellName(out *ast.TrackedBuffer, n *ast.ColName) (string, error) {

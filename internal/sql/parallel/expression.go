@@ -18,6 +18,8 @@ type evaluator struct {
 	kernel *kernel.Kernel // or nil
 	reads  []int
 	row    sql.Row
+	// longest is the most text that it has made of a batch.
+	longest int
 }
 
 func (w *worker) newEvaluator(e pushdown.Expr) (*evaluator, error) {
@@ -103,7 +105,10 @@ func (e *evaluator) fill(v *vector, t *schema.Type, n int) error {
 			}
 			pushValue(v, value)
 		}
-		if len(v.Text) > longestComputed {
+		if grown := len(v.Text) - e.longest; grown > 0 {
+			e.longest, e.computedText = len(v.Text), e.computedText+grown
+		}
+		if e.longest > longestComputed || e.computedText > e.service.mostText() {
 			return errLongRows
 		}
 	}

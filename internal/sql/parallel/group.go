@@ -101,9 +101,15 @@ func (g *grouper) add(n int) error {
 }
 
 func (g *grouper) accumulate(ids []int32, groups int) error {
+	text := 0
 	for _, a := range g.accumulators {
 		if err := a.add(ids, groups); err != nil {
 			return err
+		}
+		if best, ok := a.(*extremes); ok {
+			if text += best.text; text > g.room.most+g.service.mostText() {
+				return errLongRows
+			}
 		}
 	}
 	return nil

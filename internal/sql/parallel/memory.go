@@ -65,3 +65,6 @@ func (w *worker) newRoom(most int) *room {
 
 // buffer is how much a worker may have for each of its buffers.
 func (s *Service) buffer() int { return s.memory / workerShare / s.workers }
+
+// mostText bounds what a worker cannot send to disk: its expressions' values for one batch, or those of a few groups.
+func (s *Service) mostText() int { return max(s.buffer(), 4*longestComputed) }

@@ -63,7 +63,7 @@ func (s *scanner) readRows(local store.LocalScan) error {
 			text += len(rows.Columns[i].Text)
 		}
 		defer memory.TakeTurn(visitCopies * text)()
-		return backfiller.Each(rows, s.unpack)
+		return backfiller.Each(s.ctx, rows, s.unpack)
 	})
 }
 

@@ -170,6 +170,8 @@ type worker struct {
 	afterUnit, atEnd       []func() error
 	cleanups               []func()
 	read, spilled, doubles int64
+	// computedText is that of all its expressions for one batch.
+	computedText int
 }
 
 func (w *worker) typeOf(slot int) *schema.Type { return &w.task.Frame.Columns[slot].Type }

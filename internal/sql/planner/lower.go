@@ -28,6 +28,7 @@ type lowering struct {
 	plan  parallel.Query
 	// scans are the plan's.
 	scans []*parallel.Scan
+	room  pushdown.Room
 }
 
 var errStaysHere = fault.New(fault.Unsupported, "the nodes cannot run this query")
@@ -338,7 +339,7 @@ func (l *lowering) varying(e sql.Expression) []int {
 // expr describes an expression over a node's rows. It joins to the node the subqueries that depend on those.
 func (l *lowering) expr(node *parallel.Node, e sql.Expression) pushdown.Expr {
 	fills := (*node).Fills()
-	described, ok := pushdown.Describe(l.ctx, l.plan.Frame, e, func(part sql.Expression) (pushdown.Expr, bool) {
+	described, ok := l.room.Describe(l.ctx, l.plan.Frame, e, func(part sql.Expression) (pushdown.Expr, bool) {
 		if len(l.varying(part)) == 0 {
 			return l.constant(part)
 		} else if s, ok := part.(*executor.Subquery); ok {

@@ -195,26 +195,35 @@ func Constant(ctx *sql.Context, value any, e sql.Expression) (Expr, bool) {
 
 // Describe returns the travelling form of e, if it has one. The Columns that resolve gives are those of t.
 func Describe(ctx *sql.Context, t *schema.Table, e sql.Expression, resolve Resolver) (Expr, bool) {
-	return describer{ctx, t, resolve}.describe(e, maxDepth)
+	return new(Room).Describe(ctx, t, e, resolve)
+}
+
+// Describe is the function of that name, for one of several expressions.
+func (r *Room) Describe(ctx *sql.Context, t *schema.Table, e sql.Expression, resolve Resolver) (Expr, bool) {
+	return describer{ctx, t, resolve, r}.describe(e, maxDepth)
 }
 
 type describer struct {
 	ctx     *sql.Context
 	table   *schema.Table
 	resolve Resolver
+	room    *Room
 }
 
 // maxDepth keeps a request within the nesting that the wire's decoder takes.
 const maxDepth = 256
 
 func (d describer) describe(e sql.Expression, depth int) (Expr, bool) {
+	if d.room.isFull() {
+		return Expr{}, false
+	}
 	switch e := sqlexpr.Unmarked(e).(type) {
 	case *expression.Literal:
-		return Literal(d.ctx, e.Value(), e.Type(d.ctx))
+		return d.room.admit(Literal(d.ctx, e.Value(), e.Type(d.ctx)))
 	case *expression.Alias:
 		return d.describe(e.Child, depth)
 	case *expression.GetField:
-		return d.resolve(e)
+		return d.room.admit(d.resolve(e))
 	}
 	if depth == 0 {
 		return Expr{}, false
@@ -227,7 +236,7 @@ func (d describer) describe(e sql.Expression, depth int) (Expr, bool) {
 		described, ok = d.call(sqlexpr.Unmarked(e), depth)
 	}
 	if !ok {
-		return d.resolve(e)
+		return d.room.admit(d.resolve(e))
 	}
 	return described, true
 }

@@ -76,7 +76,7 @@ func (s *Scan) keyPositions(ctx *sql.Context, e sql.Expression) (positions []int
 	if len(s.Table.keyExpressions) == 0 || slices.ContainsFunc(executor.Slots(e), isForeign) {
 		return nil
 	}
-	described, ok := s.describe(ctx, e, nil)
+	described, ok := s.describe(ctx, new(pushdown.Room), e, nil)
 	for _, key := range s.Table.keyExpressions {
 		if ok && reflect.DeepEqual(key.Expr, uncollated(described)) && (!key.onlyUTC || s.Table.zone == time.UTC) &&
 			slices.Equal(key.collations, sqlexpr.CollationsIn(ctx, e)) {

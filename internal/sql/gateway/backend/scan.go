@@ -80,8 +80,8 @@ func (s *Scan) reads(e sql.Expression) bool {
 func (t *Table) isZoned(position int) bool { return t.zone != time.UTC && t.isTimestamp(position) }
 
 // describe gives the form in which an expression travels to the nodes, with the values that other slots have now.
-func (s *Scan) describe(ctx *sql.Context, e sql.Expression, frame sql.Row) (pushdown.Expr, bool) {
-	return pushdown.Describe(ctx, s.Table.stored, e, func(e sql.Expression) (pushdown.Expr, bool) {
+func (s *Scan) describe(ctx *sql.Context, room *pushdown.Room, e sql.Expression, frame sql.Row) (pushdown.Expr, bool) {
+	return room.Describe(ctx, s.Table.stored, e, func(e sql.Expression) (pushdown.Expr, bool) {
 		field, ok := e.(*expression.GetField)
 		if !ok {
 			return pushdown.Expr{}, false
@@ -118,10 +118,11 @@ func (s *Scan) fold(ctx *sql.Context, condition sql.Expression, frame sql.Row) s
 func (s *Scan) pushed(ctx *sql.Context, frame sql.Row) (f pushdown.Filter, all bool) {
 	f = pushdown.Filter{Table: s.Table.stored, Index: s.index.position}
 	all = true
+	var room pushdown.Room
 	for _, condition := range expression.SplitConjunction(ctx, expression.JoinAnd(s.Conditions...)) {
-		described, ok := s.describe(ctx, condition, frame)
+		described, ok := s.describe(ctx, &room, condition, frame)
 		if !ok {
-			described, ok = s.describe(ctx, s.fold(ctx, condition, frame), frame)
+			described, ok = s.describe(ctx, &room, s.fold(ctx, condition, frame), frame)
 		}
 		if all = all && ok; ok {
 			f.Conditions = append(f.Conditions, described)
