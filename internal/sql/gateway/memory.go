@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -13,6 +14,8 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/sqltext"
+	"bulkhead/internal/data/sqltree"
+	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/session"
 )
 
@@ -49,6 +52,39 @@ func (g *Gateway) checkTree(text string, options sqlparser.ParserOptions) error 
 		return nil
 	}
 	return fault.New(fault.BadInput, "the statement has too many values for this node's --memory: split it, or use IMPORT INTO").WithCode(mysql.EROutOfSortMemory)
+}
+
+// copiesShare is the part of the statements' memory that the copies of a statement's variables may take.
+const copiesShare = 4
+
+// checkVariables refuses a statement that mentions long variables too often. Planning copies a value several times for each mention.
+func (g *Gateway) checkVariables(ctx *sql.Context, stmt Statement) error {
+	if g.config.Memory == 0 || stmt.Parsed == nil || !strings.Contains(stmt.Text, "@") {
+		return nil
+	}
+	copies, seen := 0, map[string]bool{}
+	mention := func(name string) {
+		name = strings.ToLower(strings.Trim(strings.TrimPrefix(name, "@"), "`'\""))
+		if _, value, _ := ctx.GetUserVariable(ctx, name); seen[name] { // which only looks in a map
+			copies += executor.VariableBytes(sql.Row{value})
+		}
+		seen[name] = true
+	}
+	if execute, ok := stmt.Parsed.(*sqlparser.Execute); ok {
+		for _, name := range execute.VarList {
+			mention(name)
+		}
+	}
+	sqltree.Contains(stmt.Parsed, func(node sqlparser.SQLNode) bool {
+		if name, ok := node.(*sqlparser.ColName); ok && sqltree.IsVariable(name) {
+			mention(strings.TrimPrefix(name.Qualifier.Name.String()+"."+name.Name.String(), "."))
+		}
+		return false
+	})
+	if int64(copies) > g.config.Memory/copiesShare {
+		return fault.New(fault.BadInput, "the statement mentions long variables too often for this node's --memory").WithCode(mysql.EROutOfSortMemory)
+	}
+	return nil
 }
 
 // commandRoom is what a long command has reserved.

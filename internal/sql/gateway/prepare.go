@@ -203,6 +203,9 @@ func spell(value sqltypes.Value) string {
 
 // Resolve returns what Run is to run for a statement. It carries out PREPARE and DEALLOCATE, which leave an empty one, and looks up EXECUTE's.
 func (g *Gateway) Resolve(ctx *sql.Context, stmt Statement) (Statement, error) {
+	if err := g.checkVariables(ctx, stmt); err != nil {
+		return Statement{}, err
+	}
 	kept := &session.Of(ctx).Prepared
 	switch s := stmt.Parsed.(type) {
 	case *sqlparser.Prepare:
@@ -228,7 +231,11 @@ func (g *Gateway) Resolve(ctx *sql.Context, stmt Statement) (Statement, error) {
 			}
 			values = append(values, value)
 		}
-		return g.bind(ctx, p, values)
+		bound, err := g.bind(ctx, p, values)
+		if err != nil {
+			return bound, err
+		}
+		return bound, g.checkVariables(ctx, bound)
 	}
 	return stmt, nil
 }
