@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -40,4 +41,24 @@ func TestAnImportGoesByTheListOfAnExportsFiles(t *testing.T) {
 	require.NoError(t, os.Truncate(files[0], 0)) // as 0.6.0 wrote it
 	c.do("TRUNCATE back", load)
 	require.Equal(t, c.rowsOf("t"), c.rowsOf("back"))
+}
+
+func TestAnExportWithAFileCutShortDoesNotImport(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t))
+	c.do("CREATE TABLE t "+parcels, "CREATE TABLE back LIKE t", "IMPORT INTO t FROM '"+c.WriteFile(c.database+".csv", night(0, 900))+"'")
+	for i, options := range []string{"format = csv", "format = jsonl", "compression = gzip", "compression = zstd", "format = parquet"} {
+		for j, where := range []string{"", "WHERE id = 1"} {
+			folder := fmt.Sprint("$db/", i, "-", j)
+			c.do("EXPORT INTO 'file://" + folder + "' FROM TABLE t " + where + " WITH " + options)
+			files := c.files(folder)
+			last := files[len(files)-1]
+			info, err := os.Stat(last)
+			require.NoError(t, err)
+			for _, size := range []int64{info.Size() - 2, 0} {
+				require.NoError(t, os.Truncate(last, size))
+				c.refuses("IMPORT INTO back FROM 'file://"+folder+"/*'", filepath.Base(last))
+			}
+		}
+	}
 }

@@ -3,7 +3,7 @@ package export
 import (
 	"context"
 	"fmt"
-	"slices"
+	"maps"
 	"strings"
 
 	"bulkhead/internal/base/fault"
@@ -55,23 +55,26 @@ func (s Spec) Commit(ctx context.Context, place source.Place, files int64) error
 	if err := source.RemoveFiles(ctx, place, "", leftOver); err != nil {
 		return err
 	}
-	names, err := place.List(ctx, "")
+	sizes, err := place.Sizes(ctx, "")
 	if err != nil {
 		return err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return leftOver(name) || !strings.Contains(name, s.stamp()) })
-	if int64(len(names)) != files {
-		return fault.New(fault.BadInput, "the export has written %d files, but %s has %d of them", files, place.URL(""), len(names))
+	maps.DeleteFunc(sizes, func(name string, _ int64) bool { return leftOver(name) || !strings.Contains(name, s.stamp()) })
+	if int64(len(sizes)) != files {
+		return fault.New(fault.BadInput, "the export has written %d files, but %s has %d of them", files, place.URL(""), len(sizes))
 	}
-	return source.WriteExportList(ctx, place, names)
+	return source.WriteExportList(ctx, place, sizes)
 }
 
 func (s Spec) isCommitted(ctx context.Context, place source.Place) (bool, error) {
-	names, err := source.ReadExportList(ctx, place)
+	sizes, err := source.ReadExportList(ctx, place)
 	if fault.Is(err, fault.NotFound) {
 		return false, nil
 	}
-	return len(names) > 0 && strings.Contains(names[0], s.stamp()), err
+	for name := range sizes { // all have one stamp
+		return strings.Contains(name, s.stamp()), nil
+	}
+	return false, err
 }
 
 // Withdraw takes back a Commit whose job has not succeeded. The files stay, since their list may yet arrive late.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"maps"
 	"path"
 	"regexp"
 	"slices"
@@ -26,20 +27,21 @@ func IsExported(name string) bool {
 }
 
 type exportList struct {
-	Files []string `json:"files"`
+	// Sizes are in bytes, by the files' names.
+	Sizes map[string]int64 `json:"files"`
 }
 
 // WriteExportList stores a folder's SuccessMarker.
-func WriteExportList(ctx context.Context, place Place, names []string) error {
-	text, err := json.MarshalIndent(exportList{names}, "", "  ")
+func WriteExportList(ctx context.Context, place Place, sizes map[string]int64) error {
+	text, err := json.MarshalIndent(exportList{sizes}, "", "  ")
 	if err != nil {
 		return err
 	}
 	return place.Put(ctx, SuccessMarker, Content(text))
 }
 
-// ReadExportList returns the names in a folder's SuccessMarker. It is fault.NotFound if there is none.
-func ReadExportList(ctx context.Context, place Place) ([]string, error) {
+// ReadExportList returns the sizes in a folder's SuccessMarker. It is fault.NotFound if there is none.
+func ReadExportList(ctx context.Context, place Place) (map[string]int64, error) {
 	const longest = 64 << 20
 	file, _, err := place.Open(ctx, SuccessMarker)
 	if err != nil {
@@ -54,7 +56,7 @@ func ReadExportList(ctx context.Context, place Place) ([]string, error) {
 	if json.Unmarshal(text, &list) != nil {
 		return nil, fault.New(fault.BadInput, "%s is not an export's list of files", place.URL(SuccessMarker))
 	}
-	return list.Files, nil
+	return list.Sizes, nil
 }
 
 // refuseUnfinishedExports fails unless each export of which the pattern has matched a file was whole when it was listed.
@@ -112,28 +114,30 @@ func (s *Sources) checkExport(ctx context.Context, folder string, matched []stri
 	} else if err != nil {
 		return 0, err
 	}
-	present, err := place.List(ctx, "")
+	present, err := place.Sizes(ctx, "")
 	if err != nil {
 		return 0, err
 	}
 	if listed == nil {
-		return len(slices.DeleteFunc(present, func(name string) bool { return !IsExported(name) })), nil
+		maps.DeleteFunc(present, func(name string, _ int64) bool { return !IsExported(name) })
+		return len(present), nil
 	}
-	if name, found := firstNotIn(listed, matched); found {
-		return 0, fault.New(fault.BadInput, "%s is not of the export that %s lists. %s", place.URL(name), SuccessMarker, advice)
+	for _, name := range matched {
+		if _, found := listed[name]; !found {
+			return 0, fault.New(fault.BadInput, "%s is not of the export that %s lists. %s", place.URL(name), SuccessMarker, advice)
+		}
 	}
-	if name, found := firstNotIn(present, listed); found {
-		return 0, fault.New(fault.FilesMissing, "%s is missing from its export. %s", place.URL(name), advice)
+	for _, name := range slices.Sorted(maps.Keys(listed)) {
+		if size, found := present[name]; !found {
+			return 0, fault.New(fault.FilesMissing, "%s is missing from its export. %s", place.URL(name), advice)
+		} else if isCutShort(name, size, listed[name]) {
+			return 0, fault.New(fault.FilesMissing, "%s has %d of the %d bytes that were exported. %s", place.URL(name), size, listed[name], advice)
+		}
 	}
 	return len(listed), nil
 }
 
-func firstNotIn(set, names []string) (_ string, found bool) {
-	set = slices.Sorted(slices.Values(set))
-	for _, name := range names {
-		if _, in := slices.BinarySearch(set, name); !in {
-			return name, true
-		}
-	}
-	return "", false
+// isCutShort leaves a packed file to its reader, which misses its end. A late attempt may pack the same rows to another size.
+func isCutShort(name string, size, written int64) bool {
+	return size < written && (size == 0 || path.Ext(name) == ".csv" || path.Ext(name) == ".jsonl")
 }

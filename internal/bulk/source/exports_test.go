@@ -18,7 +18,8 @@ func TestAListingFromBeforeAnExportsEndIsRefused(t *testing.T) {
 	names := []string{"part-0-tid-7-bulkhead.csv", "part-1-tid-7-bulkhead.csv"}
 	require.NoError(t, place.Create(t.Context(), names[0], []byte("id")))
 	finish := sync.OnceValue(func() error {
-		return errors.Join(place.Create(t.Context(), names[1], []byte("id")), source.WriteExportList(t.Context(), place, names))
+		return errors.Join(place.Create(t.Context(), names[1], []byte("id")),
+			source.WriteExportList(t.Context(), place, map[string]int64{names[0]: 2, names[1]: 2}))
 	})
 	_, err = sources.List(t.Context(), "file://part-*", func(b source.Batch) {
 		if b.Files > 0 {

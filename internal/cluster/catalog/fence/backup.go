@@ -96,10 +96,12 @@ func LabelledJobs(tx *kv.Tx, table schema.TableID, since int64) (jobs []Job) {
 	return jobs
 }
 
+const historyChangedPrefix = pastPrefix + "history/"
+
 // historyChangedKey is written by a publication that does more to a table's labels and loaded files than to add its own
 // under its own claim. An undo takes some away, and a job that began again may have marked its files long before.
 func historyChangedKey(table schema.TableID) string {
-	return pastPrefix + "history/" + kv.Number(table)
+	return historyChangedPrefix + kv.Number(table)
 }
 
 // HistoryChanged reports whether there has been such a publication since a revision that the safe point has not passed.

@@ -157,6 +157,9 @@ func ExpiredPast(tx *kv.Tx) (expired []kv.Entry) {
 
 // ForgetPast deletes an entry that has expired. A dropped table takes its labels and its counter with it.
 func ForgetPast(tx *kv.Tx, entry kv.Entry) {
+	if strings.HasPrefix(entry.Key, historyChangedPrefix) && tx.WrittenAt(entry.Key) != entry.Revision {
+		return // it has been written again since it was listed
+	}
 	tx.Delete(entry.Key)
 	if strings.HasPrefix(entry.Key, droppedPrefix) {
 		var table dropped
