@@ -11,9 +11,8 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -91,7 +90,7 @@ func readManifests(
 	ctx context.Context, place source.Place, names []listed, read func(listed, context.Context, source.Place) (Manifest, error),
 ) ([]Manifest, error) {
 	manifests := make([]Manifest, len(names))
-	reads, ctx := errgroup.WithContext(ctx)
+	reads, ctx := goroutines.NewGroup(ctx)
 	reads.SetLimit(readsAtOnce)
 	for i, name := range names {
 		reads.Go(func() (err error) {

@@ -9,9 +9,9 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
-	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
@@ -232,7 +232,7 @@ func (l *load) copiesOf(ctx context.Context, keys [][]byte) []worker.Copy {
 	layout, _ := l.Catalog.Map()
 	sources := l.input().Sources()
 	answers, failures := make([][]worker.Copy, len(sources)), make([]error, len(sources))
-	var group errgroup.Group
+	var group goroutines.Group
 	group.SetLimit(callsAtOnce)
 	for i, source := range sources {
 		group.Go(func() error {

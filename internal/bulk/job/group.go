@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog"
@@ -116,7 +117,10 @@ func (c *coordinator) collectMembers(ctx context.Context, waiting []*waiter) (_ 
 	results, failures := make([]plan.Result, len(waiting)), make([]error, len(waiting))
 	var copies sync.WaitGroup
 	for i, m := range waiting {
-		copies.Go(func() { results[i], failures[i] = c.worker.CopyOutputs(copying, l.order, i, m.Encoded) })
+		copies.Go(func() {
+			defer goroutines.Recover("copying a batch", &failures[i])
+			results[i], failures[i] = c.worker.CopyOutputs(copying, l.order, i, m.Encoded)
+		})
 	}
 	// This also brings the node's copy of the jobs up to date, which spares the publication a call for each member.
 	sharers, err := c.Catalog.Sharers(ctx, c.job.Table)

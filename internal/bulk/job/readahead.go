@@ -95,6 +95,7 @@ func (r *readAhead) follow(watch context.Context, recipe plan.Recipe) {
 	pass := &reading{encoding: recipe.Encoding(), feed: make(chan []plan.Assignment), stop: stop, ended: make(chan struct{})}
 	go func() {
 		defer close(pass.ended)
+		defer goroutines.Recover("reading ahead", &pass.err)
 		maybeBad := badInputWatch(recipe.Options)
 		pass.err = r.runTasks(ctx, r.orderFor(&recipe, 0), pass.feed, func(result plan.Result) error {
 			pass.results = append(pass.results, result)

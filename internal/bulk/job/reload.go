@@ -7,10 +7,9 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/lake"
@@ -58,7 +57,7 @@ type reloadGuard struct {
 	history loaded.History
 	input   loaded.Input
 	// background reads and writes the history beside the load.
-	background errgroup.Group
+	background goroutines.Group
 	found      loaded.Found
 	overlap    loaded.Overlap
 	// refused is set once the history has refused the input.

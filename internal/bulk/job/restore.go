@@ -6,9 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/backup"
 	"bulkhead/internal/bulk/loaded"
@@ -159,7 +158,7 @@ func (c *coordinator) runRestore(ctx context.Context) error {
 
 	c.progress.enter(phaseRestore)
 	restored := fence.Restored{Settings: chosen.Settings, Replicas: chosen.Replicas, Permit: fence.Granted(c.permit)}
-	filling, fillCtx := errgroup.WithContext(ctx)
+	filling, fillCtx := goroutines.NewGroup(ctx)
 	filling.SetLimit(tablesAtOnce)
 	for i, entry := range chosen.Tables {
 		restored.Tables = append(restored.Tables, entry.Name)

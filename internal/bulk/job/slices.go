@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
@@ -37,6 +38,7 @@ func (b *indexBuild) commitSlices(ctx context.Context) (err error) {
 		s := &slice{coordinator: b.fork(job, fleets[0]), done: make(chan struct{})}
 		running.Go(func() {
 			defer close(s.done)
+			defer goroutines.Recover("a slice of the build", &s.err)
 			s.suspendSilent()
 			s.rows, s.err = s.stageEntries(ctx, p)
 		})

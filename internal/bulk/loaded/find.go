@@ -6,9 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/data/mvcc"
 )
 
@@ -133,7 +132,7 @@ func (h History) lookUp(ctx context.Context, count int, digestsOf func(i int) []
 
 	found := make([][]mark, count)
 	var mu sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := goroutines.NewGroup(ctx)
 	group.SetLimit(batchesAtOnce)
 	for batch := range slices.Chunk(all, digestsAtOnce) {
 		digests := make([]Digest, len(batch))

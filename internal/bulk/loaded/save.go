@@ -7,10 +7,9 @@ import (
 	"sort"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog"
 )
@@ -97,7 +96,7 @@ func (v *vacancies) has(d Digest) (found bool) {
 // write stores, in batches, the marks that produce passes to add. The job is the one that writes, or 0.
 func (h History) write(ctx context.Context, job uint64, produce func(add func(Digest, mark) error) error) error {
 	hasEnded := h.endedBefore(job)
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := goroutines.NewGroup(ctx)
 	group.SetLimit(batchesAtOnce)
 	var digests []Digest
 	var marks []mark

@@ -190,7 +190,9 @@ func (r *run[T, R]) launch(attempts []Attempt) {
 		node, value := r.layout.Nodes[a.Node], r.values[a.Unit]
 		go func() {
 			goroutines.Grow()
-			result, err := r.Run(ctx, node, value, func() { send(event[R]{Attempt: a, released: true}) })
+			result, err := goroutines.Try("a unit of work", func() (R, error) {
+				return r.Run(ctx, node, value, func() { send(event[R]{Attempt: a, released: true}) })
+			})
 			send(event[R]{Attempt: a, result: result, err: err})
 		}()
 	}

@@ -10,6 +10,7 @@ import (
 
 	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 )
 
 // overrun is how much is asked for at a time past the end of a reader's span.
@@ -49,7 +50,10 @@ func (d *download) sendAhead(release func()) {
 	go func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		sent <- retry(d.ctx, d.object.URL, d.request)
+		var err error
+		defer func() { sent <- err }()
+		defer goroutines.Recover("a download", &err)
+		err = retry(d.ctx, d.object.URL, d.request)
 	}()
 	d.await = func() error {
 		defer release()

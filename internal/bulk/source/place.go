@@ -7,9 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 )
 
 // Place is a folder that jobs write to and read back, in an object store or below the file root.
@@ -72,7 +71,7 @@ func RemoveFiles(ctx context.Context, place Place, folder string, chosen func(na
 	if err != nil {
 		return err
 	}
-	var removals errgroup.Group
+	var removals goroutines.Group
 	removals.SetLimit(32)
 	for _, name := range names {
 		if chosen(name) {

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wait"
@@ -70,7 +68,7 @@ func (s *objectStore) list(ctx context.Context, pattern string, found *listing) 
 	}
 	all, ctx := goroutines.NewGroup(ctx)
 	l.lookAround = sync.OnceFunc(func() {
-		l.findTablesAbove(ctx, all.Group)
+		l.findTablesAbove(ctx, all)
 		all.Go(func() error { return l.findCommitMarkers(ctx) })
 	})
 	all.Go(func() error {
@@ -112,7 +110,7 @@ func (l *lister) readInTurn(ctx context.Context, named string) error {
 	}
 }
 
-func (l *lister) start(ctx context.Context, group goroutines.Group, s *segment) {
+func (l *lister) start(ctx context.Context, group *goroutines.Group, s *segment) {
 	l.running.Add(1)
 	group.Go(func() error {
 		defer l.running.Add(-1)
@@ -120,7 +118,7 @@ func (l *lister) start(ctx context.Context, group goroutines.Group, s *segment) 
 	})
 }
 
-func (l *lister) readSegment(ctx context.Context, group goroutines.Group, s *segment) error {
+func (l *lister) readSegment(ctx context.Context, group *goroutines.Group, s *segment) error {
 	p, err := l.open(ctx, s)
 	for last := s.after; err == nil; p, err = l.readPage(ctx, "", p.token) {
 		if !slices.IsSorted(p.keys) || len(p.keys) > 0 && p.keys[0] < last {
@@ -178,7 +176,7 @@ func (l *lister) open(ctx context.Context, s *segment) (p page, err error) {
 		return l.readPage(ctx, "", "")
 	}
 	defer close(s.opened)
-	var requests errgroup.Group
+	var requests goroutines.Group
 	var doubtful atomic.Bool
 	requests.Go(func() (err error) {
 		p, err = l.readPage(ctx, s.after, "")

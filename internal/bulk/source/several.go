@@ -6,9 +6,8 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 )
 
 // patternsAtOnce bounds the patterns that are being listed. Each may have many requests under way.
@@ -45,7 +44,7 @@ func (s *Sources) ListAll(ctx context.Context, patterns []string, found func(Bat
 	})
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	var group errgroup.Group
+	var group goroutines.Group
 	group.SetLimit(patternsAtOnce)
 	matches := make([][]Object, len(patterns))
 	for i, pattern := range patterns {
@@ -64,7 +63,9 @@ func (s *Sources) ListAll(ctx context.Context, patterns []string, found func(Bat
 			return nil
 		})
 	}
-	_ = group.Wait() // the first error is the context's cause
+	if err := group.Wait(); err != nil {
+		stop(err)
+	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}

@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/testhook"
 )
@@ -82,7 +82,7 @@ func stampOf(path string) int64 {
 // Touched returns the summed local files that have a new Stamp under their old size and Version, so that only their bytes can tell.
 func Touched(ctx context.Context, objects []Object, checked func()) ([]Object, error) {
 	touched := make([]bool, len(objects))
-	var group errgroup.Group
+	var group goroutines.Group
 	group.SetLimit(statWorkers)
 	for i, o := range objects {
 		if o.Sum != 0 && !o.Remote() && ctx.Err() == nil {
@@ -97,7 +97,9 @@ func Touched(ctx context.Context, objects []Object, checked func()) ([]Object, e
 			})
 		}
 	}
-	_ = group.Wait() // none fails
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
 	var found []Object
 	for i, o := range objects {
 		if touched[i] {

@@ -10,9 +10,8 @@ import (
 	"regexp"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 )
 
 // tableFormat keeps deleted, superseded or uncommitted files among its current ones. Only a log in the
@@ -85,7 +84,7 @@ func (f tableFormat) remedy() string {
 }
 
 // findTablesAbove looks for a log in each folder that the listing starts below or sees only a part of.
-func (l *lister) findTablesAbove(ctx context.Context, group *errgroup.Group) {
+func (l *lister) findTablesAbove(ctx context.Context, group *goroutines.Group) {
 	for folder := range foldersOf("/" + l.keys.prefix) {
 		for _, format := range tableFormats {
 			query := pageQuery{prefix: folder[1:] + format.log + "/", size: 1}

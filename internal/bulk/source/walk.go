@@ -33,7 +33,7 @@ type walk struct {
 	wild  string
 	files glob
 	found *listing
-	group goroutines.Group
+	group *goroutines.Group
 	// formats has the result of formatOf for each folder so far.
 	formats sync.Map
 }

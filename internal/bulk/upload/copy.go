@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -61,7 +62,12 @@ func (s *Store) copyTo(ctx context.Context, node placement.Node, id string, stor
 	defer file.Close()
 	from, to := io.Pipe()
 	defer from.Close()
-	go func() { to.CloseWithError(stored.follow(to, file)) }()
+	go func() {
+		var err error
+		defer func() { to.CloseWithError(err) }()
+		defer goroutines.Recover("copying a file", &err)
+		err = stored.follow(to, file)
+	}()
 	_, err = keep.Send(ctx, s.Client, node.Addr, id, from)
 	return err
 }

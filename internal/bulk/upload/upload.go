@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/source"
@@ -64,6 +65,7 @@ func (s *Store) Receive(ctx context.Context, name string, write func(io.Writer) 
 	held, stored := id, newGrowing()
 	err := s.create(id, func(file io.Writer) error {
 		copying.Go(func() {
+			defer goroutines.Recover("copying a file", &uncopied)
 			var peer placement.NodeID
 			if peer, uncopied = s.copyAway(ctx, id, stored); peer != 0 {
 				held += fmt.Sprint(" ", peer)

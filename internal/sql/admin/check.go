@@ -7,9 +7,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/statement"
@@ -87,7 +87,7 @@ func (a *Admin) checkTable(
 ) (replicas scrub.Findings, rows job.Verdict, err error) {
 	early, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var indexes errgroup.Group
+	var indexes goroutines.Group
 	indexes.Go(func() (err error) {
 		rows, err = a.Bulk.Check(early, id, progress)
 		return err

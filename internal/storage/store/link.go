@@ -7,8 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -69,7 +68,7 @@ func (s *Store) place(id int, end shard.End) (await func()) {
 // endAll passes on the outcome for the shards that this node does not lead.
 func (s *Store) endAll(ctx context.Context, req endRequest) (struct{}, error) {
 	s.outcomes.remember(req.End)
-	var others errgroup.Group
+	var others goroutines.Group
 	var prepared []remote.Proposal
 	for _, id := range s.host.Shards() { // so that its followers share the leaders' ingest
 		s.place(id, req.End)

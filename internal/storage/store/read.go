@@ -6,8 +6,6 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/codec"
@@ -69,7 +67,7 @@ func (s *Store) get(ctx context.Context, keys []remote.Key) ([]remote.Item, erro
 		lookups[i] = lookup{&keys[i], &items[i]}
 	}
 	slices.SortFunc(lookups, func(a, b lookup) int { return bytes.Compare(a.key.Key, b.key.Key) })
-	var others errgroup.Group
+	var others goroutines.Group
 	share := min(max(len(keys)/s.ScansAtOnce(), keysPerCore), len(keys))
 	for part := range slices.Chunk(lookups[share:], share) {
 		others.Go(func() error { return s.lookUp(ctx, part) })

@@ -3,9 +3,8 @@ package store
 import (
 	"context"
 
-	"golang.org/x/sync/errgroup"
-
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/storage/replica"
 	"bulkhead/internal/storage/store/remote"
 )
@@ -20,7 +19,7 @@ func (s *Store) logAll(ctx context.Context, proposals []remote.Proposal) (applie
 		}
 		commands[i] = replica.Command{Shard: p.Shard, Data: p.Command.Encode()}
 	}
-	var others errgroup.Group
+	var others goroutines.Group
 	route := func(p remote.Proposal) {
 		others.Go(func() error {
 			_, err := s.remote.Propose(ctx, p)

@@ -2,11 +2,11 @@ package backend
 
 import (
 	"context"
-	"fmt"
 	"io"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/executor"
@@ -75,11 +75,7 @@ func (s *Scan) runAhead(ctx *sql.Context, rows storedRows, tests []sqltype.Test,
 }
 
 func (s *Scan) decodeBatch(ctx context.Context, rows storedRows, tests []sqltype.Test, positions []int) (batch decoded) {
-	defer func() {
-		if cause := recover(); cause != nil { // as on the statement's own goroutine, it fails only that
-			batch.err = fmt.Errorf("internal error: %v", cause)
-		}
-	}()
+	defer goroutines.Recover("a scan", &batch.err)
 	stored := make([]codec.Value, len(s.Table.stored.Columns))
 	batch.values, batch.err = make(sql.Row, 0, min(aheadRows*len(positions), aheadBytes/valueBytes)), ctx.Err()
 	for size := 0; batch.err == nil && batch.read < aheadRows && size < aheadBytes; {

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/codec"
@@ -239,6 +240,7 @@ func (s *Scanner) advance(ctx context.Context) error {
 }
 
 func (s *Scanner) fetch(ctx context.Context, r Range, entries int) (fetched round) {
+	defer goroutines.Recover("a scan", &fetched.err)
 	c, total, size := s.client, len(r.Shards), MaxRoundBytes
 	if entries == firstRound {
 		size /= RoundGrowth
