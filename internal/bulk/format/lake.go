@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/bulk/format/parquet"
 	"bulkhead/internal/bulk/lake"
+	"bulkhead/internal/data/schema"
 )
 
 // matchLake is matchParquet for a file of a table in a lake, whose columns are those of the table as it is now.
@@ -34,27 +35,62 @@ func (r *Reader) matchLake(ctx context.Context, file *parquet.File) ([]int, erro
 	if !hasIDs && !slices.ContainsFunc(m.Lake, func(c lake.Column) bool { return c.Stored != nil }) {
 		return nil, fatal(0, "the file's columns have no ids, and its table has no name mapping")
 	}
+	positionOf := func(column lake.Column) int {
+		if hasIDs && !column.ByName {
+			return slices.Index(ids, column.ID)
+		}
+		return positionByName(column, stored)
+	}
+	if !slices.ContainsFunc(m.Lake, func(c lake.Column) bool { return positionOf(c) >= 0 }) {
+		return nil, fatal(0, "the file has none of the columns that its table's log names")
+	}
 	slots := slices.Repeat([]int{dropped}, len(stored))
 	for i, column := range m.Lake {
 		slot := mapping.slots[i]
 		if slot < 0 {
 			continue
 		} else if column.Refusal != "" {
-			return nil, &Error{Column: column.Name, Cause: column.Refusal + ": leave it out of the column list"}
+			return nil, &Error{Column: column.Name, Cause: column.Refusal + leaveOut}
 		}
-		position := slices.Index(ids, column.ID)
-		if !hasIDs || column.ByName {
-			position = slices.IndexFunc(stored, func(name string) bool {
-				return slices.ContainsFunc(column.Stored, func(own string) bool { return strings.EqualFold(own, name) })
-			})
-		}
-		if value := entry.Partition[column.Name]; position < 0 {
-			m.lacking[slot] = Field{Text: value, Null: value == nil, Typed: column.Typed}
-		} else {
+		switch position := positionOf(column); {
+		case position < 0:
+			m.lacking[slot] = partitionField(entry.Partition[column.Name], column, m.Columns[slot].Kind)
+		case slots[position] != dropped:
+			return nil, &Error{Column: column.Name, Cause: "the table's log gives another column the same place in this file"}
+		case column.Members != nil && !areSameMembers(file.Members(position), column.Members):
+			return nil, &Error{Column: column.Name, Cause: lake.ChangedFields + leaveOut}
+		default:
 			slots[position] = slot
 		}
 	}
 	return slots, nil
+}
+
+const leaveOut = ": leave it out of the column list"
+
+// positionByName ignores case only for Delta, and only if no name is exact.
+func positionByName(column lake.Column, stored []string) int {
+	position := slices.IndexFunc(stored, func(name string) bool { return slices.Contains(column.Stored, name) })
+	if position >= 0 || !column.ByName {
+		return position
+	}
+	return slices.IndexFunc(stored, func(name string) bool {
+		return slices.ContainsFunc(column.Stored, func(own string) bool { return strings.EqualFold(own, name) })
+	})
+}
+
+func areSameMembers(stored, defined []parquet.Member) bool {
+	return len(stored) == len(defined) && !slices.ContainsFunc(defined, func(want parquet.Member) bool {
+		return !slices.Contains(stored, want) && !slices.Contains(stored, parquet.Member{Name: want.Name})
+	})
+}
+
+// partitionField spells a boolean for its column, as the readers of files do.
+func partitionField(value []byte, column lake.Column, kind schema.Kind) Field {
+	if digit := slices.Index([]string{"false", "true"}, string(value)); digit >= 0 && column.Typed && kind != schema.Enum {
+		value = []byte{'0' + byte(digit)}
+	}
+	return Field{Text: value, Null: value == nil, Typed: column.Typed}
 }
 
 // deletedRows leaves a file's deleted rows out of its batches.

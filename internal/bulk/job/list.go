@@ -60,17 +60,20 @@ func askSource[T any](ctx context.Context, c *coordinator, call func(ctx context
 	return none, context.Cause(ctx)
 }
 
-var lakeReaders = map[format.Kind]func(context.Context, *source.Sources, string, func(source.Batch)) (lake.Table, error){
-	format.Delta: lake.Delta, format.Iceberg: lake.Iceberg,
+func (c *coordinator) readLake(ctx context.Context, url string, found func(source.Batch)) (lake.Table, error) {
+	if c.spec.Options.Dialect.Kind == format.Delta {
+		return lake.Delta(ctx, c.Sources, url, c.spec.Options.OnDuplicate != "", found)
+	}
+	return lake.Iceberg(ctx, c.Sources, url, found)
 }
 
 // list also applies expect_files. It gives the recipe the columns of a table in a lake.
 func (c *coordinator) list(ctx context.Context, recipe *plan.Recipe, found func(source.Batch)) ([]source.Object, error) {
 	list := c.Sources.ListAll
 	var table lake.Table
-	if readLog := lakeReaders[c.spec.Options.Dialect.Kind]; readLog != nil {
+	if c.spec.Options.Dialect.Kind.IsLake() {
 		list = func(ctx context.Context, urls []string, found func(source.Batch)) (_ []source.Object, err error) {
-			table, err = readLog(ctx, c.Sources, urls[0], found)
+			table, err = c.readLake(ctx, urls[0], found)
 			if err == nil && table.Unordered != "" && c.spec.Options.OnDuplicate != "" {
 				err = fault.New(fault.BadInput, "on_duplicate needs the order of the files of %s, but %s", urls[0], table.Unordered)
 			}

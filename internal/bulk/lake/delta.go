@@ -40,6 +40,11 @@ type deltaProtocol struct {
 	ReaderFeatures, WriterFeatures []string
 }
 
+// mapsColumns reports whether the property delta.columnMapping.mode counts.
+func (p *deltaProtocol) mapsColumns() bool {
+	return p.MinReaderVersion == 2 || slices.Contains(p.ReaderFeatures, "columnMapping")
+}
+
 // readFeatures are heeded here, or change nothing for a reader. A VARIANT is refused with its column.
 var readFeatures = strings.Fields(`columnMapping deletionVectors timestampNtz typeWidening typeWidening-preview v2Checkpoint
 	vacuumProtocolCheck variantType variantType-preview variantShredding variantShredding-preview`)
@@ -52,6 +57,8 @@ type replay struct {
 	// settled has the files on which the commits so far have had their word.
 	settled map[fileKey]bool
 	live    []*fileAction
+	// added has, by its URL, the version that added each live file, or unknownVersion.
+	added map[string]int64
 }
 
 // fileKey has a file's deletion vector too, since a commit changes that by removing the file and adding it.
@@ -61,22 +68,26 @@ type fileKey struct {
 }
 
 // Delta returns the latest version of the Delta table in a folder. It tells found of its progress.
-func Delta(ctx context.Context, sources *source.Sources, root string, found func(source.Batch)) (Table, error) {
+// Only if ordered does it read the commits before a checkpoint, which say in which order its files came.
+func Delta(ctx context.Context, sources *source.Sources, root string, ordered bool, found func(source.Batch)) (Table, error) {
 	r, place, err := newReader(sources, root, found)
 	if err != nil {
 		return Table{}, err
 	}
-	commits, checkpoint, err := r.listLog(ctx, place)
+	log, err := r.listLog(ctx, place)
 	if err != nil {
 		return Table{}, err
 	}
-	p := &replay{reader: r, settled: map[fileKey]bool{}}
-	for _, commit := range slices.Backward(commits) {
-		if err := p.readCommit(ctx, commit); err != nil {
+	p := &replay{reader: r, settled: map[fileKey]bool{}, added: map[string]int64{}}
+	for i, commit := range slices.Backward(log.commits) {
+		if err := p.readCommit(ctx, commit, log.first+int64(i)); err != nil {
 			return Table{}, err
 		}
 	}
-	if err := p.readCheckpoint(ctx, checkpoint, true); err != nil {
+	if err = p.readCheckpoint(ctx, log.checkpoint, true); err == nil && ordered {
+		err = p.dateByOlderCommits(ctx, log)
+	}
+	if err != nil {
 		return Table{}, err
 	}
 	return p.snapshot(ctx)
@@ -110,16 +121,17 @@ func (p *replay) take(a action) error {
 		return nil
 	}
 	p.live, p.settled[p.keyOf(a.Add)] = append(p.live, a.Add), true
+	p.added[p.urlOf(a.Add.Path)] = unknownVersion
 	return p.keep(a.Add.Path)
 }
 
 // readCommit applies the removals last, so that a file which one commit removes and adds stays.
-func (p *replay) readCommit(ctx context.Context, commit source.Object) error {
+func (p *replay) readCommit(ctx context.Context, commit source.Object, version int64) error {
 	if commit.Size == 0 {
 		return p.damaged("%s is empty", commit.URL)
 	}
 	var removed []fileKey
-	err := p.readLines(ctx, commit, func(a action) error {
+	_, err := p.dateBy(ctx, commit, version, func(a action) error {
 		if a.Remove == nil {
 			return p.take(a)
 		}
@@ -224,13 +236,13 @@ func (p *replay) snapshot(ctx context.Context) (Table, error) {
 	if err := p.checkProtocol(); err != nil {
 		return Table{}, err
 	}
-	columns, partitions, err := p.metadata.columns()
+	columns, partitions, err := p.metadata.columns(p.protocol.mapsColumns())
 	if err != nil {
 		return Table{}, p.damaged("its schema cannot be read: %v", err)
 	}
-	files := make([]liveFile, len(p.live))
+	files, unordered := make([]liveFile, len(p.live)), p.whyUnordered()
 	for i, add := range p.live {
-		file := liveFile{Named: source.Named{URL: p.urlOf(add.Path), Size: add.Size}, age: add.ModificationTime}
+		file := liveFile{Named: source.Named{URL: p.urlOf(add.Path), Size: add.Size}, age: p.ageOf(add)}
 		file.Partition = partitionOf(partitions, add.PartitionValues)
 		if add.DeletionVector != nil {
 			deletion, err := p.deletionOf(add.DeletionVector)
@@ -241,5 +253,7 @@ func (p *replay) snapshot(ctx context.Context) (Table, error) {
 		}
 		files[i], p.live[i] = file, nil
 	}
-	return p.table(ctx, columns, files)
+	table, err := p.table(ctx, columns, files)
+	table.Unordered = unordered
+	return table, err
 }

@@ -18,11 +18,22 @@ var (
 	checkpointName = regexp.MustCompile(`^(\d{20})\.checkpoint(?:\.parquet|\.\d{10}\.(\d{10})\.parquet|\.[-\da-f]{36}\.(?:json|parquet))$`)
 )
 
-// listLog returns the last whole checkpoint, if there is one, and the commits after it. It heeds no _last_checkpoint, which may be stale.
-func (r *reader) listLog(ctx context.Context, place source.Place) (commits, checkpoint []source.Object, err error) {
+// logFiles are the last whole checkpoint, if there is one, and the commits after it.
+type logFiles struct {
+	checkpoint, commits []source.Object
+	// first is the version of the first of those commits. All from oldest on are kept.
+	first, oldest int64
+}
+
+func namedCommit(version int64) source.Named {
+	return source.Named{URL: fmt.Sprintf("%s%020d.json", deltaLog, version)}
+}
+
+// listLog heeds no _last_checkpoint, which may be stale.
+func (r *reader) listLog(ctx context.Context, place source.Place) (logFiles, error) {
 	names, err := place.List(ctx, deltaLog)
 	if err != nil {
-		return nil, nil, err
+		return logFiles{}, err
 	}
 	last, checkpointed := int64(-1), int64(-1)
 	var chosen []source.Named
@@ -42,20 +53,24 @@ func (r *reader) listLog(ctx context.Context, place source.Place) (commits, chec
 		}
 	}
 	if last < 0 {
-		return nil, nil, fault.New(fault.FilesMissing, "%s is no Delta table: it has no commit in %s", r.root, deltaLog)
+		return logFiles{}, fault.New(fault.FilesMissing, "%s is no Delta table: it has no commit in %s", r.root, deltaLog)
 	}
 	count := len(chosen)
 	for version := checkpointed + 1; version <= last; version++ {
 		if !hasCommit[version] {
-			return nil, nil, r.damaged("its log lacks version %d", version)
+			return logFiles{}, r.damaged("its log lacks version %d", version)
 		}
-		chosen = append(chosen, source.Named{URL: fmt.Sprintf("%s%020d.json", deltaLog, version)})
+		chosen = append(chosen, namedCommit(version))
 	}
 	objects, err := r.lookUp(ctx, chosen...)
 	if err != nil {
-		return nil, nil, err
+		return logFiles{}, err
 	}
-	return objects[count:], objects[:count], nil
+	oldest := checkpointed + 1
+	for hasCommit[oldest-1] {
+		oldest--
+	}
+	return logFiles{checkpoint: objects[:count], commits: objects[count:], first: checkpointed + 1, oldest: oldest}, nil
 }
 
 // number is 0 for no digits, and at most the greatest int64.

@@ -2,6 +2,7 @@ package lake
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -33,23 +34,23 @@ func primitive(spelt json.RawMessage) (name string) {
 	return name
 }
 
-func (m *deltaMetadata) columns() (columns []Column, partitions []partitionColumn, _ error) {
+func (m *deltaMetadata) columns(mayMap bool) (columns []Column, partitions []partitionColumn, _ error) {
 	var schema struct{ Fields []deltaField }
 	if err := json.Unmarshal([]byte(m.SchemaString), &schema); err != nil {
 		return nil, nil, err
 	}
 	mode := strings.ToLower(m.Configuration["delta.columnMapping.mode"])
-	mapped := mode == "name" || mode == "id"
+	mapped := mayMap && (mode == "name" || mode == "id")
 	for _, field := range schema.Fields {
 		kind, stored := primitive(field.Type), field.Name
 		if mapped {
-			stored = field.Metadata.PhysicalName
+			stored = cmp.Or(field.Metadata.PhysicalName, stored) // deltalake gives none, and writes the plain names
 		}
 		column := Column{Name: field.Name, ByName: true, Typed: kind != "string" && kind != "binary"}
 		isPartition := slices.ContainsFunc(m.PartitionColumns, func(name string) bool { return strings.EqualFold(name, field.Name) })
 		if isPartition {
 			partitions = append(partitions, partitionColumn{field.Name, stored, kind})
-		} else if column.Stored = []string{stored}; mode == "id" {
+		} else if column.Stored = []string{stored}; mapped && mode == "id" && field.Metadata.ID != 0 {
 			column.ID, column.ByName = field.Metadata.ID, false
 		}
 		switch {
@@ -79,11 +80,8 @@ func partitionOf(columns []partitionColumn, values map[string]*string) map[strin
 
 // spell leaves an instant with no zone to the session's, since Spark writes it in its own session's.
 func (c partitionColumn) spell(value string) string {
-	switch {
-	case c.kind == "boolean" && strings.EqualFold(value, "true"):
-		return "1"
-	case c.kind == "boolean" && strings.EqualFold(value, "false"):
-		return "0"
+	if c.kind == "boolean" {
+		return strings.ToLower(value)
 	}
 	return value
 }

@@ -11,7 +11,9 @@ import (
 	"slices"
 	"strings"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/format/parquet"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -200,7 +202,9 @@ func (m *icebergMetadata) columns() (columns []Column, _ error) {
 		case field.Default != nil || bytes.Contains(field.Type, []byte(`"initial-default"`)):
 			column.Refusal = "a column with an initial-default can't be read"
 		case kind == "" && m.hasChanged(field):
-			column.Refusal = "a struct, list or map whose fields have changed can't be read"
+			column.Refusal = ChangedFields
+		case compat.Active() >= 6:
+			column.Members = structMembers(field.Type, 0)
 		}
 		columns = append(columns, column)
 	}
@@ -213,4 +217,23 @@ func (m *icebergMetadata) hasChanged(now icebergField) bool {
 			return then.ID == now.ID && !bytes.Equal(then.Type, now.Type)
 		})
 	})
+}
+
+// structMembers stops at a depth that no file may have, since each level decodes all below it.
+func structMembers(spelt json.RawMessage, depth int) (members []parquet.Member) {
+	const deepest = 100
+	var nested struct {
+		Fields              []icebergField
+		Element, Key, Value json.RawMessage
+	}
+	if depth > deepest || json.Unmarshal(spelt, &nested) != nil { // a primitive type is a string
+		return nil
+	}
+	for _, field := range nested.Fields {
+		members = append(append(members, parquet.Member{ID: field.ID, Name: field.Name}), structMembers(field.Type, depth+1)...)
+	}
+	for _, part := range []json.RawMessage{nested.Element, nested.Key, nested.Value} {
+		members = append(members, structMembers(part, depth+1)...)
+	}
+	return members
 }

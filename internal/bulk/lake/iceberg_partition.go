@@ -112,11 +112,6 @@ func spellValue(dst []byte, value any, kind string) []byte {
 		return append(dst, v...)
 	case [16]byte:
 		return spell.UUID(dst, v[:])
-	case bool:
-		if v {
-			return append(dst, '1')
-		}
-		return append(dst, '0')
 	case *big.Rat:
 		digits, _ := v.FloatPrec() // it is a decimal
 		return append(dst, v.FloatString(digits)...)

@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/format/parquet"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -26,9 +27,14 @@ type Column struct {
 	ByName bool     `cbor:",omitempty"`
 	// Typed values are numbers or times.
 	Typed bool `cbor:",omitempty"`
+	// Members has those of all the structs in an Iceberg column, depth first. A file must have the same.
+	Members []parquet.Member `cbor:",omitempty" since:"6"`
 	// Refusal says why it cannot be read, if it can't.
 	Refusal string `cbor:",omitempty"`
 }
+
+// ChangedFields is the Refusal of a nested column that older files have in another shape.
+const ChangedFields = "a struct, list or map whose fields have changed can't be read"
 
 // Table is a table's current snapshot.
 type Table struct {
@@ -41,7 +47,7 @@ type Table struct {
 
 // Entry is what a table's log says of the rows of one file.
 type Entry struct {
-	// Partition has SQL's spelling of values by their columns' names. Nil is NULL.
+	// Partition has SQL's spelling of values by their columns' names, but true and false for booleans. Nil is NULL.
 	Partition map[string][]byte `json:"p,omitempty"`
 	Deletions []Deletion        `json:"d,omitempty"`
 }

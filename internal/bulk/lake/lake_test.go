@@ -85,7 +85,7 @@ func TestADeltaLogLeavesTheFilesThatWereLastAdded(t *testing.T) {
 			files[commitFile(version)] = fmt.Sprintf(
 				`{"add": {"path": %q, "size": 1, "modificationTime": %d, "partitionValues": {"hub": "%[2]d"}}}`, name, version)
 		}
-		table, err := open(t, Delta, files)
+		table, err := open(t, unorderedDelta, files)
 		require.NoError(rt, err)
 		var names []string
 		for _, file := range table.Files {
@@ -100,6 +100,10 @@ func TestADeltaLogLeavesTheFilesThatWereLastAdded(t *testing.T) {
 }
 
 func TestADeltaLogThatLacksACommitIsRefused(t *testing.T) {
-	_, err := open(t, Delta, map[string]string{commitFile(0): deltaHead, commitFile(2): `{"remove": {"path": "a"}}`})
+	_, err := open(t, unorderedDelta, map[string]string{commitFile(0): deltaHead, commitFile(2): `{"remove": {"path": "a"}}`})
 	require.ErrorContains(t, err, "lacks version 1")
+}
+
+func unorderedDelta(ctx context.Context, sources *source.Sources, root string, found func(source.Batch)) (Table, error) {
+	return Delta(ctx, sources, root, false, found)
 }

@@ -75,8 +75,7 @@ func (a *assembler) value(ctx context.Context, n *node) error {
 	if inner := n.children[0]; len(n.children) == 1 && inner.repeated {
 		switch n.logicalType().(type) {
 		case *meta.ListType:
-			// Older writers make the repeated node the element itself, and say so by its name.
-			if len(inner.children) != 1 || inner.children[0].repeated || inner.Name == "array" || inner.Name == n.Name+"_tuple" {
+			if inner.isElementOf(n) {
 				return a.field(ctx, inner)
 			}
 			return a.elements(ctx, inner, "[]", func(ctx context.Context, n *node) error { return a.field(ctx, n.children[0]) })
@@ -131,4 +130,39 @@ func (a *assembler) quote(text []byte) error {
 	quoted, err := json.Marshal(string(text))
 	a.out = append(a.out, quoted...)
 	return err
+}
+
+// isElementOf is for the repeated node of a list. Older writers make that the element itself, and say so by its name.
+func (n *node) isElementOf(list *node) bool {
+	return len(n.children) != 1 || n.children[0].repeated || n.Name == "array" || n.Name == list.Name+"_tuple"
+}
+
+// Member is a field of a struct. Its ID is 0 if the writer gave none.
+type Member struct {
+	ID   int32
+	Name string
+}
+
+// Members lists those of all the structs in a column, depth first.
+func (f *File) Members(position int) []Member { return f.fields[position].members() }
+
+func (n *node) members() (members []Member) {
+	parts, areMembers := n.children, true
+	if len(parts) == 1 && parts[0].repeated {
+		switch n.logicalType().(type) {
+		case *meta.ListType:
+			if areMembers = false; !parts[0].isElementOf(n) {
+				parts = parts[0].children
+			}
+		case *meta.MapType:
+			parts, areMembers = parts[0].children, false
+		}
+	}
+	for _, part := range parts {
+		if areMembers {
+			members = append(members, Member{part.FieldID, part.Name})
+		}
+		members = append(members, part.members()...)
+	}
+	return members
 }

@@ -1,0 +1,111 @@
+package sources_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func deltaCommit(version int) string { return fmt.Sprintf("_delta_log/%020d.json", version) }
+
+// deltaHead has the protocol and the metadata of a table with the column id, and one other.
+func deltaHead(t *testing.T, name, kind, more string) string {
+	schema, err := json.Marshal(fmt.Sprintf(`{"fields": [{"name": "id", "type": "long"}, {"name": %q, "type": %q}]}`, name, kind))
+	require.NoError(t, err)
+	return fmt.Sprintf(`{"protocol": {"minReaderVersion": 1}} {"metaData": {"format": {"provider": "parquet"}, "schemaString": %s%s}}`, schema, more)
+}
+
+func deltaAdd(name, more string) string {
+	return fmt.Sprintf(`{"add": {"path": %q, "modificationTime": 1000%s}}`, name, more)
+}
+
+type pricedRow struct {
+	ID    int64 `parquet:"id"`
+	Price int64 `parquet:"price"`
+}
+
+func TestADeltaTablesColumnsAreFoundAsItsProtocolSays(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, price INT)")
+	head := deltaHead(t, "price", "long", `, "configuration": {"delta.columnMapping.mode": "name"}`)
+	table := files{"a.parquet": parquetOf(t, []pricedRow{{1, 5}}), deltaCommit(0): head + deltaAdd("a.parquet", "")}
+	c.refused(importOf(c.place("other", with(table, "a.parquet", parquetOf(t, []lakeRow{{}}))), "format = 'delta'"), "none of the columns")
+	c.load(c.place("lake", table), "format = 'delta'")
+	require.Equal(t, []string{"1|5"}, c.lines("SELECT * FROM t"))
+}
+
+func TestABooleanPartitionIsSpeltForItsColumn(t *testing.T) {
+	table := files{
+		"a.parquet": parquetOf(t, []pricedRow{{ID: 1}}), "b.parquet": parquetOf(t, []pricedRow{{ID: 2}}),
+		deltaCommit(0): deltaHead(t, "paid", "boolean", `, "partitionColumns": ["paid"]`) +
+			deltaAdd("a.parquet", `, "partitionValues": {"paid": "true"}`) + deltaAdd("b.parquet", `, "partitionValues": {"paid": "false"}`),
+	}
+	for kind, want := range map[string][]string{"ENUM('false', 'true')": {"true", "false"}, "ENUM('0', '1')": {"1", "0"}, "TEXT": {"1", "0"}} {
+		c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, paid "+kind+")")
+		c.load(c.place("lake", table), "format = 'delta'")
+		require.Equal(t, want, c.lines("SELECT paid FROM t ORDER BY id"), kind)
+	}
+}
+
+func TestDeltaFilesOfOneSecondAreInTheOrderOfTheirCommits(t *testing.T) {
+	const older, newer = "part-0-e4a00000-0000-0000-0000-000000000000.parquet", "part-0-19cd0000-0000-0000-0000-000000000000.parquet"
+	const checkpoint, options = "_delta_log/00000000000000000001.checkpoint.00000000-0000-0000-0000-000000000000.json", "format = 'delta', on_duplicate = 'replace'"
+	first := deltaHead(t, "price", "long", "") + deltaAdd(older, "")
+	table := files{
+		older: parquetOf(t, []pricedRow{{1, 100}}), newer: parquetOf(t, []pricedRow{{1, 200}}),
+		deltaCommit(0): first, deltaCommit(1): deltaAdd(newer, ""),
+	}
+	checkpointed := with(table, checkpoint, first+deltaAdd(newer, ""))
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, price INT)")
+	c.refused(importOf(c.place("expired", with(with(checkpointed, deltaCommit(0), ""), deltaCommit(1), "")), options), "have the same time")
+	for name, table := range map[string]files{"plain": table, "checkpointed": checkpointed} {
+		c.run("TRUNCATE t", importOf(c.place(name, table), options))
+		require.Equal(t, []string{"200"}, c.lines("SELECT price FROM t"), name)
+	}
+}
+
+// icebergOfFile is a table with the given fields and properties, and one file.
+func icebergOfFile(t *testing.T, data, fields, properties string) files {
+	const home = "s3://lake/t/"
+	file := map[string]any{"file_path": home + "a.parquet", "file_format": "PARQUET", "partition": map[string]any{}, "file_size_in_bytes": len(data)}
+	return files{
+		"a.parquet": data,
+		"metadata/m.avro": avroOf(t, `{"type": "record", "name": "e", "fields": [{"name": "status", "type": "int"},
+			{"name": "data_file", "type": {"type": "record", "name": "f", "fields": [
+				{"name": "file_path", "type": "string"}, {"name": "file_format", "type": "string"}, {"name": "file_size_in_bytes", "type": "long"},
+				{"name": "partition", "type": {"type": "record", "name": "p", "fields": []}}]}}]}`, map[string]any{"status": 1, "data_file": file}),
+		"metadata/list.avro": avroOf(t, `{"type": "record", "name": "m", "fields": [{"name": "manifest_path", "type": "string"}]}`,
+			map[string]any{"manifest_path": home + "metadata/m.avro"}),
+		"metadata/v1.metadata.json": fmt.Sprintf(`{"format-version": 2, "location": %q, "current-schema-id": 0, "current-snapshot-id": 5,
+			"schemas": [{"fields": [%s]}], "properties": {%s}, "snapshots": [{"snapshot-id": 5, "manifest-list": "%[1]smetadata/list.avro"}]}`,
+			home, fields, properties),
+	}
+}
+
+func TestAnIcebergNameMappingIsExact(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE t (weight_lb INT, weight INT)")
+	const fields = `{"id": 1, "name": "weight_lb", "type": "long"}, {"id": 2, "name": "weight", "type": "long"}`
+	mapping := fmt.Sprintf(`"schema.name-mapping.default": %q`, `[{"field-id": 1, "names": ["Weight", "weight_lb"]}, {"field-id": 2, "names": ["weight"]}]`)
+	c.load(c.place("lake", icebergOfFile(t, parquetOf(t, []struct{ Weight int64 }{{220}}), fields, mapping)), "format = 'iceberg'")
+	require.Equal(t, []string{"220|" + null}, c.lines("SELECT * FROM t"))
+}
+
+func TestAnIcebergStructMustHaveTheFieldsOfItsTable(t *testing.T) {
+	type parcel struct {
+		Kg int64 `parquet:"kg,id(3)"`
+	}
+	data := parquetOf(t, []struct {
+		Parcels []parcel `parquet:"parcels,list,id(1)"`
+	}{{[]parcel{{7}}}})
+	c := connect(t, shared.Get(t), "CREATE TABLE t (parcels JSON)")
+	load := func(id int, name string) string {
+		fields := fmt.Sprintf(`{"id": 1, "name": "parcels", "type": {"type": "list", "element-id": 2,
+			"element": {"type": "struct", "fields": [{"id": %d, "name": %q, "type": "long"}]}}}`, id, name)
+		return importOf(c.place(fmt.Sprint(name, id), icebergOfFile(t, data, fields, "")), "format = 'iceberg'")
+	}
+	c.refused(load(3, "net_kg"), "fields have changed")
+	c.refused(load(4, "kg"), "fields have changed")
+	c.run(load(3, "kg"))
+	require.Equal(t, []string{`[{"kg": 7}]`}, c.lines("SELECT * FROM t"))
+}
