@@ -77,3 +77,19 @@ func TestAnAcceptedLossNamesAGeneratedColumnThatOlderRowsHaveNoValueFor(t *testi
 	c.acceptLoss(1)
 	require.Equal(t, []string{"1 -1"}, c.lines(1, "SELECT * FROM u"))
 }
+
+func TestALossThatTakesTwoTriesToAcceptHidesNothing(t *testing.T) {
+	c := start(t, testcluster.Options{Nodes: 1, Shards: 2})
+	c.exec(1, "CREATE TABLE u (id INT PRIMARY KEY, sent TIMESTAMP, delivered TIMESTAMP)")
+	c.exec(1, "INSERT INTO u VALUES (1, '2025-01-01', '2001-01-01')")
+	c.exec(1, "CREATE TABLE v (id INT PRIMARY KEY, code INT)")
+	c.exec(1, "INSERT INTO v VALUES (1, 2), (2, 2)")
+	c.lose("UPDATE u SET delivered = sent", "ALTER TABLE u ADD CONSTRAINT in_order CHECK (delivered >= sent)",
+		"UPDATE v SET code = id", "CREATE UNIQUE INDEX by_code ON v (code)")
+	c.fails(1, "ACCEPT LOSS", "test.u has lost CHECK in_order")
+	moment := c.lines(1, "SELECT NOW(6) FROM DUAL WHERE SLEEP(0.1) = 0")[0]
+	c.exec(1, "TRUNCATE v")
+	require.Equal(t, []string{"test.u - - - CHECK in_order"}, c.lines(1, "ACCEPT LOSS"))
+	require.Empty(t, c.lines(1, "SHOW LOSSES"))
+	c.fails(1, "SELECT id FROM v AS OF TIMESTAMP '"+moment+"' WHERE code = 2", "may not match its rows")
+}

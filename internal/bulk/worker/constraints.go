@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
 )
 
 // countViolations counts the shard's rows that break each constraint. No write stores such a row, but an earlier release
@@ -16,7 +17,8 @@ func (c *checker) countViolations() error {
 	free := codec.New(t.Unconstrained())
 	c.Violations = map[string]int64{}
 	for _, constraint := range t.Constraints() {
-		if dependsOnZone(t, constraint) {
+		// Such a CHECK was judged in its writer's time zone, which is not stored. One that cannot be read is unjudged.
+		if zoned, _ := sqltype.DependsOnZone(t, constraint.BrokenBy.Expression); zoned {
 			continue
 		}
 		name := ViolationName(constraint)
@@ -50,12 +52,4 @@ func ViolationName(c schema.Constraint) string {
 		return c.String()
 	}
 	return c.Name
-}
-
-// dependsOnZone reports whether a CHECK reads a TIMESTAMP. That was judged in its writer's time zone, which is not stored.
-func dependsOnZone(t *schema.Table, c schema.Constraint) bool {
-	isTimestamp := func(position int) bool { return t.Columns[position].Type.Kind == schema.Timestamp }
-	return !c.NotNull && slices.ContainsFunc(t.Checks, func(check schema.Check) bool {
-		return check.Name == c.Name && slices.ContainsFunc(check.Columns, isTimestamp)
-	})
 }

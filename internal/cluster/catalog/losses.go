@@ -30,6 +30,14 @@ func (c *Catalog) NoteChecked(ctx context.Context, table schema.TableID, accepte
 	})
 }
 
+// NoteBroken records the constraints that an acceptance has yet to list: see fence.NoteBroken.
+func (c *Catalog) NoteBroken(ctx context.Context, table schema.TableID, broken []string) error {
+	return c.update(ctx, func(tx *kv.Tx) error {
+		fence.NoteBroken(tx, table, broken)
+		return nil
+	})
+}
+
 // AcceptLoss has the cluster go on without data that it had confirmed: see fence.AcceptLoss.
 func (c *Catalog) AcceptLoss(ctx context.Context, shards []int, tables map[schema.TableID]fence.LostJobs) error {
 	told, err := c.askMetas(ctx)

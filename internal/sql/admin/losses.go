@@ -39,15 +39,17 @@ var lossRows = result[health.Loss]{
 	}},
 	{"lost_shards", types.Text, func(l health.Loss) any { return numberList(l.Lost) }},
 	{"disputed_shards", types.Text, func(l health.Loss) any { return numberList(l.Disputed) }},
-	{"lost_jobs", types.Text, func(l health.Loss) any {
-		if len(l.Jobs.Listed) == 0 && l.Jobs.Through > 0 {
-			return "older than the history"
-		}
-		if l.Unlisted {
-			return fmt.Sprint(numberList(l.Jobs.Listed), ", and any up to ", l.Jobs.Through)
-		}
-		return numberList(l.Jobs.Listed)
-	}},
+	{"lost_jobs", types.Text, lostJobs},
+}
+
+func lostJobs(l health.Loss) any {
+	if len(l.Jobs.Listed) == 0 && l.Jobs.Through > 0 {
+		return "older than the history"
+	}
+	if l.Unlisted {
+		return fmt.Sprint(numberList(l.Jobs.Listed), ", and any up to ", l.Jobs.Through)
+	}
+	return numberList(l.Jobs.Listed)
 }
 
 var acceptedRows = slices.Concat(lossRows, result[health.Loss]{
@@ -120,8 +122,29 @@ func (a *Admin) acceptLoss() ast.Statement {
 				failures = errors.Join(failures, fmt.Errorf("table %s stays out of service: %w", fence.NameOf(loss.Table), err))
 			}
 		}
-		return losses, failures
+		if failures != nil {
+			return nil, withCosts(failures, losses)
+		}
+		for _, loss := range losses {
+			if len(loss.Dropped) > 0 {
+				_ = a.Catalog.NoteBroken(call, loss.Table.ID, nil) // or they are listed once more
+			}
+		}
+		return losses, nil
 	})
+}
+
+// withCosts adds to an error what the statement's rows would have said.
+func withCosts(err error, losses []health.Loss) error {
+	for _, loss := range losses {
+		if len(loss.Dropped) > 0 {
+			err = fmt.Errorf("%w; %s has lost %s", err, fence.NameOf(loss.Table), strings.Join(loss.Dropped, ", "))
+		}
+		if jobs := lostJobs(loss); jobs != nil {
+			err = fmt.Errorf("%w; %s has lost jobs %v", err, fence.NameOf(loss.Table), jobs)
+		}
+	}
+	return err
 }
 
 func (a *Admin) resumeShards(ctx context.Context, losses []health.Loss) error {
@@ -208,6 +231,10 @@ func (a *Admin) dropConstraints(call *statement.Call, t *schema.Table, broken []
 		}
 		change.Clauses, dropped = append(change.Clauses, clause), append(dropped, constraint.String())
 	}
+	all := slices.Concat(slices.DeleteFunc(slices.Clone(loss.Dropped), func(c string) bool { return slices.Contains(dropped, c) }), dropped)
+	if err := a.Catalog.NoteBroken(call, t.ID, all); err != nil {
+		return nil, err
+	}
 	migration := fence.Alter(fence.NameOf(t), func(now *schema.Table) (schema.Change, error) {
 		if now.ID != t.ID || now.Generation != t.Generation {
 			return change, fault.New(fault.Conflict, "it was changed meanwhile: try again")
@@ -218,7 +245,7 @@ func (a *Admin) dropConstraints(call *statement.Call, t *schema.Table, broken []
 		return nil, err
 	}
 	slog.Warn("dropped the constraints that a table's remaining rows break", "table", fence.NameOf(t), "constraints", dropped)
-	loss.Dropped = dropped
+	loss.Dropped = all
 	_, view, err := a.Catalog.Now(call)
 	if err != nil {
 		return nil, err

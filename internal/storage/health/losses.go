@@ -146,7 +146,8 @@ func (r *Reporter) Losses(ctx context.Context, lost []int) (losses []Loss, _ err
 	for _, table := range tables {
 		loss := Loss{Table: table, Disputed: view.Losses.Disputed(table.ID), Unchecked: view.Losses.UncheckedIndexes(table)}
 		loss.Lost = slices.DeleteFunc(slices.Clone(lost), func(shard int) bool { return shard >= table.Shards })
-		if len(loss.Lost)+len(loss.Disputed)+len(loss.Unchecked) == 0 {
+		loss.Dropped = view.Losses.Tables[table.ID].Broken
+		if len(loss.Lost)+len(loss.Disputed)+len(loss.Unchecked)+len(loss.Dropped) == 0 {
 			continue
 		}
 		// Nothing says which load the entries in dispute came from.

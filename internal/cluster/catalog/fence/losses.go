@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/topology"
@@ -33,6 +34,8 @@ type TableLoss struct {
 	Unchecked []schema.IndexID `cbor:",omitempty"`
 	// Jobs are those that succeeded, and may have lost rows since.
 	Jobs LostJobs
+	// Broken describes the constraints that the remaining rows break, until an acceptance has ended and listed them.
+	Broken []string `cbor:",omitempty" since:"6"`
 }
 
 // LostJobs is the jobs that are listed, and all of the table's up to an id.
@@ -59,13 +62,14 @@ func ReadLosses(tx *kv.Tx) Losses {
 	return l
 }
 
-// store leaves out the tables that have been dropped.
+// store leaves out the tables that are gone, with their past.
 func (l Losses) store(tx *kv.Tx) {
 	exists := map[string]bool{}
 	for _, entry := range tx.Scan(tablePrefix) {
 		exists[entry.Key] = true
 	}
-	maps.DeleteFunc(l.Tables, func(id schema.TableID, _ TableLoss) bool { return !exists[tableKey(id)] })
+	kept := droppedAt(tx)
+	maps.DeleteFunc(l.Tables, func(id schema.TableID, _ TableLoss) bool { return !exists[tableKey(id)] && kept[id] == 0 })
 	tx.Put(lossesKey, l)
 	stampSchema(tx)
 }
@@ -158,6 +162,16 @@ func NoteChecked(tx *kv.Tx, table schema.TableID, acceptedAt time.Time, indexes 
 	before := len(loss.Unchecked)
 	loss.Unchecked = slices.DeleteFunc(loss.Unchecked, func(id schema.IndexID) bool { return slices.Contains(indexes, id) })
 	if len(loss.Unchecked) < before && loss.AcceptedAt.Equal(acceptedAt) {
+		l.Tables[table] = loss
+		l.store(tx)
+	}
+}
+
+// NoteBroken replaces a table's list of Broken constraints.
+func NoteBroken(tx *kv.Tx, table schema.TableID, broken []string) {
+	l := ReadLosses(tx)
+	if loss, found := l.Tables[table]; found && compat.Active() >= 6 {
+		loss.Broken = broken
 		l.Tables[table] = loss
 		l.store(tx)
 	}
