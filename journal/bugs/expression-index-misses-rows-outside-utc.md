@@ -10,4 +10,4 @@
 
 **Cost:** Other sessions scan the table.
 
-**Test:** `TestAnIndexOnAnExpressionGivesWhatAScanGives`.
+**Test:** `TestAnIndexOnAnExpressionGivesWhatAScanGives`. `TestWhatAnExpressionReadsOfItsSessionIsKnown` tries every function.

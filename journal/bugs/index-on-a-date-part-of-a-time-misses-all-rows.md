@@ -10,4 +10,4 @@
 
 **Cost:** An existing generated column keeps 1970-01-01, so that its table can be written, altered and restored.
 
-**Test:** `TestNothingIsGeneratedFromTheDateOfATime`.
+**Test:** `TestNothingIsGeneratedFromTheDateOfATime`. `TestWhatAnExpressionReadsOfItsSessionIsKnown` tries every function.

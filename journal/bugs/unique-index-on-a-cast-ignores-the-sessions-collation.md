@@ -10,4 +10,4 @@
 
 **Cost:** SHOW CREATE TABLE shows those clauses. Older definitions keep their meaning, since nothing says which session made them.
 
-**Test:** `TestAGeneratedValueKeepsTheCollationOfItsDefinition`.
+**Test:** `TestAGeneratedValueKeepsTheCollationOfItsDefinition`. `TestWhatAnExpressionReadsOfItsSessionIsKnown` tries every function.

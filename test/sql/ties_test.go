@@ -7,11 +7,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
 )
 
 // tied imports three rows of one day for each tracking number, under shuffled ids. A row's a and b add up to 0.
-func tied(t *testing.T, numbers int) client {
-	c := connect(t, "CREATE TABLE s (id INT PRIMARY KEY, customer INT, tracking INT, day DATE, a INT, b INT, kg DOUBLE)",
+func (c client) tied(numbers int) client {
+	c.do("CREATE TABLE s (id INT PRIMARY KEY, customer INT, tracking INT, day DATE, a INT, b INT, kg DOUBLE)",
 		"CREATE TABLE c (id INT PRIMARY KEY, name VARCHAR(9))")
 	csv, random := []byte("id,customer,tracking,day,a,b,kg\n"), rand.New(rand.NewPCG(1, 1))
 	for n, id := range random.Perm(3 * numbers) {
@@ -24,11 +26,11 @@ func tied(t *testing.T, numbers int) client {
 }
 
 func TestFunctionsOfOneWindowSettleTiesAlike(t *testing.T) {
-	c := tied(t, 12_000)
+	c := connect(t).tied(12_000)
 	for _, zero := range []string{
-		"FIRST_VALUE(a) OVER w + FIRST_VALUE(b) OVER w",
-		"LAST_VALUE(a) OVER w + LAST_VALUE(b) OVER w",
-		"LAG(a) OVER w + LAG(b) OVER w",
+		"FIRST_VALUE(id + a) OVER w + FIRST_VALUE(b) OVER w - FIRST_VALUE(id) OVER w",
+		"LAST_VALUE(id + a) OVER w + LAST_VALUE(b) OVER w - LAST_VALUE(id) OVER w",
+		"LAG(id + a) OVER w + LAG(b) OVER w - LAG(id) OVER w",
 		"SUM(a) OVER (w ROWS UNBOUNDED PRECEDING) + SUM(b) OVER (w ROWS 2 PRECEDING)",
 		"SUM(100) OVER (w ROWS UNBOUNDED PRECEDING) - 100 * ROW_NUMBER() OVER w",
 		"LAG(a) OVER w + 0 * COUNT(*) OVER (PARTITION BY tracking ORDER BY kg) + LAG(b) OVER (PARTITION BY tracking ORDER BY day)",
@@ -43,7 +45,7 @@ func TestFunctionsOfOneWindowSettleTiesAlike(t *testing.T) {
 }
 
 func TestASubqueryThatSettlesTiesRunsOnce(t *testing.T) {
-	c := tied(t, 9000)
+	c := connect(t).tied(9000)
 	const ranked = "(SELECT id, ROW_NUMBER() OVER (PARTITION BY tracking ORDER BY day) n FROM s) r"
 	for _, isFirst := range []string{"id IN (SELECT id FROM " + ranked + " WHERE n = 1)", "EXISTS (SELECT * FROM " + ranked + " WHERE n = 1 AND r.id = s.id)"} {
 		groups := c.query("SELECT IF(" + isFirst + ", 'billed', 'repeat') state, COUNT(*) FROM s GROUP BY customer, state")
@@ -53,7 +55,7 @@ func TestASubqueryThatSettlesTiesRunsOnce(t *testing.T) {
 }
 
 func TestASumOfDoublesOverAJoinRepeats(t *testing.T) {
-	c := tied(t, 15_000)
+	c := connect(t).tied(15_000)
 	const totals = "SELECT name, SUM(kg) kg FROM s JOIN c ON c.id = customer WHERE TRUE GROUP BY name"
 	want := c.query(strings.Replace(totals, "TRUE", "RAND() < 2", 1) + " ORDER BY name")
 	for range 5 {
@@ -63,7 +65,7 @@ func TestASumOfDoublesOverAJoinRepeats(t *testing.T) {
 }
 
 func TestACommonTableOfListsIsTheSameInEachUse(t *testing.T) {
-	c := tied(t, 15_000)
+	c := connect(t).tied(15_000)
 	for range 5 {
 		c.gives("15000", "WITH t AS (SELECT tracking, GROUP_CONCAT(s.id) ids FROM s JOIN c ON c.id = customer GROUP BY tracking) "+
 			"SELECT COUNT(*) FROM t JOIN t u USING (tracking, ids)")
@@ -71,7 +73,7 @@ func TestACommonTableOfListsIsTheSameInEachUse(t *testing.T) {
 }
 
 func TestAQueryKeepsTheOrderOfItsOnlyTable(t *testing.T) {
-	c := tied(t, 15_000)
+	c := connect(t).tied(15_000)
 	const ordered, rare = "SELECT id FROM s ORDER BY kg DESC, id", " WHERE id NOT IN (SELECT id FROM s WHERE customer > 0)"
 	want := c.query("SELECT id FROM s WHERE customer = 0 ORDER BY kg DESC, id LIMIT 5")
 	c.gives(want, "WITH l AS ("+ordered+") SELECT id FROM l"+rare+" LIMIT 5")
@@ -80,9 +82,27 @@ func TestAQueryKeepsTheOrderOfItsOnlyTable(t *testing.T) {
 }
 
 func TestAJoinThatTheNodesRefuseStillGetsItsHashTable(t *testing.T) {
-	c := tied(t, 15_000)
+	c := connect(t).tied(15_000)
 	c.do("ALTER TABLE s ADD at TIMESTAMP NULL", "SET time_zone = '+01:00'")
 	const join = "SELECT COUNT(*), MAX(at) FROM c LEFT JOIN s ON s.customer = c.id"
 	require.Regexp(t, `Scan s.*\(rows=\d+, runs=2,`, c.query("EXPLAIN ANALYZE "+join)) // the build that proved large, and a whole one
 	c.gives("45000,NULL", join)
+}
+
+func TestEachGuardOfAnAnswerIsNeeded(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 4, Mutable: true})
+	c := client{t: t, cluster: cluster, database: testcluster.Database}.on(1).tied(9000)
+	c.do("SET time_zone = '+02:00'", "CREATE TABLE w (raw VARCHAR(40), KEY ((DAY(raw))))", "INSERT INTO w VALUES ('2027-01-05T00:30:00+02:00')")
+	for guard, query := range map[string]string{
+		"no-numbering-of-ties": "SELECT SUM(z <> 0) FROM (SELECT LAG(id + a) OVER w + LAG(b) OVER w - LAG(id) OVER w z " +
+			"FROM s, (SELECT id n FROM c) c WHERE n < 2 WINDOW w AS (PARTITION BY tracking)) d",
+		"no-settled-subquery": "SELECT customer, id IN (SELECT id FROM (SELECT id, ROW_NUMBER() OVER (PARTITION BY tracking) n FROM s) r WHERE n = 1) k, " +
+			"COUNT(*) FROM s GROUP BY customer, k ORDER BY 1, 3",
+		"index-in-any-zone": "SELECT raw FROM w WHERE DAY(raw) = 5",
+	} {
+		right, hook := c.query(query), cluster.Hook(guard)
+		require.NotEqual(t, right, c.query(query), guard)
+		hook.Release()
+	}
 }

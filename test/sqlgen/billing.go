@@ -110,8 +110,8 @@ func (g *Generator) tiedWindows() string {
 	call := g.pick("LAG(%s) OVER w", "LEAD(%s, 2) OVER w", "FIRST_VALUE(%s) OVER w", "LAST_VALUE(%s) OVER w", "NTH_VALUE(%s, 2) OVER w",
 		"SUM(%s) OVER (w ROWS 1 PRECEDING)")
 	between := g.pick("0", "RANK() OVER w", "ROW_NUMBER() OVER w", "ROW_NUMBER() OVER (ORDER BY id DESC)")
-	return fmt.Sprintf("SELECT SUM(a <=> -b), SUM(c) FROM (SELECT %s a, %s c, %s b FROM %s WINDOW w AS (%s)) d",
-		fmt.Sprintf(call, "id * 100"), between, fmt.Sprintf(call, "id * -100"), from, window)
+	return fmt.Sprintf("SELECT SUM(a * 7 %% 16 <=> b %% 16), SUM(c) FROM (SELECT %s a, %s c, %s b FROM %s WINDOW w AS (%s)) d",
+		fmt.Sprintf(call, "id"), between, fmt.Sprintf(call, "id * 7 % 16"), from, window)
 }
 
 // tiedTable reads a choice among tied rows twice. It has one answer if both times see the same choice.

@@ -15,7 +15,7 @@ import (
 // ReadsToday reports whether e takes a TIME for a date, which is then today's.
 func ReadsToday(ctx *sql.Context, e sql.Expression) bool {
 	return hasCall(ctx, e, func(c *call) bool {
-		return c.hidden && types.IsTime(c.typ) && types.IsTimespan(c.args[0].Type(ctx))
+		return (c.hidden && types.IsTime(c.typ) || types.IsYear(c.typ)) && hasType(ctx, c.args, types.IsTimespan)
 	})
 }
 
@@ -39,21 +39,34 @@ func hasCall(ctx *sql.Context, e sql.Expression, test func(*call) bool) bool {
 	})
 }
 
-// CollationOf returns the collation that wins among some operands, unless none is text.
-func CollationOf(ctx *sql.Context, operands ...sql.Expression) (_ sql.CollationID, ok bool) {
+// CollationOf returns the collation that wins among some operands, or 0 unless they are compared as text.
+func CollationOf(ctx *sql.Context, operands ...sql.Expression) sql.CollationID {
+	if !hasType(ctx, operands, isText) || hasType(ctx, operands, isBytes) {
+		return 0
+	}
 	collation, _ := coercibility(ctx, mapped(ctx, operands, asLabel))
-	return collation, hasType(ctx, operands, isText)
+	return collation
+}
+
+// GoesByOneOperand reports whether a function compares under the collation of one operand, whatever the others have.
+func GoesByOneOperand(name string) bool {
+	return name == "field" || name == "instr" || name == "locate"
 }
 
 // CollationsIn lists those under which the parts of e read their operands. Some may be the connection's.
 func CollationsIn(ctx *sql.Context, e sql.Expression) (all []sql.CollationID) {
-	f, isFunction := e.(sql.FunctionExpression)
-	takesPaths := isFunction && f.FunctionName() == "json_extract"
-	if collation, ok := CollationOf(ctx, e.Children()...); ok && !takesPaths {
-		all = append(all, collation)
+	var name string
+	if f, ok := e.(sql.FunctionExpression); ok {
+		name = f.FunctionName()
+	}
+	if name != "json_extract" { // whose only text is paths
+		all = append(all, CollationOf(ctx, e.Children()...))
 	}
 	for _, operand := range e.Children() {
+		if GoesByOneOperand(name) {
+			all = append(all, CollationOf(ctx, operand))
+		}
 		all = append(all, CollationsIn(ctx, operand)...)
 	}
-	return all
+	return slices.DeleteFunc(all, func(collation sql.CollationID) bool { return collation == 0 })
 }

@@ -16,7 +16,7 @@ func KeepCollation(ctx *sql.Context, t *schema.Table, text string) (string, erro
 		return text, err
 	}
 	c := collating{ctx, GeneratingSession(), t}
-	return sqlexpr.Spell(c.keep(tree, tree), nil), nil
+	return sqlexpr.Spell(c.keep(tree, c.contestOf(tree)), nil), nil
 }
 
 type collating struct {
@@ -24,47 +24,65 @@ type collating struct {
 	table           *schema.Table
 }
 
-// keep is for one of some operands, among which one collation wins.
-func (c collating) keep(e ast.Expr, operands ...ast.Expr) ast.Expr {
-	var own []ast.Expr
-	eachOperand(e, func(operand ast.Expr) ast.Expr { own = append(own, operand); return operand })
-	place := -1
+// contest has the collations that win among some operands in each of the two sessions. It is zero if none does.
+type contest struct{ own, generating sql.CollationID }
+
+func (c collating) contestOf(operands ...ast.Expr) contest {
+	return contest{c.collationOf(c.own, operands...), c.collationOf(c.generating, operands...)}
+}
+
+// keep is for one of the operands of a contest.
+func (c collating) keep(e ast.Expr, among contest) ast.Expr {
+	var operands []ast.Expr
+	eachOperand(e, func(operand ast.Expr) ast.Expr { operands = append(operands, operand); return operand })
+	contests, place := c.contestsIn(sqlexpr.Written(e), operands), -1
 	kept := eachOperand(e, func(operand ast.Expr) ast.Expr {
 		place++
-		return c.keep(operand, rivals(sqlexpr.Written(e), own, place)...)
+		return c.keep(operand, contests(place))
 	})
-	wanted, isText := c.collationOf(c.own, e)
-	winner, decides := c.collationOf(c.own, operands...)
-	if !isText || !decides || winner != wanted {
+	wanted := among.own
+	if wanted == 0 || c.collationOf(c.own, e) != wanted || c.collationOf(c.generating, kept) == wanted ||
+		among.generating == wanted && sqlexpr.Spell(kept, nil) == sqlexpr.Spell(e, nil) {
 		return kept
 	}
-	alone, _ := c.collationOf(c.generating, kept)
-	if together, _ := c.collationOf(c.generating, operands...); alone == wanted || together == wanted && sqlexpr.Spell(kept, nil) == sqlexpr.Spell(e, nil) {
-		return kept
+	if _, isOperator := kept.(*ast.BinaryExpr); isOperator {
+		kept = &ast.ParenExpr{Expr: kept}
 	}
 	return &ast.CollateExpr{Expr: kept, Collation: wanted.Name()}
 }
 
-// rivals returns those of e's operands whose collations compete with that of the one in a place. It returns none if
-// that has no effect.
-func rivals(e ast.Expr, operands []ast.Expr, place int) (found []ast.Expr) {
+// contestsIn tells the contest of each of e's operands, by its place.
+func (c collating) contestsIn(e ast.Expr, operands []ast.Expr) func(place int) contest {
+	side := func(int) int { return 0 }
 	switch e := e.(type) {
 	case *ast.CollateExpr, *ast.ConvertExpr, *ast.BinaryExpr, *ast.UnaryExpr:
-		return nil
+		operands = nil
 	case *ast.FuncExpr:
 		if e.Name.EqualString("json_extract") {
-			return nil
+			operands = nil
+		} else if sqlexpr.GoesByOneOperand(e.Name.Lowered()) {
+			side = func(i int) int { return i }
+		}
+	case *ast.ComparisonExpr:
+		if row, ok := e.Left.(ast.ValTuple); ok {
+			side = func(i int) int { return i % len(row) }
 		}
 	case *ast.CaseExpr:
-		isResult := func(i int) bool { return (i%2 == 0) == (e.Expr != nil) && i > 0 || i == len(operands)-1 }
-		for i, operand := range operands {
-			if isResult(i) == isResult(place) {
-				found = append(found, operand)
+		side = func(i int) int {
+			if isResult := (i%2 == 0) == (e.Expr != nil) && i > 0 || i == len(operands)-1; isResult {
+				return 1
 			}
+			return 0
 		}
-		return found
 	}
-	return operands
+	rivals, contests := map[int][]ast.Expr{}, map[int]contest{}
+	for i, operand := range operands {
+		rivals[side(i)] = append(rivals[side(i)], operand)
+	}
+	for i := range rivals {
+		contests[i] = c.contestOf(rivals[i]...)
+	}
+	return func(place int) contest { return contests[side(place)] }
 }
 
 // eachOperand returns a copy of e with other operands. The elements of a list count as such.
@@ -79,8 +97,8 @@ func eachOperand(e ast.Expr, replace func(ast.Expr) ast.Expr) ast.Expr {
 	})
 }
 
-// collationOf passes over an operand that is no value by itself, such as an INTERVAL.
-func (c collating) collationOf(ctx *sql.Context, operands ...ast.Expr) (sql.CollationID, bool) {
+// collationOf is 0 if no operand is text. It passes over an operand that is no value by itself, such as an INTERVAL.
+func (c collating) collationOf(ctx *sql.Context, operands ...ast.Expr) sql.CollationID {
 	var bound []sql.Expression
 	for _, operand := range operands {
 		if e, err := Bind(ctx, c.table, sqlexpr.Spell(operand, nil)); err == nil {
