@@ -82,7 +82,7 @@ Testers then found 23 more ways to double or skip a night in 0.6.0. Most broke t
 |---|---|
 | Leave a note from REPLACE, corrections and migrations too | Each new feature would have to remember it, and to forget it doubles rows. |
 | Refuse unless the table is empty | It refuses a deleted night and a standing `on_duplicate` import. |
-| **Trust only the primary key** | A row that is replaced keeps it, and no index change touches it. Only UPDATE, a query's INSERT, a copy and a rewrite can give a row another. |
+| **Trust only the primary key** | A correction keeps it, and no index change touches it. Only UPDATE, a REPLACE by another key, a query's INSERT, a copy and a rewrite can give a row another. |
 
 The Reading now covers all of a key column's definition but for a list of exceptions, so a forgotten field refuses a load. Where the records prove nothing, as for those of 0.5.0,
 a job under `on_duplicate` looks up the file's keys in the table.

@@ -6,6 +6,6 @@ var reloads = []Mutation{
 	{"no-overlap-of-a-copy", "bulk/loaded/inherit.go", "if !seen[m] {", "if !seen[m] && !MUTATED {"},
 	{"no-record-of-generated-keys", "bulk/loaded/reader.go", "load.Generated ||", "load.Generated && !MUTATED ||"},
 	{"no-filter-of-a-copy", "bulk/loaded/inherit.go", "if in.Filter != 0 {", "if in.Filter != 0 && !MUTATED {"},
-	{"no-doubt-after-an-undo", "bulk/loaded/reader.go", "marks[i].Lost = true", "marks[i].Lost = !MUTATED"},
+	{"no-doubt-after-an-undo", "bulk/loaded/reader.go", "own.Keys != nil ||", "own.Keys != nil || MUTATED ||"},
 	{"no-doubt-of-an-undone-copy", fenceDir + "lineage.go", "if undone == nil {", "if undone == nil || MUTATED {"},
 }

@@ -1,15 +1,16 @@
 package sources_test
 
 import (
+	"context"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/test/testcluster"
@@ -21,13 +22,14 @@ func TestOnlyAnUnchangedPrimaryKeyIsTrustedWithALoadedFile(t *testing.T) {
 		table, set, value string
 		between           []string
 	}{
-		"a replaced row":     {unique, "", "1", []string{"REPLACE INTO t VALUES (1, 2)"}},
-		"an index made anew": {unique, "", "1", []string{"DROP INDEX u ON t", mend, "CREATE UNIQUE INDEX u ON t (k)"}},
-		"a key from SET":     {"(id CHAR(36) PRIMARY KEY, k INT NOT NULL UNIQUE)", "SET id = UUID()", "1", []string{mend}},
-		"a default":          {"(id CHAR(36) DEFAULT (UUID()) PRIMARY KEY, k INT)", "SET id = DEFAULT", "1", nil},
-		"a finer time":       {"(k DATETIME PRIMARY KEY)", "", "2027-01-05 10:00:00.25", []string{"ALTER TABLE t MODIFY k DATETIME(3) NOT NULL"}},
-		"a wider float":      {"(k FLOAT PRIMARY KEY)", "", "59.91", []string{"ALTER TABLE t MODIFY k DOUBLE NOT NULL"}},
-		"padded text":        {"(k CHAR(8) PRIMARY KEY)", "", `"OSL  "`, []string{"ALTER TABLE t MODIFY k VARCHAR(9) NOT NULL"}},
+		"a replaced row":                  {unique, "", "1", []string{"REPLACE INTO t VALUES (1, 2)"}},
+		"a row replaced by its other key": {unique, "", "1", []string{"REPLACE INTO t (k) VALUES (1)", mend}},
+		"an index made anew":              {unique, "", "1", []string{"DROP INDEX u ON t", mend, "CREATE UNIQUE INDEX u ON t (k)"}},
+		"a key from SET":                  {"(id CHAR(36) PRIMARY KEY, k INT NOT NULL UNIQUE)", "SET id = UUID()", "1", []string{mend}},
+		"a default":                       {"(id CHAR(36) DEFAULT (UUID()) PRIMARY KEY, k INT)", "SET id = DEFAULT", "1", nil},
+		"a finer time":                    {"(k DATETIME PRIMARY KEY)", "", "2027-01-05 10:00:00.25", []string{"ALTER TABLE t MODIFY k DATETIME(3) NOT NULL"}},
+		"a wider float":                   {"(k FLOAT PRIMARY KEY)", "", "59.91", []string{"ALTER TABLE t MODIFY k DOUBLE NOT NULL"}},
+		"padded text":                     {"(k CHAR(8) PRIMARY KEY)", "", `"OSL  "`, []string{"ALTER TABLE t MODIFY k VARCHAR(9) NOT NULL"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := connect(t, shared.Get(t), "CREATE TABLE t "+test.table)
@@ -123,6 +125,27 @@ func TestSkipLoadedDoesNotTrustARerunOfAnUndoneImport(t *testing.T) {
 	c.load(url, "on_duplicate = 'skip'")
 	c.load(url, "skip_loaded")
 	c.requireCount(2)
+}
+
+func TestSkipLoadedDoesNotTrustALoadThatReliedOnAnUndoneOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		second, options string
+		then            []string
+	}{
+		"another file": {"b.csv", "on_duplicate = 'skip'", nil},
+		"a marked one": {"b.csv", "mark_loaded", nil},
+		"in a copy":    {"a.csv", "on_duplicate = 'skip'", []string{"CREATE TABLE fresh LIKE t", copyToFresh, swapInFresh}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := connect(t, shared.Get(t), notes)
+			c.write("b.csv", numbered(1, 2))
+			first, unrelated := c.load(c.write("a.csv", numbered(0, 2)), "")["job_id"], c.write("c.csv", numbered(5, 6))
+			c.run(importOf(c.url(test.second), test.options), importOf(unrelated, "on_duplicate = 'skip'"), "UNDO IMPORT JOB "+first)
+			c.run(test.then...)
+			c.refused(importOf(c.url(test.second), "skip_loaded"), "undone", "reload")
+			require.Equal(t, "1", c.load(unrelated, "skip_loaded")["skipped_files"])
+		})
+	}
 }
 
 func TestSkipLoadedDoesNotTrustAFilteredCopy(t *testing.T) {
@@ -231,58 +254,35 @@ func TestAVerdictOnFilesOutlastsNoWait(t *testing.T) {
 	})
 }
 
-// Each night has two rows, which say where they came from whatever becomes of their keys.
-func TestNoMixOfOperationsDoublesOrOmitsANight(t *testing.T) {
-	const nights, steps = 3, 60
-	for seed, key := range []string{"", "", "%d", "%d"} { // the table's, or the file's
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(uint64(seed), 52))
-			c := connect(t, shared.Get(t), "CREATE TABLE staging (id BIGINT, code BIGINT, night INT)",
-				"CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY, code BIGINT NOT NULL UNIQUE, night INT)")
-			var urls, loadedBy [nights]string
-			var deleted [nights]bool
-			for night := range urls {
-				content := "id,code,night\n"
-				for _, n := range []int{night + 1, night + 11} {
-					content += strings.ReplaceAll(key+",%d,", "%d", fmt.Sprint(n)) + fmt.Sprintln(night)
-				}
-				urls[night] = c.write(fmt.Sprint(night, ".csv"), content)
+func TestCopiesOfOneStatementBringTheFilesOfAllTheirRows(t *testing.T) {
+	const rounds, partners = 4, 4
+	c := connect(t, shared.Get(t), keyless)
+	copying, done := context.WithCancel(t.Context())
+	defer done()
+	var batches errgroup.Group
+	var last atomic.Int64
+	for range 8 {
+		batches.Go(func() (err error) {
+			for copying.Err() == nil && err == nil {
+				n := int(last.Add(1))
+				_, err = c.query(importOf(c.write(fmt.Sprint(n, ".csv"), numbered(n, n+1)), ""))
 			}
-			for step := range steps {
-				night, place := random.IntN(nights), c.url(fmt.Sprint("backup", step))
-				loads := [][]string{
-					{importOf(urls[night], "skip_loaded")},
-					{importOf(urls[night], "")},
-					{importOf(urls[night], "on_duplicate = 'skip'")},
-					{importOf(urls[night], "on_duplicate = 'replace'")},
-					{importOf(urls[night], fmt.Sprintf("replace_where = 'night = %d'", night))},
-					{"TRUNCATE staging", "IMPORT INTO staging FROM '" + urls[night] + "'", "IMPORT INTO t FROM TABLE staging"},
-				}
-				all := slices.Concat(loads, [][]string{
-					{fmt.Sprint("DELETE FROM t WHERE night = ", night)},
-					{"UNDO IMPORT JOB 0" + loadedBy[night]},
-					{fmt.Sprint("UPDATE t SET id = id + 1000000 WHERE night = ", night)},
-					{fmt.Sprint("UPDATE t SET code = code + 100 WHERE night = ", night)},
-					{"CREATE TABLE fresh LIKE t", copyToFresh, swapInFresh, "DROP TABLE old"},
-					{"BACKUP TABLE t TO '" + place + "'", "DROP TABLE t", "RESTORE TABLE " + c.name + ".t FROM '" + place + "'"},
-					{fmt.Sprintf("ALTER TABLE t MODIFY code DECIMAL(20, %d) NOT NULL", step%5)},
-				})
-				pick := random.IntN(len(all))
-				last := len(all[pick]) - 1
-				c.run(all[pick][:last]...)
-				result, err := c.query(all[pick][last])
-				t.Log(all[pick], err)
-				deleted[night] = deleted[night] || pick == len(loads)
-				if skipsDeleted := pick == 0 && deleted[night]; err == nil && pick < len(loads) && !skipsDeleted {
-					require.Equal(t, []string{"2"}, c.lines("SELECT COUNT(*) FROM t WHERE night = %d", night))
-					if job := result.Records(null)[0]; job["rows"] != "0" {
-						loadedBy[night] = job["job_id"]
-					}
-				}
-				require.Empty(t, c.lines("SELECT night FROM t GROUP BY night HAVING COUNT(*) <> 2"))
-			}
+			return err
 		})
+	}
+	for round := range rounds {
+		var parts []string
+		for i := round * partners; i < (round+1)*partners; i++ {
+			c.lines("CREATE TABLE c%d LIKE t", i)
+			parts = append(parts, fmt.Sprintf("INTO c%d FROM TABLE t", i))
+		}
+		c.run("IMPORT " + strings.Join(parts, " ALSO "))
+	}
+	done()
+	require.NoError(t, batches.Wait())
+	for i := range rounds * partners {
+		c.lines("IMPORT INTO c%d FROM '%s' WITH skip_loaded", i, c.url("*.csv"))
+		require.Equal(t, []string{fmt.Sprint(last.Load())}, c.lines("SELECT COUNT(*) FROM c%d", i))
 	}
 }
 

@@ -93,7 +93,7 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadG
 	}
 	// A copy must inherit before any draft is done, since the job then lets go of the source's snapshot.
 	if from := g.input.From; from != nil && from.ID != p.Table.ID && p.Drafted == nil {
-		if err := g.history.Inherit(ctx, c.job, g.input); err != nil {
+		if err := g.history.Inherit(ctx, c.job.ID, g.input, p.Source().At); err != nil {
 			return nil, err
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"bulkhead/internal/base/wire"
-	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -40,11 +39,11 @@ type Summary struct {
 const copiedInPart = 1
 
 // Inherit gives the table, as a copy's own, the history and the labels of that copy's source. It reads them at the
-// job's version, like the rows, whatever has become of the source since. It may be repeated.
-func (h History) Inherit(ctx context.Context, job catalog.Job, in Input) error {
+// timestamp of the rows, whatever has become of the source since. It may be repeated.
+func (h History) Inherit(ctx context.Context, job uint64, in Input, at mvcc.Timestamp) error {
 	return h.PersistMoving(ctx, func(quiet History, step func()) error {
-		return quiet.Adopt(ctx, job.ID, func(add func(Entry) error) (Summary, error) {
-			return quiet.of(in.From.ID).Export(ctx, job.Version, func(e Entry) error {
+		return quiet.Adopt(ctx, job, func(add func(Entry) error) (Summary, error) {
+			return quiet.of(in.From.ID).Export(ctx, at, func(e Entry) error {
 				step()
 				if in.Filter != 0 {
 					e.Filter = copiedInPart
@@ -198,6 +197,9 @@ func (r *reader) entriesOf(ctx context.Context, visit func(Entry) error) func(di
 	moved := map[uint64]bool{} // by job
 	return func(digest []byte, marks []mark) error {
 		if err := r.readRecords(ctx, marks); err != nil {
+			return err
+		}
+		if err := r.doubtAfterUndo(ctx, marks); err != nil {
 			return err
 		}
 		for _, m := range r.counting(marks) {

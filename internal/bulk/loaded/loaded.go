@@ -39,7 +39,8 @@ const (
 	kindMoved     = 'n' // + the version of the last load that it covers + its writer's snapshot: see notes.go
 	kindRekeyed   = 'u' // likewise
 	kindConverted = 'v' // the history has digests that a release before 0.6 made
-	kindDeclared  = 'w' // + job: see touched.go
+	kindDeclared  = 'w' // + a job under mark_loaded: see touched.go
+	kindUndo      = 'x' // + a job that another set out to undo
 )
 
 const (

@@ -2,10 +2,12 @@ package loaded
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/codec"
@@ -24,6 +26,8 @@ type reader struct {
 	blind bool
 	// records has those that have been read, by job. A job that has none has the zero record.
 	records map[uint64]record
+	// undos is nil until readUndos has found the jobs that others set out to undo.
+	undos []mark
 }
 
 func (h History) reader(tx *txn.Txn) (*reader, error) { return newReader(tx, h.Table) }
@@ -67,26 +71,58 @@ func (r *reader) marks(ctx context.Context, digests []Digest) ([][]mark, error) 
 	if err := r.readRecords(ctx, slices.Concat(marks...)); err != nil {
 		return nil, err
 	}
-	for _, ofDigest := range marks {
-		r.doubtAfterUndo(ofDigest)
+	for i := 0; i < len(marks) && err == nil; i++ {
+		err = r.doubtAfterUndo(ctx, marks[i])
 	}
-	return marks, nil
+	return marks, err
 }
 
 // doubtAfterUndo takes the marks of one digest. A job that is not known to have stored all of its input may have
-// relied on the rows of an earlier load, so its mark is Lost once that load has been undone.
-func (r *reader) doubtAfterUndo(marks []mark) {
-	for _, undone := range marks {
-		if !r.isUndone(undone.Job) {
+// relied on the rows of any earlier load, so its mark is Lost once one of those has been undone.
+func (r *reader) doubtAfterUndo(ctx context.Context, marks []mark) error {
+	for i, m := range marks {
+		own := r.records[m.Job]
+		if own.Keys != nil || own.NoRows || !r.isPublished(m.Job) {
 			continue
 		}
-		load := r.records[undone.Job]
-		for i, m := range marks {
-			if own := r.records[m.Job]; own.Keys == nil && load.Version < own.Version && own.Version < r.records[load.UndoneBy].Version {
-				marks[i].Lost = true
-			}
+		if err := r.readUndos(ctx); err != nil {
+			return err
 		}
+		tookRows := func(other mark) bool {
+			load := r.records[other.Job]
+			return r.isUndone(other.Job) && load.Version < own.Version && own.Version < r.records[load.UndoneBy].Version
+		}
+		marks[i].Lost = m.Lost || slices.ContainsFunc(r.undos, tookRows) || slices.ContainsFunc(marks, tookRows) // 0.6 listed no undos
 	}
+	return nil
+}
+
+func (r *reader) readUndos(ctx context.Context) (err error) {
+	if r.undos == nil {
+		r.undos, err = r.jobsListed(ctx, kindUndo)
+	}
+	return err
+}
+
+// listJob adds a job to the list of a kind, once all members know of such lists.
+func (r *reader) listJob(kind byte, job uint64) error {
+	if compat.Active() < 6 {
+		return nil
+	}
+	return r.put(binary.BigEndian.AppendUint64(r.key(0, kind), job), job)
+}
+
+// jobsListed also reads their records. Its result is not nil.
+func (r *reader) jobsListed(ctx context.Context, kind byte) ([]mark, error) {
+	jobs := []mark{}
+	err := scan(ctx, r, r.rangeOf(0, kind, nil), func(_ []byte, job uint64) error {
+		jobs = append(jobs, mark{Job: job})
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return jobs, r.readRecords(ctx, jobs)
 }
 
 func (r *reader) getMarks(ctx context.Context, digests []Digest) ([][]mark, error) {

@@ -7,7 +7,6 @@ import (
 	"sort"
 	"sync"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wire"
@@ -293,8 +292,8 @@ func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 			return err
 		}
 	}
-	if outcome.Declares && compat.Active() >= 6 {
-		if err := r.declare(job.ID); err != nil {
+	if outcome.Declares {
+		if err := r.listJob(kindDeclared, job.ID); err != nil {
 			return err
 		}
 	}
@@ -331,5 +330,5 @@ func (r *reader) markUndone(ctx context.Context, job, by uint64) error {
 	}
 	undone := r.records[job]
 	undone.UndoneBy = by
-	return r.put(r.jobKey(job), undone)
+	return cmp.Or(r.put(r.jobKey(job), undone), r.listJob(kindUndo, job))
 }

@@ -3,7 +3,6 @@ package loaded
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -66,11 +65,6 @@ func (h History) Renew(ctx context.Context, files []source.Object, describe func
 	return markUnder(func(o source.Object) []Digest { return []Digest{byRenewal(o)} })
 }
 
-// declare notes a job under mark_loaded. Once that is published, a file that matches no record passes for new.
-func (r *reader) declare(job uint64) error {
-	return r.put(binary.BigEndian.AppendUint64(r.key(0, kindDeclared), job), job)
-}
-
 // findTouched returns, by the URL of a local file with no mark, a job of an earlier release that may have loaded it
 // with another time. Its record has the first and the last of its files' names.
 func (h History) findTouched(ctx context.Context, found Found) (touched map[string]uint64, _ error) {
@@ -101,11 +95,8 @@ func (h History) findTouched(ctx context.Context, found Found) (touched map[stri
 	return touched, err
 }
 
-func (r *reader) isDeclared(ctx context.Context) (declared bool, _ error) {
-	err := scan(ctx, r, r.rangeOf(0, kindDeclared, nil), func(_ []byte, job uint64) error {
-		err := r.readRecords(ctx, []mark{{Job: job}})
-		declared = declared || r.counts(mark{Job: job})
-		return err
-	})
-	return declared, err
+// isDeclared reports whether mark_loaded has said which files the table holds. Any other then passes for new.
+func (r *reader) isDeclared(ctx context.Context) (bool, error) {
+	jobs, err := r.jobsListed(ctx, kindDeclared)
+	return slices.ContainsFunc(jobs, r.counts), err
 }

@@ -212,6 +212,9 @@ func (i *insertion) add(ctx *sql.Context, row newRow) error {
 		if err := i.change(ctx, duplicate.Existing, nil); err != nil {
 			return err
 		}
+		if err := i.noteNewKeys(ctx, duplicate.Existing, row.values); err != nil { // another unique key may have found it
+			return err
+		}
 		// MySQL updates the row that the last unique key finds, and doesn't count it if that changes nothing.
 		if !duplicate.Last || !i.writer.Same(duplicate.Existing, row.values) {
 			i.deleted++
