@@ -10,5 +10,5 @@ var reads = []Mutation{
 	{"count-of-hidden-keys", "data/packed/count.go", "if loserIsLive {", "if loserIsLive && !MUTATED {"},
 	{"deletions-by-piece", "bulk/format/lake.go", "\tkept := 0", "if MUTATED { d.before = 0 }\n\tkept := 0"},
 	{"stale-delta-log", "bulk/lake/delta.go", "\tp := &replay{",
-		"if MUTATED && len(commits) > 1 { commits = commits[:len(commits)-1] }\n\tp := &replay{"},
+		"if MUTATED && len(log.commits) > 1 { log.commits = log.commits[:len(log.commits)-1] }\n\tp := &replay{"},
 }
