@@ -93,3 +93,25 @@ func TestALossThatTakesTwoTriesToAcceptHidesNothing(t *testing.T) {
 	require.Empty(t, c.lines(1, "SHOW LOSSES"))
 	c.fails(1, "SELECT id FROM v AS OF TIMESTAMP '"+moment+"' WHERE code = 2", "may not match its rows")
 }
+
+func TestThePastIsNotReadUnderAConstraintThatALossBroke(t *testing.T) {
+	c := start(t, testcluster.Options{Nodes: 1, Shards: 2, Mutable: true})
+	c.exec(1, "CREATE TABLE u (id INT PRIMARY KEY, hub INT)")
+	c.exec(1, "INSERT INTO u VALUES (1, NULL)")
+	c.lose("UPDATE u SET hub = 5", "ALTER TABLE u MODIFY hub INT NOT NULL")
+	held, accepted, db := c.Hook("before-mending-tables"), make(chan error, 1), c.Open(1, testcluster.Database)
+	go func() {
+		_, err := db.ExecContext(t.Context(), "ACCEPT LOSS")
+		accepted <- err
+	}()
+	held.Reached()
+	nulls := func() string {
+		moment := c.lines(1, "SELECT NOW(6) + INTERVAL 0.1 SECOND FROM DUAL WHERE SLEEP(0.2) = 0")[0]
+		return "SELECT id FROM u AS OF TIMESTAMP '" + moment + "' WHERE hub IS NULL"
+	}
+	early := nulls()
+	held.Release()
+	require.NoError(t, <-accepted)
+	c.fails(1, early, "broke its constraints")
+	require.Equal(t, []string{"1"}, c.lines(1, nulls()))
+}

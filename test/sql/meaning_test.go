@@ -10,14 +10,15 @@ func TestTrueIsAJSONBooleanOnTheNodes(t *testing.T) {
 	c := connect(t, "CREATE TABLE w (id INT PRIMARY KEY, flag BOOLEAN, doc JSON)",
 		`INSERT INTO w VALUES (1, 1, '{"b": true}'), (2, 0, '{"b": false}'), (4, 1, '{"b": 1}'), (8, 0, '{"b": 0}')`)
 	for condition, want := range map[string]string{
-		"doc->'$.b' = TRUE":                       "1",
-		"doc->'$.b' = FALSE":                      "2",
-		"doc->'$.b' <> TRUE":                      "14",
-		"doc->'$.b' = (1 = 1)":                    "1",
-		"doc->'$.b' = flag":                       "12",
-		"doc->'$.b' = (EXISTS (SELECT * FROM w))": "1",
-		"doc = JSON_OBJECT('b', TRUE)":            "1",
-		"flag = TRUE":                             "5",
+		"doc->'$.b' = TRUE":                         "1",
+		"doc->'$.b' = FALSE":                        "2",
+		"doc->'$.b' <> TRUE":                        "14",
+		"doc->'$.b' = (1 = 1)":                      "1",
+		"doc->'$.b' = flag":                         "12",
+		"doc->'$.b' = (EXISTS (SELECT * FROM w))":   "1",
+		"doc = JSON_OBJECT('b', TRUE)":              "1",
+		"doc->'$.b' = (SELECT COUNT(*) > 0 FROM w)": "4",
+		"flag = TRUE":                               "5",
 	} {
 		c.gives(want, "SELECT SUM(id) FROM w WHERE "+condition)
 	}

@@ -74,7 +74,7 @@ func (g *Generator) truth(levels int) string {
 			g.truth(levels-1), g.truth(levels-1))
 	}
 	return g.pick("TRUE", "TRUE", "FALSE", "1", "0", "flag", "(n > 1)", "(NOT flag)", "(flag IS TRUE)",
-		"(EXISTS (SELECT 1 FROM t1 WHERE t1.id = docs.n))", "(id IN (SELECT id FROM t1))")
+		"(EXISTS (SELECT 1 FROM t1 WHERE t1.id = docs.n))", "(id IN (SELECT id FROM t1))", "(SELECT COUNT(*) > 0 FROM t1)")
 }
 
 func (g *Generator) documentCondition() string {

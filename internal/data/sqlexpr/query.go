@@ -189,3 +189,11 @@ func Picked(argument sql.Expression) sql.Expression {
 	}
 	return argument
 }
+
+// TruthAsNumber is for a condition that a subquery selects from a table. JSON takes that for 1 or 0.
+func TruthAsNumber(ctx *sql.Context, e sql.Expression) sql.Expression {
+	if e.Type(ctx) != types.Boolean {
+		return e
+	}
+	return converted(e, types.Int64)
+}

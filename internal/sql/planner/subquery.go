@@ -48,7 +48,11 @@ func (b *binder) scalarSubquery(s *scope, tree *ast.Subquery) sql.Expression {
 	for i, o := range q.outputs {
 		part := *whole
 		part.Column, part.Result = i, o.field.Type(b.ctx)
-		row = append(row, sqlexpr.Like(b.ctx, &part, o.value))
+		value := sqlexpr.Like(b.ctx, &part, o.value)
+		if len(q.from.tables) > 0 {
+			value = sqlexpr.TruthAsNumber(b.ctx, value)
+		}
+		row = append(row, value)
 	}
 	return rowOrValue(row)
 }

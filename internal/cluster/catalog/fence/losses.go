@@ -36,6 +36,8 @@ type TableLoss struct {
 	Jobs LostJobs
 	// Broken describes the constraints that the remaining rows break, until an acceptance has ended and listed them.
 	Broken []string `cbor:",omitempty" since:"6"`
+	// MendedAt is a revision by which those had been dropped. Earlier definitions are untrue of their rows.
+	MendedAt int64 `cbor:",omitempty" since:"6"`
 }
 
 // LostJobs is the jobs that are listed, and all of the table's up to an id.
@@ -95,6 +97,14 @@ func (l Losses) checkUndisputed(t *schema.Table) error {
 	}
 	return fault.New(fault.Corrupt, "table %s is in dispute, since the replicas of shard %d differ: "+
 		"run CHECK TABLE, and if that does not settle it, bulkhead accept-loss", NameOf(t), l.Disputed(t.ID)[0])
+}
+
+// checkPast refuses a definition that an acceptance has since found to be untrue.
+func (l Losses) checkPast(t *schema.Table, at mvcc.Timestamp) error {
+	if at.Revision() >= l.Tables[t.ID].MendedAt {
+		return nil
+	}
+	return fault.New(fault.Corrupt, "table %s had lost data at that time, and its rows broke its constraints", NameOf(t))
 }
 
 // CheckWrite is Check for a commit. It also refuses one that may have read rows which have been lost since.
@@ -162,6 +172,9 @@ func NoteChecked(tx *kv.Tx, table schema.TableID, acceptedAt time.Time, indexes 
 	before := len(loss.Unchecked)
 	loss.Unchecked = slices.DeleteFunc(loss.Unchecked, func(id schema.IndexID) bool { return slices.Contains(indexes, id) })
 	if len(loss.Unchecked) < before && loss.AcceptedAt.Equal(acceptedAt) {
+		if len(loss.Broken) > 0 {
+			loss.MendedAt = tx.Revision()
+		}
 		l.Tables[table] = loss
 		l.store(tx)
 	}

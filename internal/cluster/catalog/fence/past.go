@@ -175,7 +175,7 @@ func tableNamedAt(tx *kv.Tx, name Name, at mvcc.Timestamp) (*schema.Table, error
 		if t == nil || !NameOf(t).overlaps(name) {
 			return nil, err
 		}
-		return t, nil
+		return t, ReadLosses(tx).checkPast(t, at)
 	}
 	for _, id := range resolve(tx, name) {
 		if t, err := named(id); t != nil || err != nil {
