@@ -95,7 +95,7 @@ func TestALossThatTakesTwoTriesToAcceptHidesNothing(t *testing.T) {
 }
 
 func TestThePastIsNotReadUnderAConstraintThatALossBroke(t *testing.T) {
-	c := start(t, testcluster.Options{Nodes: 1, Shards: 2, Mutable: true})
+	c := start(t, testcluster.Options{Nodes: 1, Shards: 2, Hooks: true})
 	c.exec(1, "CREATE TABLE u (id INT PRIMARY KEY, hub INT)")
 	c.exec(1, "INSERT INTO u VALUES (1, NULL)")
 	c.lose("UPDATE u SET hub = 5", "ALTER TABLE u MODIFY hub INT NOT NULL")
