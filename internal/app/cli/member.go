@@ -81,7 +81,7 @@ func nodeCommand() *cobra.Command {
 	flags.StringVar(&config.SQL, "sql", ":4000", "where it serves the MySQL protocol")
 	flags.StringVar(&config.Zone, "zone", "", "its availability zone: a shard's replicas spread over zones first")
 	flags.StringVar(&config.Machine, "machine", host, "its machine or rack: within zones, a shard's replicas spread over these")
-	flags.Var((*size)(&config.Memory), "memory", "the most memory that it uses (default 60% of the machine's)")
+	flags.Var((*size)(&config.Memory), "memory", "the most memory that it uses, besides an eighth more in socket buffers (default 60% of the machine's)")
 	flags.StringVar(&config.FileRoot, "file-root", "", "the folder that file:// may read, the same on every node (default none)")
 	flags.StringArrayVar(&config.Forbidden, "forbid", nil, "a folder that file:// never reads, besides --dir and --certs; may be repeated")
 	flags.BoolVar(&config.ForbidHidden, "forbid-hidden", false, "keep file:// from every name below --file-root that begins with a dot")

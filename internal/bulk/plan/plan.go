@@ -85,7 +85,11 @@ func NewRecipe(spec Spec, t *schema.Table, now time.Time) (Recipe, error) {
 
 // FileBound is the most files that the load may stage, however it is run.
 func (r *Recipe) FileBound() int {
-	return r.Table.Shards * len(r.Fills(r.Table)) * (r.MaxFiles + r.DeletionFiles())
+	each := len(r.Fills(r.Table)) * (r.MaxFiles + r.DeletionFiles())
+	if r.NeedsDraft() && r.Options.OnDuplicate == Skip { // its draft sets the rows with stored keys aside
+		each += r.MaxFiles
+	}
+	return r.Table.Shards * each
 }
 
 // Converter turns the fields of the recipe's columns into values.
