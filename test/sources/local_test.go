@@ -60,6 +60,7 @@ func TestLoadDataGivesTheSameRowsAsAJobAndInATransaction(t *testing.T) {
 		{name: "empty", clauses: "INTO TABLE t", rows: "1|a|0"},
 		{name: "bad row", content: "h\n2,b,1\n3,c,x\n", clauses: asCSV, rows: "1|a|0", refusal: "line 3, column n"},
 		{name: "short row", content: "h\n2,b\n", clauses: asCSV, rows: "1|a|0", refusal: "2 fields"},
+		{name: "short row and SET", content: "2\t4\n", clauses: "INTO TABLE t SET note = 'b'", rows: "1|a|0", refusal: "2 fields"},
 		{name: "other separator", content: "h\n2;b;1\n", clauses: asCSV, rows: "1|a|0", refusal: "separator of fields"},
 		{name: "other character set", content: "h\n2,\xe5,1\n", clauses: asCSV, rows: "1|a|0", refusal: "CHARACTER SET"},
 		{name: "CRLF", content: "h\r\n2,b\r\n", clauses: asCSV + " (id, note)", rows: "1|a|0", refusal: "carriage return"},

@@ -33,6 +33,7 @@ func TestSetAndWhereReadAnyFile(t *testing.T) {
 		{"a list of only fields", table, "a.csv", "x,4\n", "(@note, @id) SET id = @id + 1 FROM $ WITH header = false", "5|<null>|<null>", ""},
 		{"a list that only drops", table, "a.csv", grams, "(id, @grams) FROM $", "1|<null>|<null> 2|<null>|<null>", ""},
 		{"no header and no list", table, "a.csv", "1,a\n", "SET kg = 3 FROM $ WITH header = false", "1|3.00|a", ""},
+		{"a short first row", table, "a.csv", "1,9\n2,9,b\n3,9,c\n", "SET kg = 3 FROM $ WITH header = false, max_bad_rows = 1", "2|3.00|b 3|3.00|c", ""},
 		{"JSON Lines", table, "a.jsonl", `{"id": 1, "grams": 500}` + "\n" + `{"id": 2}`, "SET kg = @grams / 1000 FROM $", "1|0.50|<null> 2|<null>|<null>", ""},
 		{"a JSON path", table, "a.jsonl", `{"id": 1, "to": {"hub": "osl"}}`, "SET note = JSON_UNQUOTE(JSON_EXTRACT(@to, '$.hub')) FROM $", "1|<null>|osl", ""},
 		{"Parquet", "id INT, kg DOUBLE, b BLOB", "a.parquet", saved.String(), "SET kg = @grams / 1000 * @id, b = @scan FROM $ WHERE @grams > 7", "1|1.25|\xff", ""},
@@ -50,8 +51,10 @@ func TestSetAndWhereReadAnyFile(t *testing.T) {
 		{"a misspelt member", table, "a.jsonl", `{"id": 1}`, "FROM $ WHERE @state <> 'x'", "", "no object has it"},
 		{"a name that needs backticks", table, "a.csv", grams, "SET kg = @größe FROM $", "", "backticks"},
 		{"a name with a dot", table, "a.csv", grams, "SET kg = @net.kg FROM $", "", "@`net.kg`"},
-		{"a decimal comma", table, "a.csv", grams, "SET kg = @grams * 2 FROM $ WITH decimal_separator = ','", "", "@grams is text here"},
-		{"a date's order", "day DATE", "a.csv", "d\n03/04/27\n", "SET day = DATE(@d) FROM $ WITH date_format = 'dmy'", "", "@d is text here"},
+		{"a decimal comma", table, "a.csv", "id,g\n1,1.25\n", "SET kg = @g * 2 FROM $ WITH decimal_separator = ','", "", "with the given decimal_separator"},
+		{"a date's order", "day DATE", "a.csv", "d\n03/04\n", "SET day = CONCAT(@d, '/27') FROM $ WITH date_format = 'dmy'", "", "is 2003-04-27 in SQL"},
+		{"two shapes", table, "a.csv", "1,2\n3,4,a\n", "SET kg = 3 FROM $ WITH header = false, max_bad_rows = 1", "", "list the columns"},
+		{"a short row under a list", table, "a.csv", "1,2\n", "(id, kg, note) SET kg = 3 FROM $ WITH header = false", "", "2 fields"},
 	} {
 		t.Run(r.name, func(t *testing.T) {
 			c := connect(t, shared.Get(t), "CREATE TABLE t ("+r.table+")")

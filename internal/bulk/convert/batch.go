@@ -100,7 +100,9 @@ func oneIf(b bool) uint64 {
 // like Table.Columns and valid as long as the batch, and sets bad[i] for each row i that cannot be stored or is Filtered.
 // If SET makes values that are too long to hold together it reports false, and the rows must be given one at a time.
 func (c *Converter) Batch(vectors []codec.Vector, batch *format.Batch, bad []*BadValue) bool {
-	c.batch = batch
+	if c.batch = batch; c.transformer != nil {
+		c.transformer.batch = batch
+	}
 	return c.fill(vectors, c.loadField, bad)
 }
 

@@ -39,6 +39,8 @@ type Settings struct {
 	// Transform is SET and WHERE, or nil. Inputs are the fields that it reads.
 	Transform *Transform
 	Inputs    []Input
+	// FromTable is set if the fields are values of a table, and no file's.
+	FromTable bool
 	// Updates is set if the fields are the table's own stored rows, which have their generated columns.
 	Updates bool
 }

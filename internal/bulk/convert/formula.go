@@ -2,6 +2,7 @@ package convert
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -14,7 +15,9 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/kernel"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // formula is a bound expression of SET, or a condition of WHERE, which gives 1 or 0. The engine defines its value,
@@ -27,6 +30,7 @@ type formula struct {
 	random bool
 	// assigner is nil for a condition.
 	assigner *Assigner
+	taken    []takenInput
 
 	// Each shortcut is nil if it does not apply. Known has results by the values that were read,
 	// which serves any function of a status, a code or a day.
@@ -43,6 +47,12 @@ type formula struct {
 	stored  []codec.Value
 	boxed   sql.Row
 	text    []byte
+}
+
+// takenInput is one that a formula may give as it is. Its column then reads the field itself.
+type takenInput struct {
+	position, field int
+	parser          parser
 }
 
 // Bounds on the results that a formula remembers: how many, and how long each and its key may be.
@@ -80,8 +90,8 @@ func (f *formula) isSameInFile() bool {
 
 // evaluate sets v to the value for a row of the batch. Its bytes are valid until the next call.
 func (f *formula) evaluate(v *codec.Value, row int) (err error) {
-	*v = codec.Value{}
-	if f.kernel != nil {
+	*v, f.row = codec.Value{}, row
+	if f.kernel != nil && f.taken == nil {
 		status := f.kernel.Eval(row)
 		if v.Null = status == kernel.Null; v.Null || status == kernel.Known && f.store(v) {
 			return nil
@@ -93,7 +103,7 @@ func (f *formula) evaluate(v *codec.Value, row int) (err error) {
 	switch {
 	case f.test != nil:
 		v.Int = int64(oneIf(f.test(f.stored)))
-	case f.known != nil && f.makeKey():
+	case f.known != nil && f.taken == nil && f.makeKey():
 		*v, err = f.remembered()
 	default:
 		*v, err = f.byEngine()
@@ -115,7 +125,7 @@ func (f *formula) makeKey() bool {
 		if kind := f.wide.Columns[position].Type.Kind; kind != schema.Text && kind != schema.Binary && kind != schema.JSON {
 			f.text = binary.LittleEndian.AppendUint64(f.text, uint64(v.Int))
 		}
-		f.text = append(append(f.text, byte(oneIf(v.Null)), byte(len(v.Bytes))), v.Bytes...)
+		f.text = append(append(f.text, byte(oneIf(v.Null)), byte(oneIf(f.isTyped(f.fieldAt(position)))), byte(len(v.Bytes))), v.Bytes...)
 	}
 	return true
 }
@@ -146,7 +156,9 @@ func (f *formula) byEngine() (v codec.Value, err error) {
 			return v, err
 		}
 	}
-	if f.assigner != nil {
+	if f.taken != nil {
+		v, err = f.take()
+	} else if f.assigner != nil {
 		v, err = f.assigner.evaluate(f.session, f.expression, f.boxed)
 	} else {
 		var result any
@@ -154,6 +166,27 @@ func (f *formula) byEngine() (v codec.Value, err error) {
 		v.Int = int64(oneIf(sql.IsTrue(result)))
 	}
 	return v, sqltype.Judge(f.session, err)
+}
+
+// take evaluates a choice among inputs and other values.
+func (f *formula) take() (v codec.Value, _ error) {
+	result, err := f.expression.Eval(f.session, f.boxed)
+	if err != nil || result == nil {
+		return codec.Value{Null: true}, err
+	}
+	text, isText := sqlvalue.Scalar(result).(string)
+	for _, input := range f.taken {
+		if own := &f.stored[input.position]; !isText || own.Null || text != string(own.Bytes) {
+			continue
+		}
+		var field format.Field
+		f.batch.Columns[input.field].Field(&field, f.row)
+		if err := input.parser.parse(&v, &field); err != nil {
+			return v, fmt.Errorf("%s %w", quote(field.Text), err)
+		}
+		return v, nil
+	}
+	return f.assigner.evaluate(f.session, sqlexpr.Constant(result, f.expression.Type(f.session)), nil)
 }
 
 // store converts the kernel's value as the Assigner would, or reports false to leave that to it.
@@ -213,7 +246,7 @@ func (f *formula) storeDigits(v *codec.Value, digits int64, negative bool) bool 
 }
 
 func (f *formula) parse(v *codec.Value, text []byte) bool {
-	f.field = format.Field{Text: text, Typed: true, UTF8: true}
+	f.field = format.Field{Text: text, Typed: true, UTF8: !f.hasBytes}
 	err := f.assigner.Parse(v, &f.field)
 	f.field.Text = nil
 	return err == nil

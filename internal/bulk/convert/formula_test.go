@@ -47,7 +47,7 @@ func TestShortcutsGiveWhatTheEngineGives(t *testing.T) {
 		if kind == randexpr.Condition {
 			transform.Where = &e
 		}
-		c, err := New(table, nil, Settings{Transform: transform, Inputs: []Input{{"@n", 0, TextInput}, {"@s", 1, TextInput}}})
+		c, err := New(table, nil, Settings{Transform: transform, Inputs: []Input{{"@n", 0, TextInput, nil}, {"@s", 1, TextInput, nil}}})
 		if err != nil { // a constant that the column does not take
 			continue
 		}

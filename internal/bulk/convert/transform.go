@@ -3,6 +3,9 @@ package convert
 import (
 	"slices"
 	"strings"
+
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlexpr"
 )
 
 // Transform is the SET and WHERE clauses of an import. Jobs store it. A nil one changes nothing.
@@ -31,6 +34,20 @@ type Expression struct {
 	IsInput bool `cbor:",omitempty"`
 	// Volatile is set if it calls the clock or chance, and so may give another job another value.
 	Volatile bool `cbor:",omitempty"`
+	// Variables are those of the session that it names, as LOAD DATA may.
+	Variables []schema.Variable `cbor:",omitempty" since:"6"`
+}
+
+// Takes reports whether the assignment may give its column, of the given kind, an input as if that were the column's own field.
+// Through a choice such as NULLIF that matters only to the kinds that read more of a field than its text.
+func (a Assignment) Takes(input string, kind schema.Kind) bool {
+	if a.Value.IsInput || !hasName(a.Value.Reads, input) {
+		return hasName(a.Value.Reads, input)
+	} else if !slices.Contains([]schema.Kind{schema.Enum, schema.JSON, schema.Binary, schema.Time}, kind) {
+		return false
+	}
+	tree, err := sqlexpr.Read(a.Value.Text)
+	return err == nil && hasName(sqlexpr.Passed(tree), input) // New reports the error
 }
 
 const (

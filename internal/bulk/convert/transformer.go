@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -23,6 +22,8 @@ type Input struct {
 	Name  string
 	Field int
 	Type  schema.Type
+	// Taken has the field as each column that Takes it reads it, by the column's position.
+	Taken map[int]int
 }
 
 // The types of a file's inputs.
@@ -40,6 +41,11 @@ const computedBytes = 1 << 20
 // transformer applies a Transform to batches.
 type transformer struct {
 	*expressions
+	spelling  spelling
+	fromTable bool
+	// batch is the one being converted, if it is a file's, and row the one being evaluated.
+	batch *format.Batch
+	row   int
 	// wide is the table with more columns: the inputs, and last SOURCE_FILE(). Vectors is indexed like them.
 	wide    *schema.Table
 	vectors []*codec.Vector
@@ -51,6 +57,8 @@ type transformer struct {
 	// file is the value of SOURCE_FILE(), if usesFile.
 	file     codec.Value
 	usesFile bool
+	// hasBytes is set if the text of an input may be other than UTF-8.
+	hasBytes bool
 
 	// unlessFiltered has the faults of the columns that WHERE does not depend on.
 	unlessFiltered [format.BatchLen]*BadValue
@@ -67,7 +75,7 @@ type step struct {
 type loader func(col *column, v *codec.Vector, bad []*BadValue)
 
 func (c *Converter) newTransformer(settings Settings) (*transformer, error) {
-	t := &transformer{expressions: c.expressions, wide: widen(c.table, settings.Inputs)}
+	t := &transformer{expressions: c.expressions, spelling: c.spelling, fromTable: settings.FromTable, wide: widen(c.table, settings.Inputs)}
 	t.vectors = make([]*codec.Vector, len(t.wide.Columns))
 	for position := len(c.table.Columns); position < len(t.vectors); position++ {
 		t.vectors[position] = new(codec.Vector)
@@ -88,11 +96,28 @@ func (c *Converter) newTransformer(settings Settings) (*transformer, error) {
 		t.steps = append(t.steps, s)
 	}
 	if transform.Where != nil {
-		if err := t.bindFilter(c.spelling, transform.Where.Text); err != nil {
+		if err := t.bindFilter(*transform.Where); err != nil {
 			return nil, clauseError("WHERE", err)
 		}
 	}
+	for _, col := range t.inputs {
+		t.admitBytes(col, settings.Inputs[col.position-len(c.table.Columns)])
+	}
 	return t, nil
+}
+
+// admitBytes lets an input that a binary column takes be other than UTF-8, unless an expression makes text of it.
+func (t *transformer) admitBytes(col *column, input Input) {
+	edits := func(f *formula) bool { return f != nil && sqlexpr.Edits(t.session, f.expression, col.position) }
+	if col.Type.Kind != schema.Text || slices.ContainsFunc(t.filter, edits) || slices.ContainsFunc(t.steps, func(s step) bool { return edits(s.formula) }) {
+		return
+	}
+	for position := range input.Taken {
+		if t.table.Columns[position].Type.Kind == schema.Binary {
+			col.parser, col.scanner = &binaryString{Type: BinaryInput, spelling: format.Raw}, nil
+			t.hasBytes = true
+		}
+	}
 }
 
 func clauseError(clause string, err error) error {
@@ -118,54 +143,66 @@ func (c *Converter) newStep(t *transformer, settings Settings, a Assignment) (st
 	if !ok {
 		return step{}, fault.New(fault.BadInput, "Unknown column '%s'", a.Column).WithCode(1054)
 	}
-	field := NoField
-	if a.Value.IsInput { // a column under another name is read like any other
-		field = settings.Inputs[slices.IndexFunc(settings.Inputs, func(in Input) bool { return strings.EqualFold(in.Name, a.Value.Reads[0]) })].Field
+	definition := c.table.Columns[position]
+	var taken []takenInput
+	for i, input := range settings.Inputs {
+		if field, ok := input.Taken[position]; !ok || !a.Takes(input.Name, definition.Type.Kind) {
+			continue
+		} else if a.Value.IsInput { // a column under another name is read like any other
+			return step{column: c.newColumn(settings, definition, position, field)}, nil
+		} else if !t.fromTable {
+			taken = append(taken, takenInput{len(c.table.Columns) + i, field, c.spelling.parser(definition.Type)})
+		}
 	}
-	s := step{column: c.newColumn(settings, c.table.Columns[position], position, field)}
-	if a.Value.IsInput || a.Value.Text == "" {
+	s := step{column: c.newColumn(settings, definition, position, NoField)}
+	if a.Value.Text == "" {
 		return s, nil
 	}
-	e, err := t.bind(c.spelling, a.Value.Text)
+	e, err := t.bind(a.Value)
 	if err != nil {
 		return s, err
 	}
-	if s.formula, err = t.newFormula(sqlexpr.Assignable(t.session, e, sqltype.ToEngine(s.Type)), &s.Type); err != nil || !s.formula.isConstant() {
+	to := sqltype.ToEngine(s.Type)
+	if e = sqlexpr.Assignable(t.session, e, to); taken == nil {
+		e = sqlexpr.ChangeResults(e, func(result, origin sql.Expression) sql.Expression {
+			return t.respell(result, origin, sqlexpr.ReadingFor(to))
+		})
+	}
+	if s.formula, err = t.newFormula(e, &s.Type); err != nil {
 		return s, err
+	} else if s.formula.taken = taken; !s.formula.isConstant() {
+		return s, nil
 	}
 	// A constant that would make every row bad is a mistake in the statement.
 	return s, s.formula.evaluate(new(codec.Value), 0)
 }
 
-func (t *transformer) bind(spelling spelling, text string) (sql.Expression, error) {
-	e, err := sqltype.Bind(t.session, t.wide, text)
+func (t *transformer) bind(written Expression) (sql.Expression, error) {
+	if err := sqltype.SetVariables(t.session, written.Variables); err != nil {
+		return nil, err
+	}
+	e, err := sqltype.Bind(t.session, t.wide, written.Text, written.Variables...)
 	if err = sqltype.Judge(t.session, err); err != nil {
 		return nil, err
 	}
-	return e, t.checkSpelling(spelling, e)
+	return sqlexpr.ChangeReadings(t.session, e, t.respell)
 }
 
-// checkSpelling refuses to let SQL read an input as a number or a date, if the options say that the file spells them otherwise.
-func (t *transformer) checkSpelling(s spelling, e sql.Expression) error {
-	for _, operand := range e.Children() {
-		field, isField := operand.(*expression.GetField)
-		if !isField {
-			if err := t.checkSpelling(s, operand); err != nil {
-				return err
-			}
-			continue
-		}
-		asNumber, asDate := sqlexpr.ParsesText(t.session, e)
-		if field.Index() >= len(t.table.Columns) && (asNumber && s.point == ',' || asDate && s.order != "" && s.order != "ymd") {
-			return fault.New(fault.BadInput, "%s is text here, to which decimal_separator and date_format do not apply: "+
-				"first assign it to a column by itself, or use REPLACE or STR_TO_DATE", field.Name())
-		}
+// fieldAt returns the field of the input at a position, or NoField.
+func (t *transformer) fieldAt(position int) int {
+	if at := slices.IndexFunc(t.inputs, func(col *column) bool { return col.position == position }); at >= 0 {
+		return t.inputs[at].field
 	}
-	return nil
+	return NoField
 }
 
-func (t *transformer) bindFilter(spelling spelling, text string) error {
-	condition, err := t.bind(spelling, text)
+// isTyped is format.Field.Typed in the row being evaluated.
+func (t *transformer) isTyped(field int) bool {
+	return field != NoField && t.batch != nil && t.batch.Columns[field].IsTyped(t.row)
+}
+
+func (t *transformer) bindFilter(where Expression) error {
+	condition, err := t.bind(where)
 	if err != nil {
 		return err
 	}

@@ -9,14 +9,13 @@ import (
 	"bulkhead/internal/bulk/format/avro"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/columns"
-	"bulkhead/internal/data/schema"
 )
 
 // avroRows gathers the records of Avro files into batches.
 type avroRows struct {
 	header  avro.Header
 	records avro.Records
-	// slots has where each field goes.
+	// slots has where each reading of a field goes.
 	slots []int
 	// Nearly all blocks expand within small, which needs no lease.
 	small, large avro.Codecs
@@ -110,16 +109,20 @@ func (r *Reader) readAvroHeader(ctx context.Context, file io.Reader) (err error)
 	if refusal != nil {
 		return refusal
 	}
-	types := make([]*schema.Type, len(names))
-	for i, slot := range mapping.slots {
-		if slot >= 0 {
-			types[i] = &schema.Type{Kind: r.columns.Columns[slot].Kind, Length: r.columns.Columns[slot].Length}
+	var readings []avro.Selected
+	a.slots = a.slots[:0]
+	for field, own := range mapping.slots {
+		for _, slot := range append(r.columns.viewsOf(own), own) {
+			reading := avro.Selected{Field: field}
+			if slot >= 0 {
+				reading.To = new(r.columns.column(slot).spelling())
+			}
+			readings, a.slots = append(readings, reading), append(a.slots, slot)
 		}
 	}
-	a.records.Select(types)
-	a.slots = mapping.slots
-	columns.Resize(&a.cells, len(names))
-	columns.Resize(&a.traits, len(names))
+	a.records.Select(readings)
+	columns.Resize(&a.cells, len(a.slots))
+	columns.Resize(&a.traits, len(a.slots))
 	return nil
 }
 
@@ -223,5 +226,5 @@ func (r *Reader) avroColumn(slot int) string {
 	if slot < 0 {
 		return ""
 	}
-	return r.columns.Columns[slot].Name
+	return r.columns.column(slot).Name
 }

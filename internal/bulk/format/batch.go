@@ -25,7 +25,7 @@ type Batch struct {
 	Piece int
 	// Lines has the line of each row, counted from 1 at the start of the piece.
 	Lines []int64
-	// Columns has one for each of the target's.
+	// Columns has one for each of the target's, and then for each of its views.
 	Columns []Column
 }
 
@@ -82,6 +82,11 @@ func HasText(cell columns.Cell) bool { return cell.At > absentAt }
 
 // IsNull reports whether a cell is NULL.
 func IsNull(cell columns.Cell) bool { return cell.At == nullAt }
+
+// IsTyped is Field.Typed for row i.
+func (c *Column) IsTyped(i int) bool {
+	return c.Same != nil && c.Same.Typed || c.Traits != nil && c.Traits[i]&Typed != 0
+}
 
 // Field sets f to the field of row i. Its text is valid until the next call.
 func (c *Column) Field(f *Field, i int) {
@@ -200,6 +205,9 @@ func (r *Reader) flush() error {
 		if g.traited[i] != 0 {
 			column.Traits, g.traited[i] = g.traits[i][:n], 0
 		}
+	}
+	if g.delimiter != 0 && r.columns.Views != nil {
+		r.shareFields()
 	}
 	lines := g.lines
 	g.text, g.lines, g.size = g.window, lines[:0], 0

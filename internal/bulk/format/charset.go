@@ -33,13 +33,22 @@ func (d Dialect) splitsAsBytes(e encoding.Encoding) bool {
 		max(d.Delimiter, d.Quote, d.Escape) < leastSecondByte
 }
 
-// isRaw reports whether a target's column takes the bytes of its field, whatever they are.
+// isRaw reports whether a target's column, or a view of it, takes the bytes of its field, whatever they are.
 func (r *Reader) isRaw(slot int) bool {
-	return slot >= 0 && r.columns.Columns[slot].Binary && r.dialect.BinaryFormat.IsRaw()
+	return slot >= 0 && r.dialect.BinaryFormat.IsRaw() && r.columns.isBinary(slot)
 }
 
 func (r *Reader) hasRawColumn() bool {
-	return r.dialect.BinaryFormat.IsRaw() && slices.ContainsFunc(r.columns.Columns, func(c TargetColumn) bool { return c.Binary })
+	for slot := range r.columns.Columns {
+		if r.isRaw(slot) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *matcher) isBinary(slot int) bool {
+	return m.Columns[slot].Binary || slices.ContainsFunc(m.Views, func(view View) bool { return view.Of == slot && view.Binary })
 }
 
 // decode leaves a replacement character for bytes that it doesn't know.

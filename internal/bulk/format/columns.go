@@ -21,7 +21,7 @@ type matcher struct {
 	slots         map[string]int
 	// url names the file being read.
 	url string
-	// lacking has what each column gets if the file being read lacks it.
+	// lacking has what each column and view gets if the file being read lacks it.
 	lacking []Field
 	// inputs lists the columns that are an Input.
 	inputs []int
@@ -30,9 +30,10 @@ type matcher struct {
 }
 
 func newMatcher(target Target, dialect Dialect) matcher {
+	target.Listed = target.Listed || dialect.isLoadData()
 	m := matcher{
 		Target: target, ignoreUnknown: dialect.IgnoreUnknownColumns, nullFolder: dialect.NullFolder,
-		slots: map[string]int{}, lacking: make([]Field, len(target.Columns)),
+		slots: map[string]int{}, lacking: make([]Field, len(target.Columns)+len(target.Views)),
 	}
 	for _, name := range target.Known {
 		m.slots[foldName(name)] = dropped
@@ -62,7 +63,7 @@ type mapping struct {
 func (m matcher) inOrder(withoutFolders bool) mapping {
 	var result mapping
 	for i, column := range m.Columns {
-		if !column.FolderOnly && (!withoutFolders || m.lacking[i].Absent && !column.Computed) {
+		if !column.FolderOnly && (!withoutFolders || m.lacking[i].Absent && (m.Listed || !column.Computed)) {
 			result.names, result.slots = append(result.names, column.Name), append(result.slots, i)
 		}
 	}
@@ -136,5 +137,5 @@ func (m *matcher) readsAsRow(columns *mapping, s *splitter) bool {
 		return false
 	}
 	row := slices.Clone(m.lacking)
-	return columns.arrange(row, s.fields) < 0 && (m.IsRow == nil || m.IsRow(row))
+	return columns.arrange(row, s.fields) < 0 && m.isRow(row)
 }

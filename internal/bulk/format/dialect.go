@@ -183,6 +183,11 @@ func (d *Dialect) setEncoding(value string) bool {
 	return err == nil && d.Encoding != "replacement"
 }
 
+// isLoadData reports whether the options are those of package infile, for a file that LOAD DATA has sent.
+func (d Dialect) isLoadData() bool {
+	return d.Exporter == MySQL && d.LineEnd == lineFeed && d.TrailingDelimiter == beforeField && d.Compression == noCompression && d.BinaryFormat == Raw
+}
+
 // quote returns 0 if fields are never quoted.
 func (d Dialect) quote() byte {
 	if d.Quote == 0 && !d.NoQuote {

@@ -38,7 +38,7 @@ func (r *Reader) mayHaveRowOfNulls(l *layout) bool {
 		}
 		row[slot] = Field{Null: true}
 	}
-	return r.columns.IsRow == nil || r.columns.IsRow(row)
+	return r.columns.isRow(row)
 }
 
 // checkEmptyRowIsLast reads on from the end of a piece that ends in a possible row of NULLs, until it finds more text.

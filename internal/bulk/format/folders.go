@@ -32,7 +32,7 @@ func (m *matcher) startFile(fileURL string) {
 			m.lacking[slot] = Field{Text: []byte(unescapeFolder(value)), Null: slices.Contains(nullFolders, value)}
 		}
 	}
-	for slot := range m.lacking {
+	for slot := range m.Columns {
 		if field := &m.lacking[slot]; slices.Contains(nullWords, string(field.Text)) {
 			field.Null = m.nullFolder == folderIsNull
 			if m.nullFolder == "" {
@@ -40,6 +40,7 @@ func (m *matcher) startFile(fileURL string) {
 			}
 		}
 	}
+	copyToViews(m, m.lacking)
 }
 
 // folderInDoubt is the cause for a column of mayBeNull that the file does not fill itself.

@@ -61,10 +61,16 @@ type TargetColumn struct {
 	Length int64
 }
 
+// spelling is as much of the column's type as decides how a typed value is spelt.
+func (c *TargetColumn) spelling() schema.Type { return schema.Type{Kind: c.Kind, Length: c.Length} }
+
 // Target is what the files' columns are matched to.
 type Target struct {
 	// Columns are the statement's column list, or the table's.
 	Columns []TargetColumn
+	Views   []View
+	// Listed says that Columns are a list, and so a file with no header has even those that SET fills.
+	Listed bool
 	// Known holds all of the table's names. A file's column that is known but
 	// not among Columns is dropped.
 	Known []string

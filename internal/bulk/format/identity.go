@@ -20,6 +20,7 @@ func (t Target) FolderValues(fileURL string) string {
 		return ""
 	}
 	t.Lake = nil // the folders mostly name its partitions, and so tell like files apart
+	t.Views = nil
 	m := matcher{Target: t, lacking: make([]Field, len(t.Columns))}
 	m.startFile(fileURL)
 	var values []string

@@ -8,12 +8,13 @@ import (
 	"fmt"
 	"slices"
 
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
 )
 
 // jsonRows matches the members of one JSON object after another to a target.
 type jsonRows struct {
-	scan jsonScanner
+	scan, again jsonScanner
 	// keys has the names that were met, and first stands before each object's first.
 	keys  map[string]*jsonKey
 	first jsonKey
@@ -35,6 +36,7 @@ type jsonKey struct {
 	asWritten bool
 	// labelled is for an ENUM, which would take a boolean's 1 for a position.
 	labelled bool
+	views    []int
 	// next came after it last time, as it most likely will again, and gap was the text between their values.
 	next *jsonKey
 	gap  jsonGap
@@ -133,6 +135,9 @@ func (j *jsonRows) parse(m *matcher, g *grid, text []byte) (column string, cause
 		key = key.next
 		opens := s.peek()
 		start := s.at
+		if key.views != nil {
+			j.fillViews(m, g, key)
+		}
 		value, traits, null, err := s.value(key.asWritten || key.labelled && (opens == 't' || opens == 'f'))
 		switch {
 		case err != nil:
@@ -173,6 +178,22 @@ func (j *jsonRows) parse(m *matcher, g *grid, text []byte) (column string, cause
 	return "", nil
 }
 
+// fillViews reads the next value for each of a key's views, and leaves it to be read again. That finds any fault in it.
+func (j *jsonRows) fillViews(m *matcher, g *grid, key *jsonKey) {
+	start, opens := j.scan.at, j.scan.peek()
+	_, _, _, err := j.scan.value(true)
+	written := j.scan.data[start:j.scan.at]
+	if j.scan.at = start; err != nil {
+		return
+	}
+	for _, slot := range key.views {
+		view := m.column(slot)
+		j.again.reset(append(slices.Grow(j.again.data[:0], len(written)+columns.Slack), written...)) // a scanner may write over its text
+		value, traits, null, _ := j.again.value(view.JSON || view.Kind == schema.Enum && (opens == 't' || opens == 'f'))
+		g.setCell(slot, g.cellOf(value, null), traits)
+	}
+}
+
 // columnsNamedIn estimates how many columns a dropped value names. It reads only a value that is longer than the
 // member's earlier ones, so that a file of ordinary rows with dropped lists is not parsed twice.
 func (j *jsonRows) columnsNamedIn(m *matcher, key *jsonKey, value []byte) int {
@@ -192,7 +213,7 @@ func (j *jsonRows) fillMissing(m *matcher, g *grid, i int) error {
 	if slices.Contains(m.mayBeNull, i) {
 		return errors.New(m.folderInDoubt(i))
 	}
-	if column := &m.Columns[i]; field.Absent && !column.FolderOnly {
+	if column := m.column(i); field.Absent && !column.FolderOnly {
 		switch {
 		case column.Nullable && j.missing == missingIsNull:
 			field = &Field{Null: true}
@@ -203,6 +224,11 @@ func (j *jsonRows) fillMissing(m *matcher, g *grid, i int) error {
 		}
 	}
 	g.set(i, field)
+	for _, view := range m.viewsOf(i) {
+		if err := j.fillMissing(m, g, view); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -224,7 +250,7 @@ func (j *jsonRows) key(m *matcher) (*jsonKey, error) {
 	key := &jsonKey{name: string(name), slot: dropped}
 	if slot, known := m.slots[foldName(key.name)]; known {
 		key.slot, key.asWritten = slot, slot >= 0 && m.Columns[slot].JSON
-		key.labelled = slot >= 0 && m.Columns[slot].Kind == schema.Enum
+		key.labelled, key.views = slot >= 0 && m.Columns[slot].Kind == schema.Enum, m.viewsOf(slot)
 	} else if !m.ignoreUnknown {
 		return nil, errors.New(unknownColumn(key.name))
 	}

@@ -50,7 +50,7 @@ func (j *jsonRows) takeUsual(g *grid, key *jsonKey) (last *jsonKey, taken int) {
 	for ; key.next != nil; key, taken = key.next, taken+1 {
 		gap, slot := len(key.gap.text), key.next.slot
 		if key.gap.differences(rest) != 0 || len(rest) <= gap || gap > gapWordsSize && !bytes.HasPrefix(rest, key.gap.text) ||
-			slot < 0 || key.next.asWritten || j.filledIn[slot] == j.object {
+			slot < 0 || key.next.asWritten || key.next.views != nil || j.filledIn[slot] == j.object {
 			break
 		}
 		value := rest[gap:]

@@ -74,10 +74,9 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 	if doubt := doubts[result.delimiter]; doubt != nil {
 		return layout{}, doubt
 	}
-	var ambiguous bool
-	if result.mapping, ambiguous = r.shapeOf(header, result.syntax, top[result.size:], final); ambiguous {
-		return layout{}, fatal(skipped+1, "the rows end in a delimiter, and may or may not have the column that a folder or SET fills: "+
-			"give trailing_delimiter = 'field' if an empty last field follows it, or trailing_delimiter = 'spare'")
+	var doubt string
+	if result.mapping, doubt = r.shapeOf(header, result.syntax, top[result.size:], final); doubt != "" {
+		return layout{}, fatal(skipped+1, "%s", doubt)
 	}
 	if refusal := r.checkSpareDelimiter(&result, top, final); refusal != nil {
 		refusal.Line += skipped

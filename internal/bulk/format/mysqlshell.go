@@ -17,7 +17,7 @@ func (r *Reader) checkShellEncoding(l *layout, rows []byte, final bool) *Error {
 		return nil
 	}
 	for i, slot := range l.slots {
-		if slot < 0 || !r.columns.Columns[slot].Binary {
+		if slot < 0 || !r.columns.isBinary(slot) {
 			continue
 		}
 		if shellChunk.MatchString(r.columns.url) || r.dialect.Exporter == MySQL && r.beginsInBase64(l, i, rows, final) {

@@ -40,9 +40,10 @@ func (r *Reader) readParquet(ctx context.Context, piece Piece) error {
 		if slot == unnamed {
 			return fatal(0, "%s", unknownColumn(""))
 		} else if slot >= 0 {
-			positions, slots = append(positions, position), append(slots, slot)
-			column := &r.columns.Columns[slot]
-			types = append(types, schema.Type{Kind: column.Kind, Length: column.Length})
+			for _, slot := range append(r.columns.viewsOf(slot), slot) {
+				positions, slots = append(positions, position), append(slots, slot)
+				types = append(types, r.columns.column(slot).spelling())
+			}
 		}
 	}
 	rows, err := file.Select(positions, types)
@@ -69,6 +70,7 @@ func (r *Reader) readParquet(ctx context.Context, piece Piece) error {
 func (r *Reader) matchParquet(ctx context.Context, file *parquet.File) (slots []int, _ *rangeColumn, err error) {
 	if r.deleted = (deletedRows{}); r.columns.Lake != nil {
 		slots, err = r.matchLake(ctx, file)
+		copyToViews(&r.columns, r.columns.lacking)
 		return slots, nil, err
 	}
 	index, refusal := r.columns.rangeColumn(file)
@@ -124,6 +126,9 @@ func (r *Reader) readRowGroup(ctx context.Context, rows *parquet.Rows, group int
 		}
 		if index != nil {
 			r.batch.Columns[index.slot] = index.take(n)
+			for _, view := range r.columns.viewsOf(index.slot) {
+				r.batch.Columns[view] = r.batch.Columns[index.slot]
+			}
 		}
 		if err := cmp.Or(r.send(lines), failure); err != nil {
 			return err

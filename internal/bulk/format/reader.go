@@ -70,8 +70,8 @@ func NewReader(sources *source.Sources, dialect Dialect, target Target) *Reader 
 		columns:  newMatcher(target, dialect),
 		lease:    sources.NewLease(),
 		batchLen: BatchLenWith(target.DefaultBytes),
-		row:      make([]Field, len(target.Columns)),
-		batch:    Batch{Columns: make([]Column, len(target.Columns))},
+		row:      make([]Field, len(target.Columns)+len(target.Views)),
+		batch:    Batch{Columns: make([]Column, len(target.Columns)+len(target.Views))},
 		ahead:    map[Piece]io.ReadCloser{},
 	}
 	r.window.lease = r.lease

@@ -35,12 +35,17 @@ func (m *mapping) fits(s *splitter) bool {
 	return len(s.fields) == len(m.slots) && (!m.trailing || len(s.fields[len(s.fields)-1].Text) == 0 && s.endsInDelimiter())
 }
 
+// hasOtherColumns reports whether a later shape differs from the first by more than a delimiter.
+func hasOtherColumns(shapes []mapping) bool {
+	return slices.ContainsFunc(shapes[1:], func(other mapping) bool { return !other.trailing })
+}
+
 // commonest returns the shapes that most of the splitter's first rows have, so
 // that one row with a stray delimiter can't pass for another shape.
 func commonest(shapes []mapping, s *splitter) (tied []mapping) {
 	counts := make([]int, len(shapes))
 	for row := 0; row < sampledRows && s.next() == gotRecord; row++ {
-		if row == 0 && shapes[0].fits(s) {
+		if row == 0 && shapes[0].fits(s) && !hasOtherColumns(shapes) {
 			break
 		}
 		for i := range shapes {
@@ -60,7 +65,7 @@ func commonest(shapes []mapping, s *splitter) (tied []mapping) {
 
 // shapeOf returns the shape of a file whose rows begin with top. If they end in a delimiter and a folder fills a
 // column, there are two: the delimiter is spare and that column left out, or all columns are there and the last is empty.
-func (r *Reader) shapeOf(header *mapping, syntax syntax, top []byte, final bool) (shape mapping, ambiguous bool) {
+func (r *Reader) shapeOf(header *mapping, syntax syntax, top []byte, final bool) (shape mapping, doubt string) {
 	s := &r.split
 	s.reset(syntax, top, final)
 	shapes := r.columns.shapes(header)
@@ -68,8 +73,11 @@ func (r *Reader) shapeOf(header *mapping, syntax syntax, top []byte, final bool)
 		shapes = slices.DeleteFunc(shapes, func(shape mapping) bool { return shape.trailing })
 	}
 	tied := commonest(shapes, s)
+	if r.columns.SkipsBadRows && !tied[0].trailing && hasOtherColumns(tied) {
+		return tied[0], "as many rows have the columns that a folder or SET fills as lack them: list the columns that the file has"
+	}
 	if len(tied) < 2 || !tied[0].trailing || len(tied[0].slots) != len(tied[1].slots) {
-		return tied[0], false
+		return tied[0], ""
 	}
 	spare, field := tied[0], tied[1]
 	readsAs := func(shape *mapping) bool {
@@ -83,13 +91,16 @@ func (r *Reader) shapeOf(header *mapping, syntax syntax, top []byte, final bool)
 	}
 	switch last := r.columns.lacking[field.slots[len(field.slots)-1]]; {
 	case r.dialect.TrailingDelimiter == spareDelimiter:
-		return spare, false
+		return spare, ""
 	case !last.Absent: // the folder has the last column's value, so that is not empty
-		return spare, false
+		return spare, ""
 	case r.dialect.Exporter != "" && readsAs(&field), !readsAs(&spare) && readsAs(&field):
-		return field, false
+		return field, ""
+	case readsAs(&field):
+		return spare, "the rows end in a delimiter, and may or may not have the column that a folder or SET fills: " +
+			"give trailing_delimiter = 'field' if an empty last field follows it, or trailing_delimiter = 'spare'"
 	}
-	return spare, readsAs(&field)
+	return spare, ""
 }
 
 // checkSpareDelimiter refuses to drop the empty last field of a file with no header, where there is a sign that

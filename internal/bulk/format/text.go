@@ -93,11 +93,11 @@ func (r *Reader) startText(ctx context.Context, file io.Reader, kind Kind, compr
 		return false, err
 	}
 	if !isUTF16 && kind != JSONLines && r.hasRawColumn() && r.dialect.splitsAsBytes(encoding) {
-		r.top.charset.byField = encoding.NewDecoder()
+		r.top.charset.byField = r.dialect.decoder(encoding)
 		return true, nil
 	}
 	r.top.charset.transcoded = true
-	w.reset(transform.NewReader(unread(), unicode.BOMOverride(encoding.NewDecoder())), 0, w.wanted)
+	w.reset(transform.NewReader(unread(), unicode.BOMOverride(r.dialect.decoder(encoding))), 0, w.wanted)
 	return true, nil
 }
 

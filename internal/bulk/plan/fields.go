@@ -75,37 +75,66 @@ func fieldNamed(fields []field, name string) int {
 }
 
 // inputs returns where each field goes, and those that SET and WHERE read. A file's are text, and a table's keep their types.
-func (r *Recipe) inputs() (positions []int, inputs []convert.Input) {
-	for i, f := range r.fields() {
+// Readers spell some values for their column, as they do a JSON string for a JSON column. So each column that
+// takes a file's field has its own view of that, and so have the expressions.
+func (r *Recipe) inputs() (positions []int, inputs []convert.Input, views []format.View) {
+	fields, from := r.fields(), r.Source()
+	for i, f := range fields {
 		positions = append(positions, f.position)
 		if !f.isInput {
 			continue
 		}
-		input := convert.Input{Name: convert.InputPrefix + f.name, Field: i, Type: convert.TextInput}
-		if from := r.Source(); from != nil {
+		viewFor := func(position int) int {
+			if from != nil || position == r.storedIn(f) {
+				return i
+			}
+			views = append(views, format.View{Of: i, TargetColumn: r.targetColumn(f, position)})
+			return len(fields) + len(views) - 1
+		}
+		input := convert.Input{Name: convert.InputPrefix + f.name, Field: i, Type: convert.TextInput, Taken: map[int]int{}}
+		for _, position := range r.takers(f) {
+			input.Taken[position] = viewFor(position)
+		}
+		var own schema.Kind
+		if r.loads(f) {
+			own = r.Table.Columns[f.position].Type.Kind
+		}
+		switch {
+		case from != nil:
 			input.Type = from.Table.Columns[from.Columns[i]].Type
-		} else if position := r.storedIn(f); position >= 0 && r.Table.Columns[position].Type.Kind == schema.Binary {
+		case own == schema.Binary:
 			input.Type = convert.BinaryInput
+		case own == schema.Text, own == schema.Time: // the one is spelt alike, and the other shows that a count is a duration
+		case slices.ContainsFunc(r.Transform.Readers(input.Name), func(e convert.Expression) bool { return !e.IsInput }):
+			input.Field = viewFor(convert.NoColumn)
 		}
 		inputs = append(inputs, input)
 	}
-	return positions, inputs
+	return positions, inputs, views
 }
 
-// storedIn returns the position of the column that takes a field as it is, or convert.NoColumn.
-// Readers spell some values for their column, as they do a JSON string for a JSON column.
-func (r *Recipe) storedIn(f field) int {
-	if f.position != convert.NoColumn && !r.computes(f) {
-		return f.position
+// loads reports whether a field fills the column of its own name.
+func (r *Recipe) loads(f field) bool { return f.position != convert.NoColumn && !r.computes(f) }
+
+// takers lists the columns to which SET may give a field as it is.
+func (r *Recipe) takers(f field) (positions []int) {
+	if !f.isInput {
+		return nil
 	}
-	if readers := r.Transform.Readers(convert.InputPrefix + f.name); f.isInput && len(readers) == 1 {
-		for _, a := range r.Transform.Set {
-			if position, ok := r.Table.Column(a.Column); ok && a.Value.IsInput && a.Value.Text == readers[0].Text {
-				return position
-			}
+	for _, a := range r.Transform.Set {
+		if position, ok := r.Table.Column(a.Column); ok && a.Takes(convert.InputPrefix+f.name, r.Table.Columns[position].Type.Kind) {
+			positions = append(positions, position)
 		}
 	}
-	return convert.NoColumn
+	return slices.Compact(slices.Sorted(slices.Values(positions)))
+}
+
+// storedIn returns the position of the column that a field is spelt for, or convert.NoColumn.
+func (r *Recipe) storedIn(f field) int {
+	if r.loads(f) {
+		return f.position
+	}
+	return append(r.takers(f), convert.NoColumn)[0]
 }
 
 // computes reports whether a field's column gets another value in its place.
@@ -116,30 +145,36 @@ func (r *Recipe) computes(f field) bool {
 // Target tells the file readers which columns to look for. A unique key's column
 // is required, since without it every row would get NULL there, which never collides.
 func (r *Recipe) Target() format.Target {
-	target := format.Target{Known: namesOf(r.Table, r.Table.Visible), Lake: r.Lake}
+	target := format.Target{Known: namesOf(r.Table, r.Table.Visible), Lake: r.Lake, Listed: r.Listed}
+	if r.Source() == nil {
+		_, _, target.Views = r.inputs()
+	}
 	for _, name := range r.listedInputs {
 		target.Known = append(target.Known, name)
 	}
 	for _, f := range r.fields() {
-		column := format.TargetColumn{Kind: schema.Text, Nullable: true}
-		if position := r.storedIn(f); position != convert.NoColumn {
-			column = targetColumn(r.Table, position)
-		}
-		column.Name, column.FolderOnly, column.Required = f.name, f.folderOnly, column.Required && !f.folderOnly
+		column := r.targetColumn(f, r.storedIn(f))
 		column.Input, column.Computed = f.isInput, !f.isInput && f.position != convert.NoColumn && r.computes(f)
 		target.Columns = append(target.Columns, column)
 	}
 	return target
 }
 
-func targetColumn(t *schema.Table, position int) format.TargetColumn {
-	column := t.Columns[position]
-	keyed := slices.ContainsFunc(t.Indexes, func(index schema.Index) bool {
+func (r *Recipe) targetColumn(f field, position int) format.TargetColumn {
+	if position == convert.NoColumn {
+		return format.TargetColumn{Name: f.name, FolderOnly: f.folderOnly, Kind: schema.Text, Nullable: true}
+	}
+	column := r.Table.Columns[position]
+	keyed := slices.ContainsFunc(r.Table.Indexes, func(index schema.Index) bool {
 		return index.Unique && !index.WriteOnly && slices.Contains(index.Columns, position)
 	})
+	// Otherwise an expression says what becomes of a missing value.
+	alone := position == f.position && r.loads(f) || slices.ContainsFunc(r.Transform.Set, func(a convert.Assignment) bool {
+		return a.Value.IsInput && strings.EqualFold(a.Column, column.Name)
+	})
 	return format.TargetColumn{
-		Required: keyed && !column.AutoIncrement,
-		Nullable: column.Nullable, HasDefault: column.Default != "" && !strings.EqualFold(column.Default, "NULL"),
+		Name: f.name, FolderOnly: f.folderOnly, Required: alone && keyed && !column.AutoIncrement && !f.folderOnly,
+		Nullable: column.Nullable || !alone, HasDefault: alone && column.Default != "" && !strings.EqualFold(column.Default, "NULL"),
 		JSON: column.Type.Kind == schema.JSON, Binary: column.Type.Kind == schema.Binary, Kind: column.Type.Kind, Length: column.Type.Length,
 	}
 }

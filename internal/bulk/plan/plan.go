@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/convert"
@@ -43,6 +44,8 @@ type Recipe struct {
 	Columns   []int
 	Transform *convert.Transform `cbor:",omitempty"`
 	Options   Options
+	// Listed is as in format.Target.
+	Listed bool `cbor:",omitempty" since:"6"`
 	// Lake has the input's columns if that is a table in a lake.
 	Lake       []lake.Column `cbor:",omitempty"`
 	TimeZone   string
@@ -76,7 +79,7 @@ func NewRecipe(spec Spec, t *schema.Table, now time.Time) (Recipe, error) {
 	if err != nil {
 		return r, err
 	}
-	r.Transform = spec.Transform
+	r.Transform, r.Listed = spec.Transform, spec.Transform != nil && len(spec.Columns) > 0 && compat.Active() >= 6
 	if r.Columns, err = mapColumns(t, spec.Columns); err == nil && spec.From == nil { // a copy is judged with its source
 		_, err = r.Converter()
 	}
@@ -94,9 +97,9 @@ func (r *Recipe) FileBound() int {
 
 // Converter turns the fields of the recipe's columns into values.
 func (r *Recipe) Converter() (*convert.Converter, error) {
-	positions, inputs := r.inputs()
+	positions, inputs, _ := r.inputs()
 	return convert.New(r.Table, positions, convert.Settings{
-		Transform: r.Transform, Inputs: inputs,
+		Transform: r.Transform, Inputs: inputs, FromTable: r.Source() != nil,
 		TimeZone: r.TimeZone, Now: r.Now, DateFormat: r.Options.DateFormat, DecimalSeparator: r.Options.DecimalSeparator,
 		Exported: r.Exported, KeepZeroID: r.KeepZeroID,
 		BinaryFormat: r.Options.Dialect.BinaryFormat, Connection: r.Connection, Required: r.required(),

@@ -36,10 +36,8 @@ func NewMatcher(t *schema.Table, c schema.Condition) (_ *Matcher, err error) {
 	if m.ctx, err = NewSession(c.TimeZone, time.UnixMicro(c.Now), c.Connection); err != nil {
 		return nil, err
 	}
-	for _, variable := range c.Variables {
-		if err := setVariable(m.ctx, variable); err != nil {
-			return nil, err
-		}
+	if err := SetVariables(m.ctx, c.Variables); err != nil {
+		return nil, err
 	}
 	condition, err := BindCondition(m.ctx, t, c.Expression, c.Variables...)
 	if err = Judge(m.ctx, err); err != nil {

@@ -61,11 +61,16 @@ func VariableOf(ctx *sql.Context, spelt string) (v schema.Variable, err error) {
 	return v, err
 }
 
-func setVariable(ctx *sql.Context, v schema.Variable) error {
-	if v.Type.Kind == "" {
-		return nil
+// SetVariables gives a session of NewSession those that an expression names.
+func SetVariables(ctx *sql.Context, variables []schema.Variable) (err error) {
+	for _, v := range variables {
+		typ := sql.Type(types.Null)
+		if v.Type.Kind != "" {
+			typ = ToEngine(v.Type)
+		}
+		err = cmp.Or(err, ctx.SetUserVariable(ctx, variableName(v.Name), ValueOf(v), typ))
 	}
-	return ctx.SetUserVariable(ctx, variableName(v.Name), ValueOf(v), ToEngine(v.Type))
+	return err
 }
 
 // ValueOf returns a variable's value in the engine's form.

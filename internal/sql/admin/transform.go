@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -10,11 +11,13 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/dustin/go-humanize"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltree"
+	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/statement"
 )
 
@@ -178,7 +181,7 @@ func (s *speller) spellNode(e *convert.Expression, out *ast.TrackedBuffer, node 
 	switch n := node.(type) {
 	case *ast.ColName:
 		if s.isSessionVariable(n) {
-			return true, s.spellVariable(out, n)
+			return true, s.spellVariable(e, out, n)
 		}
 		name, err := s.spellName(out, n)
 		e.Reads = append(e.Reads, name)
@@ -203,13 +206,21 @@ func (s *speller) spellNode(e *convert.Expression, out *ast.TrackedBuffer, node 
 	return false, statement.RefuseInJob(node)
 }
 
-func (s *speller) spellVariable(out *ast.TrackedBuffer, n *ast.ColName) error {
+func (s *speller) spellVariable(e *convert.Expression, out *ast.TrackedBuffer, n *ast.ColName) error {
 	if s.err != nil {
 		return nil
 	}
 	before := out.Len()
 	out.WriteByte('(')
-	err := showVariable(s.session, out, n)
+	v, err := variableOf(s.session, n)
+	if compat.Active() >= 6 {
+		out.WriteString(v.Name)
+		e.Variables, s.variableBytes = append(e.Variables, v), s.variableBytes+len(v.Bytes)
+	} else if number, ok := sqltype.ValueOf(v).(float64); ok { // until then a node may know only constants
+		out.WriteString(strconv.FormatFloat(number, 'e', -1, 64))
+	} else {
+		err = showVariable(s.session, out, n)
+	}
 	out.WriteByte(')')
 	if s.variableBytes += out.Len() - before; s.variableBytes > maxCondition {
 		return errLongClauses

@@ -72,22 +72,39 @@ type target struct {
 	inJSON, isDropped bool
 }
 
-// Select gives each field the type of its column, or nil if it has none.
-func (r *Records) Select(types []*schema.Type) {
+// Selected is one reading of a field, for a column of a type, or with nil for none.
+type Selected struct {
+	Field int
+	To    *schema.Type
+}
+
+// Select takes one or more readings of every field, in their order.
+func (r *Records) Select(readings []Selected) {
 	r.fields = r.fields[:0]
-	for i, to := range types {
-		own := target{isDropped: to == nil}
-		if to != nil {
-			own.Type = *to
+	for i, selected := range readings {
+		own := target{isDropped: selected.To == nil}
+		if selected.To != nil {
+			own.Type = *selected.To
 		}
-		r.fields = append(r.fields, r.compile(&r.schema.Top.Fields[i].Type, own))
+		read := r.compile(&r.schema.Top.Fields[selected.Field].Type, own)
+		if i+1 < len(readings) && readings[i+1].Field == selected.Field {
+			read = r.peeking(read)
+		}
+		r.fields = append(r.fields, read)
+	}
+}
+
+func (r *Records) peeking(read reading) reading {
+	return func(dst []byte) ([]byte, Class) {
+		defer func(data []byte) { r.in.data = data }(r.in.data)
+		return read(dst)
 	}
 }
 
 // Start begins a block's records.
 func (r *Records) Start(data []byte) { r.in = input{data: data} }
 
-// Field appends the text of the next value, which is that of field i.
+// Field appends the text of the next value, by reading i.
 func (r *Records) Field(dst []byte, i int) ([]byte, Class, error) {
 	dst, class := r.fields[i](dst)
 	return dst, class, r.in.err

@@ -32,6 +32,9 @@ func (f *File) Select(positions []int, types []schema.Type) (*Rows, error) {
 	shared, periods := new(scratch), f.writer.periodColumns()
 	for i, position := range positions {
 		field := f.fields[position]
+		if slices.Contains(positions[:i], position) {
+			field = field.again(f)
+		}
 		if _, variant := field.logicalType().(*meta.VariantType); variant {
 			return nil, &Error{Column: field.Name, Cause: "the Parquet type VARIANT can't be read: write it as JSON"}
 		}
@@ -108,6 +111,19 @@ func (c *column) start(ctx context.Context) (err error) {
 		c.in, err = f.Sources.Open(ctx, f.Object, span)
 	}
 	return err
+}
+
+// again returns a node that reads the same values by itself.
+func (n *node) again(f *File) *node {
+	twin := new(*n)
+	if twin.children, twin.leaves = nil, nil; n.isLeaf() {
+		twin.leaves = []*column{{node: twin, file: f, position: n.leaves[0].position}}
+	}
+	for _, child := range n.children {
+		child = child.again(f)
+		twin.children, twin.leaves = append(twin.children, child), append(twin.leaves, child.leaves...)
+	}
+	return twin
 }
 
 func (n *node) isFlat() bool { return n.isLeaf() && !n.repeated }

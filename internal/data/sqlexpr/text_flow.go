@@ -1,0 +1,199 @@
+package sqlexpr
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// The functions of this file follow a text through an expression, for imports, whose texts need not be in SQL's spelling.
+
+// Reading is what a text is taken for.
+type Reading int
+
+// AsTime is a time of day, which may follow a date.
+const (
+	AsText Reading = iota
+	AsNumber
+	AsDate
+	AsTime
+)
+
+// ReadingFor returns how a text becomes a value of a type.
+func ReadingFor(t sql.Type) Reading {
+	switch {
+	case isNumber(t):
+		return AsNumber
+	case types.IsTime(t):
+		return AsDate
+	case types.IsTimespan(t):
+		return AsTime
+	}
+	return AsText
+}
+
+// ownReadings are those of the functions that leave their arguments to no conversion.
+var ownReadings = map[string][]Reading{
+	"sign": {AsNumber}, "from_unixtime": {AsNumber}, "date_add": {AsDate, AsNumber}, "date_sub": {AsDate, AsNumber},
+	"unix_timestamp": {AsDate}, "timediff": {AsTime, AsTime}, "extract": {AsTime},
+}
+
+// ReadingOf returns what e takes one of its operands for, if that is text.
+func ReadingOf(e sql.Expression, operand int) Reading {
+	c, ok := e.(*call)
+	if !ok {
+		return AsText
+	}
+	name, rest, _ := strings.Cut(c.name, "(")
+	switch own := ownReadings[name]; {
+	case c.hidden || strings.HasPrefix(c.format, "convert("):
+		return ReadingFor(c.typ)
+	case operand > 0 && strings.Contains(rest, "_"): // an interval of several fields
+		return AsText
+	case operand < len(own):
+		return own[operand]
+	}
+	return AsText
+}
+
+// ChangeResults passes each expression that e may take its value from, as it is, through change.
+// Where that only holds the value of another, the other is given as its origin.
+func ChangeResults(e sql.Expression, change func(result, origin sql.Expression) sql.Expression) sql.Expression {
+	return changeResults(e, nil, change)
+}
+
+func changeResults(e, operand sql.Expression, change func(result, origin sql.Expression) sql.Expression) sql.Expression {
+	c, ok := e.(*call)
+	if isA[held](e) || ok && c.hidden && isA[held](c.args[0]) {
+		return change(e, operand)
+	} else if !ok || !isChoice(c) {
+		return change(e, e)
+	}
+	changed := *c
+	changed.args = slices.Clone(c.args)
+	if c.name == "once" {
+		operand = c.args[0]
+	}
+	for i, arg := range c.args {
+		if c.name == "coalesce" || c.name == "ifnull" || i%2 == 1 || i == len(c.args)-1 {
+			changed.args[i] = changeResults(arg, operand, change)
+		}
+	}
+	return &changed
+}
+
+func isChoice(c *call) bool {
+	return slices.Contains([]string{"coalesce", "ifnull", "if", "case", "once"}, c.name)
+}
+
+// ChangeReadings is ChangeResults for every operand in e that is read as a number or a time.
+func ChangeReadings(ctx *sql.Context, e sql.Expression, change func(result, origin sql.Expression, as Reading) sql.Expression) (sql.Expression, error) {
+	var visit func(e, operand sql.Expression) (sql.Expression, bool, error)
+	visit = func(e, operand sql.Expression) (_ sql.Expression, changed bool, _ error) {
+		children := slices.Clone(e.Children())
+		for i := range children {
+			if c, ok := e.(*call); ok && c.name == "once" && i == 1 {
+				operand = c.args[0]
+			}
+			child, below, err := visit(children[i], operand)
+			if err != nil {
+				return nil, false, err
+			}
+			if as := ReadingOf(e, i); as != AsText {
+				child = changeResults(child, operand, func(result, origin sql.Expression) sql.Expression {
+					read := change(result, origin, as)
+					below = below || !Same(read, result)
+					return read
+				})
+			}
+			children[i], changed = child, changed || below
+		}
+		if !changed {
+			return e, false, nil
+		}
+		e, err := e.WithChildren(ctx, children...)
+		return e, true, err
+	}
+	e, _, err := visit(e, nil)
+	return e, err
+}
+
+// cutting are the functions that give their first argument, or a part of it, with its marks and its order as they were.
+var cutting = strings.Fields(`trim ltrim rtrim left right substring substr mid substring_index regexp_substr upper ucase lower lcase lpad convert`)
+
+// Cut returns the operand whose spelling the text of e keeps, or nil if it has none or several.
+// With givesPoint, e has put a decimal point into that text itself.
+func Cut(ctx *sql.Context, e sql.Expression) (operand sql.Expression, givesPoint bool) {
+	c, ok := e.(*call)
+	if isA[*expression.CollatedExpression](e) {
+		return e.Children()[0], false
+	} else if !ok {
+		return nil, false
+	}
+	switch name, _, _ := strings.Cut(c.name, "("); {
+	case isChoice(c):
+		var results []sql.Expression
+		ChangeResults(e, func(result, origin sql.Expression) sql.Expression {
+			if result.Type(ctx) != types.Null {
+				results = append(results, origin)
+			}
+			return result
+		})
+		if len(results) == 1 {
+			return results[0], false
+		}
+	case name == "replace" || name == "regexp_replace":
+		if with, known := constant(ctx, c.args[2]); known && !strings.Contains(fmt.Sprint(with), "$") { // which may change the order
+			return c.args[0], strings.Contains(fmt.Sprint(with), ".")
+		}
+	case c.hidden || slices.Contains(cutting, name):
+		return c.args[0], false
+	}
+	return nil, false
+}
+
+// Edits reports whether e makes another text of one that comes from the given field.
+func Edits(ctx *sql.Context, e sql.Expression, field int) bool {
+	var reads func(e sql.Expression, edited bool) bool
+	reads = func(e sql.Expression, edited bool) bool {
+		if read, ok := e.(*expression.GetField); ok {
+			return edited && read.Index() == field
+		}
+		c, isCall := e.(*call)
+		edited = edited || !isNumber(e.Type(ctx)) && (!isCall || !isChoice(c) && !c.hidden && c.name != "hex")
+		return slices.ContainsFunc(e.Children(), func(child sql.Expression) bool { return reads(child, edited) })
+	}
+	return reads(e, false)
+}
+
+// Passed names the columns whose value a written expression may have as it is.
+func Passed(e ast.Expr) (names []string) {
+	var results []ast.Expr
+	switch n := Written(e).(type) {
+	case *ast.ColName:
+		return []string{n.Name.String()}
+	case *ast.ParenExpr:
+		results = append(results, n.Expr)
+	case *ast.CaseExpr:
+		for _, when := range n.Whens {
+			results = append(results, when.Val)
+		}
+		results = append(results, n.Else)
+	case *ast.FuncExpr:
+		name := n.Name.Lowered()
+		for i, argument := range n.Exprs {
+			if a, ok := argument.(*ast.AliasedExpr); ok && (name == "coalesce" || name == "ifnull" || name == "if" && i > 0 || name == "nullif" && i == 0) {
+				results = append(results, a.Expr)
+			}
+		}
+	}
+	for _, result := range results {
+		names = append(names, Passed(result)...)
+	}
+	return names
+}

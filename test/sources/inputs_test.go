@@ -1,0 +1,145 @@
+package sources_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// TestExpressionsReadAFieldByTheImportsOptions compares each with itself on a file that has SQL's spelling.
+func TestExpressionsReadAFieldByTheImportsOptions(t *testing.T) {
+	t.Parallel()
+	nested := "NULLIF(NULLIF(NULLIF(NULLIF(NULLIF(NULLIF(@v, ''), 'a'), 'b'), 'c'), 'd'), 'e')"
+	texts := []string{
+		"@v", "NULLIF(@v, '')", "TRIM(@v)", "IF(@v = '', NULL, @v)", "COALESCE(@none, @v)", "CASE id WHEN 1 THEN @v END", "UPPER(NULLIF(@v, ''))",
+		"REPLACE(@v, 'EUR', '')", "SUBSTRING_INDEX(@v, '|', 1)", "CAST(@v AS CHAR)", "@v COLLATE utf8mb4_general_ci", nested,
+	}
+	numbers := "$;$ * 1;-($);$ DIV 2;$ > 1000;$ BETWEEN 1000 AND 2000;$ IN (1250, 7);ROUND($);SIGN($);CAST($ AS SIGNED);CAST($ AS DECIMAL(9,2));" +
+		"CAST($ AS DOUBLE);($) & 255;MINUTE(FROM_UNIXTIME($));MINUTE('2027-01-01' + INTERVAL ($) SECOND);COALESCE($, 0.125);IF(id, 0.125, $);FIELD($, 1250)"
+	times := "$;DATE($);CAST($ AS DATETIME);TIMESTAMP($);($) + INTERVAL 1 DAY;LAST_DAY($);FROM_UNIXTIME(UNIX_TIMESTAMP($));DATE_FORMAT($, '%Y-%m-%d %T');" +
+		"IF(id, '27-02-01', $);GREATEST($, DATE '2020-01-01')"
+	counts := "YEAR($);HOUR($);EXTRACT(DAY FROM $);EXTRACT(DAY_HOUR FROM $);DATEDIFF($, '2027-01-01');TIMESTAMPDIFF(HOUR, '2027-01-01', $);" +
+		"$ >= DATE '2027-04-04';$ BETWEEN DATE '2027-04-04' AND DATE '2027-04-05';HOUR(TIMEDIFF($, '2027-04-01 00:00:00'));" +
+		"$ IN (TIMESTAMP '2027-04-04 01:30:00', NOW());TIMESTAMP '2027-04-04 01:30:00' IN ($, '2027-01-01')"
+	for _, k := range []struct{ written, options, inSQL, column, forms string }{
+		{"1.250", "decimal_separator = ','", "1250", "DOUBLE", numbers},
+		{"-0,05", "decimal_separator = ','", "-0.05", "DECIMAL(9,3)", "$;$ + 1"},
+		{"04/04/27 01:30", "date_format = 'dmy'", "2027-04-04 01:30:00", "DATETIME", times},
+		{"04/04/27 01:30", "date_format = 'dmy'", "2027-04-04 01:30:00", "BIGINT", counts},
+		{"2027-04-03T23:30:00Z", "reload", "2027-04-04 01:30:00", "DATETIME", times},
+		{"2027-04-03T23:30:00Z", "reload", "2027-04-04 01:30:00", "BIGINT", counts},
+	} {
+		c := connect(t, shared.Get(t))
+		c.db.SetMaxOpenConns(1)
+		c.lines("SET time_zone = '+02:00'")
+		var columns, set []string
+		for form := range strings.SplitSeq(k.forms, ";") {
+			for _, text := range texts {
+				columns = append(columns, fmt.Sprintf("c%d %s", len(set), k.column))
+				set = append(set, fmt.Sprintf("c%d = %s", len(set), strings.ReplaceAll(form, "$", text)))
+			}
+		}
+		load := func(table, value, options string) []string {
+			c.lines("CREATE TABLE %s (id INT, %s)", table, strings.Join(columns, ", "))
+			c.job("IMPORT INTO %s SET %s FROM '%s' WITH %s", table, strings.Join(set, ", "), c.write(table+".csv", "id;none;v\n1;;"+value+"\n"), options)
+			return strings.Split(c.lines("SELECT * FROM %s", table)[0], "|")[1:]
+		}
+		want, got := load("plain", k.inSQL, "reload"), load("t", k.written, k.options)
+		for i := range set {
+			if want[i] != got[i] {
+				t.Errorf("%s gives %s for %s, and %s for %s", set[i], got[i], k.written, want[i], k.inSQL)
+			}
+		}
+	}
+}
+
+func TestTheOptionsLeaveTypedAndRespeltNumbersAlone(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, a DOUBLE, b DOUBLE)")
+	url := c.write("a.jsonl", `{"id": 1, "p": 1.250, "q": "1,250"}`+"\n"+`{"id": 2, "p": "1.250", "q": "2,5"}`)
+	c.job("IMPORT INTO t SET a = NULLIF(@p, ''), b = REPLACE(@q, ',', '.') FROM '%s' WHERE TRIM(@q) > 1 WITH decimal_separator = ','", url)
+	require.Equal(t, []string{"1|1.25|1.25", "2|1250|2.5"}, c.lines("SELECT * FROM t ORDER BY id"))
+}
+
+func TestAWriteDoesNotDropTheZOfATime(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t), "CREATE TABLE t (day DATE)")
+	c.db.SetMaxOpenConns(1)
+	const insert = "INSERT INTO t VALUES (DATE('2027-01-05T23:30:00Z'))"
+	c.lines(insert)
+	c.lines("SET time_zone = '+02:00'")
+	require.EqualValues(t, 1292, c.refused(insert).Number)
+}
+
+func TestAFieldLoadsAlikeWhateverElseReadsIt(t *testing.T) {
+	t.Parallel()
+	type row[T any] struct {
+		V T `parquet:"v"`
+	}
+	const flag, flagRecord = "ENUM('false', 'true')", `{"type": "record", "name": "r", "fields": [{"name": "v", "type": "boolean"}]}`
+	for _, k := range []struct{ file, content, options, column, value, text string }{
+		{"a.jsonl", `{"v": true}`, "", flag, "true", "1"},
+		{"a.jsonl", `{"v": "12\u0033"}`, "", "JSON", `"123"`, "123"},
+		{"a.parquet", parquetOf(t, []row[bool]{{true}}), "", flag, "true", "1"},
+		{"a.parquet", parquetOf(t, []row[[]int32]{{[]int32{1}}}), "", "JSON", "[1]", "[1]"},
+		{"a.parquet", parquetOf(t, []row[int64]{{7}}), "", "DECIMAL(4,2)", "7.00", "7"},
+		{"a.avro", avroOf(t, flagRecord, map[string]any{"v": true}), "", flag, "true", "1"},
+		{"a.csv", "v\n\xe9\n", ", encoding = 'latin1'", "VARBINARY(9)", "\xe9", "é"},
+		{"a.csv", "v\n4b\n", ", binary_format = 'hex'", "VARBINARY(9)", "K", "4b"},
+		{"v=7/a.csv", "id\n1\n", "", "DECIMAL(4,2)", "7.00", "7"},
+		{"v=7/a.jsonl", `{"id": 1}`, "", "DECIMAL(4,2)", "7.00", "7"},
+	} {
+		c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, c "+k.column+", s TEXT)", "CREATE TABLE u (id INT, v "+k.column+", s TEXT)")
+		from := "FROM '" + c.write(k.file, k.content) + "' WHERE @v IS NOT NULL WITH reload" + k.options
+		for _, set := range []string{"c = @v, s = @v", "s = @v, c = @v", "c = @v, s = CONCAT(@v)", "c = NULLIF(@v, ''), s = IFNULL(@v, '')"} {
+			c.job("IMPORT INTO t SET %s %s", set, from)
+			require.Equal(t, []string{k.value + "|" + k.text}, c.lines("SELECT DISTINCT c, s FROM t"), "%s of %s", set, k.file)
+		}
+		c.job("IMPORT INTO u SET s = @v %s", from)
+		require.Equal(t, []string{k.value + "|" + k.text}, c.lines("SELECT v, s FROM u"), k.file)
+	}
+}
+
+func TestBytesPassThroughAnExpressionOnlyUnchanged(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t), "CREATE TABLE t (b BLOB, s TEXT)")
+	from := "FROM '" + c.write("a.csv", "v\n\xff\n") + "'"
+	c.refused("IMPORT INTO t SET b = @v, s = UPPER(@v) "+from, "not valid UTF-8")
+	c.refused("IMPORT INTO t SET b = @v, s = IFNULL(@v, '') "+from, "not valid UTF-8")
+	c.job("IMPORT INTO t SET b = NULLIF(@v, ''), s = HEX(@v) %s WHERE LENGTH(@v) = 1", from)
+	require.Equal(t, []string{"\xff|FF"}, c.lines("SELECT * FROM t"))
+}
+
+func TestLoadDataComputesWithAVariableAsInsertDoes(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t), "CREATE TABLE t (n INT, s VARCHAR(9) COLLATE utf8mb4_bin, x VARCHAR(40))",
+		"CREATE TABLE u LIKE t", "INSERT INTO u VALUES (5, 'A', '')")
+	c.db.SetMaxOpenConns(1)
+	c.lines("SET @rate = 3e0, @half = 5e-1, @exact = 1.50, @word = 'a' COLLATE utf8mb4_general_ci, @bytes = CAST('é' AS BINARY), @raw = X'FF'")
+	for _, e := range []string{
+		"n / @rate", "ROUND(n * @half)", "n * @exact", "@word = 'A'", "@word = s", "CHAR_LENGTH(@bytes)", "HEX(@raw)", "IFNULL(@unset, n)",
+	} {
+		c.lines("DELETE FROM t")
+		c.lines("INSERT INTO t SELECT n, s, %s FROM u", e)
+		_, err := loadData(t, c.db, "5\tA\n", "INTO TABLE t (n, s) SET x = "+e)
+		require.NoError(t, err, e)
+		require.Len(t, c.lines("SELECT DISTINCT x FROM t"), 1, e)
+	}
+}
+
+func TestLoadDataHasMySQLsCharacterSets(t *testing.T) {
+	t.Parallel()
+	for _, k := range []struct{ set, bytes, text string }{
+		{"latin1", "\x80\x81\x9d", "€\u0081\u009d"}, {"latin2", "\x96", "\u0096"}, {"latin7", "\x80", "\u0080"},
+		{"cp866", "\xfc\xfd", "ⁿ²"}, {"hebrew", "\x9f\xaf", "\u009f‾"},
+	} {
+		c := connect(t, shared.Get(t), "CREATE TABLE t (s TEXT, b BLOB)")
+		for _, list := range []string{"(s)", "(@v) SET s = @v, b = @v"} {
+			_, err := loadData(t, c.db, k.bytes+"\n", "INTO TABLE t CHARACTER SET "+k.set+" "+list)
+			require.NoError(t, err)
+		}
+		require.Equal(t, []string{k.text, k.text}, c.lines("SELECT s FROM t"))
+	}
+}
