@@ -1,1 +1,1 @@
-Drafts of fixes, by models, on commits up to 8814055c. None has passed CI, and statements.patch does not compile. Apply each with `git apply -3`, and delete it.
+Drafts of fixes, by models, on commits up to 8814055c. None has passed CI. Apply each with `git apply -3`, and delete it.

@@ -26,6 +26,8 @@ var constraints = []Mutation{
 
 // These guards back up others, or need a rare order of steps. A scripted test beside each shows what it stops.
 var scripted = []Mutation{
+	{"no-check-of-lockers", "storage/txn/jobs.go", "lastLocked <= since", "lastLocked <= since || MUTATED"},
+	{"no-closing", "storage/txn/jobs.go", "len(is.Closing) > 0", "len(is.Closing) > 0 && !MUTATED"},
 	{"tally-of-overlapping-heads", "storage/shard/tally.go", "if overlaps ||", "if overlaps && !MUTATED ||"},
 	{"tally-of-unseen-heads", "storage/shard/tally.go", "Sees(run.Version())", "Sees(run.Version()) && !MUTATED"},
 	{"no-tally-between-runs", "storage/shard/tally.go", "c.spans = append(", "if MUTATED { uncounted = nil }; c.spans = append("},

@@ -137,6 +137,16 @@ func TestADuplicateThatKeptAWriteOutMustLastUntilCommit(t *testing.T) {
 	}
 }
 
+func TestReadsAfterADuplicateAreLocking(t *testing.T) {
+	f := bank(t, shared.Get(t))
+	tx := f.begin(0)
+	require.Equal(t, 1062, testcluster.ErrorCode(run(tx, "INSERT INTO account (id, balance) VALUES (0, 5)")))
+	f.exec("INSERT INTO transfer (id) VALUES (1)")
+	require.Empty(t, f.column(tx, "SELECT id FROM transfer"))
+	require.NoError(t, run(tx, "INSERT INTO transfer (id) VALUES (2)"))
+	require.Equal(t, erRetry, testcluster.ErrorCode(tx.Commit()))
+}
+
 // However long the queue, a count of rows is told only at the statement's turn, and so only one client is told 1.
 func TestAWriteInALongQueueAnswersAtItsTurn(t *testing.T) {
 	const clients, claim = 8, "UPDATE account SET balance = 0 WHERE id = 0 AND balance = 100"

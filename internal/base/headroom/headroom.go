@@ -55,6 +55,9 @@ func (r Reserve) Room(dir string) (free, usable uint64, err error) {
 		return 0, 0, err
 	}
 	free, size := disk.Bavail*uint64(disk.Bsize), disk.Blocks*uint64(disk.Bsize)
+	if (r == ForFiles() || r == ForHistory()) && testhook.On("disk-full") {
+		return free, 0, nil
+	}
 	return free, free - min(free, r.bytes, size/r.oneIn), nil
 }
 
@@ -71,7 +74,7 @@ func (r Reserve) Check(dir string) error {
 	if err != nil {
 		return err
 	}
-	if usable == 0 || ((r == ForFiles() || r == ForHistory()) && testhook.On("disk-full")) {
+	if usable == 0 {
 		return fault.New(fault.NoSpace, "the disk that holds %s is full: %d MiB are left", dir, free>>20)
 	}
 	return nil

@@ -329,3 +329,15 @@ var (
 )
 
 func outOfRange(t schema.Type) error { return fmt.Errorf("%w for %s", ErrOutOfRange, t) }
+
+// CheckDefaults fails if every row needs a default that cannot be worked out.
+func (c *Converter) CheckDefaults() error {
+	for _, column := range c.loaded {
+		if column.field == NoField && column.byDefault != nil && !column.random {
+			if _, err := column.byDefault(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

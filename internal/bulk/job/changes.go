@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
@@ -32,11 +33,14 @@ type Changes struct {
 // schema, has changed since the statement's snapshot.
 func (s *Service) Apply(ctx context.Context, c Changes) (catalog.Job, error) {
 	c.Table, c.Generation = c.Target.ID, c.Target.Generation
+	if compat.Active() < 6 {
+		c.Reads = nil
+	}
 	spec := plan.Spec{Changes: &c.Changes, Sent: []source.Object{c.File}, LockWait: c.LockWait, Rules: rules()}
 	if c.Kind != fence.Insert {
 		spec.Removes = schema.NoRow()
 	}
-	job := catalog.Job{Kind: c.Kind, Access: c.Access, Source: "QUERY", Shared: len(c.Notes) == 0}
+	job := catalog.Job{Kind: c.Kind, Access: c.Access, Source: fence.QuerySource, Shared: len(c.Notes) == 0}
 	return s.submitWrite(ctx, job, c.Target, spec)
 }
 

@@ -26,15 +26,14 @@ type Deletion struct {
 // Delete starts a job as Import does. The rows go all at once when that publishes, and none if it fails.
 func (s *Service) Delete(ctx context.Context, d Deletion) (catalog.Job, error) {
 	if _, err := sqltype.NewMatcher(d.Table, d.Where); err != nil {
-		return catalog.Job{}, err
+		return catalog.Job{}, beyondWorkers(err)
 	}
 	job := catalog.Job{Kind: catalog.Delete, Access: d.Access, Source: "WHERE " + d.Where.Text(), Shared: true}
 	return s.submit(ctx, job, d.Table, plan.Spec{Removes: &d.Where, LockWait: d.LockWait, Rules: rules()})
 }
 
-// rowsForJob returns how many of a DELETE's rows one shard must have for a job to be the better way. On a busy table
-// a job would wait for its turn, so only what is clearly too large for a transaction becomes one.
-func rowsForJob(indexes, shards, fasterFrom int, busy bool) int {
+// rowsForJob returns how many of a DELETE's rows one shard must have for a job to be the better way.
+func rowsForJob(indexes, shards, fasterFrom int) int {
 	const (
 		// A job takes about as long as a transaction of fasterFrom rows, and longer with many shards.
 		fasterFromOnShard = 25
@@ -44,19 +43,16 @@ func rowsForJob(indexes, shards, fasterFrom int, busy bool) int {
 		margin        = 1.2
 	)
 	tooLarge := max(int(margin*float64(txn.MaxSize/leastPerEntry/indexes/shards)), leastSample)
-	if busy {
-		return tooLarge
-	}
 	return min(tooLarge, max(fasterFrom/shards, fasterFromOnShard))
 }
 
 // SuitsJob reports whether a job should delete the rows that meet a condition.
-func (s *Service) SuitsJob(ctx context.Context, name catalog.Name, where schema.Condition, busy bool) (bool, error) {
+func (s *Service) SuitsJob(ctx context.Context, name catalog.Name, where schema.Condition) (bool, error) {
 	const fasterFrom, fasterFromIfLarge = 10_000, 2000
 	return s.sample(ctx, name, where, func(req *worker.SampleRequest) {
 		indexes, shards := len(req.Table.Indexes), req.Table.Shards
-		req.Enough = rowsForJob(indexes, shards, fasterFrom, busy)
-		req.EnoughIfLarge = rowsForJob(indexes, shards, fasterFromIfLarge, busy)
+		req.Enough = rowsForJob(indexes, shards, fasterFrom)
+		req.EnoughIfLarge = rowsForJob(indexes, shards, fasterFromIfLarge)
 	})
 }
 

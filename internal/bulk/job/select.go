@@ -27,6 +27,8 @@ type Selection struct {
 	LockWait time.Duration
 	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
 	KeepZeroID bool
+	// Serializable keeps out the imports whose rows an UPDATE would miss.
+	Serializable bool
 }
 
 // Select starts a job as Import does. All of its rows are written when that publishes, and none if it fails.
@@ -48,13 +50,13 @@ func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) 
 		err = p.CopyFrom(spec, source, 0)
 	}
 	if err != nil {
-		return catalog.Job{}, err
+		return catalog.Job{}, beyondWorkers(err)
 	}
 	if job.Kind == fence.Update && s.suitsBackfill(ctx, spec, w.Table) {
 		job.Kind, job.AdmitsLoads = fence.Rewrite, true
 		return s.submit(ctx, job, w.Table, spec)
 	}
-	job.Shared = noteFor(spec, w.Table) == loaded.Unchanged
+	job.Shared = !w.Serializable && noteFor(spec, w.Table) == loaded.Unchanged
 	return s.submitWrite(ctx, job, w.Table, spec)
 }
 

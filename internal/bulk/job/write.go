@@ -10,7 +10,9 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/txn"
 )
 
 // This file has what the jobs of UPDATE, INSERT and DELETE share, whoever works out their rows.
@@ -26,8 +28,23 @@ func (s *Service) submitWrite(ctx context.Context, job catalog.Job, t *schema.Ta
 	return s.submit(ctx, job, t, spec)
 }
 
+// beyondWorkers is the error for a statement that the workers cannot plan. The engine may run it all the same, and otherwise has the right error.
+func beyondWorkers(cause error) error { return fault.NotSupported("such a job (%v)", cause) }
+
+// HasRoom reports whether the disks take the files of even a small job.
+func (s *Service) HasRoom(ctx context.Context) bool {
+	const leastOnNode = 256 << 10
+	layout, _ := s.Catalog.Map()
+	return s.checkRoom(ctx, "job", len(layout.Shards), leastOnNode*uint64(len(layout.Nodes))) == nil
+}
+
 // stageWrite is stageAndVerify beside a job that may be removing rows like the new ones.
 func (c *coordinator) stageWrite(ctx context.Context, p *plan.Plan) (*load, error) {
+	if c.job.Epoch > 1 {
+		if err := c.Catalog.SetClosing(ctx, c.hold, false); err != nil {
+			return nil, err
+		}
+	}
 	if c.job.Shared {
 		if err := c.noteRemoval(ctx); err != nil {
 			return nil, err
@@ -58,13 +75,51 @@ func (l *load) publishWrite(ctx context.Context, p catalog.Publication) error {
 		if l.order.Spares != nil {
 			p.Spares = l.order.Spares.Job
 		}
+		if err := l.checkLockers(ctx); err != nil {
+			return err
+		}
 		if err := l.publish(ctx, p); !fault.Is(err, fault.Conflict) {
+			return err
+		}
+		if err := l.Catalog.SetClosing(ctx, l.hold, false); err != nil {
 			return err
 		}
 		if err := l.checkKeysAgain(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+// checkLockers has the job lose to others' locking reads where its transaction would have. A job with a condition
+// needs no such check, since it holds all that it has read, and nor does one whose table nobody can see.
+func (c *coordinator) checkLockers(ctx context.Context) error {
+	if c.job.Parent != 0 || c.spec.Changes == nil && c.job.Kind != fence.Insert {
+		return nil
+	}
+	since, reads, err := c.statementReads(ctx)
+	if err != nil {
+		return err
+	}
+	testhook.Wait(ctx, "before-closing")
+	if err := c.Catalog.SetClosing(ctx, c.hold, true); err != nil {
+		return err
+	}
+	return c.txns.CheckLockers(ctx, c.job.Table, since, reads)
+}
+
+func (c *coordinator) statementReads(ctx context.Context) (mvcc.Timestamp, *txn.Watched, error) {
+	if changes := c.spec.Changes; changes != nil {
+		return changes.Snapshot.At, changes.Reads, nil
+	}
+	view, err := c.Catalog.ViewAt(ctx, c.job.Version)
+	if err != nil {
+		return 0, nil, err
+	}
+	source, err := view.Find(*c.spec.From)
+	if err != nil {
+		return 0, nil, err
+	}
+	return c.job.Version, txn.WatchedTable(source.ID, source.Snapshot(c.job.Version)), nil
 }
 
 // runCreate stages a table under a hidden name, has an INSERT fill it, and names it in the write that ends the job.

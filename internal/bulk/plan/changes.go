@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/txn"
 )
 
 // Changes are the rows that a statement has removed from one table and added to it, as package changes keeps them.
@@ -20,6 +21,8 @@ type Changes struct {
 	Notes []byte
 	// MaxID is the highest AUTO_INCREMENT value of a table that the statement creates.
 	MaxID uint64
+	// Reads are the statement's, or nil if they are not known.
+	Reads *txn.Watched `cbor:",omitempty" since:"6"`
 }
 
 // ApplyChanges reads the task's Span of a statement's File of changes.

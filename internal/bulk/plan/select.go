@@ -37,8 +37,11 @@ func (r *Recipe) selectFrom(spec Spec, source *schema.Table, at mvcc.Timestamp) 
 		from.Columns = append(from.Columns, position)
 	}
 	r.Input.Kind = from
-	_, err := r.Converter()
-	return err
+	converter, err := r.Converter()
+	if err != nil {
+		return err
+	}
+	return converter.CheckDefaults()
 }
 
 // required is the condition that the load's new rows must meet. Those of an UPDATE may leave theirs.

@@ -19,10 +19,21 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/storage/txn"
 )
 
 // keep gives a node the stored form of the file with an id.
 const keep wire.Upload[string, struct{}] = "upload.keep"
+
+// Use says who will read a file. It ends the file's id, and so reaches the node that takes the copy.
+type Use string
+
+const (
+	// ForJob stops where a job's other files do.
+	ForJob Use = ""
+	// ForWrite may go to a transaction. As much as one can hold may take the room that is kept for rows.
+	ForWrite Use = "-write"
+)
 
 // Config is what a Store needs of its node.
 type Config struct {
@@ -56,8 +67,8 @@ func New(config Config) (*Store, error) {
 }
 
 // Receive stores all that write writes, and returns it as a file of the given name. The caller must Release it.
-func (s *Store) Receive(ctx context.Context, name string, write func(io.Writer) error) (source.Object, error) {
-	id := fmt.Sprintf("%d-%s", s.Node, rand.Text())
+func (s *Store) Receive(ctx context.Context, name string, use Use, write func(io.Writer) error) (source.Object, error) {
+	id := fmt.Sprintf("%d-%s%s", s.Node, rand.Text(), use)
 	s.open.Store(id, true)
 	var blocks *blockWriter
 	var copying sync.WaitGroup
@@ -123,7 +134,11 @@ func (s *Store) create(id string, fill func(io.Writer) error) error {
 	if err != nil {
 		return headroom.Classify(err)
 	}
-	err = fill(headroom.ForFiles().Writer(file, s.Dir))
+	to := &sparing{forJobs: headroom.ForFiles().Writer(file, s.Dir), forRows: headroom.ForRows().Writer(file, s.Dir)}
+	if strings.HasSuffix(id, string(ForWrite)) {
+		to.asRows = txn.MaxSize
+	}
+	err = fill(to)
 	if closing := file.Close(); err == nil {
 		err = closing
 	}
@@ -131,4 +146,18 @@ func (s *Store) create(id string, fill func(io.Writer) error) error {
 		_ = os.Remove(s.path(id)) // or else a sweep does
 	}
 	return headroom.Classify(err)
+}
+
+// sparing writes a file under either of two reserves.
+type sparing struct {
+	forJobs, forRows io.Writer
+	// asRows is how many more bytes go to forRows.
+	asRows int
+}
+
+func (s *sparing) Write(p []byte) (int, error) {
+	if s.asRows -= len(p); s.asRows < 0 {
+		return s.forJobs.Write(p)
+	}
+	return s.forRows.Write(p)
 }

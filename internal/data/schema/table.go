@@ -47,6 +47,8 @@ type Table struct {
 	RestoredAt int64 `json:"restored_at,omitempty"`
 	// Removing is set while a job removes the rows that meet a condition. Nobody may write such a row meanwhile.
 	Removing *Removal `json:"removing,omitempty"`
+	// Closing has the jobs that have looked for locks on the rows, and are about to publish. No later lock may commit.
+	Closing []uint64 `json:"closing,omitempty" since:"6"`
 	// FrozenBy names the turn of a RENAME or a rewrite that is about to put a copy in the table's place.
 	// Nothing may commit to it meanwhile.
 	FrozenBy string  `json:"frozen_by,omitempty"`
@@ -166,6 +168,7 @@ func (t *Table) SameButForLoads(other *Table) bool {
 
 func (t *Table) withoutLoads() Table {
 	bare := *t
+	bare.Closing = nil
 	bare.LastLoad, bare.Overtaken, bare.Lineage.LastChange = 0, "", 0
 	bare.LastImport, bare.LastImportKeys, bare.EarlierImports = 0, KeySpan{}, nil
 	return bare

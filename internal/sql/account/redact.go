@@ -77,6 +77,9 @@ func (c *Caller) RedactRow(job catalog.Job, row catalog.BadRow) catalog.BadRow {
 // readsSource reports whether the caller may read the table that a job copies, if it copies one.
 // The record does not quote that name, so one with several dots must be readable wherever it is split.
 func (c *Caller) readsSource(job catalog.Job) bool {
+	if job.Source == fence.QuerySource { // its record does not name the tables, which its owner could read
+		return c.Owns(job) || c.Has(cluster, sql.PrivilegeType_Select)
+	}
 	name, copies := strings.CutPrefix(job.Source, "TABLE ")
 	if !copies {
 		return true

@@ -65,20 +65,25 @@ func isColumn(node ast.SQLNode) bool {
 	return is && name != nil && !sqltree.IsVariable(name)
 }
 
-// IsNeeded reports whether a sample shows so many rows that a job is the better way. It uses no session.
-func (j *DeleteJob) IsNeeded(ctx context.Context) bool {
-	needed, err := j.admin.Bulk.SuitsJob(ctx, j.table, j.where, j.TableHasJob())
+// IsQuicker reports whether a sample shows so many rows that a job is the better way. It uses no session.
+func (j *DeleteJob) IsQuicker(ctx context.Context) bool {
+	needed, err := j.admin.Bulk.SuitsJob(ctx, j.table, j.where)
 	return needed && err == nil // a failure is left for the transaction to meet
 }
 
-// TableHasJob is that of Admin, for the statement's table.
-func (j *DeleteJob) TableHasJob() bool { return j.admin.TableHasJob(j.table) }
+// EndsStarving is true for a DELETE of any size.
+func (j *DeleteJob) EndsStarving(context.Context) bool { return true }
 
-// TableHasJob reports whether this node knows of an unsettled job on the table that a DELETE may have to wait for.
-func (a *Admin) TableHasJob(table statement.Name) bool {
+// TableIsBusy is that of Admin, for the statement's table.
+func (j *DeleteJob) TableIsBusy() bool { return j.admin.TableIsBusy(j.table) }
+
+// TableIsBusy reports whether this node knows of a job or a migration on the table that the job of a write may have to wait for.
+func (a *Admin) TableIsBusy(table statement.Name) bool { return a.isBusy(table, letsDeletesPass) }
+
+func (a *Admin) isBusy(table statement.Name, letsPass func(catalog.Job) bool) bool {
 	jobs, _ := a.Catalog.Unsettled()
-	return slices.ContainsFunc(jobs, func(other catalog.Job) bool {
-		return !letsDeletesPass(other) && strings.EqualFold(other.Database, table.Database) && strings.EqualFold(other.TableName, table.Table)
+	return a.Catalog.HasQueue(table) || slices.ContainsFunc(jobs, func(other catalog.Job) bool {
+		return !letsPass(other) && strings.EqualFold(other.Database, table.Database) && strings.EqualFold(other.TableName, table.Table)
 	})
 }
 

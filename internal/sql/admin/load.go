@@ -14,9 +14,12 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/bulk/upload"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
@@ -28,8 +31,7 @@ const erBadRow = 1265
 // Load is one run of a LoadData. It keeps the file between its tries, since a client sends that once.
 type Load struct {
 	*LoadData
-	received     *source.Object
-	needsInserts bool
+	received *source.Object
 }
 
 // Begin returns a run, which must be closed.
@@ -42,8 +44,8 @@ func (l *Load) Close() {
 	}
 }
 
-// NeedsInserts reports whether AsJob has failed, with nothing changed, for a cause that AsInserts does not have.
-func (l *Load) NeedsInserts() bool { return l.needsInserts && !l.hasOptions }
+// NeedsJob reports whether the statement has options that only a job takes.
+func (l *Load) NeedsJob() bool { return l.hasOptions }
 
 // name escapes the file's folders, since one such as night=5 would fill a column.
 func (l *Load) name() string {
@@ -55,7 +57,7 @@ func (l *Load) receive(call *statement.Call, t *schema.Table) (source.Object, er
 	if l.received == nil {
 		fields, syntax := cmp.Or(len(l.request.columns), len(t.Writable())), l.syntax
 		syntax.KeepsReturns = syntax.KeepsReturns || l.endsInBytes(t)
-		file, err := clientOf(call).receive(call, l.file, l.name(), func(out io.Writer, in io.Reader) error {
+		file, err := clientOf(call).receive(call, l.file, l.name(), upload.ForWrite, func(out io.Writer, in io.Reader) error {
 			return syntax.Respell(out, in, fields)
 		})
 		if err != nil {
@@ -80,10 +82,11 @@ func (l *Load) endsInBytes(t *schema.Table) bool {
 	})
 }
 
-// AsJob runs the load as an import, in a transaction of its own.
-func (l *Load) AsJob() ast.Statement {
+// AsJob runs the load as an import, in a transaction of its own. If it is only tried, it does not queue
+// behind others, and is fault.Unsupported wherever AsInserts may do better.
+func (l *Load) AsJob(onlyTried bool) ast.Statement {
 	return statement.Query("LOAD DATA", types.OkResultSchema, func(call *statement.Call) ([]sql.Row, error) {
-		ended, err := l.runJob(call)
+		ended, err := l.runJob(call, onlyTried)
 		if err != nil {
 			return nil, err
 		}
@@ -92,10 +95,9 @@ func (l *Load) AsJob() ast.Statement {
 	})
 }
 
-func (l *Load) runJob(call *statement.Call) (none catalog.Job, _ error) {
-	if _, err := authorizeImport(call, l.request.table); err != nil {
-		l.needsInserts = true // MySQL asks only for INSERT
-		return none, err
+func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _ error) {
+	if _, err := authorizeImport(call, l.request.table); err != nil && onlyTried { // MySQL asks only for INSERT
+		return none, fault.New(fault.Unsupported, "%v", err)
 	}
 	request := l.request
 	request.urls = []string{source.LocalScheme + l.name()}
@@ -109,6 +111,15 @@ func (l *Load) runJob(call *statement.Call) (none catalog.Job, _ error) {
 	} else if file.Size == 0 && (prepared.Removes != nil || request.options["label"] != "") {
 		return none, fault.New(fault.BadInput, "%s is empty, or the client could not open it", l.file)
 	}
+	if onlyTried && l.admin.isBusy(fence.NameOf(prepared.Table), l.passes) {
+		return none, fault.New(fault.LockWait, "table %s is busy", prepared.Table.Name)
+	}
+	if err := headroom.ForFiles().Check(l.admin.Uploads.Dir); err != nil {
+		return none, err
+	}
+	if err := l.checkOrderless(call, prepared.Table, file); err != nil {
+		return none, err
+	}
 	session.Of(call.Context).Account().SetIdle(true)
 	prepared.Sent = []source.Object{file}
 	cancels := func() bool { return call.Killed() && !l.admin.Bulk.Stopping() }
@@ -118,8 +129,15 @@ func (l *Load) runJob(call *statement.Call) (none catalog.Job, _ error) {
 	}
 	ended := submitted[0]
 	// A job settles only the primary key.
-	l.needsInserts = ended.State == catalog.Failed && fault.Is(err, fault.Duplicate) && (l.ignores || l.replaces)
+	if onlyTried && ended.State == catalog.Failed && fault.Is(err, fault.Duplicate) && (l.ignores || l.replaces) {
+		err = fault.New(fault.Unsupported, "%v", err)
+	}
 	return ended, err
+}
+
+// passes reports whether the load's job can run beside another of its table.
+func (l *Load) passes(other catalog.Job) bool {
+	return other.Ended() || letsDeletesPass(other) && !l.ignores && !l.replaces
 }
 
 func (l *Load) outcomeOf(call *statement.Call, job catalog.Job) (types.OkResult, error) {

@@ -2,7 +2,9 @@ package admin
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"maps"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -12,6 +14,7 @@ import (
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
@@ -59,15 +62,9 @@ func (l *Load) insert(call *statement.Call) (none types.OkResult, _ error) {
 	if err != nil {
 		return none, err
 	}
-	sink := &insertingSink{ctx: call.Context, recipe: &recipe, inserter: inserter, vectors: make([]codec.Vector, len(recipe.Table.Columns))}
-	if sink.converter, err = recipe.Converter(); err != nil {
-		return none, err
-	}
-	sink.converter.Begin(0, file.URL)
-	target := recipe.Target()
-	target.DefaultBytes = sink.converter.DefaultBytes()
-	reader := format.NewReader(l.admin.Bulk.Sources, recipe.Options.Dialect, target)
-	if _, err := reader.Read(call, []format.Piece{{Object: file, End: file.Size, Exact: true}}, sink); err != nil {
+	sink := &rowSink{recipe: &recipe, take: func(row []codec.Value) error { return inserter.Add(call.Context, row) }}
+	sink.warn = func(text string) { call.Warn(erBadRow, "%s", text) }
+	if err := sink.read(call, l.admin.Bulk.Sources, file); err != nil {
 		return none, err
 	}
 	added, deleted, err := inserter.Finish(call.Context)
@@ -80,7 +77,9 @@ func (l *Load) recipe(ctx *sql.Context, t *schema.Table) (_ plan.Recipe, err err
 		Columns: l.request.columns, TimeZone: session.TimeZone(ctx), Connection: sqltype.ConnectionOf(ctx),
 		KeepZeroID: sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero),
 	}
-	if spec.Options, err = plan.ParseOptions(l.request.options); err != nil {
+	options := maps.Clone(l.request.options)
+	delete(options, "detached") // it is the statement's, and not the job's
+	if spec.Options, err = plan.ParseOptions(options); err != nil {
 		return plan.Recipe{}, err
 	}
 	if spec.Transform, err = l.admin.readTransform(ctx, t, l.request); err != nil {
@@ -89,17 +88,30 @@ func (l *Load) recipe(ctx *sql.Context, t *schema.Table) (_ plan.Recipe, err err
 	return plan.NewRecipe(spec, t, ctx.QueryTime())
 }
 
-// insertingSink is the format.Sink that gives a file's rows to an Inserter.
-type insertingSink struct {
-	ctx          *sql.Context
+// rowSink is the format.Sink that gives a file's rows, in their order, to take.
+type rowSink struct {
 	recipe       *plan.Recipe
 	converter    *convert.Converter
-	inserter     *backend.Inserter
+	take         func([]codec.Value) error
+	warn         func(string)
 	vectors      []codec.Vector
 	records, bad int64
 }
 
-func (s *insertingSink) Rows(batch *format.Batch) error {
+func (s *rowSink) read(ctx context.Context, sources *source.Sources, file source.Object) (err error) {
+	s.vectors = make([]codec.Vector, len(s.recipe.Table.Columns))
+	if s.converter, err = s.recipe.Converter(); err != nil {
+		return err
+	}
+	s.converter.Begin(0, file.URL)
+	target := s.recipe.Target()
+	target.DefaultBytes = s.converter.DefaultBytes()
+	reader := format.NewReader(sources, s.recipe.Options.Dialect, target)
+	_, err = reader.Read(ctx, []format.Piece{{Object: file, End: file.Size, Exact: true}}, s)
+	return err
+}
+
+func (s *rowSink) Rows(batch *format.Batch) error {
 	faults := make([]*convert.BadValue, len(batch.Lines))
 	if !s.converter.Batch(s.vectors, batch, faults) {
 		for i := range batch.Lines {
@@ -115,7 +127,7 @@ func (s *insertingSink) Rows(batch *format.Batch) error {
 			err = s.BadRow(0, line, faults[i].Column, faults[i].Cause)
 		} else {
 			s.records++
-			err = s.inserter.Add(s.ctx, s.row(i))
+			err = s.take(s.row(i))
 		}
 		if err != nil {
 			return err
@@ -124,7 +136,7 @@ func (s *insertingSink) Rows(batch *format.Batch) error {
 	return nil
 }
 
-func (s *insertingSink) row(i int) []codec.Value {
+func (s *rowSink) row(i int) []codec.Value {
 	row := make([]codec.Value, len(s.vectors))
 	for position := range row {
 		row[position].Null = true
@@ -139,10 +151,10 @@ func (s *insertingSink) row(i int) []codec.Value {
 	return row
 }
 
-func (s *insertingSink) BadRow(_ int, line int64, column, cause string) error {
+func (s *rowSink) BadRow(_ int, line int64, column, cause string) error {
 	if s.records, s.bad = s.records+1, s.bad+1; s.bad > int64(s.recipe.Options.MaxBadRows) {
 		return &format.Error{Line: line, Column: column, Cause: cause}
 	}
-	s.ctx.Warn(erBadRow, "%s", describeBadRow(line, column, cause))
+	s.warn(describeBadRow(line, column, cause))
 	return nil
 }

@@ -34,6 +34,9 @@ type SelectJob struct {
 	source, known statement.Name
 	where         schema.Condition
 	placeholders  map[string]ast.Expr
+	serializable  bool
+	// into is the table of an INSERT.
+	into statement.Name
 	// One of these is set.
 	update *ast.Update
 	insert *ast.Insert
@@ -41,7 +44,7 @@ type SelectJob struct {
 
 // SelectJob says why, if the statement cannot be a job. It does no I/O.
 func (a *Admin) SelectJob(ctx *sql.Context, stmt ast.Statement, placeholders map[string]ast.Expr) (*SelectJob, error) {
-	j := &SelectJob{admin: a, placeholders: placeholders}
+	j := &SelectJob{admin: a, placeholders: placeholders, serializable: session.IsSerializable(ctx)}
 	if update, ok := stmt.(*ast.Update); ok {
 		if j.update = update; update.Limit != nil || update.Ignore != "" || update.With != nil || update.Returning != nil {
 			return nil, fault.NotSupported("a job with LIMIT, IGNORE, WITH or RETURNING")
@@ -49,8 +52,11 @@ func (a *Admin) SelectJob(ctx *sql.Context, stmt ast.Statement, placeholders map
 		return j, j.read(ctx, update.TableExprs, update.Where)
 	}
 	j.insert = stmt.(*ast.Insert)
+	j.into = statement.Name{Database: cmp.Or(j.insert.Table.DbQualifier.String(), ctx.GetCurrentDatabase()), Table: j.insert.Table.Name.String()}
 	query, ok := j.insert.Rows.(*ast.Select)
 	switch {
+	case j.serializable: // nothing holds the source still
+		return nil, fault.NotSupported("a job that copies rows under SERIALIZABLE")
 	case j.insert.Action != ast.InsertStr || j.insert.Ignore != "" || len(j.insert.OnDup)+len(j.insert.Returning) > 0:
 		return nil, fault.NotSupported("a job with REPLACE, IGNORE, ON DUPLICATE KEY or RETURNING (IMPORT INTO ... FROM TABLE has on_duplicate)")
 	case !ok || j.insert.With != nil || query.With != nil || query.Having != nil || query.Limit != nil,
@@ -168,6 +174,21 @@ func (j *SelectJob) HasRows(ctx context.Context, rows int) bool {
 	return has && err == nil // a failure is left for the transaction to meet
 }
 
+// IsQuicker reports whether a sample shows so many rows that a transaction would take longer, if it could hold them.
+func (j *SelectJob) IsQuicker(ctx context.Context) bool {
+	const tooManyRows = 500_000
+	return j.HasRows(ctx, tooManyRows)
+}
+
+// EndsStarving is false for an UPDATE of a few rows, such as a counter's, which gets its turn in their queues.
+func (j *SelectJob) EndsStarving(ctx context.Context) bool {
+	const fewRows = 64
+	return j.update != nil && j.HasRows(ctx, fewRows)
+}
+
+// TableIsBusy is that of Admin, for the table that the statement writes.
+func (j *SelectJob) TableIsBusy() bool { return j.admin.TableIsBusy(cmp.Or(j.into, j.source)) }
+
 // Statement runs the job, and gives its counts.
 func (j *SelectJob) Statement() ast.Statement {
 	verb, prepare := "UPDATE", j.prepareUpdate
@@ -180,6 +201,7 @@ func (j *SelectJob) Statement() ast.Statement {
 			return nil, err
 		}
 		selection.Where, selection.Access, selection.LockWait = j.where, call.Access(), session.LockWait(call.Context)
+		selection.Serializable = j.serializable
 		selection.KeepZeroID = sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero)
 		record, err := j.admin.Bulk.Select(call, selection)
 		if err == nil {

@@ -11,6 +11,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/bulk/upload"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
@@ -62,11 +63,12 @@ func (c *Client) take(urls []string) (files []source.Object) {
 }
 
 // receive stores what pass makes of the client's file, under another name. The caller must release it.
-func (c *Client) receive(call *statement.Call, theirs, ours string, pass func(io.Writer, io.Reader) error) (source.Object, error) {
+func (c *Client) receive(call *statement.Call, theirs, ours string, use upload.Use, pass func(io.Writer, io.Reader) error,
+) (source.Object, error) {
 	if len(ours) > longestSentName {
 		return source.Object{}, fault.New(fault.BadInput, "the file's name is longer than %d bytes", longestSentName)
 	}
-	return c.admin.Uploads.Receive(call, ours, func(out io.Writer) error {
+	return c.admin.Uploads.Receive(call, ours, use, func(out io.Writer) error {
 		return c.read(call.Context, theirs, func(in io.Reader) error { return pass(out, in) })
 	})
 }
@@ -93,7 +95,7 @@ func (a *Admin) readSend(t *tokens) ast.Statement {
 		if a.release(client.take([]string{source.LocalScheme + ours})...); len(client.sent) == mostSentFiles {
 			return fault.New(fault.BadInput, "a connection can send %d files for one import", mostSentFiles)
 		}
-		file, err := client.receive(call, theirs, ours, func(out io.Writer, in io.Reader) error {
+		file, err := client.receive(call, theirs, ours, upload.ForJob, func(out io.Writer, in io.Reader) error {
 			_, err := io.Copy(out, in)
 			return err
 		})

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -14,11 +16,16 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/changes"
 	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/bulk/upload"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/session"
+	"bulkhead/internal/sql/table"
+	"bulkhead/internal/storage/txn"
 )
 
 // leastDivertedTries is how often a diverted statement runs before it gives up, however long each try takes.
@@ -42,36 +49,6 @@ func kindOfDiverted(stmt sqlparser.Statement) (fence.Kind, error) {
 	}
 	return "", fault.NotSupported(
 		"a job with REPLACE, IGNORE, ON DUPLICATE KEY or RETURNING (IMPORT INTO ... FROM TABLE has on_duplicate)")
-}
-
-// repeatOrDivert runs an autocommit write that a job's workers could not run: as a transaction, unless it proves large.
-func (g *Gateway) repeatOrDivert(ctx *sql.Context, stmt Statement, deadline time.Time) (sql.Schema, sql.RowIter, error) {
-	giveUp := backend.Outgrown(func(t *schema.Table) error {
-		if g.admin.TableHasJob(fence.NameOf(t)) { // which a transaction need not wait for
-			return nil
-		}
-		return errJobNeeded
-	})
-	heading, rows, err := g.repeat(ctx.WithContext(giveUp.With(ctx.Context)), stmt, session.Writes, deadline)
-	if errors.Is(err, errJobNeeded) {
-		if heading, rows, err = g.divert(ctx, stmt, ddl.Definition{}); !fault.Is(err, fault.Unsupported) {
-			return heading, rows, err
-		}
-		heading, rows, err = g.repeat(ctx, stmt, session.Writes, deadline) // it may fit after all
-	}
-	if mayRunAgain(ctx, err) && tooLarge(err) {
-		return g.divertAfter(ctx, stmt, err)
-	}
-	return heading, rows, err
-}
-
-// divertAfter is divert for a statement that has proved too large for a transaction.
-func (g *Gateway) divertAfter(ctx *sql.Context, stmt Statement, failure error) (sql.Schema, sql.RowIter, error) {
-	schema, rows, err := g.divert(ctx, stmt, ddl.Definition{})
-	if fault.Is(err, fault.Unsupported) {
-		err = cannotBeJob(failure, err)
-	}
-	return schema, rows, err
 }
 
 // divert runs an autocommit write whose rows the workers of a job could not find by themselves. The statement runs
@@ -105,13 +82,14 @@ func (g *Gateway) tryDiverted(ctx *sql.Context, stmt Statement, kind fence.Kind,
 	d := &backend.Diversion{Creates: creates.Table}
 	d.MaxID = max(creates.FirstID, 1) - 1
 	var outcome sql.Row
-	file, err := g.admin.Uploads.Receive(ctx, "changes", func(to io.Writer) error {
+	file, err := g.admin.Uploads.Receive(ctx, "changes", upload.ForJob, func(to io.Writer) error {
 		d.To = changes.NewWriter(to)
 		_, rows, err := g.try(ctx.WithContext(d.With(ctx.Context)), stmt, session.Writes, false)
 		if err == nil {
 			outcome, err = rows.Next(ctx)
 		}
 		if err == nil {
+			d.NoteReads()
 			d.Summary, err = d.To.Finish()
 		}
 		return err
@@ -123,8 +101,47 @@ func (g *Gateway) tryDiverted(ctx *sql.Context, stmt Statement, kind fence.Kind,
 	testhook.Wait(ctx, "after-diversion")
 	insertID := ctx.GetLastQueryInfo().LastInsertId.Load()
 	diverted := job.Changes{Changes: d.Changes, File: file, Kind: kind, Target: d.Target}
-	return g.runAsJob(ctx, stmt, g.admin.ChangesJob(diverted, func(ctx *sql.Context) sql.Row {
+	heading, rows, err := g.runAsJob(ctx, stmt, g.admin.ChangesJob(diverted, func(ctx *sql.Context) sql.Row {
 		ctx.GetLastQueryInfo().LastInsertId.Store(insertID)
 		return outcome
 	}))
+	if fault.Is(err, fault.Duplicate) && d.Target.ID != 0 {
+		err = cmp.Or(g.checkKeysUnwritten(ctx, d, file), err)
+	}
+	return heading, rows, err
+}
+
+// checkKeysUnwritten is fault.Conflict if another has written one of a diverted statement's new keys since its snapshot.
+// Its transaction would then run again, and might leave that key out.
+func (g *Gateway) checkKeysUnwritten(ctx *sql.Context, d *backend.Diversion, file source.Object) error {
+	const keysAtOnce = 4096
+	if err := g.config.Txns.Reread(ctx, d.Reads.Of(d.Target.ID)); !fault.Is(err, fault.Conflict) {
+		return err
+	}
+	stored, err := g.admin.Bulk.Sources.Open(ctx, file, source.Span{End: file.Size})
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	var keys [][]byte
+	check := func() error {
+		defer func() { keys = nil }()
+		return g.config.Txns.Reread(ctx, txn.WatchedKeys(keys, d.Snapshot))
+	}
+	writer, row := table.NewWriter(table.Table{Codec: codec.New(d.Target)}), make([]codec.Value, len(d.Target.Columns))
+	prefix := codec.AppendPrefix(nil, 0, d.Target.ID, schema.PrimaryID)
+	err = changes.Read(stored, file.Size, func(op changes.Op, key, payload []byte) error {
+		if op != changes.Add {
+			return nil
+		} else if err := writer.Codec.DecodeRow(row, slices.Concat(prefix, key), payload, nil); err != nil {
+			return err
+		} else if keys = writer.AppendUniqueKeys(keys, row); len(keys) < keysAtOnce {
+			return nil
+		}
+		return check()
+	})
+	if err != nil {
+		return err
+	}
+	return check()
 }

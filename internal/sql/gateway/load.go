@@ -9,7 +9,6 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/gateway/protocol"
 	"bulkhead/internal/sql/session"
 )
@@ -18,25 +17,6 @@ var (
 	errNotPreparable = fault.New(fault.BadInput, "This command is not supported in the prepared statement protocol yet").WithCode(1295)
 	errNoLocalFiles  = fault.New(fault.BadInput, "Loading local data is disabled; this must be enabled on the client side").WithCode(3948)
 )
-
-// load runs LOAD DATA as an import job where it can, and else as a write of the session's transaction.
-func (g *Gateway) load(ctx *sql.Context, stmt Statement, target *admin.LoadData) (sql.Schema, sql.RowIter, error) {
-	load := target.Begin()
-	defer load.Close()
-	asInserts := Statement{Text: stmt.Text, Parsed: load.AsInserts()}
-	if !session.Autocommit(ctx) {
-		return g.tryInTurn(ctx, asInserts, session.Writes)
-	}
-	schema, rows, jobErr := g.try(ctx, Statement{Text: stmt.Text, Parsed: load.AsJob()}, session.Defines, false)
-	if jobErr == nil || !load.NeedsInserts() {
-		return schema, rows, jobErr
-	}
-	schema, rows, err := g.repeat(ctx, asInserts, session.Writes, time.Now().Add(session.RetryWait(ctx)))
-	if tooLarge(err) {
-		err = fault.New(fault.BadInput, "%v. It cannot run as a job either: %v", err, jobErr).WithCode(fault.From(err).Code)
-	}
-	return schema, rows, err
-}
 
 // readFile asks the client for a file, and has read take all of it. The reader gives io.EOF only once the client has said that it is whole.
 func (c *connection) readFile(ctx *sql.Context, name string, read func(io.Reader) error) error {

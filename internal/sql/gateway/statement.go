@@ -13,7 +13,6 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/memory"
-	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltext"
@@ -68,12 +67,8 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 		return g.tryInTurn(ctx, stmt, kind)
 	}
 	deadline := time.Now().Add(session.RetryWait(ctx))
-	if (isA[*sqlparser.Delete](target) || writesSelection(target)) && testhook.On("divert-writes") {
-		return g.divert(ctx, stmt, ddl.Definition{})
-	} else if deletion, ok := target.(*sqlparser.Delete); ok {
-		return g.delete(ctx, stmt, deletion, deadline)
-	} else if writesSelection(target) {
-		return g.writeSelection(ctx, stmt, deadline)
+	if writesSelection(target) {
+		return g.write(ctx, stmt, deadline)
 	} else if !onlyAdds(target) {
 		return g.repeat(ctx, stmt, kind, deadline)
 	}
@@ -90,6 +85,12 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 
 // repeat tries a statement until it has not lost, or the deadline has passed.
 func (g *Gateway) repeat(ctx *sql.Context, stmt Statement, kind session.Kind, deadline time.Time) (sql.Schema, sql.RowIter, error) {
+	return g.repeatUnless(ctx, stmt, kind, deadline, func(error) error { return nil })
+}
+
+// repeatUnless is repeat that tells giveUp of each loss, and ends with its error.
+func (g *Gateway) repeatUnless(ctx *sql.Context, stmt Statement, kind session.Kind, deadline time.Time, giveUp func(error) error,
+) (sql.Schema, sql.RowIter, error) {
 	defer session.Of(ctx).LeaveQueues()
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		schema, rows, err := g.tryInTurn(ctx, stmt, kind)
@@ -98,6 +99,9 @@ func (g *Gateway) repeat(ctx *sql.Context, stmt Statement, kind session.Kind, de
 		}
 		if err == nil || !lost(err) && !mayWait(stmt, err) || time.Now().After(deadline) {
 			return schema, rows, err
+		}
+		if err := giveUp(err); err != nil {
+			return nil, nil, err
 		}
 		if mayWait(stmt, err) {
 			session.Of(ctx).Account().Persist() // its tree's share

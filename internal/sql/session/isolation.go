@@ -85,6 +85,7 @@ func NoteDuplicate(ctx *sql.Context, t *txn.Txn, key []byte, ignored bool) {
 	case ignored:
 		LockRow(ctx, t, key)
 	default:
+		Of(ctx).NoteLock()
 		t.Locking().Cover(key)
 	}
 }
@@ -93,3 +94,6 @@ func NoteDuplicate(ctx *sql.Context, t *txn.Txn, key []byte, ignored bool) {
 func (s *Session) snapshotPerStatement() bool {
 	return s.chosen.Isolation != RepeatableRead && s.chosen.Isolation != Serializable
 }
+
+// IsSerializable reports whether the open transaction has that level, or one that began now would.
+func IsSerializable(ctx *sql.Context) bool { return characteristics(ctx).Isolation == Serializable }

@@ -8,6 +8,7 @@
 package session
 
 import (
+	"context"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -124,7 +125,17 @@ func Latest(ctx *sql.Context) (*catalog.View, error) {
 
 // LockWait is how long a schema change or an import may wait for its table.
 func LockWait(ctx *sql.Context) time.Duration {
+	if limit, ok := ctx.Value(lockWaitKey{}).(time.Duration); ok {
+		return limit
+	}
 	return time.Duration(variable[int64](ctx, "lock_wait_timeout")) * time.Second
+}
+
+type lockWaitKey struct{}
+
+// WaitingFor returns a context with a LockWait of its own.
+func WaitingFor(ctx *sql.Context, limit time.Duration) *sql.Context {
+	return ctx.WithContext(context.WithValue(ctx.Context, lockWaitKey{}, limit))
 }
 
 // RetryWait is how long an autocommit statement is tried again after conflicts.

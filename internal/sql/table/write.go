@@ -72,13 +72,19 @@ func (w *Writer) ExpectToo(ctx context.Context, rows [][]codec.Value) error {
 	}
 	var keys [][]byte
 	for _, row := range rows {
-		for index, record := range w.records(row) {
-			if w.exclusive(index, row) {
-				keys = append(keys, record.Key)
-			}
-		}
+		keys = w.AppendUniqueKeys(keys, row)
 	}
 	return w.learn(ctx, keys)
+}
+
+// AppendUniqueKeys appends those of a row's keys that another row could hold.
+func (w *Writer) AppendUniqueKeys(keys [][]byte, row []codec.Value) [][]byte {
+	for index, record := range w.records(row) {
+		if w.exclusive(index, row) {
+			keys = append(keys, record.Key)
+		}
+	}
+	return keys
 }
 
 // ExpectKeys reads at once the rows that Current will be asked for.

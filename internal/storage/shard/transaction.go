@@ -13,6 +13,9 @@ import (
 	"bulkhead/internal/data/packed"
 )
 
+// Abandoned is the message of the conflict that ends a commit which has stalled.
+const Abandoned = "the transaction was rolled back because it seemed abandoned"
+
 func tooOld(at, safe mvcc.Timestamp) error {
 	return fault.New(fault.TooOld, "the snapshot (revision %d) is older than the oldest that is kept (revision %d)", at.Revision(), safe.Revision())
 }
@@ -26,7 +29,7 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 	}
 	if p.Txn.Primary == s.id {
 		if outcome, err := c.outcome(p.Txn.Start); err != nil || outcome.Decided {
-			return Result{Err: fault.New(fault.Conflict, "the transaction was rolled back because it seemed abandoned")}, err
+			return Result{Err: fault.New(fault.Conflict, Abandoned)}, err
 		}
 	}
 	iter, err := c.data()

@@ -130,6 +130,9 @@ func (t *Txn) stamp(ctx context.Context, locks catalog.RowLocks, writes []metarp
 	}
 	t.client.spares.add(at, view)
 	validation, err := t.Validation(at, TablesOf(view))
+	if err == nil && len(locks.Locked) > 0 {
+		err = t.locked.checkOpen(TablesOf(view))
+	}
 	if err != nil {
 		return 0, nil, err
 	}

@@ -187,7 +187,7 @@ func (p *Protocol) Decided(result shard.Result, err error) error {
 		return unknown(err)
 	}
 	if p.outcome = result.Outcome; p.outcome.Commit == 0 {
-		return fault.New(fault.Conflict, "the transaction was rolled back because it seemed abandoned")
+		return fault.New(fault.Conflict, shard.Abandoned)
 	}
 	return nil
 }

@@ -151,22 +151,25 @@ func (r *reads) validation(owner, at mvcc.Timestamp, tables Tables) (remote.Vali
 		if is == nil || is.Generation != of.table.Generation {
 			return v, schemaChanged(of.table)
 		}
-		add := func(r Range, was mvcc.Snapshot) {
-			v.Reads = append(v.Reads, remote.Reread{Range: r, Was: was, Now: is.Snapshot(at)})
-		}
-		if of.size > mostRemembered {
-			add(Range{Table: id, Index: schema.PrimaryID}, of.first)
-		}
-		for _, key := range slices.Sorted(maps.Keys(of.keys)) {
-			add(keyRange([]byte(key)), of.keys[key])
-		}
-		for _, read := range of.ranges {
-			if read.ended || read.reached != nil {
-				add(read.covered(), read.snapshot)
-			}
-		}
+		v.Reads = append(v.Reads, of.rereads(is.Snapshot(at))...)
 	}
 	return v, nil
+}
+
+func (of *tableReads) rereads(now mvcc.Snapshot) (all []remote.Reread) {
+	add := func(r Range, was mvcc.Snapshot) { all = append(all, remote.Reread{Range: r, Was: was, Now: now}) }
+	if of.size > mostRemembered {
+		add(Range{Table: of.table.ID, Index: schema.PrimaryID}, of.first)
+	}
+	for _, key := range slices.Sorted(maps.Keys(of.keys)) {
+		add(keyRange([]byte(key)), of.keys[key])
+	}
+	for _, read := range of.ranges {
+		if read.ended || read.reached != nil {
+			add(read.covered(), read.snapshot)
+		}
+	}
+	return all
 }
 
 func schemaChanged(table *schema.Table) error {

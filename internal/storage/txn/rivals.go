@@ -1,11 +1,15 @@
 package txn
 
 import (
+	"strings"
+
 	"github.com/zeebo/xxh3"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
 )
 
 // mostNamed is how many keys of one table a commit names to the meta. Past it the table stands for them.
@@ -86,4 +90,9 @@ func (r *reads) hashes() (hashes []uint32) {
 		}
 	}
 	return hashes
+}
+
+// LostToRival tells a conflict with another's work from any other failure, such as that of a commit which stalled.
+func LostToRival(err error) bool {
+	return fault.Is(err, fault.Conflict) && !strings.Contains(err.Error(), shard.Abandoned)
 }

@@ -325,6 +325,7 @@ func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Tim
 // a load, which is writing their entries. They go with whichever job leaves last.
 func release(tx *kv.Tx, job Job) {
 	job.unlock(tx)
+	job.setClosing(tx, false)
 	table, found := getTable(tx, job.Table)
 	if !found {
 		return

@@ -17,6 +17,9 @@ const tableSafePointsKey = "w/table-safe-points"
 // CopySource begins the Source of a job that reads another table.
 const CopySource = "TABLE "
 
+// QuerySource is the Source of a job whose statement has worked out its rows, from any tables.
+const QuerySource = "QUERY"
+
 // SafePoints says how far old data may be collected. Reads below a table's safe point may be refused. No safe point
 // ever falls.
 type SafePoints struct {

@@ -75,7 +75,7 @@ func FirstGeneration(t *schema.Table, id schema.TableID) *schema.Table {
 	t = t.Clone()
 	t.ID, t.Generation, t.LastLoad, t.Removing = id, 1, 0, nil
 	t.Overtaken, t.LastImport, t.LastImportKeys, t.EarlierImports = "", 0, schema.KeySpan{}, nil
-	t.FrozenBy, t.Lineage = "", schema.Lineage{}
+	t.FrozenBy, t.Lineage, t.Closing = "", schema.Lineage{}, nil
 	return t
 }
 
@@ -171,7 +171,7 @@ func nextGeneration(tx *kv.Tx, old, next *schema.Table) *schema.Table {
 	next.ID, next.Generation, next.LastLoad, next.Removing = old.ID, old.Generation+1, old.LastLoad, old.Removing
 	next.LastImport, next.LastImportKeys, next.EarlierImports = old.LastImport, old.LastImportKeys, old.EarlierImports
 	next.Overtaken = old.Overtaken
-	next.FrozenBy, next.Lineage = old.FrozenBy, old.Lineage
+	next.FrozenBy, next.Lineage, next.Closing = old.FrozenBy, old.Lineage, old.Closing
 	putTable(tx, next)
 	return next
 }

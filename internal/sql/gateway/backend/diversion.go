@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/table"
+	"bulkhead/internal/storage/txn"
 )
 
 // Diversion takes the changes of a statement that is too large for its transaction. The statement runs as ever,
@@ -28,6 +29,7 @@ type Diversion struct {
 
 	// asLoaded is Target for the notes.
 	asLoaded *schema.Table
+	txn      *txn.Txn
 }
 
 type diversionKey struct{}
@@ -58,8 +60,15 @@ func (d *Diversion) attach(e *editor) error {
 		return fault.NotSupported("a job that changes more than one table")
 	}
 	d.Target, d.asLoaded, d.Snapshot = e.stored, loaded.AsLoaded(e.stored), e.writer.Txn.Snapshot(e.stored)
-	e.diversion, e.writer.Divert = d, d.write
+	e.diversion, e.writer.Divert, d.txn = d, d.write, e.writer.Txn
 	return nil
+}
+
+// NoteReads follows the statement.
+func (d *Diversion) NoteReads() {
+	if d.txn != nil {
+		d.Reads = d.txn.Watched()
+	}
 }
 
 func (d *Diversion) write(removed, added []table.Record) (err error) {

@@ -168,6 +168,9 @@ type updated struct {
 	found, changed int
 }
 
+// waitsForJoin is false under a Diversion, which has one target and never reads its own writes.
+func (u *updated) waitsForJoin() bool { return u.shared && u.diversion == nil }
+
 func (b Builder) update(ctx *sql.Context, n *plan.Update, outer sql.Row) (sql.RowIter, error) {
 	source, ok := n.Child.(*plan.UpdateSource)
 	if !ok {
@@ -188,7 +191,7 @@ func (b Builder) update(ctx *sql.Context, n *plan.Update, outer sql.Row) (sql.Ro
 		return size, nil
 	}, func(last bool) error {
 		for _, u := range targets {
-			if last || !u.shared {
+			if last || !u.waitsForJoin() {
 				if err := u.flush(ctx); err != nil {
 					return err
 				}
@@ -276,7 +279,7 @@ func (u *updated) take(ctx *sql.Context, row sql.Row) (size int, err error) {
 		columns = u.part(row)
 	}
 	values, err := u.evaluate(ctx, row, columns)
-	if err == nil && u.shared {
+	if err == nil && u.waitsForJoin() {
 		err = session.Reserve(ctx, sizeOf(values))
 	}
 	u.keys, u.values = append(u.keys, key), append(u.values, values)

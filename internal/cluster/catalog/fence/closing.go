@@ -1,0 +1,33 @@
+package fence
+
+import (
+	"slices"
+
+	"bulkhead/internal/cluster/catalog/kv"
+)
+
+// SetClosing has a job's table refuse the commits that have locked its rows, or take them again. The job's end undoes it.
+func SetClosing(tx *kv.Tx, hold Hold, closing bool) error {
+	job, err := held(tx, hold)
+	if err == nil {
+		job.setClosing(tx, closing)
+	}
+	return err
+}
+
+func (j Job) setClosing(tx *kv.Tx, closing bool) {
+	table, found := getTable(tx, j.Table)
+	if !found || closing == slices.Contains(table.Closing, j.ID) {
+		return
+	}
+	table.Closing = slices.DeleteFunc(slices.Clone(table.Closing), func(id uint64) bool { return id == j.ID })
+	if closing {
+		table.Closing = append(table.Closing, j.ID)
+	}
+	putTable(tx, table)
+}
+
+// HasQueue reports whether anybody waits for a table.
+func (s *State) HasQueue(name Name) bool {
+	return slices.ContainsFunc(s.Queue, func(t Ticket) bool { return name.overlaps(t.Names...) })
+}

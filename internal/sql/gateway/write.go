@@ -1,0 +1,229 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/sql/admin"
+	"bulkhead/internal/sql/ddl"
+	"bulkhead/internal/sql/gateway/backend"
+	"bulkhead/internal/sql/session"
+	"bulkhead/internal/storage/txn"
+)
+
+// This file chooses between a transaction and a job, for every write in autocommit. A write is a transaction unless it
+// is too large for one. A job that is merely quicker is only tried: if it would wait, finds no room or is refused,
+// the transaction runs after all.
+
+const (
+	// sampleAfter is how long a write runs before a sample is taken of its rows. Most are over by then.
+	sampleAfter = 30 * time.Millisecond
+	// A write starves once it has lost to others leastLosses times, and for starvedAfter. They lose to a job.
+	starvedAfter, leastLosses = 5 * time.Second, 3
+	// briefWait ends a job that is only tried, if its table proves busy after all.
+	briefWait = 500 * time.Millisecond
+	// A statement that runs out of memory with fewer than manyRows owes that to their size, which a job would meet too.
+	manyRows = 10_000
+)
+
+var errJobIsBetter = errors.New("the statement is better run as a job")
+
+// workersJob is a write whose rows the workers of a job can find by themselves.
+type workersJob interface {
+	Statement() sqlparser.Statement
+	// IsQuicker goes by a sample, and uses no session.
+	IsQuicker(context.Context) bool
+	// EndsStarving reports whether the job is worth the conflicts that it gives the table's other writers.
+	EndsStarving(context.Context) bool
+	TableIsBusy() bool
+}
+
+// writesSelection reports whether a statement is a DELETE, an UPDATE, or an INSERT of a query's rows.
+func writesSelection(stmt sqlparser.Statement) bool {
+	if insert, ok := stmt.(*sqlparser.Insert); ok {
+		_, selects := insert.Rows.(sqlparser.SelectStatement)
+		return selects
+	}
+	return isA[*sqlparser.Update](stmt) || isA[*sqlparser.Delete](stmt)
+}
+
+// workersJobOf returns nil for a statement that can only be diverted.
+func (g *Gateway) workersJobOf(ctx *sql.Context, stmt Statement) (_ workersJob, forced bool) {
+	if deletion, ok := stmt.Parsed.(*sqlparser.Delete); ok {
+		if job, err := g.admin.DeleteJob(ctx, deletion, stmt.Bindings); err == nil {
+			return job, testhook.On("delete-as-job")
+		}
+	} else if job, err := g.admin.SelectJob(ctx, stmt.Parsed, stmt.Bindings); err == nil {
+		return job, testhook.On("write-as-job")
+	}
+	return nil, false
+}
+
+// write runs a statement that writesSelection.
+func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (sql.Schema, sql.RowIter, error) {
+	job, forced := g.workersJobOf(ctx, stmt)
+	if testhook.On("divert-writes") {
+		return g.asJob(ctx, stmt, nil)
+	} else if forced {
+		return g.asJob(ctx, stmt, job)
+	}
+	heading, rows, err := g.unlessJobIsBetter(ctx, stmt, job, deadline)
+	if errors.Is(err, errJobIsBetter) {
+		if heading, rows, err = g.asJob(session.WaitingFor(ctx, briefWait), stmt, job); !wasTurnedAway(ctx, err) {
+			return heading, rows, err
+		}
+		return g.afterTriedJob(ctx, stmt, err, func() (sql.Schema, sql.RowIter, error) { return g.asJob(ctx, stmt, job) })
+	} else if !mayRunAgain(ctx, err) || !tooLarge(err) {
+		return heading, rows, err
+	} else if selection, ok := job.(*admin.SelectJob); ok && codeOf(err) != txn.CodeTooLarge && !selection.HasRows(ctx, manyRows) {
+		return nil, nil, err
+	}
+	heading, rows, jobErr := g.asJob(ctx, stmt, job)
+	if fault.Is(jobErr, fault.Unsupported) {
+		jobErr = cannotBeJob(err, jobErr)
+	}
+	return heading, rows, jobErr
+}
+
+// load runs LOAD DATA, for which a job is always the quicker way.
+func (g *Gateway) load(ctx *sql.Context, stmt Statement, target *admin.LoadData) (sql.Schema, sql.RowIter, error) {
+	load := target.Begin()
+	defer load.Close()
+	asInserts := Statement{Text: stmt.Text, Parsed: load.AsInserts()}
+	patiently := func() (sql.Schema, sql.RowIter, error) { return g.runAsJob(ctx, stmt, load.AsJob(false)) }
+	if !session.Autocommit(ctx) {
+		return g.tryInTurn(ctx, asInserts, session.Writes)
+	} else if load.NeedsJob() {
+		return patiently()
+	}
+	heading, rows, err := g.runAsJob(session.WaitingFor(ctx, briefWait), stmt, load.AsJob(true))
+	if !wasTurnedAway(ctx, err) {
+		return heading, rows, err
+	}
+	return g.afterTriedJob(ctx, asInserts, err, patiently)
+}
+
+// wasTurnedAway reports whether a job has surely changed nothing, for a cause that a transaction does not have.
+func wasTurnedAway(ctx *sql.Context, err error) bool {
+	return mayRunAgain(ctx, err) && fault.Is(err, fault.LockWait, fault.NoSpace, fault.Unsupported)
+}
+
+// afterTriedJob runs the transaction of a job that wasTurnedAway. If that is too large, the job waits its turn after all.
+func (g *Gateway) afterTriedJob(ctx *sql.Context, stmt Statement, jobErr error, patiently func() (sql.Schema, sql.RowIter, error),
+) (sql.Schema, sql.RowIter, error) {
+	heading, rows, err := g.repeat(ctx, stmt, session.Writes, time.Now().Add(session.RetryWait(ctx)))
+	switch {
+	case !mayRunAgain(ctx, err) || !tooLarge(err):
+		return heading, rows, err
+	case fault.Is(jobErr, fault.LockWait):
+		return patiently()
+	case fault.Is(jobErr, fault.Unsupported):
+		return nil, nil, cannotBeJob(err, jobErr)
+	}
+	return nil, nil, jobErr
+}
+
+// unlessJobIsBetter runs a write as a transaction, or gives errJobIsBetter with nothing changed.
+func (g *Gateway) unlessJobIsBetter(ctx *sql.Context, stmt Statement, job workersJob, deadline time.Time,
+) (sql.Schema, sql.RowIter, error) {
+	if job == nil {
+		giveUp := backend.Outgrown(func(t *schema.Table) error {
+			if g.admin.TableIsBusy(fence.NameOf(t)) {
+				return nil
+			}
+			return errJobIsBetter
+		})
+		return g.repeat(ctx.WithContext(giveUp.With(ctx.Context)), stmt, session.Writes, deadline)
+	}
+	// Reading up to the limit takes seconds, so a sample may end the transaction early.
+	attempt, giveUp := context.WithCancelCause(ctx.Context)
+	sampling, stopSampling := context.WithCancel(attempt)
+	defer stopSampling()
+	defer time.AfterFunc(sampleAfter, func() {
+		if !job.TableIsBusy() && job.IsQuicker(sampling) && g.admin.Bulk.HasRoom(sampling) && sampling.Err() == nil {
+			giveUp(errJobIsBetter)
+		}
+	}).Stop()
+	losses := losses{job: job, wasBusy: job.TableIsBusy()}
+	heading, rows, err := g.repeatUnless(ctx.WithContext(attempt), stmt, session.Writes, deadline, func(loss error) error {
+		if losses.starve(loss) && job.EndsStarving(attempt) && g.admin.Bulk.HasRoom(attempt) {
+			return errJobIsBetter
+		}
+		return nil
+	})
+	if mayRunAgain(ctx, err) && errors.Is(context.Cause(attempt), errJobIsBetter) {
+		err = errJobIsBetter
+	}
+	return heading, rows, err
+}
+
+// losses are a write's conflicts with other writes. Those with a job don't count, nor those that a fault has caused.
+type losses struct {
+	job     workersJob
+	wasBusy bool
+	count   int
+	since   time.Time
+}
+
+// starve takes the error of a try, and reports whether the write starves.
+func (l *losses) starve(err error) bool {
+	wasBusy := l.wasBusy
+	if l.wasBusy = l.job.TableIsBusy(); wasBusy || l.wasBusy || !txn.LostToRival(err) {
+		l.count = 0
+		return false
+	}
+	if l.count++; l.count == 1 {
+		l.since = time.Now()
+	}
+	return l.count >= leastLosses && time.Since(l.since) >= starvedAfter
+}
+
+// asJob leaves a write to the workers, and diverts it if job is nil or they cannot run it.
+func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.Schema, sql.RowIter, error) {
+	if job != nil {
+		heading, rows, err := g.runAsJob(ctx, stmt, job.Statement())
+		for try := 1; try < leastDivertedTries && mayRunAgain(ctx, err) && fault.Is(err, fault.Conflict); try++ {
+			heading, rows, err = g.runAsJob(ctx, stmt, job.Statement())
+		}
+		if !fault.Is(err, fault.Unsupported) {
+			return heading, rows, err
+		}
+	}
+	return g.divert(ctx, stmt, ddl.Definition{})
+}
+
+// mayRunAgain reports whether a transaction or a job has surely failed, and its client still waits.
+func mayRunAgain(ctx *sql.Context, err error) bool {
+	return err != nil && !errors.Is(err, txn.ErrUnknown) && codeOf(err) != fault.CodeUnknownOutcome && ctx.Err() == nil
+}
+
+func (g *Gateway) runAsJob(ctx *sql.Context, stmt Statement, job sqlparser.Statement) (sql.Schema, sql.RowIter, error) {
+	return g.try(ctx, Statement{Text: stmt.Text, Parsed: job}, session.Defines, false)
+}
+
+func cannotBeJob(failure, reason error) error {
+	return fault.New(fault.BadInput, "%v. It cannot run as a job either: %v", failure, reason).WithCode(codeOf(failure))
+}
+
+// tooLarge tells that a transaction has met its own limit, or that of its node's memory.
+func tooLarge(err error) bool {
+	return codeOf(err) == txn.CodeTooLarge || codeOf(err) == mysql.EROutOfSortMemory
+}
+
+func codeOf(err error) int {
+	if sent, ok := errors.AsType[*mysql.SQLError](err); ok {
+		return sent.Num
+	} else if err != nil {
+		return fault.From(err).Code
+	}
+	return 0
+}

@@ -1,0 +1,135 @@
+package corrections
+
+import (
+	"crypto/rand"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// This file tests when a write is a job, and when a transaction.
+
+// loading returns a LOAD DATA of some lines.
+func (f *fixture) loading(how string, lines ...string) string {
+	name := rand.Text()
+	mysql.RegisterReaderHandler(name, func() io.Reader { return strings.NewReader(strings.Join(lines, "\n") + "\n") })
+	f.t.Cleanup(func() { mysql.DeregisterReaderHandler(name) })
+	return fmt.Sprintf("LOAD DATA LOCAL INFILE 'Reader::%s' %s INTO TABLE t FIELDS TERMINATED BY ','", name, how)
+}
+
+// session returns the fixture with one connection, which has run some statements.
+func (f *fixture) session(node int, statements ...string) *fixture {
+	one := f.through(node)
+	one.db.SetMaxOpenConns(1)
+	for _, statement := range statements {
+		one.exec(statement)
+	}
+	return one
+}
+
+func (f *fixture) awaitRow(query string) {
+	f.t.Helper()
+	require.Eventually(f.t, func() bool { return len(f.lines(query)) > 0 }, time.Minute, 10*time.Millisecond, query)
+}
+
+func TestAWriteThatFitsATransactionPassesAWaitingMigration(t *testing.T) {
+	f := newFixture(t, "id INT PRIMARY KEY, night INT, code TEXT, note TEXT, KEY by_night (night)")
+	f.load("", night(1, 0, 15_000, "old"))
+	held := f.Hook("after-claim", "node-2")
+	defer held.Release()
+	imported := f.through(2).begin(f.importing("", night(2, 20_000, 40_000, "new")))
+	held.Reached()
+	migrated := f.through(2).begin("DROP INDEX by_night ON t")
+	f.awaitRow("SHOW IMPORT QUEUE")
+
+	writer := f.session(1, "SET lock_wait_timeout = 1")
+	require.EqualValues(t, 1, writer.exec(f.loading("", "50000,3,a,b")))
+	require.EqualValues(t, 15_000, writer.exec("DELETE FROM t WHERE night = 1"))
+	require.Empty(t, f.jobs("delete"))
+	held.Release()
+	require.NoError(t, <-imported)
+	require.NoError(t, <-migrated)
+	require.Equal(t, []string{"20001"}, f.lines("SELECT COUNT(*) FROM t"))
+}
+
+func TestADeleteThatOnlyStalledStaysATransaction(t *testing.T) {
+	t.Parallel()
+	f := fixtureOn(t, withHooks(t), parcels)
+	f.load("", night(1, 0, 2, "old"))
+	held := f.Hook("after-prewrite", "node-1")
+	done := f.begin("DELETE FROM t WHERE id = 0")
+	held.Reached()
+	began := time.Now()
+	require.Equal(t, []string{"0", "1"}, f.through(2).lines("SELECT id FROM t ORDER BY id")) // which ends the stalled commit
+	time.Sleep(time.Until(began.Add(6 * time.Second)))
+	held.Release()
+	require.NoError(t, <-done)
+	require.Empty(t, f.jobs("delete"))
+	f.holds("1,1,c1,old")
+}
+
+func TestAStarvedUpdateBecomesAJob(t *testing.T) {
+	t.Parallel()
+	f := fixtureOn(t, withHooks(t), parcels)
+	f.load("", night(0, 0, 10_000, "old"))
+	var writers sync.WaitGroup
+	var ended atomic.Bool
+	var added atomic.Int64
+	for id := range 3 {
+		writer := f.through(2)
+		writers.Go(func() {
+			for !ended.Load() && assert.NoError(t, writer.try("UPDATE t SET night = night + 1 WHERE id = ?", id)) {
+				added.Add(1)
+			}
+		})
+	}
+	f.awaitRow("SELECT id FROM t WHERE night > 0")
+	err := f.try("UPDATE t SET note = 'new'")
+	ended.Store(true)
+	writers.Wait()
+	require.NoError(t, err)
+	require.Equal(t, []string{fmt.Sprint("10000,", added.Load())}, f.lines("SELECT COUNT(*), SUM(night) FROM t WHERE note = 'new'"))
+}
+
+func TestWhatTheWorkersCannotPlanIsAJobFromAQuery(t *testing.T) {
+	f := newFixture(t, "id INT PRIMARY KEY, day DATE, shown TEXT, twice INT AS (id * 2) STORED, token BLOB DEFAULT (RANDOM_BYTES(16))")
+	f.exec("INSERT INTO t (id, day) VALUES (1, '2027-01-05')")
+	defer f.Hook("write-as-job").Release()
+	f.exec("INSERT INTO t (id, day) SELECT id + 1, day FROM t")
+	f.exec("UPDATE t SET id = id + 10, twice = DEFAULT")
+	f.exec("UPDATE t SET shown = DATE_FORMAT(day, GET_FORMAT(DATE, 'EUR'))")
+	require.Equal(t, []string{"22,05.01.2027,16", "24,05.01.2027,16"}, f.lines("SELECT twice, shown, LENGTH(token) FROM t ORDER BY id"))
+	require.Equal(t, []string{"succeeded", "succeeded"}, f.jobs("update"))
+}
+
+func TestALoadFollowsTheOrderOfItsLines(t *testing.T) {
+	for _, test := range []struct{ how, lines, want string }{
+		{"REPLACE", "1,A 2,A 2,B", "2,B"},
+		{"REPLACE", `\N,A 1,B \N,C`, "1,B 2,C"},
+		{"", `\N,A 10,B \N,C`, "1,A 10,B 11,C"},
+		{"", `0,A 10,B 0,C`, "1,A 10,B 11,C"},
+		{"", `10,A 5,B \N,C`, "5,B 10,A 11,C"},
+	} {
+		f := newFixture(t, "id INT AUTO_INCREMENT PRIMARY KEY, code CHAR(1) UNIQUE")
+		f.exec(f.loading(test.how, strings.Fields(test.lines)...))
+		require.Equal(t, strings.Fields(test.want), f.lines("SELECT * FROM t ORDER BY id"), test)
+	}
+}
+
+func TestAWriteThatFitsATransactionNeedsNoRoomForAJob(t *testing.T) {
+	t.Parallel()
+	f := fixtureOn(t, withHooks(t), "id INT PRIMARY KEY, night INT, code TEXT, note TEXT")
+	f.load("", night(1, 0, 15_000, "old"))
+	f.Hook("disk-full")
+	require.EqualValues(t, 1, f.exec(f.loading("", "50000,3,a,b")))
+	require.EqualValues(t, 15_000, f.exec("DELETE FROM t WHERE night = 1"))
+	require.Empty(t, f.jobs("delete"))
+}
