@@ -64,7 +64,7 @@ func TestADeleteThatOnlyStalledStaysATransaction(t *testing.T) {
 	t.Parallel()
 	f := fixtureOn(t, withHooks(t), parcels)
 	f.load("", night(1, 0, 2, "old"))
-	held := f.Hook("after-prewrite", "node-1")
+	held := f.Hook("after-stamp", "node-1")
 	done := f.begin("DELETE FROM t WHERE id = 0")
 	held.Reached()
 	began := time.Now()

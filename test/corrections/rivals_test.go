@@ -69,7 +69,9 @@ func TestACopyDoesNotMissACorrectionThatSawNoCopy(t *testing.T) {
 	f.exec("INSERT INTO t VALUES (5, 100)")
 	const copying = "INSERT INTO invoices SELECT * FROM t"
 	for _, scope := range []string{"", "SESSION"} {
-		require.ErrorContains(t, f.session(1, "SET "+scope+" TRANSACTION ISOLATION LEVEL SERIALIZABLE").try(copying), "SERIALIZABLE")
+		require.EqualValues(t, 1, f.session(1, "SET "+scope+" TRANSACTION ISOLATION LEVEL SERIALIZABLE").exec(copying))
+		require.Empty(t, f.jobs("insert"))
+		f.exec("DELETE FROM invoices")
 	}
 	held := f.Hook("before-prepare")
 	done := f.begin(copying)
@@ -127,6 +129,6 @@ func TestAJobThatJoinsItsOwnTableKeepsNoRowsInMemory(t *testing.T) {
 	t.Parallel()
 	f := fixtureOn(t, testcluster.Start(t, testcluster.Options{Nodes: 1, Memory: "256MiB"}), parcels+", long_note TEXT")
 	f.load("", night(1, 0, 8000, "old"))
-	require.EqualValues(t, 7999, f.exec("UPDATE t JOIN t next ON next.id = t.id + 1 SET t.long_note = RPAD(next.code, 10000, 'x')"))
+	require.EqualValues(t, 7999, f.exec("UPDATE t JOIN t later ON later.id = t.id + 1 SET t.long_note = RPAD(later.code, 10000, 'x')"))
 	require.Equal(t, []string{"7999"}, f.lines("SELECT COUNT(*) FROM t WHERE long_note LIKE CONCAT('c', id + 1, 'x%')"))
 }
