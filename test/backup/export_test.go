@@ -104,3 +104,15 @@ func TestExportsAndBackupsLeaveTheDisksReserve(t *testing.T) {
 	c.refuses("EXPORT INTO 'file://e' FROM TABLE keyed", "is full")
 	require.Contains(t, c.await(backup)["error"], "is full")
 }
+
+func TestAnExportNamesARowWhoseLineWouldBeTooLong(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t))
+	c.do("CREATE TABLE t (id INT PRIMARY KEY, b LONGBLOB)", "CREATE TABLE back LIKE t", "INSERT INTO t VALUES (4711, REPEAT('x', 9000000))")
+	for _, format := range []string{"csv", "jsonl"} {
+		c.refuses("EXPORT INTO 'file://$db/"+format+"' FROM TABLE t WITH format = "+format, "'4711' would be longer than 16 MiB")
+	}
+	c.do("UPDATE t SET b = LEFT(b, (16 * 1024 * 1024 - 8) / 2)", // the longest line that is written
+		"EXPORT INTO 'file://$db/longest' FROM TABLE t", "IMPORT INTO back FROM 'file://$db/longest/*'")
+	require.Equal(t, c.lines("SELECT MD5(b) FROM t"), c.lines("SELECT MD5(b) FROM back"))
+}

@@ -113,7 +113,7 @@ func (w *Writer) Add(ctx context.Context, rows *columns.Batch) error {
 			return err
 		}
 		if err := w.file.add(w.vectors, w.part.Len); err != nil {
-			return err
+			return w.explain(err)
 		}
 		w.written.Rows += int64(w.part.Len)
 		w.values += sizeOf(w.vectors)

@@ -56,10 +56,14 @@ func newTextEncoder(out io.Writer, table *schema.Table, spec Spec) (e *textEncod
 
 func (e *textEncoder) add(vectors []codec.Vector, n int) error {
 	for row := range n {
+		start := len(e.lines)
 		if e.members == nil {
 			e.addCSV(vectors, row)
 		} else if err := e.addJSON(vectors, row); err != nil {
 			return err
+		}
+		if len(e.lines)-start > format.MaxRecordSize {
+			return longLineError{row}
 		}
 	}
 	if len(e.lines) < 64<<10 {

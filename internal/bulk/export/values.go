@@ -1,9 +1,13 @@
 package export
 
 import (
+	"errors"
+
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dustin/go-humanize"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 )
@@ -32,10 +36,28 @@ func (w *Writer) refuseInvalid() error {
 }
 
 func (w *Writer) cannotHold(column string, row int, what string) error {
-	which := "a row"
-	if _, hidden := w.table.RowIDColumn(); !hidden {
-		which = "the row with primary key " + w.codec.DescribePrimaryOf(&w.part, row)
-	}
 	return fault.AboutStored(fault.New(fault.BadInput, "in %s, column %s holds %s, which would not import: "+
-		"change such values, or leave their rows out with WHERE", which, column, what))
+		"change such values, or leave their rows out with WHERE", w.describe(row), column, what))
+}
+
+// longLineError is an encoder's for a row whose text no import would read.
+type longLineError struct{ row int }
+
+func (longLineError) Error() string {
+	return "would be longer than " + humanize.IBytes(format.MaxRecordSize) + " as text, and would not import: export parquet"
+}
+
+// explain names the row of an encoder's error.
+func (w *Writer) explain(err error) error {
+	if long, ok := errors.AsType[longLineError](err); ok {
+		return fault.AboutStored(fault.New(fault.BadInput, "%s %v", w.describe(long.row), long))
+	}
+	return err
+}
+
+func (w *Writer) describe(row int) string {
+	if _, hidden := w.table.RowIDColumn(); hidden {
+		return "a row"
+	}
+	return "the row with primary key " + w.codec.DescribePrimaryOf(&w.part, row)
 }
