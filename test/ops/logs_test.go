@@ -47,7 +47,10 @@ func TestLogsSayWhoDidWhatAndHoldNoSecrets(t *testing.T) {
 	for _, statement := range []string{
 		"CREATE TABLE t (id INT PRIMARY KEY, note TEXT)", "INSERT INTO t VALUES (1, 'secret'), (2, 'secret')",
 		"CREATE USER 'ann' IDENTIFIED BY 'secret'", "SHOW IMPORT JOBS", "SET long_query_time = 0.01",
-		"SELECT SLEEP(0.02), 'secret' AS `line\nbreak`", "SET long_query_time = 3600",
+		"SELECT SLEEP(0.02), 'secret' AS `line\nbreak`",
+		`SET sql_mode = 'ANSI_QUOTES', @p = CONCAT("secret", SLEEP(0.02))`, "SET sql_mode = DEFAULT",
+		`PREPARE s FROM 'SELECT "secret", SLEEP(0.02)'`, "SET sql_mode = 'ANSI_QUOTES'", "EXECUTE s",
+		"SET long_query_time = 3600",
 	} {
 		_, err := root.ExecContext(t.Context(), statement)
 		require.NoError(t, err, statement)

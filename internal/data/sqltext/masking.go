@@ -66,7 +66,7 @@ func (m *masker) follow(last, t Token) {
 	switch {
 	case m.seen == 1:
 		m.ofAccounts = t.isAny("grant revoke")
-		m.ofFiles = t.isAny("import backup restore export")
+		m.ofFiles = t.isAny("import load backup restore export")
 		m.keepsNumbers = t.isAny("create alter cancel pause resume undo kill")
 	case m.seen == 2 && t.isAny("user role password") && last.isAny("create alter drop rename set"):
 		m.ofAccounts = true
@@ -82,7 +82,7 @@ func (m *masker) keepsString(last, t Token) bool {
 	switch {
 	case m.ofAccounts:
 		return last.isAny("user role exists to from for grant revoke") || last.Text == "," || last.Text == "@"
-	case m.ofFiles && (last.isAny("from to in into") || last.Text == ","):
+	case m.ofFiles && (last.isAny("from to in into infile") || last.Text == ","):
 		return plainURL.MatchString(t.Text)
 	default:
 		return m.seen <= 4 && last.isAny("node meta")

@@ -23,6 +23,7 @@ func TestMaskedKeepsWhatWasActedOn(t *testing.T) {
 		"GIVE UP NODE 'node-2'",
 		"IMPORT INTO t FROM 's3://x/2027-01-0?/*.csv', 'file:///in/a.csv'",
 		"DROP BACKUPS IN 's3://x/all'",
+		"LOAD DATA INFILE 's3://x/a.csv' INTO TABLE t",
 	} {
 		require.Equal(t, statement, sqltext.Masked(statement, sqlparser.ParserOptions{}))
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -55,8 +56,9 @@ func (s Statement) isAudited() bool {
 // logStatement writes an audited statement's first line before it runs, so that it leaves a trace even if the node then dies.
 func (c *connection) logStatement(ctx *sql.Context, stmt Statement) (ended func(error)) {
 	started, audited := time.Now(), stmt.isAudited()
+	options := stmt.parserOptions(ctx)
 	if audited {
-		loggerOf(ctx, c.conn, stmt.Text).Info("statement began", inAuditLog)
+		loggerOf(ctx, c.conn, stmt.Text, options).Info("statement began", inAuditLog)
 	}
 	return func(err error) {
 		took, code := time.Since(started), 0
@@ -65,12 +67,12 @@ func (c *connection) logStatement(ctx *sql.Context, stmt Statement) (ended func(
 		}
 		switch {
 		case audited:
-			loggerOf(ctx, c.conn, stmt.Text).Info("statement ended", inAuditLog, "seconds", took.Seconds(), "error", code)
+			loggerOf(ctx, c.conn, stmt.Text, options).Info("statement ended", inAuditLog, "seconds", took.Seconds(), "error", code)
 		case slices.Contains(denials, code):
-			loggerOf(ctx, c.conn, stmt.Text).Info("statement denied", inAuditLog, "error", code)
+			loggerOf(ctx, c.conn, stmt.Text, options).Info("statement denied", inAuditLog, "error", code)
 		case took <= session.LongQueryTime(ctx):
 		case c.gateway.slowLog.limit.Allow():
-			loggerOf(ctx, c.conn, stmt.Text).Info("slow statement", inSlowLog, "seconds", took.Seconds(), "error", code,
+			loggerOf(ctx, c.conn, stmt.Text, options).Info("slow statement", inSlowLog, "seconds", took.Seconds(), "error", code,
 				"unlogged", c.gateway.slowLog.unlogged.Swap(0))
 		default:
 			c.gateway.slowLog.unlogged.Add(1)
@@ -78,18 +80,26 @@ func (c *connection) logStatement(ctx *sql.Context, stmt Statement) (ended func(
 	}
 }
 
+// parserOptions tell a statement's strings from its names. Call it before the statement runs, which may change sql_mode.
+func (s Statement) parserOptions(ctx *sql.Context) sqlparser.ParserOptions {
+	if s.prepared != nil {
+		return sql.NewSqlModeFromString(fmt.Sprint(s.prepared.Mode)).ParserOptions()
+	}
+	return sql.LoadSqlMode(ctx).ParserOptions()
+}
+
 // logDenial is for a statement that is refused before it gets to run.
 func (g *Gateway) logDenial(ctx *sql.Context, text string, err error) {
 	denial, _ := errors.AsType[*mysql.SQLError](toMySQL(err))
 	if conn, found := g.connections.Load(ctx.ID()); found && denial != nil && slices.Contains(denials, denial.Num) {
-		loggerOf(ctx, conn.(*mysql.Conn), text).Info("statement denied", inAuditLog, "error", denial.Num)
+		loggerOf(ctx, conn.(*mysql.Conn), text, sql.LoadSqlMode(ctx).ParserOptions()).Info("statement denied", inAuditLog, "error", denial.Num)
 	}
 }
 
-func loggerOf(ctx *sql.Context, conn *mysql.Conn, text string) *slog.Logger {
+func loggerOf(ctx *sql.Context, conn *mysql.Conn, text string, options sqlparser.ParserOptions) *slog.Logger {
 	account := ctx.Client()
 	return slog.With("user", account.User+"@"+account.Address, "from", conn.RemoteAddr().String(), "connection", conn.ConnectionID,
-		"database", ctx.GetCurrentDatabase(), "statement", sqltext.Masked(text, sql.LoadSqlMode(ctx).ParserOptions()))
+		"database", ctx.GetCurrentDatabase(), "statement", sqltext.Masked(text, options))
 }
 
 // logRefusedLogin is called as a connection ends. One that never named a user, such as a load balancer's probe, is no login.
