@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,12 +26,13 @@ var migrations = [][2]string{
 // Beside the model's tables is one that is never rewritten, so that its chain grows longer than one pass of a merge.
 func TestLongChainsOfAClusterOutlastMigrationsAndLostFiles(t *testing.T) {
 	t.Parallel()
-	c := connect(t, testcluster.Start(t, testcluster.Options{Nodes: 1, Hooks: true, Shards: 2}))
-	other := connect(t, testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 3, FileRoot: c.Local.FileRoot}))
+	store, env := flakyStore(t, rand.New(rand.NewPCG(*seed, 52)))
+	c := connect(t, testcluster.Start(t, testcluster.Options{Nodes: 1, Hooks: true, Shards: 2, Env: env}))
+	other := connect(t, testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 3, Env: env}))
 	m := newModel(c, rand.New(rand.NewPCG(*seed, 51)))
 	c.do("CREATE DATABASE aged", "CREATE TABLE aged.t (id INT PRIMARY KEY, kg INT, note VARCHAR(9), lane INT)")
 	aged, made := c.in(1, "aged"), make([]bool, len(migrations))
-	const backUp = "BACKUP CLUSTER TO 'file://b'"
+	const backUp = "BACKUP CLUSTER TO 's3://backups/b'"
 	for round := range *rounds {
 		for step := range 6 {
 			// This fails if the table has a constraint against it already.
@@ -46,11 +48,13 @@ func TestLongChainsOfAClusterOutlastMigrationsAndLostFiles(t *testing.T) {
 			m.step()
 			c.do(backUp)
 		}
-		other.do("DROP DATABASE IF EXISTS aged", "DROP DATABASE IF EXISTS "+c.database, "RESTORE CLUSTER FROM 'file://b'")
+		other.do("DROP DATABASE IF EXISTS aged", "DROP DATABASE IF EXISTS "+c.database, "RESTORE CLUSTER FROM 's3://backups/b'")
 		other.in(1, c.database).requireHolds(m.tables)
 		require.Equal(t, aged.contents(), other.in(1, "aged").contents())
 		if round%2 == 1 {
-			require.NoError(t, os.Remove(oneOf(m.random, c.files("b/data"))))
+			files, err := filepath.Glob(filepath.Join(store.Dir, "backups/b/data/*/*"))
+			require.NoError(t, err)
+			require.NoError(t, os.Remove(oneOf(m.random, files)))
 		}
 	}
 }

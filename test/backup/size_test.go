@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -47,4 +48,17 @@ func TestADatabaseOfHugeDefinitionsIsDroppedAndRestored(t *testing.T) {
 	}
 	c.do("BACKUP DATABASE $db TO 'file://b'", "DROP DATABASE $db", "RESTORE DATABASE $db FROM 'file://b'")
 	require.Len(t, c.lines("SHOW TABLES FROM $db"), 9)
+}
+
+func TestADatabaseRestoresWhateverItsDefinitionsTake(t *testing.T) {
+	c := alone(t)
+	c.do("CREATE TABLE t (id INT PRIMARY KEY, a " + enumOf(3_000_000) + ")")
+	for i := range 10 {
+		c.do(fmt.Sprintf("CREATE TABLE t%d LIKE t", i))
+	}
+	c.do("BACKUP DATABASE $db TO 'file://b'")
+	knownbug.Open(t, "restore-refuses-over-56-mib-of-definitions", func() error {
+		_, err := c.db.Exec(c.spell("RESTORE DATABASE $db AS back FROM 'file://b'"))
+		return err
+	})
 }
