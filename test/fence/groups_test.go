@@ -177,3 +177,28 @@ func TestBatchesOutliveTheNodeThatHasStagedTheirGroup(t *testing.T) {
 		})
 	}
 }
+
+func TestTheMembersOfAGroupThatFailsJoinAnother(t *testing.T) {
+	f := startGrouping(t)
+	staged := f.Hook("before-group-publish")
+	all := f.together(f.batch(newRow(1)), f.batch(newRow(2)), f.batch(newRow(3)))
+	staged.Reached()
+	f.Hook("before-contend") // which only a batch that goes alone would reach
+	f.exec("CANCEL IMPORT JOB 4")
+	staged.Release()
+	for i, batch := range all {
+		succeeds(t, batch)
+		f.rows = append(f.rows, newRow(i+1))
+	}
+	f.requireLoaded()
+}
+
+func TestABatchThatIsTakenOverJoinsAGroup(t *testing.T) {
+	f := startGrouping(t)
+	planned := f.Hook("before-claim", "node-3")
+	f.on(3).exec(f.batch(newRow(1)) + " WITH detached")
+	f.Kill(planned.Reached())
+	require.Eventually(t, func() bool { return f.logged("loaded as one") == 1 }, time.Minute, 10*time.Millisecond)
+	f.rows = []row{newRow(1)}
+	f.requireLoaded()
+}

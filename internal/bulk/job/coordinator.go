@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -67,28 +66,18 @@ type coordinator struct {
 	isReader bool
 	// resumed is set if workers may hold finished tasks of an earlier try.
 	resumed bool
-	// unreached has the addresses of the nodes that a call has missed, and missed is nudged at each.
-	unreached *sync.Map
-	missed    chan struct{}
 }
 
 // coordinate runs the job until it ends or another node has it.
-func (s *Service) coordinate(life context.Context, job catalog.Job, adopt bool) {
+func (s *Service) coordinate(life context.Context, job catalog.Job) {
 	log := slog.With("job", job.ID, "kind", job.Kind, "table", job.Database+"."+job.TableName)
-	if adopt {
-		var err error
-		if job, err = s.Catalog.Adopt(life, job.ID, job.Epoch, s.Node); err != nil {
-			log.Debug("not adopted", "error", err)
-			return
-		}
-	}
 	log.Info("coordinating", "epoch", job.Epoch)
 
 	ctx, cancel := context.WithCancelCause(life)
 	defer cancel(nil)
-	c := &coordinator{Service: s, job: job, hold: job.Hold(), name: job.Name(), progress: newProgress(job, s.probation(job)), log: log, resumed: job.Epoch > 1, missed: make(chan struct{}, 1), slowRounds: map[int]bool{}}
+	c := &coordinator{Service: s, job: job, hold: job.Hold(), name: job.Name(), progress: newProgress(job, s.probation(job)), log: log, resumed: job.Epoch > 1, slowRounds: map[int]bool{}}
 	c.fleet, c.meter = s.newFleet(), &taskMeter{progress: c.progress}
-	c.participants, c.unreached = s.participantsOf(c.fleet), new(sync.Map)
+	c.participants = s.participantsOf(c.fleet)
 	if job.Progress.HandOvers > 0 && len(job.Former) > 0 { // what cut that node off would hold up each unit that it got
 		c.fleet.Suspend(job.Former[len(job.Former)-1].Node, time.Now())
 	}
@@ -136,8 +125,7 @@ func (c *coordinator) runWatched(ctx context.Context) error {
 			cancel(errCutOff)
 		}
 	}
-	go c.watchReach(ctx, stepAside)
-	go c.watchShards(ctx, c.resumed)
+	defer c.lookout.cover(c.progress, c.resumed, stepAside)()
 	go c.watchPulse(ctx)
 	go c.watchDelays(ctx)
 	err := c.run(yield.WithProgress(ctx, c.progress.beat))

@@ -3,12 +3,10 @@ package job
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
@@ -18,12 +16,6 @@ import (
 )
 
 const (
-	// cutOffAfter is how long nodes must be out of reach before the coordinator suspects itself.
-	cutOffAfter = 5 * time.Second
-	// reachSample is how many it asks, beside those that calls have missed.
-	reachSample = 32
-	// maxHandOvers bounds those with no progress between them, when the fault is evidently not the coordinator's.
-	maxHandOvers = 2
 	// maxSlowRounds bounds how often work is done again for a node's slowness, since serving it may be what slows each down.
 	maxSlowRounds = 2
 	// A job whose coordinator hears nothing of the source for sourceSilence is handed over, once.
@@ -55,56 +47,6 @@ func (c *coordinator) failedOffShards(began *placement.Map) func(placement.NodeI
 		_ = c.failed(node, err, began)
 		return nil
 	}
-}
-
-func (c *coordinator) noteReach(addr string, err error) {
-	if errors.Is(err, wire.ErrUnreachable) {
-		c.unreached.Store(addr, true)
-		c.doubtReach()
-	}
-}
-
-// doubtReach has watchReach look. A call to this node's own replica misses no node, but waits for a leader.
-func (c *coordinator) doubtReach() { wait.Nudge(c.missed) }
-
-// watchReach calls giveUp if, after a failed call, this node stays cut off. It asks the nodes
-// itself, since a small job's last unit goes to only a few, and waits for each in turn.
-func (c *coordinator) watchReach(ctx context.Context, giveUp func()) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-c.missed:
-		}
-		for since := time.Now(); c.isCutOff(ctx) && wait.Sleep(ctx, reportEvery); {
-			if time.Since(since) > cutOffAfter {
-				giveUp()
-			}
-		}
-	}
-}
-
-// isCutOff reports whether this node misses most of the live nodes, or most of those that hold some shard.
-func (c *coordinator) isCutOff(ctx context.Context) bool {
-	layout, _ := c.Catalog.Map()
-	sampled := 0
-	asked := layout.Addrs(func(n placement.Node) bool {
-		if !n.Live || n.ID == c.Node {
-			return false
-		}
-		sampled++
-		_, suspect := c.unreached.Load(n.Addr)
-		return sampled <= reachSample || suspect
-	})
-	missed := maps.Clone(asked)
-	for node := range wire.Survey(ctx, c.Client, worker.Space, asked, struct{}{}) {
-		c.unreached.Delete(asked[node])
-		delete(missed, node)
-	}
-	return 2*len(missed) > len(asked) || slices.ContainsFunc(layout.Shards, func(shard placement.Shard) bool {
-		reached := slices.DeleteFunc(slices.Clone(shard.Holders()), func(id placement.NodeID) bool { return missed[id] != "" })
-		return 2*len(reached) < len(shard.Holders())
-	})
 }
 
 func sameReplicas(a, b placement.Shard) bool { return slices.Equal(a.Replicas, b.Replicas) }

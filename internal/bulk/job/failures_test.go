@@ -3,7 +3,6 @@ package job
 import (
 	"fmt"
 	"log/slog"
-	"sync"
 	"testing"
 	"time"
 
@@ -38,7 +37,6 @@ func TestOutputsOfAllLostNodesAreGivenUpAtOnce(t *testing.T) {
 		return len(m.Nodes) == len(nodes) && len(live) == 1 && live[nodes[0]] != ""
 	}, time.Minute, 10*time.Millisecond)
 	c := &coordinator{Service: &Service{Config: Config{Catalog: cat}}, log: slog.New(slog.DiscardHandler), fleet: new(schedule.Fleet)}
-	c.unreached = new(sync.Map)
 	l := &load{coordinator: c, results: plan.NewResults(tasks), lost: map[placement.NodeID]bool{}}
 	for i, node := range nodes {
 		l.results.Accept(plan.Result{Task: i, Bytes: 1, Producer: plan.Producer{Node: node}})

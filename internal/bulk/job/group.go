@@ -3,6 +3,7 @@ package job
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -12,15 +13,20 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 )
 
 // A load costs each shard that it reaches much the same, however few rows it brings. So the batches of a busy table
 // are loaded in groups. Each is a job like any other until its rows are encoded, and its files are in the table's
 // history. It then applies to one node, which runs steps 4 to 8 for all that are waiting, as a job of the kind fence.Group.
 //
-// A group never decides a member's fate. It fails at any duplicate, rival or fault, and each member then goes on by itself.
+// A group never decides a member's fate. After a duplicate or a rival they go on by themselves, a few at a time.
+// After a fault they apply again, since the cluster is then least able to load each alone.
 
-var errDissolved = fault.New(fault.Conflict, "the group's members must be loaded one by one")
+var (
+	errDissolved = fault.New(fault.Conflict, "the group's members must be loaded one by one")
+	errRegroup   = fault.New(fault.Unavailable, "the group could not be loaded")
+)
 
 // copyPatience is how long a group waits for a member's rows. It goes without those that come later.
 const copyPatience = 3 * time.Second
@@ -58,13 +64,20 @@ func (g *group) end() {
 	}
 }
 
-func (c *coordinator) runGroup(ctx context.Context) error {
+func (c *coordinator) runGroup(ctx context.Context) (err error) {
 	taken, found := c.groups.LoadAndDelete(c.hold)
 	if !found {
 		return errDissolved
 	}
 	g := <-taken.(chan *group)
-	defer g.end()
+	defer func() {
+		if ctx.Err() == nil && mayBeAMembers(err) {
+			for _, m := range g.members {
+				m.alone = true
+			}
+		}
+		g.end()
+	}()
 	l, members, err := c.collectMembers(ctx, g.members)
 	if err != nil {
 		return err
@@ -72,8 +85,10 @@ func (c *coordinator) runGroup(ctx context.Context) error {
 	// One round, since it has no tasks to run again.
 	if err := l.build(ctx); err != nil {
 		return err
-	} else if slices.Contains(l.staged, false) || len(l.built.Rivals) > 0 {
-		return errDissolved
+	} else if slices.Contains(l.staged, false) {
+		return errRegroup
+	} else if len(l.built.Rivals) > 0 {
+		return c.yieldTo(l.built.Rivals)
 	}
 	g.staged()
 	if err := l.verify(ctx); err != nil {
@@ -95,6 +110,20 @@ func (c *coordinator) runGroup(ctx context.Context) error {
 	}
 	c.log.Info("loaded as one", "members", len(members))
 	return nil
+}
+
+// yieldTo returns the failure of a group that has met rivals. Another group is most likely the one that its members have left.
+func (c *coordinator) yieldTo(rivals []uint64) error {
+	if slices.ContainsFunc(c.Catalog.Claimed(), func(job catalog.Job) bool { return job.Kind != fence.Group && slices.Contains(rivals, job.ID) }) {
+		return errDissolved
+	}
+	return errRegroup
+}
+
+// mayBeAMembers reports whether a group's failure may be due to one of its members, and so would strike the next too.
+func mayBeAMembers(failure error) bool {
+	passes := fault.Is(failure, fault.Unavailable, fault.NotLeader, fault.Fenced, fault.Conflict)
+	return errors.Is(failure, errDissolved) || failure != nil && !passes
 }
 
 // collectMembers takes the place of steps 1 to 3. It returns the members whose rows the load has.
@@ -133,7 +162,7 @@ func (c *coordinator) collectMembers(ctx context.Context, waiting []*waiter) (_ 
 		}
 	}
 	if len(members) == 0 {
-		return nil, nil, cmp.Or[error](err, errDissolved)
+		return nil, nil, cmp.Or[error](err, errRegroup)
 	}
 	l.totals = l.results.Totals()
 	return l, members, nil

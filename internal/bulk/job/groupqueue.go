@@ -16,7 +16,8 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// joinGroup reports whether a group has published the applicant. After an error one may yet do so.
+// joinGroup reports whether a group has published the applicant. If not, it is its turn to stage its own rows.
+// After an error it should apply again, and a group may yet publish it.
 const joinGroup = wire.Method[applicant, bool]("bulk.joingroup")
 
 // applicant is a batch that has only its staging and its publication left.
@@ -31,17 +32,19 @@ type applicant struct {
 	Longest int
 }
 
-// waiter is an applicant in a queue. published is final once answered is closed.
+// waiter is an applicant in a queue. published and alone are final once answered is closed.
 type waiter struct {
 	applicant
-	published bool
-	answered  chan struct{}
+	published, alone bool
+	answered         chan struct{}
 }
 
 // groupQueues has the waiters of each table for which this node is forming groups.
 type groupQueues struct {
 	// staging has a token for each group that the shards are working on.
 	staging chan struct{}
+	// alone has one for each batch that has been sent away to stage its own rows.
+	alone chan struct{}
 
 	mu      sync.Mutex
 	waiting map[schema.TableID][]*waiter
@@ -50,8 +53,11 @@ type groupQueues struct {
 // groupsAtOnce makes the next group larger whenever staging is slow. With one, a slow node would double each wait.
 const groupsAtOnce = 2
 
+// aloneAtOnce bounds the batches that each cost the shards as much as a group does.
+const aloneAtOnce = 8
+
 func newGroupQueues() *groupQueues {
-	return &groupQueues{staging: make(chan struct{}, groupsAtOnce), waiting: map[schema.TableID][]*waiter{}}
+	return &groupQueues{staging: make(chan struct{}, groupsAtOnce), alone: make(chan struct{}, aloneAtOnce), waiting: map[schema.TableID][]*waiter{}}
 }
 
 // add turns a waiter away if it could not be in one group with the others. It tells the first to serve the queue.
@@ -101,18 +107,40 @@ func (s *Service) joinGroup(ctx context.Context, a applicant) (published bool, _
 	w := &waiter{applicant: a, answered: make(chan struct{})}
 	added, first := s.queues.add(w)
 	if !added {
-		return false, nil
+		return false, s.awaitTurnAlone(ctx, a.Hold)
 	} else if first {
 		go s.formGroups(a.Table, a.Shards)
 	}
 	slog.Info("waiting for a group", "job", a.Hold.Job)
 	select {
 	case <-w.answered:
-		return w.published, nil
+		if w.published {
+			return true, nil
+		} else if w.alone {
+			return false, s.awaitTurnAlone(ctx, a.Hold)
+		}
+		return false, errRegroup
 	case <-ctx.Done():
 		s.queues.remove(w)
 		return false, ctx.Err()
 	}
+}
+
+// awaitTurnAlone returns once a batch may stage its own rows. Its turn lasts until it has ended or waits for a rival,
+// but not so long that one which is stuck would stall the others.
+func (s *Service) awaitTurnAlone(ctx context.Context, hold fence.Hold) error {
+	select {
+	case s.queues.alone <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	go func() {
+		defer func() { <-s.queues.alone }()
+		turn, cancel := context.WithTimeout(s.life, s.stallLimit()/3)
+		defer cancel()
+		_, _ = s.Catalog.AwaitThat(turn, hold.Job, func(job fence.Job) bool { return job.Epoch > hold.Epoch || len(job.Rivals) > 0 })
+	}()
+	return nil
 }
 
 // formGroups serves a queue until it is empty.
@@ -141,8 +169,7 @@ func (s *Service) formGroups(table schema.TableID, shards int) {
 func (s *Service) groupEvery(shards int) time.Duration {
 	const perShard, longest, long, whenQuiet = 6 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second, 2
 	every := min(time.Duration(shards)*perShard, longest)
-	jobs, _ := s.Catalog.Unsettled()
-	if slices.ContainsFunc(jobs, func(job fence.Job) bool { return isAtWork(job) && time.Since(job.Created) > long }) {
+	if slices.ContainsFunc(s.Catalog.Claimed(), func(job fence.Job) bool { return isAtWork(job) && time.Since(job.Created) > long }) {
 		return every
 	}
 	return every / whenQuiet

@@ -33,9 +33,7 @@ func (s *Service) logOutcome(ctx context.Context, job catalog.Job, version mvcc.
 	}
 	for pause := time.Second; ; pause = min(2*pause, time.Minute) {
 		var err error
-		linking, cancel := context.WithTimeout(ctx, 30*time.Second)
-		left, err = s.Store.LinkAll(linking, left, job.Table, version)
-		cancel()
+		left, err = s.linkOnce(ctx, left, job, version)
 		if len(left) == 0 {
 			err = finish()
 		}
@@ -45,4 +43,21 @@ func (s *Service) logOutcome(ctx context.Context, job catalog.Job, version mvcc.
 		slog.Warn("some shards have not logged a job's outcome; trying again", "job", job.ID, "error", err)
 		wait.Sleep(ctx, pause)
 	}
+}
+
+// unlinksAtOnce is for an outage's end, when each of the jobs that it has aborted has something to tell every shard.
+const unlinksAtOnce = 2
+
+func (s *Service) linkOnce(ctx context.Context, shards []int, job catalog.Job, version mvcc.Timestamp) (left []int, _ error) {
+	if job.Ended() && job.State != catalog.Succeeded {
+		select {
+		case s.unlinking <- struct{}{}:
+			defer func() { <-s.unlinking }()
+		case <-ctx.Done():
+			return shards, ctx.Err()
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	return s.Store.LinkAll(ctx, shards, job.Table, version)
 }

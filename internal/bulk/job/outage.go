@@ -2,8 +2,8 @@ package job
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,61 +18,106 @@ import (
 
 var errOutage = fault.New(fault.Unavailable, "a shard has had no leader for too long: see SHOW CLUSTER STATUS")
 
-// watchShards tells the stall clock while some shard is out of service. It probes whatever the job does:
+// lookout is what a node finds out about the cluster for all the jobs that it coordinates. If each asked for itself,
+// a backlog would call every shard and node hundreds of times, just when they can least bear it.
+type lookout struct {
+	// begun is nudged for each new coordinator, takenOver for one that must not wait for the next probe, and missed
+	// when a call has failed in a way that this node may be to blame for.
+	begun, takenOver, missed chan struct{}
+	// unreached has the addresses of the nodes that a call has missed.
+	unreached sync.Map
+	// jobs has, for each *progress, the function that makes its coordinator hand the job over.
+	jobs sync.Map
+	// outage is set while some shard is known to be out of service.
+	outage atomic.Bool
+}
+
+func newLookout() *lookout {
+	return &lookout{begun: make(chan struct{}, 1), takenOver: make(chan struct{}, 1), missed: make(chan struct{}, 1)}
+}
+
+// cover has a job told of outages, until the function that it returns is called.
+func (l *lookout) cover(job *progress, takenOver bool, stepAside func()) (done func()) {
+	l.jobs.Store(job, stepAside)
+	if wait.Nudge(l.begun); takenOver {
+		wait.Nudge(l.takenOver)
+	}
+	return func() { l.jobs.Delete(job) }
+}
+
+func (l *lookout) hasJobs() bool {
+	for range l.jobs.Range {
+		return true
+	}
+	return false
+}
+
+// tell notes an outage, or with no cause its end.
+func (l *lookout) tell(kind fault.Kind, cause string) {
+	l.outage.Store(cause != "")
+	for job := range l.jobs.Range {
+		job.(*progress).noteOutage(kind, cause)
+	}
+}
+
+// awaitDue returns when the next probe is due, or reports that ctx has ended. A node without jobs makes none.
+func (l *lookout) awaitDue(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		if !l.hasJobs() {
+			select {
+			case <-l.begun:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		select {
+		case <-l.takenOver:
+		case <-time.After(deadline.Probe - probeRest):
+		case <-ctx.Done():
+		}
+		if l.hasJobs() {
+			break
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// probeRest is the least time between two probes.
+const probeRest = time.Second
+
+// watchShards tells the jobs' stall clocks while some shard is out of service. It probes whatever they do:
 // reading files needs no shard, and the jobs of a queue should wait out an outage together and not in turn.
-func (c *coordinator) watchShards(ctx context.Context, takenOver bool) {
-	shards := remote.NewClient(c.Catalog, c.Client)
+func (s *Service) watchShards(ctx context.Context) {
+	shards := remote.NewClient(s.Catalog, s.Client)
 	probe := func(ctx context.Context, addr string, ids []int) error {
-		_, err := remote.ProbeCall.Call(ctx, c.Client, addr, ids)
-		c.noteReach(addr, err)
+		_, err := remote.ProbeCall.Call(ctx, s.Client, addr, ids)
+		s.noteReach(addr, err)
 		return err
 	}
-	for due := takenOver; due || c.probes.awaitDue(ctx); due = false {
-		began := time.Now()
+	for ; s.lookout.awaitDue(ctx); wait.Sleep(ctx, probeRest) {
 		out, served := context.WithCancel(ctx)
 		go func() {
 			defer served()
-			for (c.lacksLeases() || shards.OnShards(ctx, nil, probe) != nil) && ctx.Err() == nil {
-				wait.Sleep(ctx, time.Second)
+			for (s.lacksLeases() || shards.OnShards(ctx, nil, probe) != nil) && ctx.Err() == nil && s.lookout.hasJobs() {
+				wait.Sleep(ctx, probeRest)
 			}
 		}()
 		for pause := time.Second; wait.Sleep(out, pause); pause = deadline.Probe {
-			layout, _ := c.Catalog.Map()
-			cause := fault.From(explainOutage(layout, c.blameFullDisks(out, errOutage)))
-			c.progress.noteOutage(cause.Kind, cause.Message)
+			s.doubtReach() // the outage may be only this node's
+			layout, _ := s.Catalog.Map()
+			if cause := fault.From(explainOutage(layout, s.blameFullDisks(out, errOutage))); out.Err() == nil {
+				s.lookout.tell(cause.Kind, cause.Message)
+			}
 		}
 		if ctx.Err() == nil {
-			c.progress.noteOutage("", "")
-			c.probes.passedAt.Store(&began)
+			s.lookout.tell("", "")
 		}
 	}
-}
-
-// probes lets one job's probe count for all that the node coordinates. A backlog of batches would each call every shard.
-type probes struct {
-	// passedAt is when the last probe began that found all shards in service.
-	passedAt atomic.Pointer[time.Time]
-}
-
-// awaitDue returns at most a deadline.Probe after the call or after passedAt. Each caller returns at another moment of
-// that time's second half, so that the first one's probe has usually passed before the others are due.
-func (p *probes) awaitDue(ctx context.Context) bool {
-	for pause := deadline.Probe; pause > 0; {
-		if !wait.Sleep(ctx, pause) {
-			return false
-		}
-		passed := p.passedAt.Load()
-		if passed == nil {
-			break
-		}
-		pause = deadline.Probe - rand.N(deadline.Probe/2) - time.Since(*passed)
-	}
-	return true
 }
 
 // lacksLeases reports whether most holders of some shard have no lease. They may well answer, but they get neither work nor files.
-func (c *coordinator) lacksLeases() bool {
-	layout, _ := c.Catalog.Map()
+func (s *Service) lacksLeases() bool {
+	layout, _ := s.Catalog.Map()
 	return slices.ContainsFunc(layout.Shards, func(shard placement.Shard) bool {
 		return 2*len(holdersDown(layout, shard)) > len(shard.Holders())
 	})

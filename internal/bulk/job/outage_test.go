@@ -2,8 +2,6 @@ package job
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,21 +16,21 @@ func TestTheJobsOfANodeShareTheirProbes(t *testing.T) {
 		const jobs, rounds = 100, 20
 		ctx, cancel := context.WithTimeout(t.Context(), rounds*deadline.Probe)
 		defer cancel()
-		var shared probes
-		var made atomic.Int64
-		var running sync.WaitGroup
+		shared := newLookout()
+		var all []*progress
 		for range jobs {
-			time.Sleep(time.Millisecond)
-			running.Go(func() {
-				for shared.awaitDue(ctx) {
-					made.Add(1)
-					if last := shared.passedAt.Swap(new(time.Now())); last != nil {
-						assert.LessOrEqual(t, time.Since(*last), deadline.Probe)
-					}
-				}
-			})
+			all = append(all, new(progress))
+			defer shared.cover(all[len(all)-1], true, nil)()
 		}
-		running.Wait()
-		assert.InDelta(t, 2*rounds, made.Load(), rounds)
+		made := 0
+		for last := time.Now(); shared.awaitDue(ctx); time.Sleep(probeRest) {
+			assert.LessOrEqual(t, time.Since(last), deadline.Probe)
+			last, made = time.Now(), made+1
+		}
+		assert.InDelta(t, rounds, made, 1)
+		shared.tell(errOutage.Kind, errOutage.Message)
+		for _, job := range all {
+			assert.Equal(t, errOutage.Message, job.now().OutageCause)
+		}
 	})
 }

@@ -4,12 +4,15 @@
 package job
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
 	"bulkhead/internal/base/deadline"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/topology"
@@ -22,6 +25,10 @@ const (
 	successors, heirDelay = deadline.Successors, deadline.Takeover
 	// maxSlowCoordinators bounds how often a job is taken from one, since the job may be what slows each down.
 	maxSlowCoordinators = 3
+	// adoptionsAtOnce keeps a lost node's backlog from costing its successor the lease too.
+	adoptionsAtOnce = 8
+	// restPerJob spaces the looks at all jobs, so that they take the same share of a core however many there are.
+	restPerJob = 10 * time.Microsecond
 )
 
 // Config is what bulk work needs of its node.
@@ -35,14 +42,18 @@ type Service struct {
 	// MergeAccounts adds a backup's accounts to the cluster's. The node sets it too.
 	MergeAccounts func(current, restored []byte) ([]byte, error)
 
-	worker *worker.Worker
-	txns   *txn.Client
-	life   context.Context
-	stop   context.CancelFunc
-	probes probes
-	queues *groupQueues
+	worker  *worker.Worker
+	txns    *txn.Client
+	life    context.Context
+	stop    context.CancelFunc
+	lookout *lookout
+	queues  *groupQueues
 	// groups has, by Hold, the channel that brings each *group to its coordinator.
 	groups sync.Map
+	// adopting has a token for each job that is being taken over, and adopted is nudged when one is returned.
+	adopting, adopted chan struct{}
+	// unlinking has one for each load that all shards are being told to drop.
+	unlinking chan struct{}
 
 	// submitting is held while a job of this node may be in the catalog but not yet in driving.
 	submitting sync.RWMutex
@@ -55,7 +66,8 @@ func New(config Config) (*Service, error) {
 	w, err := worker.New(config)
 	s := &Service{Config: config, worker: w, txns: txn.NewClient(config.Catalog, config.Client), driving: map[uint64]bool{}}
 	s.life, s.stop = context.WithCancel(context.Background())
-	s.queues = newGroupQueues()
+	s.queues, s.lookout = newGroupQueues(), newLookout()
+	s.adopting, s.adopted, s.unlinking = make(chan struct{}, adoptionsAtOnce), make(chan struct{}, 1), make(chan struct{}, unlinksAtOnce)
 	joinGroup.Handle(config.Server, s.joinGroup)
 	return s, err
 }
@@ -65,11 +77,14 @@ func New(config Config) (*Service, error) {
 func (s *Service) Run(ctx context.Context) {
 	defer s.stop()
 	go s.worker.Run(ctx)
+	go s.watchShards(ctx)
+	go s.watchReach(ctx)
 	orphanedAt := map[uint64]time.Time{}
 	for {
 		jobs, jobsChanged := s.Catalog.Unsettled()
 		layout, nodesChanged := s.Catalog.Map()
 		orphanedAt = s.adoptOrphans(jobs, layout, orphanedAt)
+		wait.Sleep(ctx, time.Duration(len(jobs))*restPerJob)
 		var again <-chan time.Time
 		if len(jobs) > 0 {
 			again = time.After(time.Second)
@@ -80,6 +95,7 @@ func (s *Service) Run(ctx context.Context) {
 		case <-jobsChanged:
 		case <-nodesChanged:
 		case <-again:
+		case <-s.adopted:
 		}
 	}
 }
@@ -91,19 +107,20 @@ func (s *Service) Stopping() bool { return s.life.Err() != nil }
 // The lease only starts a takeover; the new epoch makes it safe. A coordinator that has
 // restarted is its own last successor, since it may well crash again.
 func (s *Service) adoptOrphans(jobs []catalog.Job, layout *placement.Map, before map[uint64]time.Time) map[uint64]time.Time {
-	orphanedAt := map[uint64]time.Time{}
+	orphanedAt, now := map[uint64]time.Time{}, time.Now()
 	for _, job := range jobs {
+		since := cmp.Or(before[job.ID], now)
 		switch {
+		case job.Paused && !job.Ended() || s.drives(job.ID):
 		case job.Coordinator == s.Node && job.Incarnation == layout.Nodes[s.Node].Incarnation: // submitted here, or handed over
+			orphanedAt[job.ID] = since
 			if s.submitting.TryLock() {
 				s.drive(job, true)
 				s.submitting.Unlock()
+			} else if job.Epoch > 1 || now.Sub(since) >= heirDelay { // on a busy node the submissions never pause
+				s.drive(job, true)
 			}
 		case orphaned(job, layout):
-			since, seen := before[job.ID]
-			if !seen {
-				since = time.Now()
-			}
 			orphanedAt[job.ID] = since
 			rank := slices.Index(append(successorsOf(job, layout), job.Coordinator), s.Node)
 			if rank >= 0 && time.Since(since) >= respite(job, layout)+time.Duration(rank)*heirDelay {
@@ -154,21 +171,48 @@ func returns(job catalog.Job, process topology.Lease) bool {
 	return len(losses) == 1 && losses[0] != process
 }
 
-// drive takes a job as far as this node can, unless it is already at it.
+func (s *Service) drives(job uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.driving[job]
+}
+
+// drive takes a job as far as this node can, unless it is already at it. It leaves one that it must adopt to a later
+// call, if too many are being adopted.
 func (s *Service) drive(job catalog.Job, adopt bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.driving[job.ID] {
 		return
 	}
+	if adopt = adopt && !job.Ended(); adopt {
+		select {
+		case s.adopting <- struct{}{}:
+		default:
+			return
+		}
+	}
 	s.driving[job.ID] = true
 	go func() {
-		if !job.Ended() {
-			s.coordinate(s.life, job, adopt)
+		if adopt {
+			s.adopt(job)
+		} else if !job.Ended() {
+			s.coordinate(s.life, job)
 		}
 		s.link(s.life, job.ID)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.driving, job.ID)
 	}()
+}
+
+func (s *Service) adopt(seen catalog.Job) {
+	job, err := s.Catalog.Adopt(s.life, seen.ID, seen.Epoch, s.Node)
+	<-s.adopting
+	if err != nil {
+		slog.Debug("not adopted", "job", seen.ID, "error", err)
+		return
+	}
+	wait.Nudge(s.adopted)
+	s.coordinate(s.life, job)
 }

@@ -94,8 +94,8 @@ func (c *coordinator) fork(job catalog.Job, fleet *schedule.Fleet) *coordinator 
 	fleet.Update(layout, time.Now())
 	return &coordinator{
 		Service: c.Service, job: job, hold: c.hold, name: c.name, spec: c.spec, log: c.log, resumed: c.resumed,
-		participants: c.participantsOf(fleet), unreached: c.unreached, missed: c.missed,
-		fleet: fleet, progress: progress, meter: &taskMeter{progress: progress},
+		participants: c.participantsOf(fleet),
+		fleet:        fleet, progress: progress, meter: &taskMeter{progress: progress},
 		slowRounds: map[int]bool{}, mayStage: make(chan struct{}), nearsEnd: make(chan struct{}, 1),
 	}
 }

@@ -102,7 +102,12 @@ type Catalog struct {
 	// recollection is what commitRehearsed goes by.
 	recollection kv.Recollection
 	// tableIDs and jobIDs are the lines of updateInLine.
-	tableIDs, jobIDs chan struct{}
+	tableIDs, jobIDs line
+	// Every call of commitRehearsed passes rehearsed, since each holds its own copy of the latest changes. Those that a
+	// whole backlog may make at once first pass joining or reporting, and so leave room for the jobs that are at work.
+	rehearsed, joining, reporting line
+	// silence ticks while no news comes.
+	silence *time.Ticker
 
 	// current ends once the cluster has gone on to a version that this binary does not know.
 	current  context.Context
@@ -125,7 +130,8 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 		return nil, err
 	}
 	noted := metas.witness.get()
-	c := &Catalog{metas: metas, mirror: newMirror(), tableIDs: make(chan struct{}, 1), jobIDs: make(chan struct{}, 1)}
+	c := &Catalog{metas: metas, mirror: newMirror(), tableIDs: make(line, 1), jobIDs: make(line, 1), silence: time.NewTicker(patience)}
+	c.rehearsed, c.joining, c.reporting = make(line, 24), make(line, 1), make(line, 4)
 	c.stamps.Serve = c.fetchStamps
 	c.current, c.outdated = context.WithCancelCause(context.Background())
 	c.confirmed = confirmed.New()
@@ -146,6 +152,7 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	}
 	c.life, c.stop = context.WithCancel(context.WithoutCancel(ctx))
 	c.tasks.Go(c.follow)
+	c.tasks.Go(c.watchSilence)
 	c.tasks.Go(c.keepMetasTold)
 	c.tasks.Go(func() { metas.witness.keepSaved(c.life, c.mirror.nodes) })
 	return c, nil
@@ -176,15 +183,9 @@ func (c *Catalog) update(ctx context.Context, transition func(*kv.Tx) error) err
 }
 
 // updateInLine is update for a transition that takes the next id of some kind. Of those that run at once only one
-// wins, and another could lose until it timed out. So a node's go in turn, unless the line takes too long.
-func (c *Catalog) updateInLine(ctx context.Context, line chan struct{}, transition func(*kv.Tx) error) error {
-	select {
-	case line <- struct{}{}:
-		defer func() { <-line }()
-	case <-time.After(patience):
-	case <-ctx.Done():
-	}
-	return c.updateRehearsed(ctx, transition)
+// wins, and another could lose until it timed out. So a node's go in turn.
+func (c *Catalog) updateInLine(ctx context.Context, l line, transition func(*kv.Tx) error) error {
+	return c.inLine(ctx, l, func() error { return c.updateRehearsed(ctx, transition) })
 }
 
 func (c *Catalog) commit(ctx context.Context, transition func(*kv.Tx) error) (revision int64, err error) {
@@ -195,7 +196,10 @@ func commitTo(ctx context.Context, store kv.Store, transition func(*kv.Tx) error
 	ctx, cancel := context.WithTimeoutCause(ctx, 2*patience, errNoMetas)
 	defer cancel()
 	var first int64
+	lost := -1
 	return kv.Update(ctx, store, func(tx *kv.Tx) error {
+		lost++
+		pauseAfterLosses(ctx, lost)
 		if first != 0 && first < fence.Horizon(tx) {
 			return errForgotten
 		}

@@ -60,11 +60,7 @@ func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(
 		}
 		return got.Since.Add(claim.Wait + testhook.Duration("archived-queue"))
 	}
-	err := c.takeTurn(ctx, deadline, nil, func() (*fence.Blocker, error) {
-		// If each waiter asked the metas at each change, a backlog would keep them too busy to clear it.
-		if blocker := c.mirror.state.Load().SureBlocker(hold); blocker != nil && got.Blocker != nil {
-			return blocker, nil
-		}
+	ask := func() error {
 		revision, err := c.commitRehearsed(ctx, func(tx *kv.Tx) (err error) {
 			if err := first(tx); err != nil {
 				return err
@@ -73,6 +69,16 @@ func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(
 			return err
 		})
 		got.Job.FillVersion(revision)
+		return err
+	}
+	err := c.takeTurnAs(ctx, hold.Ticket(), deadline, nil, func() (_ *fence.Blocker, err error) {
+		if got.Blocker == nil { // of those that join the queue at once, only one would win
+			err = c.inLine(ctx, c.joining, ask)
+		} else if blocker := c.mirror.state.Load().SureBlocker(hold); blocker != nil {
+			return blocker, nil
+		} else {
+			err = ask()
+		}
 		return got.Blocker, err
 	})
 	if err == nil {
@@ -102,7 +108,7 @@ func (c *Catalog) Restamp(ctx context.Context, hold Hold) (job Job, err error) {
 
 // Report records a job's progress. It wakes no watcher.
 func (c *Catalog) Report(ctx context.Context, hold Hold, p Progress, phases ...PhaseStart) error {
-	return c.updateRehearsed(ctx, func(tx *kv.Tx) error { return fence.Report(tx, hold, p, time.Now(), phases...) })
+	return c.updateInLine(ctx, c.reporting, func(tx *kv.Tx) error { return fence.Report(tx, hold, p, time.Now(), phases...) })
 }
 
 // ReserveIDs gives a job its block of AUTO_INCREMENT values, all greater than above.
@@ -151,12 +157,12 @@ func (c *Catalog) Cancel(ctx context.Context, job uint64) error {
 
 // Adopt takes over a job that was seen at an epoch, and returns it under the next one, with its progress.
 func (c *Catalog) Adopt(ctx context.Context, job, epoch uint64, me placement.NodeID) (Job, error) {
-	return result(ctx, c, func(tx *kv.Tx) (Job, error) { return fence.Adopt(tx, Hold{Job: job, Epoch: epoch}, me) })
+	return rehearsedResult(ctx, c, func(tx *kv.Tx) (Job, error) { return fence.Adopt(tx, Hold{Job: job, Epoch: epoch}, me) })
 }
 
 // HandOver gives a job to another node, with its last report. It is one write, since the link may be slow.
 func (c *Catalog) HandOver(ctx context.Context, hold Hold, last Progress, to placement.NodeID) error {
-	return c.update(ctx, func(tx *kv.Tx) error {
+	return c.updateInLine(ctx, c.reporting, func(tx *kv.Tx) error {
 		if err := fence.Report(tx, hold, last, time.Now()); err != nil {
 			return err
 		}
@@ -207,38 +213,24 @@ func (c *Catalog) addWaitingFor(job *Job) {
 	}
 }
 
-// awaitPoll is how often a waiting statement asks the metas, since the copy of a node that is cut off from them never changes.
-const awaitPoll = 5 * time.Second
-
-// Await returns a job once it has ended. Like any call, it gives up if it cannot reach the metas.
-func (c *Catalog) Await(ctx context.Context, id uint64) (Job, error) {
-	polls := time.NewTicker(awaitPoll)
-	defer polls.Stop()
-	for due := false; ; {
-		jobs, changed := c.Unsettled()
-		if due || !slices.ContainsFunc(jobs, func(j Job) bool { return j.ID == id && !j.Ended() }) {
-			if job, err := c.Job(ctx, id); err != nil {
-				return job, err
-			} else if job.Ended() {
-				return job, c.keepAllSeen(ctx)
-			}
-		}
-		select {
-		case <-changed:
-			due = false
-		case <-polls.C:
-			due = true
-		case <-ctx.Done():
-			return Job{}, context.Cause(ctx)
-		}
-	}
-}
-
 // Unsettled is this node's copy of the jobs that are running, or have ended and
 // are not yet linked everywhere. It may lag, has no progress, and must not be modified.
 func (c *Catalog) Unsettled() (jobs []Job, changed <-chan struct{}) {
 	state, changed := c.mirror.watch(c.mirror.fence)
 	return state.Jobs, changed
+}
+
+// Claimed is Unsettled without the jobs that have yet to claim their tables.
+func (c *Catalog) Claimed() []Job { return c.mirror.state.Load().Claimed() }
+
+// Batches lists the sharers of a table that this node knows to be free to join a group.
+func (c *Catalog) Batches(table schema.TableID) (ids []uint64) {
+	for _, job := range c.Claimed() {
+		if job.Table == table && job.MayJoinGroup() {
+			ids = append(ids, job.ID)
+		}
+	}
+	return ids
 }
 
 // Restart is fence.Restart. The job's coordinator then finds it as it would one that is handed over.

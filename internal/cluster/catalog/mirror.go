@@ -35,7 +35,12 @@ type mirror struct {
 	state                          atomic.Pointer[fence.State]
 	layout, fence, settings, users *notify.Notifier
 
+	// lost is notified each time that no meta has answered the polls for as long as a call would wait.
+	lost *notify.Notifier
+
 	applying sync.Mutex
+	// awaited has the channels of changeOf, by key. applying guards it.
+	awaited map[string]chan struct{}
 	// behind is set from when a poll is overdue until one is on time.
 	behind atomic.Bool
 	// attending counts the waiters whose turn may be near, and attended is notified when the first comes.
@@ -46,7 +51,8 @@ type mirror struct {
 func newMirror() *mirror {
 	m := &mirror{
 		layout: notify.NewNotifier(), fence: notify.NewNotifier(), settings: notify.NewNotifier(),
-		users: notify.NewNotifier(), attended: notify.NewNotifier(),
+		users: notify.NewNotifier(), attended: notify.NewNotifier(), lost: notify.NewNotifier(),
+		awaited: map[string]chan struct{}{},
 	}
 	m.state.Store(fence.NewState())
 	return m
@@ -58,6 +64,29 @@ func (m *mirror) nodes() int { return len(m.state.Load().Map.Nodes) }
 func (m *mirror) watch(part *notify.Notifier) (*fence.State, <-chan struct{}) {
 	changed := part.Receive()
 	return m.state.Load(), changed
+}
+
+// changeOf returns a channel that is closed once a job's or a ticket's key, which a state has, is no longer as it was there.
+func (m *mirror) changeOf(key string, seen *fence.State) <-chan struct{} {
+	m.applying.Lock()
+	defer m.applying.Unlock()
+	was, _ := seen.Entries(kv.Span{Key: key})
+	if is, _ := m.state.Load().Entries(kv.Span{Key: key}); len(is) == 0 || is[0].Revision != was[0].Revision {
+		changed := make(chan struct{})
+		close(changed)
+		return changed
+	}
+	if m.awaited[key] == nil {
+		m.awaited[key] = make(chan struct{})
+	}
+	return m.awaited[key]
+}
+
+func (m *mirror) announce(key string) {
+	if changed := m.awaited[key]; changed != nil {
+		close(changed)
+		delete(m.awaited, key)
+	}
 }
 
 // apply takes a delta from any revision that the mirror has had: entries are whole
@@ -74,6 +103,14 @@ func (m *mirror) apply(d kv.Delta) error {
 		return err
 	}
 	m.state.Store(state)
+	for _, entry := range d.Entries {
+		m.announce(entry.Key)
+	}
+	if d.Full {
+		for key := range m.awaited {
+			m.announce(key)
+		}
+	}
 	rescaled := state.Map.Copies() != old.Map.Copies() || state.Map.OpenShards() != old.Map.OpenShards()
 	for part, changed := range map[*notify.Notifier]bool{
 		m.layout:   state.Map != old.Map,
@@ -145,6 +182,23 @@ func (c *Catalog) poll(ctx context.Context) error {
 	return nil
 }
 
+// watchSilence ends the waits of a node that is cut off from the metas, since its copy never changes.
+func (c *Catalog) watchSilence() {
+	for {
+		select {
+		case <-c.life.Done():
+			return
+		case <-c.silence.C:
+		}
+		// A process that has been paused has yet to ask.
+		last, cancel := context.WithTimeout(c.life, awaitPoll)
+		if c.refresh(last) != nil {
+			c.mirror.lost.Notify()
+		}
+		cancel()
+	}
+}
+
 // Behind reports whether news of the catalog reaches this node late.
 func (c *Catalog) Behind() bool { return c.mirror.behind.Load() }
 
@@ -170,6 +224,7 @@ func (c *Catalog) takeChanges(changes metarpc.Changes) (kv.Delta, error) {
 	if err := topology.CheckVersionIn(delta); err != nil {
 		return delta, err
 	}
+	c.silence.Reset(patience)
 	err = c.mirror.apply(delta)
 	c.metas.follow(c.mirror.state.Load().Metas)
 	c.metas.joined.Store(int64(c.mirror.nodes()))

@@ -13,9 +13,13 @@ import (
 // however long the queue is, and this node's copy of the jobs then shows their effect. A rehearsal may leave
 // nonsense in the variables that the transition sets, so the caller must not use them after an error.
 func (c *Catalog) commitRehearsed(ctx context.Context, transition func(*kv.Tx) error) (revision int64, err error) {
-	known := c.mirror.state.Load()
-	wanted := c.recollection.Rehearse(known.Revision, known.Entries, transition)
-	return commitTo(ctx, &prefetcher{Catalog: c, wanted: wanted}, transition)
+	err = c.inLine(ctx, c.rehearsed, func() error {
+		known := c.mirror.state.Load()
+		wanted := c.recollection.Rehearse(known.Revision, known.Entries, transition)
+		revision, err = commitTo(ctx, &prefetcher{Catalog: c, wanted: wanted}, transition)
+		return err
+	})
+	return revision, err
 }
 
 // updateRehearsed is update by way of commitRehearsed.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/schema"
@@ -113,49 +112,13 @@ func (c *Catalog) withdraw(err error, transition func(*kv.Tx) error) {
 func (c *Catalog) queue(ctx context.Context, ticket *fence.Ticket, wait time.Duration, try func() (*fence.Blocker, error)) error {
 	polls := time.NewTicker(awaitPoll)
 	defer polls.Stop()
-	var asked time.Time
-	return c.takeTurn(ctx, func() time.Time { return ticket.Since.Add(wait) }, polls.C, func() (*fence.Blocker, error) {
-		// It asks at each poll all the same, to notice that the metas are gone.
-		if blocker := c.mirror.state.Load().FarBlocker(ticket.ID); blocker != nil && time.Since(asked) < awaitPoll/2 {
+	return c.takeTurnAs(ctx, ticket.ID, func() time.Time { return ticket.Since.Add(wait) }, polls.C, func() (*fence.Blocker, error) {
+		// It asks all the same when news is late, to notice that the metas are gone.
+		if blocker := c.mirror.state.Load().FarBlocker(ticket.ID); blocker != nil && !c.Behind() {
 			return blocker, nil
 		}
-		asked = time.Now()
 		blocker, err := try()
 		ticket.Queued = blocker != nil
 		return blocker, err
 	})
-}
-
-// restFarBack keeps a waiter that is far back from trying at every change.
-const restFarBack = 50 * time.Millisecond
-
-// takeTurn tries until nothing blocks, again each time that the fence changes, and at each poll.
-// The deadline is asked once a try has been blocked.
-func (c *Catalog) takeTurn(ctx context.Context, deadline func() time.Time, polls <-chan time.Time, try func() (*fence.Blocker, error)) error {
-	var expired <-chan time.Time
-	for attending := false; ; {
-		changed := c.mirror.fence.Receive()
-		blocker, err := try()
-		if err != nil || blocker == nil {
-			return err
-		}
-		if !attending && blocker.Waiters < fence.FarBack {
-			attending = true
-			defer c.mirror.attend()()
-		}
-		if expired == nil && !deadline().IsZero() {
-			expired = time.After(time.Until(deadline()))
-		}
-		select {
-		case <-changed:
-		case <-polls:
-		case <-expired:
-			return fault.New(fault.LockWait, "lock wait timeout exceeded: the table is held by %s; try again", blocker)
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-		if !attending && !wait.Sleep(ctx, restFarBack) {
-			return context.Cause(ctx)
-		}
-	}
 }

@@ -114,6 +114,7 @@ func (w *stallWatch) abortStalled(state *fence.State) error {
 		return err
 	}
 	clocks := map[uint64]fence.Stall{}
+	var queued []fence.Stall
 	for _, job := range slices.DeleteFunc(jobs, fence.Job.Ended) {
 		stored := job.Stall
 		if last, seen := w.clocks[job.ID]; seen {
@@ -126,11 +127,15 @@ func (w *stallWatch) abortStalled(state *fence.State) error {
 			slog.Warn("aborting a stalled job", "job", job.ID, "phase", job.Progress.Phase)
 			err = cmp.Or(err, w.update(func(tx *kv.Tx) error { return fence.AbortStalled(tx, job, cause, time.Now()) }))
 		} else if job.Stall.For != stored.For || job.Stall.Outage != stored.Outage {
-			err = cmp.Or(err, w.update(func(tx *kv.Tx) error { return fence.NoteStall(tx, job.Stall) }))
+			if state.IsQueued(job.ID) { // there may be thousands, and their records stand still
+				queued = append(queued, job.Stall)
+			} else {
+				err = cmp.Or(err, w.update(func(tx *kv.Tx) error { return fence.NoteStall(tx, job.Stall) }))
+			}
 		}
 	}
 	w.looked, w.clocks = now, clocks
-	return err
+	return cmp.Or(err, inBatches(w.term, queued, fence.NoteStall))
 }
 
 // result is update for a transition that cannot fail and returns something.
