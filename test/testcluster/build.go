@@ -49,9 +49,13 @@ func Variant(t testing.TB, name string, flags ...string) string {
 }
 
 func compile(name, tags string, flags ...string) (string, error) {
+	var cgo []string
+	if os.Getenv("BULKHEAD_RACE") != "" {
+		name, cgo, flags = name+"-race", []string{"env", "CGO_ENABLED=1"}, append(flags, "-race")
+	}
 	output := filepath.Join("bin", "test-"+name, "bulkhead")
 	command := []string{"go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-w", "-tags", tags, "-o", output}
-	return produce(output, slices.Concat(command, flags, []string{"./cmd/bulkhead"})...)
+	return produce(output, slices.Concat(cgo, command, flags, []string{"./cmd/bulkhead"})...)
 }
 
 // Tool is the path of a program that the Makefile installs into bin.

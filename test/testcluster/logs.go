@@ -19,7 +19,7 @@ const (
 var (
 	death = regexp.MustCompile(`(?m)^(panic: |fatal error: )`)
 	// anyPanic also finds one that the member recovered from.
-	anyPanic = regexp.MustCompile(death.String() + `| panicked\b`)
+	anyPanic = regexp.MustCompile(death.String() + `| panicked\b|WARNING: DATA RACE`)
 )
 
 // ExpectPanic is for a test that causes one. The member must still recover from it.

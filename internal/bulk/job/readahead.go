@@ -33,6 +33,8 @@ type readAhead struct {
 	*coordinator
 	ctx     context.Context
 	unwatch context.CancelFunc
+	// spare is the fleet for the job's other work meanwhile, since the reading's goroutine has the job's own.
+	spare *schedule.Fleet
 
 	mu      sync.Mutex
 	tasks   []plan.Task
@@ -62,7 +64,7 @@ func (c *coordinator) startReadAhead(ctx context.Context, recipe plan.Recipe) *r
 	}) {
 		return nil
 	}
-	r := &readAhead{coordinator: c, ctx: ctx}
+	r := &readAhead{coordinator: c, ctx: ctx, spare: c.fleet.Fork()}
 	ctx, r.unwatch = context.WithCancel(ctx)
 	draft := &plan.Plan{Recipe: recipe}
 	replan := func(table *schema.Table) (err error) {

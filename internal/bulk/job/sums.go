@@ -61,6 +61,10 @@ func (c *coordinator) headsOf(ctx context.Context, objects []source.Object) (map
 
 // sumBlocks has the nodes hash the blocks, and adds up those of each URL.
 func (c *coordinator) sumBlocks(ctx context.Context, blocks []source.Block) (map[string]uint64, error) {
+	if c.ahead != nil {
+		beside := *c
+		beside.fleet, c = c.ahead.spare, &beside
+	}
 	sums := map[string]uint64{}
 	layout, _ := c.Catalog.Map()
 	err := schedule.Work[worker.HashRequest, []uint64]{

@@ -158,7 +158,7 @@ func Open(config Config) (*Host, error) {
 		rowRoom:     headroom.Gauge{Reserve: headroom.ForRows(), Dir: config.Dir},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
-	h.transport, h.stopCutoffs = newTransport(h), h.startCutoffs()
+	h.transport, h.stopCutoffs = newTransport(h), func() {}
 	h.link = slowlink.New(slowlink.Config{Node: config.Node, Map: config.Directory.Map, Server: config.Server, Client: config.Client})
 	layout, _ := config.Directory.Map()
 	h.layout.Store(layout)
@@ -174,6 +174,7 @@ func Open(config Config) (*Host, error) {
 	if err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
+	h.stopCutoffs = h.startCutoffs() // only now, since it reads the groups
 	raftStream.Handle(config.Server, h.transport.receive)
 	askPeer.Handle(config.Server, h.answerSurvey)
 	pingPeer.Handle(config.Server, h.answerPing)
