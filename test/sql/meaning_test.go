@@ -1,9 +1,16 @@
 package sql_test
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
 )
 
 func TestTrueIsAJSONBooleanOnTheNodes(t *testing.T) {
@@ -175,4 +182,22 @@ func TestAnEmptyRowIsRefusedAmongOthers(t *testing.T) {
 func TestChecksAreNamedAfterTheirTable(t *testing.T) {
 	c := connect(t, "CREATE TABLE a (kg INT, CONSTRAINT light CHECK (kg < 9), CHECK (kg > 0))", "CREATE TABLE b LIKE a", "RENAME TABLE a TO c")
 	c.do("ALTER TABLE b DROP CHECK b_chk_1", "INSERT INTO b VALUES (0)", "ALTER TABLE c DROP CHECK c_chk_1, DROP CHECK light")
+}
+
+func TestAConstantMeansTheSameOnTheNodes(t *testing.T) {
+	c := connect(t, "CREATE TABLE w (s VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, b VARBINARY(9), d DATE, t TIME(1), n INT UNSIGNED, f FLOAT, e ENUM('b', 'a'), doc JSON)",
+		`INSERT INTO w VALUES ('A', 'a', '2027-01-01', '1:02:03.5', 3, 0.1, 'a', 'true')`).with(func(config *mysql.Config) { config.InterpolateParams = false })
+	c.do("SET @bytes = x'61', @text = '7', @number = 1.50")
+	answer := func(query string) string {
+		result, err := testcluster.Query(t.Context(), c.Conn, query, slices.Repeat([]any{"7"}, strings.Count(query, "?"))...)
+		return fmt.Sprint(result.Lines(",", "NULL"), testcluster.ErrorCode(err))
+	}
+	for _, form := range []string{"%s = %s", "%s / %s", "%s - %s", "IFNULL(%s, %s)", "CONCAT(%s, %s) = 'aa'", "STRCMP(%s, %s)", "GREATEST(%s, %s)"} {
+		for _, column := range []string{"s", "b", "d", "t", "n", "f", "e", "doc"} {
+			for _, constant := range []string{"?", "@bytes", "@text", "@number", "TRUE", "x'61'", "1 / 3", "(SELECT " + column + " FROM w)"} {
+				query := "SELECT MAX(CONCAT(" + fmt.Sprintf(form, column, "("+constant+")") + ")) FROM w"
+				assert.Equal(t, answer(query+" WHERE RAND() < 2"), answer(query), query)
+			}
+		}
+	}
 }

@@ -110,7 +110,7 @@ func interchangeable(ctx *sql.Context, a, b sql.Expression) bool {
 		return false
 	}
 	if !isText(typ) {
-		return true
+		return !isBytes(typ) || outranksColumn(a) == outranksColumn(b)
 	}
 	aCollation, aRank := coercibility(ctx, []sql.Expression{a})
 	bCollation, bRank := coercibility(ctx, []sql.Expression{b})

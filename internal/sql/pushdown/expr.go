@@ -232,6 +232,7 @@ func (d describer) describe(e sql.Expression, depth int) (Expr, bool) {
 	var ok bool
 	if op := operatorOf(d.ctx, sqlexpr.Unmarked(e)); operators[op] != nil {
 		described, ok = d.withArgs(Expr{Op: op}, sqlexpr.Unmarked(e).Children(), depth)
+		ok = ok && d.keepsKind(e, described)
 	} else {
 		described, ok = d.call(sqlexpr.Unmarked(e), depth)
 	}
@@ -239,6 +240,17 @@ func (d describer) describe(e sql.Expression, depth int) (Expr, bool) {
 		return d.room.admit(d.resolve(e))
 	}
 	return described, true
+}
+
+// keepsKind reports whether the nodes would compute a number in the same kind of type. A constructor chooses that by
+// its operands as they were written, as for a parameter.
+func (d describer) keepsKind(e sql.Expression, described Expr) bool {
+	typ := e.Type(d.ctx)
+	if typ == types.Boolean || !types.IsNumber(typ) {
+		return true
+	}
+	remade, err := described.Build(d.ctx, d.table)
+	return err == nil && remade.Type(d.ctx).Type() == typ.Type()
 }
 
 // operatorOf returns the name under which e may be among the operators.
