@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -200,4 +201,20 @@ func TestAConstantMeansTheSameOnTheNodes(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnAddressMayBeBytes(t *testing.T) {
+	c := connect(t, "CREATE TABLE w (b VARBINARY(9))", "INSERT INTO w VALUES ('1.2.3.4')")
+	c.gives("01020304,1,0", "SELECT HEX(INET6_ATON(b)), IS_IPV4(b), IS_IPV6(b) FROM w")
+}
+
+func TestADateDividedByATextParameterIsADecimal(t *testing.T) {
+	c := connect(t, "CREATE TABLE w (d DATE)", "INSERT INTO w VALUES ('2027-01-01')")
+	got := c.with(func(config *mysql.Config) { config.InterpolateParams = false }).query("SELECT CONCAT(d / ?) FROM w", "7")
+	knownbug.Open(t, "date-divided-by-a-text-parameter-is-a-double", func() error {
+		if got != "2895728.7143" {
+			return fmt.Errorf("the quotient is %s", got)
+		}
+		return nil
+	})
 }

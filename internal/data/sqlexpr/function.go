@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
@@ -89,7 +90,10 @@ var functions = sync.OnceValue(func() map[string]constructor {
 	change("nullif", nullIf)
 	change("date_add adddate", shifting(false))
 	change("date_sub subdate", shifting(true))
-	change("md5 sha sha1 sha2 inet6_aton is_ipv4 is_ipv6 is_uuid compress", onArgument(0, asText))
+	change("md5 sha sha1 sha2 is_uuid compress", onArgument(0, asText))
+	change("inet6_aton is_ipv4 is_ipv6", onArgument(0, func(ctx *sql.Context, e sql.Expression) sql.Expression {
+		return asString(ctx, asText(ctx, e), types.LongText) // the engine's take no bytes
+	}))
 	change(readBytes, onArgument(0, foreignBytes))
 	change("min max", onEach(asLabel))
 	change("min max", onEach(Padded))
