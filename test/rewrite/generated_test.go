@@ -79,7 +79,16 @@ func TestJobsKeepGeneratedColumnsRight(t *testing.T) {
 	w.wantGenerated("selected", 4000)
 	w.exec("ALTER TABLE t MODIFY amount DECIMAL(10,1) NOT NULL")
 	w.wantGenerated("t", 4000)
-	w.refuse("ALTER TABLE t MODIFY code VARCHAR(20) COLLATE utf8mb4_0900_ai_ci", "drops and adds the index")
+	w.exec("ALTER TABLE t MODIFY code VARCHAR(20) COLLATE utf8mb4_0900_ai_ci")
+	w.wantGenerated("t", 4000)
+}
+
+func TestAWiderColumnThatChangesACheckHasItsRowsJudgedAgain(t *testing.T) {
+	w := newWorld(t)
+	w.exec("CREATE TABLE t (f FLOAT, n SMALLINT, m INT CHECK (m + 1 > 0), CHECK (LENGTH(CONCAT(COALESCE(f, n))) < 5))",
+		"INSERT INTO t VALUES (2.3, 1, 1)", "ALTER TABLE t MODIFY m BIGINT, ALGORITHM = INSTANT")
+	w.refuse("ALTER TABLE t MODIFY n INT", "3819")
+	w.exec("UPDATE t SET f = 2.5", "ALTER TABLE t MODIFY n INT")
 }
 
 func TestGeneratedColumnsComeThroughBackupsAndExports(t *testing.T) {

@@ -132,6 +132,12 @@ func checkedChange(
 	if err != nil {
 		return change, "", err
 	}
+	if !change.Rewrites(t, final) && retypesCheck(ctx, t, final) {
+		change.Clauses = append(change.Clauses, schema.Clause{Op: schema.Force})
+		if final, err = change.Apply(t); err != nil {
+			return change, "", err
+		}
+	}
 	if change.Rewrites(t, final) {
 		if stmt.Instant {
 			return change, "", fault.New(fault.BadInput, "ALGORITHM=INSTANT is not supported. Reason: "+
