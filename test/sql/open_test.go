@@ -31,27 +31,3 @@ func TestALongDocumentIsCopiedByUpdateAndUpsert(t *testing.T) {
 		})
 	}
 }
-
-// A lookup fetches its customer anew for each bill, and a hash table each customer once.
-func TestAJoinAfterALockStopsLookingUp(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
-	c := client{t: t, cluster: cluster, database: testcluster.Database}.on(1)
-	c.do("CREATE TABLE customers (id INT PRIMARY KEY, tier INT)", "CREATE TABLE bills (id INT PRIMARY KEY, customer INT, n INT)")
-	const customers, bills = 200, 1000
-	c.fill("customers", customers, "n, n")
-	c.fill("bills", bills, fmt.Sprintf("n, n %% %d + 1, 0", customers))
-	const join = "UPDATE bills b JOIN customers c ON c.id = b.customer SET b.n = c.tier"
-	c.do("BEGIN")
-	alone := c.fetches("", join)
-	require.Less(t, alone, 2*bills)
-	c.do("ROLLBACK", "BEGIN", "UPDATE bills SET n = 0 WHERE id = 1")
-	locked := c.fetches("", join)
-	c.do("ROLLBACK")
-	knownbug.Open(t, "join-after-a-lock-is-slow", func() error {
-		if locked > alone {
-			return fmt.Errorf("the join fetches %d rows after a lock, and %d without", locked, alone)
-		}
-		return nil
-	})
-}

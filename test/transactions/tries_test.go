@@ -115,10 +115,52 @@ func TestPreparingNeverEndsATransaction(t *testing.T) {
 	defer func() { _ = tx.Rollback() }()
 	require.NoError(t, run(tx, addOne))
 	f.exec("ALTER TABLE account ADD note INT")
-	if prepared, err := tx.Prepare(addOne); err == nil { // a driver passes over its error
-		defer prepared.Close()
-	}
+	prepared, err := tx.Prepare(addOne)
+	require.NoError(t, err)
+	defer prepared.Close()
+	require.NoError(t, run(tx, "PREPARE s FROM '"+addOne+"'"))
 	require.Equal(t, erRetry, testcluster.ErrorCode(run(tx, addOne)))
+	require.NoError(t, tx.Commit())
+	require.Equal(t, []string{"100"}, f.column(f.begin(0), firstBalance))
+}
+
+func TestASnapshotStaysWithASchemaThatItHasShown(t *testing.T) {
+	const count = "(SELECT COUNT(*) FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = 'transfer')"
+	for _, look := range []string{"SET @c = " + count, "SELECT " + count + " INTO @c FROM account WHERE id = 9"} {
+		f := bank(t, shared.Get(t))
+		tx := f.begin(0)
+		require.NoError(t, run(tx, readAnother))
+		require.NoError(t, run(tx, look))
+		f.exec("ALTER TABLE transfer ADD note INT")
+		f.commit(addOne)
+		require.NoError(t, run(tx, addOne))
+		require.Equal(t, []string{"0"}, f.column(tx, "SELECT @c - "+count), look)
+		require.NoError(t, tx.Rollback())
+	}
+}
+
+func TestALongRowCatchesUpForUpdate(t *testing.T) {
+	f := on(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, n INT, doc LONGTEXT)", "INSERT INTO t VALUES (1, 0, REPEAT('x', 1100000))")
+	tx := f.overtaken("SELECT n FROM t WHERE id = 9", "UPDATE t SET n = 1 WHERE id = 1")
+	var n int
+	require.NoError(t, tx.QueryRow("SELECT n, doc FROM t WHERE id = 1 FOR UPDATE").Scan(&n, new(string)))
+	require.Equal(t, 1, n)
+}
+
+func TestBackupsAndTheirLikeCommitNothing(t *testing.T) {
+	c := shared.Get(t)
+	f, folder := bank(t, c), c.URL("never-written")
+	tx := f.begin(0)
+	require.NoError(t, run(tx, addOne))
+	for _, statement := range []string{
+		"EXPORT INTO '" + folder + "/' FROM TABLE account", "BACKUP TABLE account TO '" + folder + "'",
+		"RESTORE TABLE account AS earlier FROM '" + folder + "' WITH dry_run", "UNDO IMPORT JOB 999999",
+	} {
+		require.Equal(t, 1179, testcluster.ErrorCode(run(tx, statement)), statement)
+	}
+	require.Equal(t, []string{"101"}, f.column(tx, firstBalance))
+	require.NoError(t, tx.Rollback())
+	require.Equal(t, []string{"100"}, f.column(f.begin(0), firstBalance))
 }
 
 func TestADuplicateThatKeptAWriteOutMustLastUntilCommit(t *testing.T) {
@@ -159,7 +201,7 @@ func TestAWriteInALongQueueAnswersAtItsTurn(t *testing.T) {
 		for range clients {
 			tx := f.begin(1)
 			go func() {
-				var count int64
+				count := int64(1) // an error is as wrong as a claim
 				if result, err := tx.Exec(claim); err == nil {
 					count, _ = result.RowsAffected()
 				}

@@ -40,6 +40,9 @@ func correctExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, erro
 	case *expression.Arithmetic:
 		return correctArithmetic(ctx, e)
 	case *expression.SetField:
+		if isA[*expression.UserVar](e.LeftChild) { // its type is only that of its last value
+			break
+		}
 		if value := Assignable(ctx, e.RightChild, e.LeftChild.Type(ctx)); !Same(value, e.RightChild) {
 			return expression.NewSetField(e.LeftChild, value), nil
 		}

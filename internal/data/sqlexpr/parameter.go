@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -61,7 +62,7 @@ func Parameter(value sqltypes.Value) sqlparser.Expr {
 			operand = marked(operand, instantLength)
 		}
 		return withOwnType(&sqlparser.ConvertExpr{Name: "cast", Expr: operand, Type: to})
-	case typ == sqltypes.VarBinary:
+	case typ == sqltypes.VarBinary, typ == sqltypes.Blob && !utf8.Valid(text): // some drivers send long text as a BLOB
 		return withOwnType(&sqlparser.UnaryExpr{Operator: sqlparser.UBinaryStr, Expr: sqlparser.NewHexVal(hex.AppendEncode(nil, text))})
 	default:
 		return sqlparser.NewStrVal(text)

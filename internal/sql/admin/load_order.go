@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	errMixedIDs      = fault.NotSupported("a job that loads a given id after a generated one (put the given ones first)")
+	errMixedIDs      = fault.NotSupported("a job with this mix of given and generated ids (load them apart)")
 	errReplacedTwice = fault.NotSupported("a job that gives one primary key two values of another unique key (load the later lines apart)")
 )
 
@@ -31,10 +31,11 @@ func (l *Load) checkOrderless(call *statement.Call, t *schema.Table, file source
 	if err != nil {
 		return err
 	}
-	generated := false
+	var generated, given bool
 	sink := &rowSink{recipe: &recipe, warn: func(string) {}, take: func(row []codec.Value) error {
 		wantsID := numbered && row[position].Null
-		if generated && !wantsID {
+		// A job would also number rows from above an id that IGNORE leaves out.
+		if given = given || !wantsID; generated && !wantsID || l.ignores && given && wantsID {
 			return errMixedIDs
 		}
 		if generated = wantsID; replaced == nil || wantsID && slices.Contains(t.Indexes[0].Columns, position) {

@@ -41,6 +41,8 @@ type Equalities struct{ Inner, Outer []sql.Expression }
 const (
 	// firstTry is how many lookups come before the first try at reading their table.
 	firstTry = 128
+	// firstLockingTry is later, since its transaction then loses to any write of the table.
+	firstLockingTry = 1024
 	// triesPerRow is how many kept rows are tried in the time that one takes to come from a shard.
 	triesPerRow = 8
 	// mostOptional is the most rows that are kept only to save lookups.
@@ -65,6 +67,8 @@ type Probe struct {
 	Slots          []int
 	// Worth, if set, says whether All is worth a try after so many lookups. It is for one that reads more rows than it gives.
 	Worth func(ctx *sql.Context, lookups int) bool
+	// Lock is set if Direct is a locking read. It is All as one, and runs only if the hash table is kept.
+	Lock Operator
 
 	table         *hashTable
 	runs, nextTry int
@@ -110,12 +114,16 @@ func (p *Probe) Run(ctx *sql.Context, frame sql.Row, emit func() error) error {
 // It meets the error again if that concerns its own rows.
 func (p *Probe) consider(ctx *sql.Context, frame sql.Row) (err error) {
 	p.runs++
+	first := firstTry
+	if p.Lock != nil {
+		first = firstLockingTry
+	}
 	switch most := p.runs * p.Cost; {
 	case p.Direct == nil:
 		return p.build(ctx, frame, math.MaxInt)
 	case !p.Indexed && p.runs == 2:
 		err = p.build(ctx, frame, math.MaxInt)
-	case !p.Indexed || p.runs != max(p.nextTry, firstTry):
+	case !p.Indexed || p.runs != max(p.nextTry, first):
 	case p.Worth != nil && !p.Worth(ctx, p.runs):
 		p.nextTry = 4 * p.runs
 	default:
@@ -141,6 +149,9 @@ func (p *Probe) build(ctx *sql.Context, frame sql.Row, most int) error {
 		}
 		return read <= most, err
 	})
+	if err == nil && read <= most && p.Lock != nil {
+		err = p.Lock.Run(ctx, frame, func() error { return nil })
+	}
 	if err != nil || read > most {
 		table.memory.release(ctx)
 		return err

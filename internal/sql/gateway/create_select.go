@@ -15,14 +15,14 @@ import (
 // createAndFill runs a CREATE TABLE ... SELECT as the job of an INSERT, whose table appears together with its rows.
 func (g *Gateway) createAndFill(ctx *sql.Context, stmt Statement, create *ddl.CreateSelect) (sql.Schema, sql.RowIter, error) {
 	insert := &sqlparser.Insert{Action: sqlparser.InsertStr, Table: create.Name(), Rows: create.Query()}
-	filling := Statement{Text: stmt.Text, Parsed: insert}
+	filling := Statement{Text: stmt.Text, Parsed: insert, Bindings: stmt.Bindings}
 	if err := filling.correct(); err != nil {
 		return nil, nil, err
 	}
 	var def ddl.Definition
 	define := statement.Exec("schema change", func(call *statement.Call) (err error) {
 		def, err = create.Define(call, func() ([]schema.Column, error) {
-			columns, err := g.planner.Columns(call.Context, create.Query())
+			columns, err := g.planner.Columns(call.Context, create.Query(), stmt.Bindings)
 			for _, column := range columns {
 				insert.Columns = append(insert.Columns, sqlparser.NewColIdent(column.Name))
 			}
@@ -36,7 +36,7 @@ func (g *Gateway) createAndFill(ctx *sql.Context, stmt Statement, create *ddl.Cr
 	}
 	// Only the gateway numbers rows in their order, and from the table's option on.
 	_, numbered := def.Table.AutoIncrementColumn()
-	if job, err := g.admin.SelectJob(ctx, insert, nil); err == nil && !numbered {
+	if job, err := g.admin.SelectJob(ctx, insert, stmt.Bindings); err == nil && !numbered {
 		if testhook.On("write-as-job") || job.HasRows(ctx, manyRows) {
 			job.Creates = def.Table
 			if heading, rows, err = g.runAsJob(ctx, stmt, job.Statement()); !fault.Is(err, fault.Unsupported) {

@@ -108,6 +108,9 @@ func isAmong(reference *sqlparser.AliasedTableExpr, names sqlparser.TableNames) 
 // renameVariables also sets the variables that MySQL 8 renamed by their present names, under which they take effect.
 func renameVariables(set *sqlparser.Set) {
 	for _, e := range set.Exprs {
+		if e.Scope == sqlparser.SetScope_User && (e.Name.EqualString("names") || e.Name.EqualString("charset")) {
+			e.Name = sqlparser.NewColName("@" + e.Name.String()) // the engine would take it for SET NAMES
+		}
 		if rest, ok := strings.CutPrefix(e.Name.Name.Lowered(), "tx_"); ok && e.Scope != sqlparser.SetScope_User {
 			set.Exprs = append(set.Exprs, &sqlparser.SetVarExpr{Scope: e.Scope, Name: sqlparser.NewColName("transaction_" + rest), Expr: e.Expr})
 		}

@@ -22,7 +22,9 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltext"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/admin"
+	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/gateway/protocol"
 	"bulkhead/internal/sql/planner"
 	"bulkhead/internal/sql/session"
@@ -52,9 +54,8 @@ func (g *Gateway) prepare(ctx *sql.Context, text string) (_ *session.Prepared, f
 	if _, loads := stmt.Parsed.(*admin.LoadData); loads {
 		return nil, nil, errNotPreparable
 	}
-	_, inserts := stmt.Parsed.(*sqlparser.Insert)
 	withZeros, count := fill(text, func(int) string { return "0" })
-	if p.Spelled = err != nil || !inserts && !planner.Plans(stmt.Parsed); !p.Spelled {
+	if p.Spelled = err != nil || !takesParameters(stmt.Parsed, count); !p.Spelled {
 		if count, err = countPlaceholders(stmt.Text); err != nil { // in its respelled text, 1--? is no comment
 			return nil, nil, err
 		}
@@ -72,6 +73,38 @@ func (g *Gateway) prepare(ctx *sql.Context, text string) (_ *session.Prepared, f
 	})
 	g.logDenial(ctx, text, err)
 	return p, fields, err
+}
+
+// takesParameters reports whether a statement's tree can be given values for all of its placeholders.
+func takesParameters(stmt sqlparser.Statement, placeholders int) bool {
+	var bound []sqlparser.SQLNode
+	switch s := stmt.(type) {
+	case *sqlparser.Insert:
+		return true
+	case *ddl.CreateSelect:
+		bound = append(bound, s.Query())
+	case *sqlparser.Set:
+		for _, e := range s.Exprs {
+			if e.Scope == sqlparser.SetScope_User {
+				bound = append(bound, e.Expr)
+			}
+		}
+	}
+	names := map[string]bool{}
+	for _, part := range bound {
+		_ = sqltree.Walk(func(node sqlparser.SQLNode) (bool, error) { // the visitor returns no error
+			if value, ok := node.(*sqlparser.SQLVal); ok && value != nil && value.Type == sqlparser.ValArg {
+				names[string(value.Val)] = true
+			}
+			return true, nil
+		}, part)
+	}
+	return placeholders > 0 && len(names) == placeholders || planner.Plans(stmt)
+}
+
+// variableName is the name of a user variable that is spelled with its @, and maybe in quotes.
+func variableName(spelled string) string {
+	return strings.Trim(strings.TrimPrefix(spelled, "@"), "`'\"")
 }
 
 // describe plans a statement that has no values yet.
@@ -225,7 +258,7 @@ func (g *Gateway) Resolve(ctx *sql.Context, stmt Statement) (Statement, error) {
 		}
 		var values []sqltypes.Value
 		for _, name := range s.VarList {
-			value, err := sqlexpr.VariableValue(ctx, strings.TrimPrefix(name, "@"))
+			value, err := sqlexpr.VariableValue(ctx, variableName(name))
 			if err != nil {
 				return Statement{}, err
 			}
@@ -245,8 +278,8 @@ func (g *Gateway) prepareNamed(ctx *sql.Context, stmt *sqlparser.Prepare) error 
 		return fault.New(fault.BadInput, "Identifier name '%.64s' is too long", stmt.Name).WithCode(mysql.ERTooLongIdent)
 	}
 	text := stmt.Expr
-	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
-		_, value, err := ctx.GetUserVariable(ctx, name)
+	if strings.HasPrefix(text, "@") {
+		_, value, err := ctx.GetUserVariable(ctx, variableName(text))
 		if err == nil {
 			value, _, err = types.LongText.Convert(ctx, value)
 		}

@@ -161,7 +161,8 @@ func (g *Gateway) try(ctx *sql.Context, stmt Statement, kind session.Kind, blind
 	if schema, r.rows, err = g.start(ctx, stmt); err != nil {
 		return nil, nil, r.finish(err)
 	}
-	for size := 0; kind != session.Reads || len(r.held) < heldRows && size < heldBytes; {
+	// One row that is looked up FOR UPDATE is held at any size.
+	for size := 0; kind != session.Reads || len(r.held) < heldRows && size < heldBytes || len(r.held) == 1 && session.Of(ctx).MayQueue(); {
 		row, err := r.read()
 		if err == io.EOF { //nolint:errorlint // as in read
 			break

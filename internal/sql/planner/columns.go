@@ -13,8 +13,9 @@ import (
 )
 
 // Columns returns those of a table that can hold a query's rows. A stored column keeps its type and its default.
-func (p Planner) Columns(ctx *sql.Context, stmt ast.SelectStatement) (columns []schema.Column, err error) {
-	b := p.newBinder(ctx, stmt)
+func (p Planner) Columns(ctx *sql.Context, stmt ast.SelectStatement, parameters map[string]ast.Expr,
+) (columns []schema.Column, err error) {
+	b := p.newBinder(ctx, stmt, parameters)
 	defer recoverFailure(&err)
 	for _, o := range b.query(&scope{}, stmt).outputs {
 		var column schema.Column

@@ -123,6 +123,9 @@ func (b *binder) scan(t *source, conditions []sql.Expression) *backend.Scan {
 	return scan
 }
 
+// lockedRowsPerLookup keeps a join from locking all of a table of which it needs only a small part.
+const lockedRowsPerLookup = 8
+
 func (b *binder) planScan(t *source, conditions []sql.Expression, probe *executor.Probe, needs joinNeeds) (_ executor.Operator, sorted bool) {
 	direct := b.scan(t, conditions)
 	switch {
@@ -130,7 +133,7 @@ func (b *binder) planScan(t *source, conditions []sql.Expression, probe *executo
 		return direct, false
 	case len(needs.order) > 0 && (!needs.repeated || direct.Varies) && direct.ChooseOrder(b.ctx, needs.order):
 		return direct, true
-	case !needs.repeated || direct.Varies && (len(probe.Keys.Inner) == 0 || t.table.Locks()):
+	case !needs.repeated || direct.Varies && (len(probe.Keys.Inner) == 0 || t.table.AsksLock()):
 		return direct, false
 	}
 	all := b.scan(t, probe.Fixed)
@@ -138,9 +141,12 @@ func (b *binder) planScan(t *source, conditions []sql.Expression, probe *executo
 	if probe.Cost = rowsPerRange; direct.Rows <= 1 {
 		probe.Cost = rowsPerKey
 	}
-	if needs.distinct && len(probe.Slots) > 0 && !slices.ContainsFunc(probe.Slots, func(slot int) bool { return !b.columns[slot].equalIsSame() }) {
+	if direct.Varies && t.table.Locks() {
+		probe.All, probe.Lock, probe.Cost = all.Unlocked(), all, lockedRowsPerLookup
+	} else if needs.distinct && len(probe.Slots) > 0 && !slices.ContainsFunc(probe.Slots, func(slot int) bool { return !b.columns[slot].equalIsSame() }) {
 		probe.All, probe.Worth = b.planDistinct(t, all), t.table.IsCheaperThan
-	} else if len(probe.Fixed) > 0 {
+	}
+	if len(probe.Fixed) > 0 {
 		probe.Worth = t.table.IsCheaperThan
 	}
 	probe.Fixed = nil // which the scan checks

@@ -59,16 +59,16 @@ func Plans(stmt ast.Statement) bool {
 // Plan returns a node for the engine to run once. It leaves stmt as it is, which has been through sqlexpr.CorrectTree.
 // The parameters are the values of its placeholders. Without them, only the node's schema is of use.
 func (p Planner) Plan(ctx *sql.Context, stmt ast.Statement, parameters map[string]ast.Expr) (node sql.Node, err error) {
-	b := p.newBinder(ctx, stmt)
-	if len(parameters) > 0 {
-		b.builder.SetBindings(parameters)
-	}
+	b := p.newBinder(ctx, stmt, parameters)
 	defer recoverFailure(&err)
 	return b.statement(stmt), nil
 }
 
-func (p Planner) newBinder(ctx *sql.Context, stmt ast.Statement) *binder {
+func (p Planner) newBinder(ctx *sql.Context, stmt ast.Statement, parameters map[string]ast.Expr) *binder {
 	builder := planbuilder.New(ctx, p.Engine.Analyzer.Catalog, nil)
+	if len(parameters) > 0 {
+		builder.SetBindings(parameters)
+	}
 	return &binder{Planner: p, ctx: ctx, tree: stmt, width: new(int), builder: builder}
 }
 

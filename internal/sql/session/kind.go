@@ -17,12 +17,14 @@ const (
 	// Maintains and Defines commit the open transaction first. Defines changes data, outside any transaction.
 	Maintains
 	Defines
+	// Apart is Defines for a statement that nobody expects to commit. It is refused wherever that would matter.
+	Apart
 )
 
 // CommitsFirst reports whether the statement implies a COMMIT.
-func (k Kind) CommitsFirst() bool { return k == Maintains || k == Defines }
+func (k Kind) CommitsFirst() bool { return k == Maintains || k == Defines || k == Apart }
 
 // NeedsView reports whether the statement always looks at the catalog.
 func (k Kind) NeedsView() bool { return k != Steers && k != Sets && k != Ends }
 
-func (k Kind) changesData() bool { return k == Writes || k == Defines }
+func (k Kind) changesData() bool { return k == Writes || k == Defines || k == Apart }

@@ -60,6 +60,13 @@ func (s *Session) QueueForReads(table schema.TableID) {
 	}
 }
 
+// MayQueue reports whether the running query may have to wait for its rows, and then run again.
+func (s *Session) MayQueue() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.statement.queuesFor != nil
+}
+
 // NoteSending records that the client is getting the statement's rows, so that it cannot run again.
 func (s *Session) NoteSending() {
 	s.account.SentRows()

@@ -11,6 +11,9 @@ import (
 	"bulkhead/internal/storage/txn"
 )
 
+var errInTransaction = fault.New(fault.BadInput,
+	"You are not allowed to execute this command in a transaction: send COMMIT or ROLLBACK first").WithCode(1179)
+
 // statement is the state of one try of one statement.
 type statement struct {
 	kind Kind
@@ -80,6 +83,9 @@ func StartStatement(ctx *sql.Context, kind Kind) error {
 	if err := s.checkLocks(ctx); err != nil {
 		return err
 	}
+	if kind == Apart && (s.explicit || s.locked || s.txn != nil && s.txn.Size() > 0) {
+		return errInTransaction
+	}
 	if kind.CommitsFirst() {
 		if err := commitImplicitly(ctx); err != nil {
 			return err
@@ -120,6 +126,15 @@ func Reader(ctx *sql.Context) (*txn.Txn, error) {
 		return t, err
 	}
 	return t.At(Of(ctx).statement.start), nil
+}
+
+// Definitions is View for a statement that lists what is defined, as information_schema does.
+func Definitions(ctx *sql.Context) (*catalog.View, error) {
+	view, err := View(ctx)
+	if t := Of(ctx).txn; t != nil {
+		t.NoteDefinitions()
+	}
+	return view, err
 }
 
 // FinishStatement takes the statement's result and returns its outcome. Success commits

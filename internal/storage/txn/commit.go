@@ -43,6 +43,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 		_, _, err := t.stamp(ctx, catalog.RowLocks{}, nil)
 		return err
 	}
+	testhook.Wait(ctx, "before-prewrite")
 	fallSilent := c.keepAlive(ctx, p.Txn())
 	defer fallSilent()
 	// A client that leaves must neither strand locks nor turn a commit into an unknown.

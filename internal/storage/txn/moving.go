@@ -82,7 +82,16 @@ func (t *Txn) NoteQuery() {
 	if r := t.tracked; r != nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.running.definitions = len(r.running.keys) == 0
+		r.running.definitions = r.running.definitions || len(r.running.keys) == 0
+	}
+}
+
+// NoteDefinitions records that the running statement looks at the schema.
+func (t *Txn) NoteDefinitions() {
+	if r := t.tracked; r != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.running.definitions = true
 	}
 }
 

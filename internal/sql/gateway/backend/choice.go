@@ -128,6 +128,16 @@ func (s *Scan) path(ctx *sql.Context, frame sql.Row) table.Path {
 // Locks reports whether what the statement reads of the table must be unchanged when it commits.
 func (t *Table) Locks() bool { return t.access.Lock }
 
+// AsksLock reports whether it Locks for the statement's own FOR UPDATE or FOR SHARE.
+func (t *Table) AsksLock() bool { return t.access.Lock && t.asksLock }
+
+// Unlocked returns the same scan as a plain read.
+func (s *Scan) Unlocked() *Scan {
+	scan, t := *s, *s.Table
+	scan.Table, t.access.Lock = &t, false
+	return &scan
+}
+
 // UniqueKeys lists the sets of columns that tell all rows apart, by their ordinals.
 func (t *Table) UniqueKeys() (keys [][]int) {
 	for _, i := range t.stored.Indexes {

@@ -62,7 +62,7 @@ func (d database) table(ctx *sql.Context, name string, how access) (sql.Table, b
 }
 
 func (d database) GetTableNames(ctx *sql.Context) (names []string, err error) {
-	view, err := session.View(ctx)
+	view, err := session.Definitions(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -77,7 +77,7 @@ func (p *Provider) HasDatabase(ctx *sql.Context, name string) bool {
 
 // AllDatabases implements sql.DatabaseProvider. The session reports a failure to take a snapshot.
 func (p *Provider) AllDatabases(ctx *sql.Context) (all []sql.Database) {
-	if view, err := session.View(ctx); err == nil {
+	if view, err := session.Definitions(ctx); err == nil {
 		for _, found := range view.Databases() {
 			all = append(all, database{p, found})
 		}
