@@ -6,6 +6,9 @@ transaction kept. internal/sql/gateway/write.go now chooses for all four.
 A write is a transaction unless it is too large for one. A job that is merely quicker is only tried. If it would wait, lacks
 room or is refused, and has surely changed nothing, the transaction runs. Only a write that has proved too large waits in a queue.
 
+That alone was wrong for a large write beside a job that holds some of its rows. Its transaction loses at the first such row, never
+proves too large, and gave 1213 where 0.6.0 waited. So a write that looks large, and has lost until its time is up, waits as a job too.
+
 ## Others' locking reads
 
 A transaction checks its reads at its commit timestamp, and its own locks keep later rivals out. A job has no locks that a

@@ -133,3 +133,19 @@ func TestAWriteThatFitsATransactionNeedsNoRoomForAJob(t *testing.T) {
 	require.EqualValues(t, 15_000, f.exec("DELETE FROM t WHERE night = 1"))
 	require.Empty(t, f.jobs("delete"))
 }
+
+func TestALargeWriteWaitsForTheJobThatHoldsItsRows(t *testing.T) {
+	f := newFixture(t, "id INT PRIMARY KEY, night INT, code TEXT, note TEXT")
+	f.load("", night(1, 0, 15_000, "old"), night(2, 15_000, 130_000, "old"))
+	held := f.Hook("after-claim", "node-2")
+	defer held.Release()
+	defer f.Hook("delete-as-job").Release()
+	deleted := f.through(2).begin("DELETE FROM t WHERE night = 1")
+	held.Reached()
+	updated := f.session(1, "SET innodb_lock_wait_timeout = 1").begin("UPDATE t SET note = 'new'")
+	f.awaitRow("SHOW IMPORT QUEUE")
+	held.Release()
+	require.NoError(t, <-deleted)
+	require.NoError(t, <-updated)
+	require.Equal(t, []string{"new,115000"}, f.lines("SELECT note, COUNT(*) FROM t GROUP BY note"))
+}

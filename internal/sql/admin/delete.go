@@ -71,6 +71,12 @@ func (j *DeleteJob) IsQuicker(ctx context.Context) bool {
 	return needed && err == nil // a failure is left for the transaction to meet
 }
 
+// HasRows is as that of a SelectJob.
+func (j *DeleteJob) HasRows(ctx context.Context, rows int) bool {
+	has, err := j.admin.Bulk.HasRows(ctx, j.table, j.where, rows)
+	return has && err == nil
+}
+
 // EndsStarving is true for a DELETE of any size.
 func (j *DeleteJob) EndsStarving(context.Context) bool { return true }
 

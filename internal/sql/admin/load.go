@@ -23,6 +23,7 @@ import (
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
+	"bulkhead/internal/storage/txn"
 )
 
 // erBadRow is the warning for a row that IGNORE has left out.
@@ -43,6 +44,9 @@ func (l *Load) Close() {
 		l.admin.release(*l.received)
 	}
 }
+
+// IsLarge reports whether the file may well be too large for a transaction.
+func (l *Load) IsLarge() bool { return l.received != nil && l.received.Size > txn.MaxSize/16 }
 
 // NeedsJob reports whether the statement has options that only a job takes.
 func (l *Load) NeedsJob() bool { return l.hasOptions }

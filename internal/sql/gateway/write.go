@@ -33,6 +33,8 @@ const (
 	briefWait = 500 * time.Millisecond
 	// A statement that runs out of memory with fewer than manyRows owes that to their size, which a job would meet too.
 	manyRows = 10_000
+	// A write of largeRows may well be too large for a transaction.
+	largeRows = 100_000
 )
 
 var errJobIsBetter = errors.New("the statement is better run as a job")
@@ -40,7 +42,8 @@ var errJobIsBetter = errors.New("the statement is better run as a job")
 // workersJob is a write whose rows the workers of a job can find by themselves.
 type workersJob interface {
 	Statement() sqlparser.Statement
-	// IsQuicker goes by a sample, and uses no session.
+	// HasRows and IsQuicker go by a sample, and use no session.
+	HasRows(ctx context.Context, rows int) bool
 	IsQuicker(context.Context) bool
 	// EndsStarving reports whether the job is worth the conflicts that it gives the table's other writers.
 	EndsStarving(context.Context) bool
@@ -76,15 +79,17 @@ func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (s
 	} else if forced {
 		return g.asJob(ctx, stmt, job)
 	}
+	isLarge := func() bool { return job != nil && job.HasRows(ctx, largeRows) }
 	heading, rows, err := g.unlessJobIsBetter(ctx, stmt, job, deadline)
-	if errors.Is(err, errJobIsBetter) {
+	switch _, selects := job.(*admin.SelectJob); {
+	case errors.Is(err, errJobIsBetter):
 		if heading, rows, err = g.asJob(session.WaitingFor(ctx, briefWait), stmt, job); !wasTurnedAway(ctx, err) {
 			return heading, rows, err
 		}
-		return g.afterTriedJob(ctx, stmt, err, func() (sql.Schema, sql.RowIter, error) { return g.asJob(ctx, stmt, job) })
-	} else if !mayRunAgain(ctx, err) || !tooLarge(err) {
+		return g.afterTriedJob(ctx, stmt, err, isLarge, func() (sql.Schema, sql.RowIter, error) { return g.asJob(ctx, stmt, job) })
+	case !needsJob(ctx, err, isLarge):
 		return heading, rows, err
-	} else if selection, ok := job.(*admin.SelectJob); ok && codeOf(err) != txn.CodeTooLarge && !selection.HasRows(ctx, manyRows) {
+	case selects && codeOf(err) != txn.CodeTooLarge && !job.HasRows(ctx, manyRows):
 		return nil, nil, err
 	}
 	heading, rows, jobErr := g.asJob(ctx, stmt, job)
@@ -109,7 +114,7 @@ func (g *Gateway) load(ctx *sql.Context, stmt Statement, target *admin.LoadData)
 	if !wasTurnedAway(ctx, err) {
 		return heading, rows, err
 	}
-	return g.afterTriedJob(ctx, asInserts, err, patiently)
+	return g.afterTriedJob(ctx, asInserts, err, load.IsLarge, patiently)
 }
 
 // wasTurnedAway reports whether a job has surely changed nothing, for a cause that a transaction does not have.
@@ -117,15 +122,23 @@ func wasTurnedAway(ctx *sql.Context, err error) bool {
 	return mayRunAgain(ctx, err) && fault.Is(err, fault.LockWait, fault.NoSpace, fault.Unsupported)
 }
 
+// needsJob takes the last error of a transaction. One that meets the rows of another job loses before it can prove too large.
+func needsJob(ctx *sql.Context, err error, isLarge func() bool) bool {
+	return mayRunAgain(ctx, err) && (tooLarge(err) || txn.LostToRival(err) && isLarge())
+}
+
 // afterTriedJob runs the transaction of a job that wasTurnedAway. If that is too large, the job waits its turn after all.
-func (g *Gateway) afterTriedJob(ctx *sql.Context, stmt Statement, jobErr error, patiently func() (sql.Schema, sql.RowIter, error),
+func (g *Gateway) afterTriedJob(ctx *sql.Context, stmt Statement, jobErr error, isLarge func() bool,
+	patiently func() (sql.Schema, sql.RowIter, error),
 ) (sql.Schema, sql.RowIter, error) {
 	heading, rows, err := g.repeat(ctx, stmt, session.Writes, time.Now().Add(session.RetryWait(ctx)))
 	switch {
-	case !mayRunAgain(ctx, err) || !tooLarge(err):
+	case !needsJob(ctx, err, isLarge):
 		return heading, rows, err
 	case fault.Is(jobErr, fault.LockWait):
 		return patiently()
+	case !tooLarge(err):
+		return nil, nil, err
 	case fault.Is(jobErr, fault.Unsupported):
 		return nil, nil, cannotBeJob(err, jobErr)
 	}
