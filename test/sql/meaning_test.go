@@ -218,3 +218,16 @@ func TestADateDividedByATextParameterIsADecimal(t *testing.T) {
 		return nil
 	})
 }
+
+func TestEveryConnectionDefinesExpressionsThatWork(t *testing.T) {
+	for _, names := range []string{"utf8", "latin1", "utf8mb4 COLLATE utf8mb4_0900_ai_ci", "utf8mb4 COLLATE utf8mb4_unicode_520_ci"} {
+		t.Run(names, func(t *testing.T) {
+			const paid = " INT AS (CAST(s AS CHAR) = 'paid')"
+			c := connect(t, "SET NAMES "+names,
+				"CREATE TABLE w (s VARCHAR(9), doc JSON, created"+paid+", KEY ((CAST(doc->>'$.a' AS CHAR(30)))))",
+				"ALTER TABLE w ADD added"+paid+", ADD code VARCHAR(20) AS (CONCAT('x', CAST(s AS CHAR)))",
+				`INSERT INTO w (s, doc) VALUES ('PAID', '{"a": "x"}')`)
+			c.gives("1,1,xPAID", "SELECT created, added, code FROM w WHERE CAST(doc->>'$.a' AS CHAR(30)) = 'X'")
+		})
+	}
+}

@@ -39,13 +39,13 @@ func hasCall(ctx *sql.Context, e sql.Expression, test func(*call) bool) bool {
 	})
 }
 
-// CollationOf returns the collation that wins among some operands, or 0 unless they are compared as text.
+// CollationOf returns the collation of utf8mb4 that wins among some operands, or 0 unless they are compared as text.
 func CollationOf(ctx *sql.Context, operands ...sql.Expression) sql.CollationID {
 	if !hasType(ctx, operands, isText) || hasType(ctx, operands, isBytes) {
 		return 0
 	}
 	collation, _ := coercibility(ctx, mapped(ctx, operands, asLabel))
-	return collation
+	return nearest(collation)
 }
 
 // GoesByOneOperand reports whether a function compares under the collation of one operand, whatever the others have.

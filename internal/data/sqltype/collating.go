@@ -10,13 +10,18 @@ import (
 
 // KeepCollation spells an expression so that it means in a GeneratingSession what it does in ctx's. Constants and some
 // functions have the connection's collation. They get a COLLATE clause where that decides, which a dump then keeps too.
-func KeepCollation(ctx *sql.Context, t *schema.Table, text string) (string, error) {
+// The collation of the result itself is kept only with asKey.
+func KeepCollation(ctx *sql.Context, t *schema.Table, text string, asKey bool) (string, error) {
 	tree, err := sqlexpr.Read(text)
 	if err != nil || ctx.GetCollation() == sql.Collation_Default {
 		return text, err
 	}
 	c := collating{ctx, GeneratingSession(), t}
-	return sqlexpr.Spell(c.keep(tree, c.contestOf(tree)), nil), nil
+	var result contest
+	if asKey {
+		result = c.contestOf(tree)
+	}
+	return sqlexpr.Spell(c.keep(tree, result), nil), nil
 }
 
 type collating struct {

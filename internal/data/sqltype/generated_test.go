@@ -100,7 +100,7 @@ func TestWhatAnExpressionReadsOfItsSessionIsKnown(t *testing.T) {
 		} else if value != stored {
 			assert.NotEqual(t, sqlexpr.CollationsIn(own, e), sqlexpr.CollationsIn(folding, folded), "%s reads the collation", call)
 		}
-		kept, err := KeepCollation(folding, table, call)
+		kept, err := KeepCollation(folding, table, call, true)
 		require.NoError(t, err)
 		_, generated := evaluate(own, kept)
 		assert.Equal(t, value, generated, "%s is kept as %s", call, kept)

@@ -121,6 +121,11 @@ func readTable(ctx *sql.Context, database catalog.Database, stmt *ast.DDL, selec
 		return def, err
 	}
 	t.Collation, t.Comment = collation, options["comment"]
+	for i := range t.Columns {
+		if err := keepCollation(ctx, t, &t.Columns[i], false); err != nil {
+			return def, err
+		}
+	}
 	for _, constraint := range spec.Constraints {
 		check, err := readCheck(constraint)
 		if err != nil {

@@ -69,11 +69,12 @@ func apply(ctx *sql.Context, change schema.Change, t *schema.Table) (*schema.Tab
 		return nil, err
 	}
 	for _, clause := range change.Clauses {
-		if err := keepCollation(ctx, final, clause.Column); err != nil {
+		if err := keepCollation(ctx, final, clause.Column, false); err != nil {
 			return nil, err
 		}
 		for _, hidden := range clause.Expressions {
-			if err := keepCollation(ctx, final, hidden); err != nil {
+			// A plain index may do without a collation that keys lack. It then serves no comparison under that.
+			if err := keepCollation(ctx, final, hidden, clause.Unique || codec.HasCollation(ctx.GetCollation().Name())); err != nil {
 				return nil, err
 			}
 			if hidden.Type, err = keyType(final, hidden); err != nil {
@@ -112,11 +113,11 @@ func rebuildRetypedKeys(change schema.Change, t *schema.Table) (schema.Change, e
 	return change, nil
 }
 
-// keepCollation takes a clause's column, or nil. It leaves a stored expression, as a dump or a rebuilt index has it.
-func keepCollation(ctx *sql.Context, t *schema.Table, column *schema.Column) (err error) {
+// keepCollation takes a statement's column, or nil. It leaves a stored expression, as a dump or a rebuilt index has it.
+func keepCollation(ctx *sql.Context, t *schema.Table, column *schema.Column, asKey bool) (err error) {
 	if column != nil && column.Generated != nil && column.Generated.Columns == nil && !session.Restores(ctx) {
 		kept := *column.Generated
-		kept.Expression, err = sqltype.KeepCollation(ctx, t, kept.Expression)
+		kept.Expression, err = sqltype.KeepCollation(ctx, t, kept.Expression, asKey)
 		column.Generated = &kept
 	}
 	return err
