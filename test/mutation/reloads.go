@@ -2,7 +2,7 @@ package mutation
 
 // test/sources shows that each of these guards keeps a night from being doubled or lost.
 var reloads = []Mutation{
-	{"no-types-in-a-reading", "bulk/plan/reading.go", `c.Default == "" && c.Generated == nil`, `c.Default == "" && c.Generated == nil || MUTATED`},
+	{"no-types-in-a-reading", "bulk/plan/reading.go", "if definitions != nil {", "if definitions != nil && !MUTATED {"},
 	{"no-overlap-of-a-copy", "bulk/loaded/inherit.go", "if !seen[m] {", "if !seen[m] && !MUTATED {"},
 	{"no-record-of-generated-keys", "bulk/loaded/reader.go", "load.Generated ||", "load.Generated && !MUTATED ||"},
 	{"no-filter-of-a-copy", "bulk/loaded/inherit.go", "if in.Filter != 0 {", "if in.Filter != 0 && !MUTATED {"},

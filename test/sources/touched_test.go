@@ -2,6 +2,7 @@ package sources_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
@@ -57,21 +59,8 @@ func (c *client) loadAsEarlierRelease(name, content string) {
 	tx, err := txns.Begin(ctx)
 	require.NoError(t, err)
 	defer tx.Rollback()
-	keysOf := func(name string) map[string][]byte { // by what follows the prefix
-		table, err := tx.View().Find(catalog.Name{Database: c.name, Table: name})
-		require.NoError(t, err)
-		keys := map[string][]byte{}
-		for scan := tx.Scan(txn.Range{Table: table.ID, Index: schema.LoadedFilesID}); ; {
-			key, _, err := scan.Next(ctx)
-			if errors.Is(err, io.EOF) {
-				return keys
-			}
-			require.NoError(t, err)
-			keys[string(key[codec.PrefixLen:])] = bytes.Clone(key)
-		}
-	}
-	timeless, prefix := keysOf("other"), ""
-	for suffix, key := range keysOf("t") {
+	timeless, prefix := c.historyKeys(tx, "other"), ""
+	for suffix, key := range c.historyKeys(tx, "t") {
 		if suffix[0] == 'j' {
 			prefix = string(key[:codec.PrefixLen])
 		} else if timeless[suffix] != nil {
@@ -85,4 +74,57 @@ func (c *client) loadAsEarlierRelease(name, content string) {
 		require.NoError(t, tx.Put([]byte(prefix+suffix), encoded))
 	}
 	require.NoError(t, tx.Commit(ctx))
+}
+
+// historyKeys returns those of a table's loaded files, by what follows their prefix.
+func (c *client) historyKeys(tx *txn.Txn, name string) map[string][]byte {
+	table, err := tx.View().Find(catalog.Name{Database: c.name, Table: name})
+	require.NoError(c.t, err)
+	keys := map[string][]byte{}
+	for scan := tx.Scan(txn.Range{Table: table.ID, Index: schema.LoadedFilesID}); ; {
+		key, _, err := scan.Next(c.t.Context())
+		if errors.Is(err, io.EOF) {
+			return keys
+		}
+		require.NoError(c.t, err)
+		keys[string(key[codec.PrefixLen:])] = bytes.Clone(key)
+	}
+}
+
+func TestAReadingOfTheLastReleaseStillCounts(t *testing.T) {
+	for _, migration := range []string{"SELECT 0", "ALTER TABLE t MODIFY k VARCHAR(20) NOT NULL"} {
+		c := connect(t, shared.Get(t), "CREATE TABLE t (k VARCHAR(9) PRIMARY KEY)")
+		standing := importOf(c.write("a.csv", "k\na\nb\n"), "on_duplicate = 'replace'")
+		c.giveFormerReading(c.job("%s", standing)["job_id"])
+		if c.run(migration, "DELETE FROM t WHERE k = 'a'"); migration != "SELECT 0" {
+			c.refused(standing, "other keys")
+			c.run(standing + ", reload")
+		}
+		for range 10 { // the oldest marks are folded into one
+			c.run("DELETE FROM t WHERE k = 'a'", standing)
+		}
+		c.requireCount(2)
+	}
+}
+
+// giveFormerReading leaves the marks of table t's one job as 0.6.0 wrote them.
+func (c *client) giveFormerReading(id string) {
+	t := c.t
+	job, err := strconv.ParseUint(id, 10, 64)
+	require.NoError(t, err)
+	_, txns := c.asMember()
+	tx, err := txns.Begin(t.Context())
+	require.NoError(t, err)
+	defer tx.Rollback()
+	table, _ := tx.View().Table(c.name, "t")
+	reading, err := (&plan.Recipe{Table: table, Columns: table.Writable(), Rules: plan.Rules.Active()}).FormerReading(false)
+	require.NoError(t, err)
+	marks, err := wire.Marshal([][]byte{binary.AppendUvarint(append(binary.AppendUvarint(nil, job), 0), reading)})
+	require.NoError(t, err)
+	for suffix, key := range c.historyKeys(tx, "t") {
+		if suffix[0] == 'd' {
+			require.NoError(t, tx.Put(key, marks))
+		}
+	}
+	require.NoError(t, tx.Commit(t.Context()))
 }

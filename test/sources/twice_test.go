@@ -2,6 +2,7 @@ package sources_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -29,6 +31,8 @@ func TestOnlyAnUnchangedPrimaryKeyIsTrustedWithALoadedFile(t *testing.T) {
 		"a default":                       {"(id CHAR(36) DEFAULT (UUID()) PRIMARY KEY, k INT)", "SET id = DEFAULT", "1", nil},
 		"a finer time":                    {"(k DATETIME PRIMARY KEY)", "", "2027-01-05 10:00:00.25", []string{"ALTER TABLE t MODIFY k DATETIME(3) NOT NULL"}},
 		"a wider float":                   {"(k FLOAT PRIMARY KEY)", "", "59.91", []string{"ALTER TABLE t MODIFY k DOUBLE NOT NULL"}},
+		"cut text":                        {"(k VARCHAR(3) PRIMARY KEY)", "", `"OS   "`, []string{"ALTER TABLE t MODIFY k VARCHAR(9) NOT NULL"}},
+		"a column behind the key":         {"(id INT PRIMARY KEY, k INT, n INT DEFAULT 1)", "SET id = k + n", "1", []string{"ALTER TABLE t ALTER n SET DEFAULT 2"}},
 		"padded text":                     {"(k CHAR(8) PRIMARY KEY)", "", `"OSL  "`, []string{"ALTER TABLE t MODIFY k VARCHAR(9) NOT NULL"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -105,6 +109,18 @@ func TestAClientsFileIsKnownByItsPathAndItsBytes(t *testing.T) {
 		c.run(load("a.txt", "1\n", "label = 'n'"), load("a.txt", "1\n", "label = 'n'"))
 		c.refused(load("a.txt", "2\n", "label = 'n'"), "another source")
 	})
+	t.Run("refused bytes", func(t *testing.T) {
+		c.t = t
+		c.db.SetMaxOpenConns(1)
+		send := func(content string) string {
+			return "SEND LOCAL INFILE '" + clientFile(t, strings.NewReader(content)) + "' AS 'c.csv' FOR TABLE t"
+		}
+		statement := importOf("local://c.csv", "label = 'm'")
+		c.run(send("id\n8\n"), statement, send("id\n9\n"))
+		for range 2 {
+			c.refused(statement, "another source")
+		}
+	})
 	t.Run("path", func(t *testing.T) {
 		c.t = t
 		c.run(load("note=5/b.txt", "3\n", "skip_loaded"))
@@ -146,6 +162,51 @@ func TestSkipLoadedDoesNotTrustALoadThatReliedOnAnUndoneOne(t *testing.T) {
 			require.Equal(t, "1", c.load(unrelated, "skip_loaded")["skipped_files"])
 		})
 	}
+}
+
+func TestALabelDoesNotVouchForWhatWasLeftOutAndUndone(t *testing.T) {
+	for _, option := range []string{"skip_loaded", "on_duplicate = 'skip'"} {
+		c := connect(t, shared.Get(t), notes)
+		url := c.write("a.csv", numbered(0, 2))
+		first, nightly := c.load(url, "")["job_id"], importOf(url, option+", label = 'n'")
+		c.run(nightly)
+		c.run("UNDO IMPORT JOB "+c.load(c.write("b.csv", numbered(2, 3)), "")["job_id"], nightly, "UNDO IMPORT JOB "+first)
+		c.refused(nightly, "undone", "another label")
+	}
+}
+
+func TestAFileDoesNotReplaceTheRowsThatHaveTakenItsKeys(t *testing.T) {
+	c := connect(t, shared.Get(t), notes)
+	url := c.write("a.csv", numbered(2, 4))
+	c.run(importOf(url, ""), "INSERT INTO t (id) VALUES (0), (1)", "UPDATE t SET id = id + 2 ORDER BY id DESC")
+	c.refused(importOf(url, "on_duplicate = 'replace'"), "already loaded", "reload")
+}
+
+func TestAFileDoesNotReplaceRenumberedRowsUnderAGeneratedKey(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, note TEXT)")
+	url := c.write("a.csv", numbered(3, 5))
+	c.run(importOf(url, ""), "INSERT INTO t (id) VALUES (1), (2)", "UPDATE t SET id = id + 2 ORDER BY id DESC")
+	knownbug.Open(t, "file-replaces-renumbered-rows-under-a-generated-key", func() error {
+		if _, refusal := c.query(importOf(url, "on_duplicate = 'replace'")); refusal == nil {
+			return errors.New("its rows are there twice, in place of two others")
+		}
+		return nil
+	})
+}
+
+func TestAWhereIsAnotherOnceItsColumnsHaveChanged(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, mine INT DEFAULT 1)")
+	statement := importOf(c.write("a.csv", "id\n1\n2\n"), "") + " WHERE id = mine WITH skip_loaded"
+	c.run(statement, "ALTER TABLE t ADD note TEXT", statement, "ALTER TABLE t ALTER mine SET DEFAULT 2")
+	c.refused(statement, "another WHERE")
+}
+
+func TestARestoredCopyKnowsItsSourceUnderALaterName(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE first (id INT)", "CREATE TABLE fresh LIKE first", "IMPORT INTO fresh FROM TABLE first")
+	place := "'" + c.url("backups") + "'"
+	c.run("RENAME TABLE first TO t", "INSERT INTO t VALUES (1)", "BACKUP TABLE fresh TO "+place, "DROP TABLE fresh",
+		"RESTORE TABLE "+c.name+".fresh FROM "+place)
+	c.refused(swapInFresh, "cannot tell")
 }
 
 func TestSkipLoadedDoesNotTrustAFilteredCopy(t *testing.T) {

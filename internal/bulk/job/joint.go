@@ -16,6 +16,16 @@ import (
 
 // ImportAll is Import for a statement with any number of ALSO INTO. All its parts have the same label and dry_run.
 func (s *Service) ImportAll(ctx context.Context, parts []Import) ([]catalog.Job, error) {
+	jobs, err := s.submitAll(ctx, parts)
+	for i := 0; i < len(jobs) && err == nil; i++ {
+		if jobs[i].Attached {
+			err = s.historyOf(parts[i].Table.ID).CheckAttach(ctx, jobs[i])
+		}
+	}
+	return jobs, err
+}
+
+func (s *Service) submitAll(ctx context.Context, parts []Import) ([]catalog.Job, error) {
 	if len(parts) == 1 {
 		job, err := s.Import(ctx, parts[0])
 		return []catalog.Job{job}, err

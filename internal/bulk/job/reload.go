@@ -17,14 +17,42 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 )
 
 // Package loaded decides whether an input is already in a table. This file only asks it at the right moments.
 
+func (s *Service) historyOf(table schema.TableID) loaded.History {
+	return loaded.History{Catalog: s.Catalog, Txns: s.txns, Table: table}
+}
+
+// attachToFormer is for sent files under a label of 0.6, which does not stand for their bytes. The history has those.
+func (s *Service) attachToFormer(ctx context.Context, job catalog.Job, statement Import) (catalog.Job, bool) {
+	job.Fingerprint = fence.WithoutBytes(job.Fingerprint)
+	earlier, attached, err := s.Catalog.Attach(ctx, onTable(job, statement.Table))
+	if err != nil || !attached || earlier.Fingerprint != job.Fingerprint {
+		return earlier, false
+	}
+	known, err := s.historyOf(statement.Table.ID).Loaded(ctx, loaded.Input{Files: statement.Sent})
+	return earlier, err == nil && len(known) == len(statement.Sent)
+}
+
 func (c *coordinator) historyOf(table schema.TableID) loaded.History {
 	return loaded.History{Catalog: c.Catalog, Txns: c.txns, Table: table, Progress: c.progress.beat, Stuck: c.doubtReach}
+}
+
+// historyFor also returns the recipe's Filter, which is that of 0.6 for as long as its nodes may read it.
+func (c *coordinator) historyFor(recipe *plan.Recipe) (history loaded.History, filter uint64, _ error) {
+	history = c.historyOf(recipe.Table.ID)
+	former, err := recipe.FormerFilter()
+	if filter = former; err == nil && compat.Active() >= 6 {
+		filter, err = recipe.Filter()
+	}
+	history.Equals = map[uint64]uint64{former: filter}
+	return history, filter, err
 }
 
 // withoutLoaded applies skip_loaded to a listing, so that the plan is sized for what is left.
@@ -32,14 +60,14 @@ func (c *coordinator) withoutLoaded(ctx context.Context, recipe *plan.Recipe, ob
 	if !c.spec.Options.SkipLoaded {
 		return objects, nil
 	}
-	filter, err := recipe.Filter()
+	history, filter, err := c.historyFor(recipe)
 	if err != nil {
 		return nil, err
 	}
-	skipped, err := c.historyOf(recipe.Table.ID).Loaded(ctx, loaded.Input{Files: objects, Filter: filter})
+	skipped, err := history.Loaded(ctx, loaded.Input{Files: objects, Filter: filter})
 	if err == nil && len(skipped) > 0 && !c.spec.Options.DryRun {
 		known := slices.DeleteFunc(slices.Clone(objects), func(o source.Object) bool { return !skipped[o.URL] || !o.NeedsSum() })
-		err = c.historyOf(recipe.Table.ID).Renew(ctx, known, func(files []source.Object) (loaded.Input, error) {
+		err = history.Renew(ctx, known, func(files []source.Object) (loaded.Input, error) {
 			summed, err := c.withSums(ctx, files)
 			if err != nil {
 				return loaded.Input{}, err
@@ -60,19 +88,25 @@ type reloadGuard struct {
 	background goroutines.Group
 	found      loaded.Found
 	overlap    loaded.Overlap
+	// stageReading is as in loaded.Outcome.
+	stageReading uint64
 	// refused is set once the history has refused the input.
 	refused bool
 }
 
 // guardReload keeps an input from being loaded twice. Call it with the table held, and finish before the publish.
 func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadGuard, err error) {
-	g = &reloadGuard{coordinator: c, plan: p, history: c.historyOf(p.Table.ID)}
+	history, filter, err := c.historyFor(&p.Recipe)
+	if err != nil {
+		return nil, err
+	}
+	g = &reloadGuard{coordinator: c, plan: p, history: history}
 	c.guard = g
+	if err := g.settleInput(ctx, filter); err != nil {
+		return nil, err
+	}
 	if label := p.Options.Label; label != "" && !p.Options.DryRun {
 		g.background.Go(func() error { return g.history.CheckLabel(ctx, label) })
-	}
-	if err := g.settleInput(ctx); err != nil {
-		return nil, err
 	}
 	if err := g.findOverlap(ctx); err != nil {
 		return nil, err
@@ -82,7 +116,7 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadG
 		if err := g.find(ctx, g.history, nil); err != nil {
 			return nil, err
 		}
-		if err := g.judge(ctx, true); err != nil {
+		if err := g.judge(ctx, true, false); err != nil {
 			return nil, err
 		}
 	} else if !c.job.Shared {
@@ -109,7 +143,8 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadG
 		return g.findBesideSharers(ctx, saved)
 	})
 	if len(g.input.Files) > 0 { // a copy must first see which keys it generates
-		g.background.Go(func() error { return g.history.Seal(ctx, job, loaded.Outcome{Declares: p.Options.MarkLoaded}) })
+		outcome := loaded.Outcome{Declares: p.Options.MarkLoaded, StageReading: g.stageReading}
+		g.background.Go(func() error { return g.history.Seal(ctx, job, outcome) })
 	}
 	return g, nil
 }
@@ -131,11 +166,26 @@ func (g *reloadGuard) findOverlap(ctx context.Context) (err error) {
 		}
 		return nil
 	}
-	g.overlap, err = g.history.FindOverlap(ctx, g.input, from.At, p.CopiesKeys(from))
+	copiesKeys, err := g.copiesKeys(ctx)
+	if err != nil {
+		return err
+	}
+	g.overlap, err = g.history.FindOverlap(ctx, g.input, from.At, copiesKeys)
 	if compat.Active() >= 6 {
 		p.Overlap = g.overlap
 	}
 	return err
+}
+
+// copiesKeys reports whether a copy's keys follow from the files of its source. No note tells of a changed value in a
+// table with no key, so there that holds only while loads of files are all that it has had.
+func (g *reloadGuard) copiesKeys(ctx context.Context) (bool, error) {
+	from := g.plan.Source()
+	if _, keyless := from.Table.RowIDColumn(); !keyless || !g.plan.CopiesKeys(from) {
+		return g.plan.CopiesKeys(from), nil
+	}
+	written, err := g.historyOf(from.Table.ID).WasWritten(ctx)
+	return !written && len(from.Table.Lineage.Sources)+len(from.Table.Lineage.FormerIDs) == 0, err
 }
 
 func (g *reloadGuard) find(ctx context.Context, history loaded.History, sharers []uint64) (err error) {
@@ -237,12 +287,8 @@ func (c *coordinator) inputOf(ctx context.Context, recipe *plan.Recipe, files []
 }
 
 // settleInput applies skip_loaded and mark_loaded to the plan, and notes what the job will record.
-func (g *reloadGuard) settleInput(ctx context.Context) (err error) {
+func (g *reloadGuard) settleInput(ctx context.Context, filter uint64) (err error) {
 	p := g.plan
-	filter, err := p.Filter()
-	if err != nil {
-		return err
-	}
 	if p.Options.SkipLoaded {
 		if err := g.skipLoaded(ctx, filter); err != nil {
 			return err
@@ -267,10 +313,27 @@ func (g *reloadGuard) settleInput(ctx context.Context) (err error) {
 		g.progress.measure(p)
 		return nil
 	}
-	if !p.GivesKeys(false) { // its Reading would prove nothing
-		return nil
+	return g.settleReading()
+}
+
+// settleReading lets the loads of 0.6 prove as much as they can. After a reload the table has the present keys anyway.
+func (g *reloadGuard) settleReading() error {
+	p := g.plan
+	typed := p.Source() != nil || slices.ContainsFunc(g.input.Files, p.Options.Dialect.IsTyped)
+	former, err := p.FormerReading(typed)
+	switch _, keyless := p.Table.RowIDColumn(); {
+	case err != nil:
+	case compat.Active() < 6:
+		if p.Repeats(false) == plan.RepeatsCollide {
+			g.input.Reading = former
+		}
+	case keyless:
+		g.stageReading, err = p.Reading(typed)
+	default:
+		if g.input.Reading, err = p.Reading(typed); p.FormerReadingHolds() || p.Options.Reload {
+			g.history.Equals[former] = g.input.Reading
+		}
 	}
-	g.input.Reading, err = p.Reading(p.Source() != nil || slices.ContainsFunc(g.input.Files, p.Options.Dialect.IsTyped))
 	return err
 }
 
@@ -294,10 +357,10 @@ func (g *reloadGuard) leastSizeWithRows(ctx context.Context) int64 {
 	return least
 }
 
-func (g *reloadGuard) judge(ctx context.Context, generatedIDs bool) error {
+func (g *reloadGuard) judge(ctx context.Context, generatedIDs, onlyReplaces bool) error {
 	err := g.history.Judge(ctx, g.found, loaded.Attempt{
 		GivesKeys: g.plan.GivesKeys(generatedIDs), KeysNotice: g.plan.Repeats(generatedIDs) == plan.RepeatsCollide,
-		SkipsLoaded: g.plan.Options.SkipLoaded, ResolvesDuplicates: g.plan.NeedsDraft(), HasRows: g.addsRows,
+		SkipsLoaded: g.plan.Options.SkipLoaded, ResolvesDuplicates: g.plan.NeedsDraft(), HasRows: g.addsRows, OnlyReplaces: onlyReplaces,
 	})
 	g.refused = fault.Is(err, fault.BadInput)
 	return err
@@ -309,16 +372,19 @@ func (g *reloadGuard) finish(ctx context.Context, l *load) error {
 		return err
 	}
 	p, generatedIDs := g.plan, l.totals.NeedIDs > 0
-	addsRows := int64(l.totals.Rows.Count) > l.totals.Corrected.Replaced
-	if addsRows || p.Options.SkipLoaded {
-		if err := g.judge(ctx, generatedIDs); err != nil {
+	if rows := int64(l.totals.Rows.Count); rows > 0 || p.Options.SkipLoaded {
+		if err := g.judge(ctx, generatedIDs, rows <= l.totals.Corrected.Replaced && !p.Options.SkipLoaded); err != nil {
 			return err
 		}
 	}
 	if !g.records() || p.Source() == nil {
 		return nil
 	}
-	return g.history.Seal(ctx, g.job, loaded.Outcome{ChangedKeys: generatedIDs || !p.CopiesKeys(p.Source())})
+	copiesKeys, err := g.copiesKeys(ctx)
+	if err != nil {
+		return err
+	}
+	return g.history.Seal(ctx, g.job, loaded.Outcome{ChangedKeys: generatedIDs || !copiesKeys})
 }
 
 // records reports whether the job leaves a record in its table's history.
@@ -338,10 +404,10 @@ func (g *reloadGuard) keysOf(l *load, keys verify.KeyRange) (span schema.KeySpan
 }
 
 // addsRows reports whether the job may add a row of the file.
-func (g *reloadGuard) addsRows(ctx context.Context, file source.Object) (bool, error) {
+func (g *reloadGuard) addsRows(ctx context.Context, file source.Object, moved bool) (bool, error) {
 	p := g.plan
 	// The draft's keys are guarded, so those that the table has at the job's version stay until the publish.
-	return g.findRow(ctx, file, p.Drafted != nil && !p.Options.SkipLoaded && p.GivesKeys(p.Drafted.NeedIDs > 0))
+	return g.findRow(ctx, file, !moved && p.Drafted != nil && !p.Options.SkipLoaded && p.GivesKeys(p.Drafted.NeedIDs > 0))
 }
 
 // findRow reads a file as far as its first batch. One with a bad row has rows too.

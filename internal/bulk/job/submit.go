@@ -67,7 +67,13 @@ func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, er
 	}
 	mistake := statement.check(spec)
 	if mistake == nil {
-		return s.submit(ctx, job, statement.Table, spec)
+		submitted, err := s.submit(ctx, job, statement.Table, spec)
+		if fault.Is(err, fault.BadInput) && job.Label != "" && statement.Sent != nil {
+			if earlier, attached := s.attachToFormer(ctx, job, statement); attached {
+				return earlier, nil
+			}
+		}
+		return submitted, err
 	} else if job.Label == "" {
 		return catalog.Job{}, mistake
 	}

@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
+	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/mvcc"
 )
 
@@ -20,6 +21,8 @@ type Found struct {
 	alike [][]mark
 	// touched is as findTouched returns it.
 	touched map[string]uint64
+	// bringsFiles is set for a copy whose source has loaded some.
+	bringsFiles bool
 	// ofLake has those of the input's Lake.
 	ofLake []mark
 	// Rivals are the sharers that have marked a part of the input too.
@@ -111,6 +114,23 @@ func (h History) CheckLabel(ctx context.Context, label string) error {
 	}
 	return fault.New(fault.BadInput, "job %d has already loaded label '%s', into a table that job %d copied into this one",
 		marks[0][0].Origin, label, marks[0][0].Job)
+}
+
+// CheckAttach refuses the label of a job that has left out files or rows for the sake of a load that may be undone.
+func (h History) CheckAttach(ctx context.Context, job catalog.Job) error {
+	if job.State != catalog.Succeeded || job.Progress.SkippedFiles+job.Progress.DuplicateRows == 0 {
+		return nil
+	}
+	return h.view(ctx, func(r *reader) error {
+		err := r.readUndos(ctx)
+		for _, other := range r.undos {
+			if load := r.records[other.Job]; r.isUndone(other.Job) && (other.Job < job.ID || load.Version < job.Version) && job.ID < load.UndoneBy {
+				return fault.New(fault.BadInput, "job %d loaded label '%s', but what it left out may have been undone with job %d: "+
+					"load its files under another label", job.ID, job.Label, other.Job)
+			}
+		}
+		return err
+	})
 }
 
 // lookUp returns, for each of so many things, the marks that count under any of its digests.

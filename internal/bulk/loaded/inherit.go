@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"bulkhead/internal/base/wire"
@@ -26,6 +27,18 @@ type Entry struct {
 
 	// moved is set if rows of the table may have got other primary keys since the load.
 	moved bool
+	// version is that of the load in this table.
+	version mvcc.Timestamp
+	// stageReading is as in its record.
+	stageReading uint64
+}
+
+// readingFor returns the Reading that decides which keys a copy gives to the entry's rows, if it copies them.
+func (e Entry) readingFor(copied Input) uint64 {
+	if e.moved || copied.Reading == 0 {
+		return e.Reading
+	}
+	return cmp.Or(e.Reading, e.stageReading)
 }
 
 // Summary is what a history knows beside its entries.
@@ -41,6 +54,10 @@ const copiedInPart = 1
 // Inherit gives the table, as a copy's own, the history and the labels of that copy's source. It reads them at the
 // timestamp of the rows, whatever has become of the source since. It may be repeated.
 func (h History) Inherit(ctx context.Context, job uint64, in Input, at mvcc.Timestamp) error {
+	doubted, err := h.undoneBeforeChange(ctx, in.From.ID)
+	if err != nil {
+		return err
+	}
 	return h.PersistMoving(ctx, func(quiet History, step func()) error {
 		return quiet.Adopt(ctx, job, func(add func(Entry) error) (Summary, error) {
 			return quiet.of(in.From.ID).Export(ctx, at, func(e Entry) error {
@@ -48,15 +65,50 @@ func (h History) Inherit(ctx context.Context, job uint64, in Input, at mvcc.Time
 				if in.Filter != 0 {
 					e.Filter = copiedInPart
 				}
+				e.Reading, e.Lost = e.readingFor(in), e.Lost || e.version < doubted
 				return add(e)
 			})
 		})
 	})
 }
 
+// undoneBeforeChange returns the version of the table's last undone load since which a source has changed, or 0.
+// That load may have been a copy of files whose rows the source has deleted since, as a staging table does.
+func (h History) undoneBeforeChange(ctx context.Context, source schema.TableID) (version mvcc.Timestamp, _ error) {
+	err := h.view(ctx, func(r *reader) error {
+		err := r.readUndos(ctx)
+		for _, m := range slices.Backward(r.undos) {
+			if at := r.records[m.Job].Version; err == nil && at > version && r.isUndone(m.Job) {
+				var changed bool
+				if changed, err = h.Txns.ChangedSince(ctx, source, mvcc.Snapshot{At: at, LastLoad: at}); changed && err == nil {
+					version = at
+				}
+			}
+		}
+		return err
+	})
+	return version, err
+}
+
+// WasWritten reports whether a transaction has ever changed the table's rows.
+func (h History) WasWritten(ctx context.Context) (written bool, _ error) {
+	defer h.watch(ctx)()
+	err := persist(ctx, func() (err error) {
+		written, err = h.Txns.ChangedSince(ctx, h.Table, mvcc.Snapshot{LastLoad: math.MaxUint64})
+		return err
+	})
+	return written, err
+}
+
 // Overlap has a table's loads of the files that a copy's source has loaded too. It is never empty, so that a plan can tell
 // it from none.
 type Overlap []byte
+
+// overlap is an Overlap decoded.
+type overlap struct {
+	Marks       []mark
+	BringsFiles bool
+}
 
 // FindOverlap reads the source's history at a timestamp. CopiesKeys says that the copy gives rows the primary keys that
 // they have in its source.
@@ -65,19 +117,19 @@ func (h History) FindOverlap(ctx context.Context, in Input, at mvcc.Timestamp, c
 	if err != nil {
 		return nil, err
 	}
-	var met []mark
+	var met overlap
 	seen := map[mark]bool{}
 	meet := func(e Entry, m mark) {
 		// An earlier copy of this very source speaks for the rows that it brought, while the source has them as it did.
 		if m.Origin == e.Job && !e.moved && slices.ContainsFunc(earlier.marks[0], func(own mark) bool { return own.standsFor(m.Job) }) {
 			return
 		}
-		sameKeys := copiesKeys && e.Reading != 0 && e.Reading == m.Reading
+		sameKeys := copiesKeys && m.Reading != 0 && e.readingFor(in) == m.Reading
 		if m.Reading = 0; sameKeys {
 			m.Reading = in.Reading
 		}
 		if !seen[m] {
-			seen[m], met = true, append(met, m)
+			seen[m], met.Marks = true, append(met.Marks, m)
 		}
 	}
 	err = h.PersistMoving(ctx, func(quiet History, step func()) error {
@@ -94,7 +146,9 @@ func (h History) FindOverlap(ctx context.Context, in Input, at mvcc.Timestamp, c
 		}
 		_, err := quiet.of(in.From.ID).Export(ctx, at, func(e Entry) error {
 			step()
-			if e.OfRows || !bytes.HasSuffix(e.Digest[:], namelessEnding) { // files without rows are often alike
+			isFile := !bytes.HasSuffix(e.Digest[:], namelessEnding)
+			met.BringsFiles = met.BringsFiles || isFile
+			if e.OfRows || isFile { // files without rows are often alike
 				batch = append(batch, e)
 			}
 			if len(batch) < digestsAtOnce {
@@ -115,9 +169,9 @@ func (h History) FindOverlap(ctx context.Context, in Input, at mvcc.Timestamp, c
 
 // Add completes what Find gave for a copy.
 func (f *Found) Add(o Overlap) error {
-	var met []mark
+	var met overlap
 	err := wire.Unmarshal(o, &met)
-	f.marks[0] = append(f.marks[0], met...)
+	f.marks[0], f.bringsFiles = append(f.marks[0], met.Marks...), met.BringsFiles
 	return err
 }
 
@@ -217,11 +271,14 @@ func (r *reader) entriesOf(ctx context.Context, visit func(Entry) error) func(di
 			if moved[m.Job] {
 				m.Reading = 0
 			}
-			err := visit(Entry{
+			e := Entry{
 				Digest: Digest(digest), Job: cmp.Or(m.Origin, m.Job), Reading: r.readingOf(m), Filter: m.Filter,
-				Lost: r.isLost(m), OfRows: m.OfRows && !noRows, moved: moved[m.Job],
-			})
-			if err != nil {
+				Lost: r.isLost(m), OfRows: m.OfRows && !noRows, moved: moved[m.Job], version: r.records[m.Job].Version,
+			}
+			if m.Origin == 0 {
+				e.stageReading = r.records[m.Job].StageReading
+			}
+			if err := visit(e); err != nil {
 				return err
 			}
 		}

@@ -144,6 +144,9 @@ func (in Input) digests() []Digest {
 // ofRows returns the digests whose marks are OfRows.
 func (in Input) ofRows() map[Digest]bool {
 	digests := map[Digest]bool{}
+	if in.From != nil { // copies under a WHERE take another part of it each night
+		digests[byTable(in.From)] = in.RowsFrom != 0 && in.Filter == 0
+	}
 	for _, o := range in.Files {
 		if in.RowsFrom == 0 || o.Size < in.RowsFrom {
 			continue

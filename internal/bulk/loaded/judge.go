@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -21,12 +23,17 @@ type Attempt struct {
 	// SkipsLoaded is the option skip_loaded, and ResolvesDuplicates the option on_duplicate.
 	SkipsLoaded, ResolvesDuplicates bool
 	// HasRows reads a file until it finds a row that the job could add. Files without rows are often alike, and do no harm.
-	HasRows func(context.Context, source.Object) (bool, error)
+	// Unless rows have moved, it may pass over those whose keys the table has.
+	HasRows func(_ context.Context, _ source.Object, moved bool) (bool, error)
+	// OnlyReplaces is set if every row takes the place of one with its primary key.
+	OnlyReplaces bool
 }
 
 // keysRefuse reports whether the keys alone can be trusted with a file of which the history knows nothing.
 // Under skip_loaded with on_duplicate they refuse nothing, and an old file would undo the writes since.
-func (a Attempt) keysRefuse() bool { return a.KeysNotice && (!a.SkipsLoaded || !a.ResolvesDuplicates) }
+func (a Attempt) keysRefuse() bool {
+	return a.OnlyReplaces || a.KeysNotice && (!a.SkipsLoaded || !a.ResolvesDuplicates)
+}
 
 // Judge refuses an input that could add rows which the table has from an earlier load. An input that was
 // loaded before passes only on proof, for each of those loads, that no row can be stored twice:
@@ -68,11 +75,26 @@ type judge struct {
 
 func (j *judge) judgeCopy(ctx context.Context) error {
 	job, err := j.firstAtRisk(ctx, j.Found.marks[0])
-	if err != nil || job == 0 {
+	if err != nil {
 		return err
+	} else if job == 0 {
+		return j.judgeCopiedFiles(ctx)
 	}
 	return fault.New(fault.BadInput, "job %d already copied table %s, or loaded one of its files, into %s, and %s: "+
 		"add the option reload if its rows were deleted or are wanted twice", job, j.From.Name, j.table.Name, j.risk())
+}
+
+// judgeCopiedFiles is for a table that does not know its own.
+func (j *judge) judgeCopiedFiles(ctx context.Context) error {
+	gap, err := j.gap(ctx)
+	if err != nil || !j.bringsFiles {
+		return err
+	}
+	files := source.Object{URL: "a file of table " + j.From.Name, Modified: math.MaxInt64}
+	if unknown, err := j.isUnknown(ctx, files, gap); err != nil || !unknown {
+		return err
+	}
+	return j.predatesHistory(files, gap)
 }
 
 // judgeLake is for the rows that a lake has moved to new files.
@@ -168,8 +190,11 @@ func (j *judge) lookalikeAtRisk(ctx context.Context, i int) (job uint64, err err
 
 // collides reports whether each row that is left of a load has the primary key that the input would give it again.
 func (j *judge) collides(ctx context.Context, m mark) (bool, error) {
+	if j.OnlyReplaces && j.table.MayGenerateKey() { // there any INSERT … SELECT leaves the note, which must not stop a repair
+		return true, nil
+	}
 	moved, err := j.hasMoved(ctx, m)
-	return !moved && j.GivesKeys && j.readingOf(m) != 0 && j.readingOf(m) == j.Reading, err
+	return !moved && (j.OnlyReplaces || j.GivesKeys && j.readingOf(m) != 0 && j.readingOf(m) == j.Reading), err
 }
 
 func (j *judge) hasMoved(ctx context.Context, m mark) (moved bool, err error) {
@@ -230,7 +255,7 @@ func (j *judge) fileHasRows(ctx context.Context, file source.Object) (bool, erro
 	if j.rowless[j.byBytes(file)] {
 		return false, nil
 	}
-	hasRows, err := j.HasRows(ctx, file)
+	hasRows, err := j.HasRows(ctx, file, slices.Contains(slices.Collect(maps.Values(j.moved)), true))
 	j.rowless[j.byBytes(file)] = !hasRows
 	return hasRows, err
 }

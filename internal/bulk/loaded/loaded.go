@@ -65,6 +65,8 @@ type History struct {
 	Progress func()
 	// Stuck, unless nil, is called whenever the shards have kept an operation waiting for a second.
 	Stuck func()
+	// Equals has Readings and Filters as 0.6 recorded them, each with the one that stands for the same now.
+	Equals map[uint64]uint64
 
 	// rivals is set during Find.
 	rivals *rivals
@@ -85,6 +87,8 @@ type record struct {
 	// Keys, if known, spans the primary keys of the job's rows. NoRows is set if its input had none.
 	Keys   *txn.Span `cbor:",omitempty"`
 	NoRows bool      `cbor:",omitempty"`
+	// StageReading is the Reading of a load into a table with no key. Only copies need it, so its marks are spared it.
+	StageReading uint64 `cbor:",omitempty"`
 	// Generated is as in schema.KeySpan.
 	Generated bool `cbor:",omitempty"`
 	// ChangedKeys is set for a copy that may have given rows other keys than its source had.

@@ -20,7 +20,7 @@ type mark struct {
 	Lost bool
 	// Folded is set if the mark stands for later jobs too. Their rows may be left when Job has been undone.
 	Folded bool
-	// OfRows is set under a digest that names no file, if it stands for the bytes of one with rows.
+	// OfRows is set under a digest that names no file, if it stands for the bytes of one with rows, or for a whole table.
 	OfRows bool
 }
 

@@ -1,6 +1,7 @@
 package loaded
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -20,8 +21,9 @@ var errTableIsGone = fault.New(fault.NotFound, "the table was dropped or truncat
 // reader is a table's history as one transaction sees it.
 type reader struct {
 	keyspace
-	tx    *txn.Txn
-	table *schema.Table
+	tx     *txn.Txn
+	table  *schema.Table
+	equals map[uint64]uint64
 	// blind is set if the transaction takes every key that it gets for vacant.
 	blind bool
 	// records has those that have been read, by job. A job that has none has the zero record.
@@ -30,7 +32,13 @@ type reader struct {
 	undos []mark
 }
 
-func (h History) reader(tx *txn.Txn) (*reader, error) { return newReader(tx, h.Table) }
+func (h History) reader(tx *txn.Txn) (*reader, error) {
+	r, err := newReader(tx, h.Table)
+	if err == nil {
+		r.equals = h.Equals
+	}
+	return r, err
+}
 
 func newReader(tx *txn.Txn, id schema.TableID) (*reader, error) {
 	table, found := tx.View().TableByID(id)
@@ -72,9 +80,20 @@ func (r *reader) marks(ctx context.Context, digests []Digest) ([][]mark, error) 
 		return nil, err
 	}
 	for i := 0; i < len(marks) && err == nil; i++ {
+		r.translate(marks[i])
 		err = r.doubtAfterUndo(ctx, marks[i])
 	}
 	return marks, err
+}
+
+// translate applies Equals. A Reading that came from another table may be from before a migration of that.
+func (r *reader) translate(marks []mark) {
+	for i, m := range marks {
+		marks[i].Filter = cmp.Or(r.equals[m.Filter], m.Filter)
+		if m.standsFor(m.Job) {
+			marks[i].Reading = cmp.Or(r.equals[m.Reading], m.Reading)
+		}
+	}
 }
 
 // doubtAfterUndo takes the marks of one digest. A job that is not known to have stored all of its input may have

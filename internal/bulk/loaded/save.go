@@ -236,6 +236,8 @@ type Outcome struct {
 	ChangedKeys bool
 	// Undoes is the job whose marks no longer count once this one is published, or 0.
 	Undoes uint64
+	// StageReading is as in the job's record.
+	StageReading uint64
 	// Declares is set by mark_loaded.
 	Declares bool
 }
@@ -303,7 +305,7 @@ func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 		}
 	}
 	own := r.records[job.ID] // Adopt may have begun it
-	own.Version, own.ChangedKeys = job.Version, outcome.ChangedKeys
+	own.Version, own.ChangedKeys, own.StageReading = job.Version, outcome.ChangedKeys, outcome.StageReading
 	// The source's rows may have come from this very table.
 	if outcome.ChangedKeys && r.table.LastLoad != 0 {
 		if err := r.addNote(ctx, Moved, r.table.LastLoad); err != nil {

@@ -51,11 +51,15 @@ var sawNothing = mvcc.Snapshot{At: 1}
 // InDoubt reports whether nobody knows what the copy has of the source.
 func (s Source) InDoubt() bool { return s.Snapshot == sawNothing }
 
-// Restored returns what is left of the lineage in a cluster whose ids and timestamps are others: the sources' names.
-func (l Lineage) Restored() (restored Lineage) {
+// Restored returns what is left of the lineage in a cluster whose ids and timestamps are others: the sources' names and, if it may, identities.
+func (l Lineage) Restored(identifies bool) (restored Lineage) {
 	for _, source := range l.Sources {
 		if !source.Replaced {
-			restored.Sources = append(restored.Sources, Source{Name: source.Name, Snapshot: sawNothing})
+			kept := Source{Name: source.Name, Snapshot: sawNothing}
+			if identifies {
+				kept.Identity = cmp.Or(source.Identity, int64(source.ID))
+			}
+			restored.Sources = append(restored.Sources, kept)
 		}
 	}
 	return restored
@@ -97,6 +101,8 @@ func (t *Table) FirstID() TableID {
 type Source struct {
 	// ID is 0 if the copy has been restored from a backup since.
 	ID TableID `json:"id"`
+	// Identity is its Lineage's, which finds it after a restore.
+	Identity int64 `json:"identity,omitempty" since:"6"`
 	// Name is the FullName that it had then, or the one that the copy has taken from it.
 	Name string `json:"name"`
 	// Snapshot is what the copy saw of it.
@@ -139,7 +145,7 @@ func (l Lineage) Leaving(name string, revision int64) Lineage {
 // AsSource returns the sources that a copy of t at a timestamp has: those that t has yet to replace, and then t.
 func (t *Table) AsSource(at mvcc.Timestamp) []Source {
 	sources := slices.DeleteFunc(slices.Clone(t.Lineage.Sources), func(s Source) bool { return s.Replaced })
-	return append(sources, Source{ID: t.ID, Name: FullName(t.Database, t.Name), Snapshot: t.Snapshot(at)})
+	return append(sources, Source{ID: t.ID, Identity: t.Lineage.Identity, Name: FullName(t.Database, t.Name), Snapshot: t.Snapshot(at)})
 }
 
 // HasCopyOf reports whether the table holds rows of one of the sources, and has not replaced that source.

@@ -46,8 +46,16 @@ func (a *Admin) runImport(call *statement.Call, requests []importRequest) (_ []c
 			}
 		}
 	}
-	defer a.release(sent...)
-	return a.submitImport(call, parts, func() bool { return false })
+	defer func() { a.release(sent...) }()
+	jobs, err := a.submitImport(call, parts, func() bool { return false })
+	// Without its files, a repeat of a refused statement would attach to the job that has the label.
+	if fault.Is(err, fault.BadInput) && parts[0].Options["label"] != "" && (len(jobs) == 0 || jobs[0].ID == 0) {
+		for _, file := range sent {
+			clientOf(call).sent[file.URL] = file
+		}
+		sent = nil
+	}
+	return jobs, err
 }
 
 // prepareImport checks the privileges, and reads the statement in its session.

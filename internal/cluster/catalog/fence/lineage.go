@@ -29,7 +29,7 @@ func LineageOf(tx *kv.Tx, id schema.TableID) schema.Lineage {
 // restoreLineage lets a restored table stay the one that others have copied, and a copy of its own sources.
 func restoreLineage(tx *kv.Tx, hold Hold, staged, backedUp *schema.Table) {
 	if job, _ := activeJob(tx, hold.Job); job.Kind == Restore {
-		staged.Lineage = backedUp.Lineage.Restored()
+		staged.Lineage = backedUp.Lineage.Restored(compat.Active() >= 6)
 		identify(staged, backedUp.Identity())
 	}
 }

@@ -123,7 +123,7 @@ func (v *View) swapsOf(table *schema.Table, name Name, dropped []*schema.Table) 
 			if other == table || !NameOf(other).overlaps(name) && other.Lineage.GaveUp(name.full()) < since {
 				continue
 			}
-			hadName = hadName || other.ID == source.ID || slices.Contains(other.Lineage.FormerIDs, source.ID)
+			hadName = hadName || other.ID == source.ID || other.Identity() == source.Identity || slices.Contains(other.Lineage.FormerIDs, source.ID)
 			swap.Displaced = swap.Displaced || !slices.ContainsFunc(sources, func(s schema.Source) bool { return s.ID == other.ID })
 		}
 		if hadName {

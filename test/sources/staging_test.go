@@ -1,0 +1,61 @@
+package sources_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"bulkhead/test/knownbug"
+)
+
+const fromStaging = "IMPORT INTO t FROM TABLE staging"
+
+func intoStaging(url string) string { return "IMPORT INTO staging FROM '" + url + "'" }
+
+func TestAStandingImportGoesThroughAStagingTableWithNoKey(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging (id INT, note TEXT)")
+	const publish = fromStaging + " WITH on_duplicate = 'replace'"
+	for night := range 4 {
+		c.write(fmt.Sprint(night, ".csv"), numbered(night, night+1))
+		c.run("TRUNCATE staging", intoStaging(c.url("*.csv")), publish)
+	}
+	c.requireCount(4)
+	c.run("TRUNCATE staging", intoStaging(c.url("*.csv")), "UPDATE staging SET id = id + 100")
+	c.refused(publish, "loaded one of its files")
+}
+
+func TestATableDoesNotComeTwiceThroughAStagingTable(t *testing.T) {
+	const stage = "IMPORT INTO staging FROM TABLE source"
+	c := connect(t, shared.Get(t), keyless, "CREATE TABLE staging LIKE t", "CREATE TABLE source LIKE t", "INSERT INTO source (id) VALUES (1), (2)")
+	c.run(stage+" WHERE id = 1", fromStaging, "TRUNCATE staging", stage+" WHERE id = 2", fromStaging, "TRUNCATE staging", stage)
+	c.refused(fromStaging, "reload")
+}
+
+func TestATableFromADumpTakesNoUnknownFileThroughAStagingTable(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE staging (id INT, note TEXT)")
+	c.db.SetMaxOpenConns(1)
+	url := c.write("a.csv", numbered(1, 2))
+	c.run("SET @OLD_TIME_ZONE = @@TIME_ZONE", "SET UNIQUE_CHECKS = 0", keyless, "INSERT INTO t (id) VALUES (1)", "SET UNIQUE_CHECKS = 1", intoStaging(url))
+	c.refused(fromStaging, "does not know which files", "mark_loaded")
+	c.run(importOf(url, "mark_loaded"), "TRUNCATE staging", intoStaging(c.write("b.csv", numbered(2, 3))), fromStaging)
+}
+
+func TestAnUndoneNightDoesNotPassForLoadedWithTheNextOne(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging LIKE t")
+	url := c.write("a.csv", numbered(1, 2))
+	c.run(intoStaging(url))
+	c.run("UNDO IMPORT JOB " + c.job(fromStaging)["job_id"])
+	again := c.job(fromStaging)["job_id"]
+	c.run(importOf(url, "skip_loaded"), "UNDO IMPORT JOB "+again, "DELETE FROM staging", intoStaging(c.write("b.csv", numbered(2, 3))), fromStaging)
+	c.refused(importOf(url, "skip_loaded"), "undone", "reload")
+}
+
+func TestASecondCopyOfARenumberedTableIsRefused(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging LIKE t", "INSERT INTO staging (id) VALUES (1)", fromStaging, "UPDATE staging SET id = 2")
+	knownbug.Open(t, "copy-loads-twice-after-its-source-is-renumbered", func() error {
+		if _, refusal := c.query(fromStaging); refusal == nil {
+			return errors.New("the row is stored under both of its keys")
+		}
+		return nil
+	})
+}
