@@ -2,6 +2,7 @@ package corrections
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -13,6 +14,8 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/knownbug"
 )
 
 // This file tests when a write is a job, and when a transaction.
@@ -148,4 +151,28 @@ func TestALargeWriteWaitsForTheJobThatHoldsItsRows(t *testing.T) {
 	require.NoError(t, <-deleted)
 	require.NoError(t, <-updated)
 	require.Equal(t, []string{"new,115000"}, f.lines("SELECT note, COUNT(*) FROM t GROUP BY note"))
+}
+
+func TestALongReplaceIsAJobUnlessItsOrderMatters(t *testing.T) {
+	lines := night(1, 0, 140_000, "old") // more than are sorted in memory
+	for last, want := range map[string]string{"0,1,c0,new": "140002 rows", "0,1,other,new": "error 1235"} {
+		f := newFixture(t, parcels)
+		require.Equal(t, want, f.told(f.loading("REPLACE", append(lines, last)...)+" WITH label = 'night'"))
+	}
+}
+
+func TestASmallLoadRepliesAsItsTransactionWould(t *testing.T) {
+	f := newFixture(t, "code INT PRIMARY KEY CHECK (code > 0), id INT AUTO_INCREMENT UNIQUE").session(1, "INSERT INTO t (code) VALUES (7)")
+	f.exec(f.loading("IGNORE", `7,\N`, `8,\N`))
+	require.Equal(t, []string{"8"}, f.lines("SELECT code FROM t WHERE id = LAST_INSERT_ID()"))
+	require.Equal(t, "error 3819", f.told(f.loading("", `-1,\N`)))
+	t.Run("as a job", func(t *testing.T) {
+		f.exec(f.loading("IGNORE", `7,\N`, `9,\N`) + " WITH label = 'night'")
+		knownbug.Open(t, "load-data-job-tells-the-id-of-a-skipped-row", func() error {
+			if len(f.lines("SELECT code FROM t WHERE id = LAST_INSERT_ID()")) == 0 {
+				return errors.New("no row has the id that the load told")
+			}
+			return nil
+		})
+	})
 }

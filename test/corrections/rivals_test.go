@@ -132,3 +132,27 @@ func TestAJobThatJoinsItsOwnTableKeepsNoRowsInMemory(t *testing.T) {
 	require.EqualValues(t, 7999, f.exec("UPDATE t JOIN t later ON later.id = t.id + 1 SET t.long_note = RPAD(later.code, 10000, 'x')"))
 	require.Equal(t, []string{"7999"}, f.lines("SELECT COUNT(*) FROM t WHERE long_note LIKE CONCAT('c', id + 1, 'x%')"))
 }
+
+func TestACopyDoesNotKeepLosingToRowsThatItNeverRead(t *testing.T) {
+	t.Parallel()
+	f := fixtureOn(t, asJobs(t), "id INT PRIMARY KEY, night INT")
+	f.exec("CREATE TABLE archive LIKE t")
+	f.exec("INSERT INTO t VALUES (1, 1), (2, 50)")
+	held := f.Hook("before-closing")
+	done := f.begin("INSERT INTO archive SELECT * FROM t WHERE night < 10")
+	for range 2 {
+		held.Reached()
+		require.NoError(t, f.through(2).commit("SELECT id FROM archive WHERE id = -1 FOR UPDATE", "UPDATE t SET night = night + 1 WHERE id = 2"))
+		if len(f.jobs("insert")) == 1 {
+			between := f.Hook("before-claim")
+			held.Release()
+			between.Reached()
+			held = f.Hook("before-closing")
+			between.Release()
+		}
+	}
+	held.Release()
+	require.NoError(t, <-done)
+	require.Equal(t, []string{"failed", "succeeded"}, f.jobs("insert"))
+	require.Equal(t, []string{"1,1"}, f.lines("SELECT * FROM archive"))
+}

@@ -29,6 +29,9 @@ import (
 // erBadRow is the warning for a row that IGNORE has left out.
 const erBadRow = 1265
 
+// ErrOnlyIfTooLarge turns away a job that would do, but whose reply would be less exact than a transaction's.
+var ErrOnlyIfTooLarge = fault.NotSupported("a job that skips rows with generated ids")
+
 // Load is one run of a LoadData. It keeps the file between its tries, since a client sends that once.
 type Load struct {
 	*LoadData
@@ -118,6 +121,10 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 	if onlyTried && l.admin.isBusy(fence.NameOf(prepared.Table), l.passes) {
 		return none, fault.New(fault.LockWait, "table %s is busy", prepared.Table.Name)
 	}
+	fits := onlyTried && !l.IsLarge()
+	if fits && l.mayTellSkippedID(prepared.Table) {
+		return none, ErrOnlyIfTooLarge
+	}
 	if err := headroom.ForFiles().Check(l.admin.Uploads.Dir); err != nil {
 		return none, err
 	}
@@ -132,8 +139,9 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 		return none, err
 	}
 	ended := submitted[0]
-	// A job settles only the primary key.
-	if onlyTried && ended.State == catalog.Failed && fault.Is(err, fault.Duplicate) && (l.ignores || l.replaces) {
+	// A job settles only the primary key, and has no code for a broken CHECK.
+	unsettled := onlyTried && fault.Is(err, fault.Duplicate) && (l.ignores || l.replaces)
+	if ended.State == catalog.Failed && (unsettled || fits && fault.Is(err, fault.BadInput) && len(prepared.Table.Checks) > 0) {
 		err = fault.New(fault.Unsupported, "%v", err)
 	}
 	return ended, err

@@ -4,14 +4,11 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
 
@@ -24,7 +21,9 @@ var (
 func (l *Load) checkOrderless(call *statement.Call, t *schema.Table, file source.Object) error {
 	position, numbered := t.AutoIncrementColumn()
 	replaced := l.replacementsIn(t)
-	if !numbered && replaced == nil {
+	if replaced != nil {
+		defer replaced.close()
+	} else if !numbered {
 		return nil
 	}
 	recipe, err := l.recipe(call.Context, t)
@@ -46,52 +45,14 @@ func (l *Load) checkOrderless(call *statement.Call, t *schema.Table, file source
 	err = sink.read(call, l.admin.Bulk.Sources, file)
 	if _, inFile := errors.AsType[*format.Error](err); inFile { // the job fails for it too, and lists the bad rows
 		return nil
+	} else if err != nil || replaced == nil {
+		return err
 	}
-	return err
+	return replaced.check(call)
 }
 
-// replacements finds a line that a later one replaces, and that has other unique values. A job leaves that line out,
-// though it would first have replaced the rows with those values.
-type replacements struct {
-	codec *codec.Table
-	// deciding are the columns that the other unique keys depend on.
-	deciding []int
-	// last has the hash of those, by the hash of the primary key.
-	last map[uint64]uint64
-}
-
-// replacementsIn returns nil if the load can have no such line.
-func (l *Load) replacementsIn(t *schema.Table) *replacements {
-	var deciding []int
-	for _, index := range t.Indexes[1:] {
-		if index.Unique {
-			deciding = append(deciding, index.Columns...)
-		}
-	}
-	if _, keyless := t.RowIDColumn(); !l.replaces || keyless || deciding == nil {
-		return nil
-	}
-	if slices.ContainsFunc(deciding, func(position int) bool { return t.Columns[position].Generated != nil }) {
-		deciding = t.Writable()
-	}
-	return &replacements{codec: codec.New(t), deciding: deciding, last: map[uint64]uint64{}}
-}
-
-func (r *replacements) add(call *statement.Call, row []codec.Value) error {
-	const keysAtOnce, keyBytes = 1 << 12, 40
-	var values uint64
-	for _, position := range r.deciding {
-		if v := row[position]; v.Null {
-			values = xxh3.HashStringSeed("NULL", ^values)
-		} else {
-			values = xxh3.HashSeed(codec.Encode(r.codec.Schema.Columns[position].Type, v), values)
-		}
-	}
-	key := xxh3.Hash(r.codec.AppendRowKey(nil, row))
-	if earlier, met := r.last[key]; met && earlier != values {
-		return errReplacedTwice
-	} else if r.last[key] = values; met || len(r.last)%keysAtOnce != 0 {
-		return nil
-	}
-	return session.Reserve(call.Context, keysAtOnce*keyBytes)
+// mayTellSkippedID reports whether a job could leave out the row with its first id, which it tells as LAST_INSERT_ID().
+func (l *Load) mayTellSkippedID(t *schema.Table) bool {
+	position, numbered := t.AutoIncrementColumn()
+	return l.ignores && numbered && !slices.Contains(t.Indexes[0].Columns, position)
 }

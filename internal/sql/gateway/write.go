@@ -135,7 +135,7 @@ func (g *Gateway) afterTriedJob(ctx *sql.Context, stmt Statement, jobErr error, 
 	switch {
 	case !needsJob(ctx, err, isLarge):
 		return heading, rows, err
-	case fault.Is(jobErr, fault.LockWait):
+	case fault.Is(jobErr, fault.LockWait), errors.Is(jobErr, admin.ErrOnlyIfTooLarge):
 		return patiently()
 	case !tooLarge(err):
 		return nil, nil, err
@@ -200,14 +200,12 @@ func (l *losses) starve(err error) bool {
 	return l.count >= leastLosses && time.Since(l.since) >= starvedAfter
 }
 
-// asJob leaves a write to the workers, and diverts it if job is nil or they cannot run it.
+// asJob leaves a write to the workers, and diverts it if job is nil or they cannot run it, or lose.
 func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.Schema, sql.RowIter, error) {
 	if job != nil {
 		heading, rows, err := g.runAsJob(ctx, stmt, job.Statement())
-		for try := 1; try < leastDivertedTries && mayRunAgain(ctx, err) && fault.Is(err, fault.Conflict); try++ {
-			heading, rows, err = g.runAsJob(ctx, stmt, job.Statement())
-		}
-		if !fault.Is(err, fault.Unsupported) {
+		// The workers' job goes by all of its source. A diverted statement knows what it has read, and runs again if it loses.
+		if lost := mayRunAgain(ctx, err) && fault.Is(err, fault.Conflict); !lost && !fault.Is(err, fault.Unsupported) {
 			return heading, rows, err
 		}
 	}

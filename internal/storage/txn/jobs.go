@@ -15,7 +15,7 @@ import (
 // This file holds the job of a statement to the rule of Watching, as Commit would have held its transaction.
 
 // mostHandedOver is mostRemembered for the reads that are stored with a job.
-const mostHandedOver = 8 << 10
+const mostHandedOver = 64 << 10
 
 // Watched is what a statement has read. Its Reads have no Now.
 type Watched struct {
