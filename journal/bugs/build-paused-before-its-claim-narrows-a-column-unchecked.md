@@ -6,8 +6,8 @@
 
 **Cause:** A later migration passed it, and its plan never asked whether the change now needs a rewrite.
 
-**Fix:** The plan refuses such a change.
+**Fix:** A build that is paused before its claim keeps its place, so later migrations wait. The plan also refuses such a change.
 
 **Cost:** None.
 
-**Test:** `TestABuildRefusesAChangeThatHasComeToNeedARewrite`.
+**Test:** `TestABuildRefusesAChangeThatHasComeToNeedARewrite`, `TestABuildThatIsPausedBeforeItsClaimHoldsUpOnlyMigrations`.

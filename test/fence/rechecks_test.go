@@ -74,3 +74,30 @@ func TestTablesThatAreCopiedTogetherAreOfOneMoment(t *testing.T) {
 	succeeds(t, copies)
 	require.Equal(t, f.rowsIn("t2"), f.rowsIn("u2"))
 }
+
+func TestADeleteThatGivesWayStaysAheadOfTheImportThatWaitsForIt(t *testing.T) {
+	f := start(t, testcluster.Options{}, 0)
+	f.exec("INSERT INTO t VALUES (1, 'a', 'twice', 1), (2, 'b', 'twice', 1)")
+	f.Hook("delete-as-job")
+	building := f.Hook("before-first-slice")
+	build := f.on(3).background("CREATE UNIQUE INDEX by_ref ON t (ref)")
+	building.Reached()
+	deleting := f.Hook("after-claim", "node-1")
+	deletion := f.background("DELETE FROM t WHERE zone = 1")
+	deleting.Reached()
+	f.rows = []row{newRow(1), newRow(3)}
+	sameKey := f.on(2).background(f.batch(f.rows[0]))
+	f.awaitWait("3", "2")
+	newKey := f.on(2).background(f.batch(f.rows[1]))
+	f.awaitWait("4", "2")
+
+	deleting.Release()
+	f.awaitWait("2", "1")
+	building.Release()
+	_, err := build()
+	requireCode(t, 1062, err)
+	_, _ = deletion() // it gives no row
+	succeeds(t, sameKey)
+	succeeds(t, newKey)
+	f.requireLoaded()
+}

@@ -35,6 +35,8 @@ type fenceState struct {
 	queuedAt  map[string]int64
 	sharedAt  map[uint64]int64
 	safePoint fence.SafePoints
+	// reservedAt is the last revision at which a build had reserved the table.
+	reservedAt int64
 }
 
 func tableIn(view *fence.View) *schema.Table {
@@ -56,14 +58,19 @@ func (a *actor) readFence(revision int64) fenceState {
 			f.unsettled = append(f.unsettled, job)
 		}
 	}
+	if f.reservedAt = a.fence.reservedAt; slices.ContainsFunc(f.unsettled, fence.Job.ReservesTable) {
+		f.reservedAt = revision
+	}
 	f.queuedAt, f.sharedAt = map[string]int64{}, map[uint64]int64{}
 	for _, job := range f.unsettled {
-		if job.SharesTable() {
+		if job.SharesTable() || a.fence.sharedAt[job.ID] != 0 { // one that gives way keeps its place
 			f.sharedAt[job.ID] = cmp.Or(a.fence.sharedAt[job.ID], revision)
 		}
 	}
 	for _, ticket := range f.queue {
-		f.queuedAt[ticket.ID] = cmp.Or(a.fence.queuedAt[ticket.ID], revision)
+		if !ticket.Paused { // its wait begins when it is resumed
+			f.queuedAt[ticket.ID] = cmp.Or(a.fence.queuedAt[ticket.ID], revision)
+		}
 	}
 	f.view, err = fence.ReadView(a.ctx, a.catalog, revision, a.fence.view)
 	a.must(err)
@@ -230,12 +237,20 @@ func (a *actor) checkTurn(was, is fenceState, claimed, changed bool) {
 	claimedByBrief := slices.ContainsFunc(is.unsettled, func(job fence.Job) bool {
 		return job.Claimed && !was.jobs[job.ID].Claimed && a.isBrief(job)
 	})
+	claimedByLoad := slices.ContainsFunc(is.unsettled, func(job fence.Job) bool {
+		return job.Claimed && !was.jobs[job.ID].Claimed && job.Kind != fence.IndexBuild && job.Kind != fence.Rewrite
+	})
+	awaitsBuild := builder >= 0 // or, from some ticket on, one that was paused before its claim
 	head := slices.IndexFunc(was.queue, func(t fence.Ticket) bool {
 		if claimedByBrief && was.mayPass(t) && is.queuedAt[t.ID] != 0 {
 			a.count("load passed a waiter that the sharers kept waiting")
 			return false
 		}
-		return slices.Contains(t.Names, theName) && (builder < 0 || t.PassesBuild)
+		if !slices.Contains(t.Names, theName) {
+			return false
+		}
+		awaitsBuild = awaitsBuild || t.Paused && claimedByLoad
+		return (!awaitsBuild || t.PassesBuild) && (builder < 0 || t.GaveWayAt == 0)
 	})
 	if head >= 0 && (claimed || changed) && slices.ContainsFunc(is.queue, func(t fence.Ticket) bool { return t.ID == was.queue[head].ID }) {
 		a.fail("one fence: %s was first in the queue, and was passed over", was.queue[head].ID)

@@ -162,6 +162,14 @@ func (a *actor) hasWritten(rows []row) bool {
 
 // checkSharing is checkTurn for a write that found sharers, or a holder and sharers.
 func (a *actor) checkSharing(was, is fenceState, claimed bool) {
+	for _, job := range was.unsettled {
+		for _, rival := range job.Rivals {
+			now, first := is.jobs[job.ID], is.jobs[rival]
+			if first.State == fence.Running && now.Epoch == job.Epoch && !now.Ended() && !slices.Contains(now.Rivals, rival) {
+				a.fail("lost order: job %d no longer waits for job %d, which has not ended", job.ID, rival)
+			}
+		}
+	}
 	sharers := slices.DeleteFunc(slices.Clone(is.unsettled), func(j fence.Job) bool { return !j.SharesTable() })
 	if len(sharers) == 0 {
 		return
@@ -180,7 +188,10 @@ func (a *actor) checkSharing(was, is fenceState, claimed bool) {
 		a.fail("one fence: jobs %d and %d both remove rows", removers[0].ID, removers[1].ID)
 	}
 	orphaned := before.IsUnfinished() && !slices.ContainsFunc(was.unsettled, fence.Job.ReservesTable)
-	if claimed && orphaned {
+	sawBuild := func(j fence.Job) bool { return is.sharedAt[j.ID] <= is.reservedAt }
+	joined := slices.IndexFunc(sharers, func(j fence.Job) bool { return !was.jobs[j.ID].Claimed })
+	isBatchBesideNight := joined >= 0 && a.isBrief(sharers[joined]) && slices.ContainsFunc(sharers, sawBuild)
+	if claimed && orphaned && !isBatchBesideNight {
 		a.fail("liveness: a job joined the sharers, for whom a failed build's index waits to be removed")
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -17,6 +18,8 @@ import (
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 )
+
+func init() { compat.Reach(compat.Newest) }
 
 const (
 	shards = 3

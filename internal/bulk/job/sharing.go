@@ -101,6 +101,9 @@ func (l *load) checkKeysAgain(ctx context.Context) error {
 	return nil
 }
 
+// maxRestarts bounds how often an import begins again for a DELETE, since another may be running each time.
+const maxRestarts = 4
+
 // outlastsRefusal reports whether a sharer that was refused for its keys or its files should begin again: because
 // it would skip the files that a rival has loaded meanwhile, or because a DELETE that it has now waited for may have
 // removed what was in its way.
@@ -113,7 +116,7 @@ func (c *coordinator) outlastsRefusal(ctx context.Context, refusal error) (bool,
 			return err == nil, err
 		}
 	}
-	if c.removal == nil || c.job.Abandoned != nil {
+	if c.removal == nil || len(c.job.Abandoned) >= maxRestarts {
 		return false, nil
 	}
 	_, err := c.contend(ctx, []uint64{c.removal.Job})

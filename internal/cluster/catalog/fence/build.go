@@ -156,7 +156,8 @@ func QueueToPublish(tx *kv.Tx, hold Hold, now time.Time) (*Blocker, error) {
 }
 
 // Pause stops an index build or a rewrite until Resume. The build keeps its reservation and its committed slices, and gives up
-// the step under way and its place in the queue. It is BadInput for any other job. A repeat succeeds.
+// the step under way. Before its claim it keeps its place in the queue, at which its statement was read.
+// It is BadInput for any other job. A repeat succeeds.
 func Pause(tx *kv.Tx, id uint64, now time.Time) error {
 	job, err := pausable(tx, id)
 	if err != nil || job.Paused {
@@ -169,9 +170,24 @@ func Pause(tx *kv.Tx, id uint64, now time.Time) error {
 		job.Version = max(job.Version, job.Build.Step.Next.Version) // so that workers drop that slice too
 		job.Build.Step = Step{}
 	}
-	tx.Delete(ticketPrefix + jobTicket(id))
+	if job.Claimed || !keepsPlaces() {
+		tx.Delete(ticketPrefix + jobTicket(id))
+	} else {
+		job.notePause(tx)
+	}
 	tx.Put(activeKey(id), job)
 	return nil
+}
+
+// notePause has the ticket of a build that is yet to claim say whether it is paused. A pause is no part of its wait.
+func (j Job) notePause(tx *kv.Tx) {
+	readQueue(tx) // so that no other gets the same place
+	j.ticket(time.Time{}).wait(tx)
+	var ticket Ticket
+	tx.Get(ticketPrefix+jobTicket(j.ID), &ticket)
+	ticket.Paused, ticket.Since = j.Paused, time.Time{}
+	ticket.Behind = ticket.occupancy(tx).sharers // all that can be paused are patient
+	ticket.put(tx)
 }
 
 // Resume lets a paused build go on. A node then adopts it, as it would one that is handed over. A repeat succeeds.
@@ -181,6 +197,9 @@ func Resume(tx *kv.Tx, id uint64) error {
 		return err
 	}
 	job.Paused, job.Dormant = false, false
+	if !job.Claimed && keepsPlaces() {
+		job.notePause(tx)
+	}
 	tx.Put(activeKey(id), job)
 	return nil
 }

@@ -80,6 +80,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 		return waiting, err
 	}
 	ticket := job.ticket(now)
+	ticket.Removes = ticket.Removes || claim.Removes != nil
 	ticket.Brief = claim.IsBrief() && ticket.Shares && job.Kind != Insert && !ticket.Removes
 	if blocker := ticket.blocker(tx); blocker != nil {
 		return Claimed{Job: job, Blocker: blocker, Since: ticket.wait(tx)}, job.mayWaitFor(tx, blocker)
@@ -300,6 +301,9 @@ func Cancel(tx *kv.Tx, id uint64, now time.Time) error {
 func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Time) {
 	tx.UseReserve()
 	job.State, job.Error, job.Finished, job.MarksStored = state, abridged(cause), now, true
+	if job.Claimed || job.Abandoned != nil {
+		endRemoval(tx, job)
+	}
 	if job.Claimed && job.Heir == 0 {
 		release(tx, job)
 	}
@@ -321,6 +325,18 @@ func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Tim
 	}
 }
 
+func (j Job) isRemovingFrom(table *schema.Table) bool {
+	return table.Removing != nil && table.Removing.Job == j.ID
+}
+
+// endRemoval lets writers back to the rows that the job was removing.
+func endRemoval(tx *kv.Tx, job Job) {
+	if table, found := getTable(tx, job.Table); found && job.isRemovingFrom(table) {
+		table.Removing = nil
+		putTable(tx, table)
+	}
+}
+
 // release gives up a claimed job's table. The indexes of a build that has failed are never removed underneath
 // a load, which is writing their entries. They go with whichever job leaves last.
 func release(tx *kv.Tx, job Job) {
@@ -330,13 +346,12 @@ func release(tx *kv.Tx, job Job) {
 	if !found {
 		return
 	}
-	if table.Removing != nil && table.Removing.Job == job.ID {
-		table.Removing = nil
-		putTable(tx, table)
-	}
 	loading := tx.Get(claimKey(table.ID), nil) || tx.Get(sharersKey(table.ID), nil)
 	if table.IsUnfinished() && !loading && !tx.Get(reservationKey(table.ID), nil) {
 		nextGeneration(tx, table, schema.Abandon(table))
+		tx.Delete(outlastersKey(table.ID))
+	} else if table.IsUnfinished() && job.AdmitsLoads && keepsPlaces() {
+		tx.Put(outlastersKey(table.ID), Sharers(tx, table.ID))
 	}
 }
 

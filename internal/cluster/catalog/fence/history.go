@@ -30,6 +30,9 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 	if err := cmp.Or(job.Access.Locks.Check(tx), err); err != nil {
 		return Job{}, false, err
 	}
+	if err := checkVisible(job.Name()); err != nil && job.Parent == 0 {
+		return Job{}, false, err
+	}
 	job.State, job.Epoch, job.Created = Running, 1, now
 	job.Database, job.TableName = table.Database, table.Name
 	job.Table, job.Generation = cmp.Or(job.Table, table.ID), cmp.Or(job.Generation, table.Generation)

@@ -125,14 +125,24 @@ func (j *Job) admit(tx *kv.Tx, now time.Time) (Claimed, error) {
 		answer.Blocker = &Blocker{Job: all[i].ID}
 		return answer, nil
 	}
+	var blocked Job
+	var waitLong []uint64
 	for _, job := range all {
-		if answer.Blocker = job.admissionBlocker(tx, now); answer.Blocker == nil {
-			continue
+		blocker := job.admissionBlocker(tx, now)
+		if blocker != nil && answer.Blocker == nil {
+			blocked, answer.Blocker = job, blocker
 		}
+		if blocker != nil && keepsPlaces() && job.waitsLongFor(tx, blocker) {
+			waitLong = append(waitLong, job.ID)
+		}
+	}
+	if answer.Blocker != nil {
 		for _, waiter := range all {
-			answer.Since = waiter.ticket(now).wait(tx)
+			ticket := waiter.ticket(now)
+			ticket.WaitsElsewhere = slices.ContainsFunc(waitLong, func(id uint64) bool { return id != waiter.ID })
+			answer.Since = ticket.wait(tx)
 		}
-		return answer, job.mayWaitFor(tx, answer.Blocker)
+		return answer, blocked.mayWaitFor(tx, answer.Blocker)
 	}
 	j.Joint.Admitted = true
 	for _, job := range all {
@@ -158,20 +168,10 @@ func (j Job) admissionBlocker(tx *kv.Tx, now time.Time) *Blocker {
 	return nil
 }
 
-// revokeAdmission is for a job that is to queue again. Its partners must too, or they would hold tables meanwhile.
-func (j *Job) revokeAdmission(tx *kv.Tx) {
-	j.Joint = Joint{Jobs: j.Joint.Jobs}
-	for _, partner := range j.partners(tx) {
-		partner.Joint = j.Joint
-		if partner.Claimed {
-			release(tx, partner)
-			partner.Claimed = false
-			beginAgain(tx, partner)
-		} else {
-			tx.Delete(ticketPrefix + jobTicket(partner.ID))
-			tx.Put(activeKey(partner.ID), partner)
-		}
-	}
+// waitsLongFor is false if only sharers that came after the job are in its way. To let more of those pass could starve it.
+func (j Job) waitsLongFor(tx *kv.Tx, blocker *Blocker) bool {
+	sharers := j.ticket(time.Time{}).occupancy(tx).sharers
+	return !slices.Contains(sharers, blocker.Job) || slices.Min(sharers) < j.ID
 }
 
 func (j Job) copies() bool { return strings.HasPrefix(j.Source, CopySource) }

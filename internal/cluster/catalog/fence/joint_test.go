@@ -46,7 +46,7 @@ func (w *world) step(of Job) Job {
 		_, err := w.tryClaim(job.Hold(), claim)
 		require.NoError(w, err)
 	case len(job.Rivals) > 0:
-		w.must(func(tx *kv.Tx) error { _, err := Outwait(tx, job.Hold()); return err })
+		w.outwait(job.Hold())
 	case job.IsJoint():
 		if job.hasOffered() {
 			p = get(w, func(tx *kv.Tx) (same Publication) { tx.Get(offerKey(job.ID), &same); return same })

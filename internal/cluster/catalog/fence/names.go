@@ -3,6 +3,7 @@ package fence
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -23,6 +24,16 @@ func (n Name) overlaps(names ...Name) bool {
 	return slices.ContainsFunc(names, func(other Name) bool {
 		return fold(n.Database) == fold(other.Database) && (n.Table == "" || other.Table == "" || fold(n.Table) == fold(other.Table))
 	})
+}
+
+// checkVisible refuses the name of a table that a rewrite or a restore is filling. Only that job's own parts may use it.
+func checkVisible(names ...Name) error {
+	for _, name := range names {
+		if strings.HasSuffix(name.Database, " ") { // as no real database's name does
+			return NoSuchDatabase(name.Database)
+		}
+	}
+	return nil
 }
 
 // NoSuchTable is MySQL's error 1146.

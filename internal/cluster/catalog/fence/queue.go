@@ -3,6 +3,7 @@ package fence
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -31,13 +32,19 @@ type Ticket struct {
 	Shares bool `cbor:",omitempty"`
 	// Brief marks a sharer that has little to load, and so would keep nobody waiting for long.
 	Brief bool `cbor:",omitempty"`
-	// Removes marks a DELETE or an UPDATE, and Corrects is as in Job.
+	// Removes marks a load that may remove whichever rows it finds, such as a DELETE. Corrects is as in Job.
 	Removes  bool `cbor:",omitempty"`
 	Corrects bool `cbor:",omitempty"`
 	// Patient marks a waiter that lets brief loads pass while one of the jobs in Behind still shares the table. Those
 	// are the sharers that it found when it joined the queue. So it waits for them, and then for a few brief loads.
 	Patient bool     `cbor:",omitempty"`
 	Behind  []uint64 `cbor:",omitempty"`
+	// GaveWayAt is the revision at which a load freed its table and kept its place. It orders those at keptPlace.
+	GaveWayAt int64 `cbor:",omitempty" since:"6"`
+	// WaitsElsewhere marks a job of a joint load that is held up at another table. Brief loads pass it.
+	WaitsElsewhere bool `cbor:",omitempty" since:"6"`
+	// Paused marks a build that was paused before its claim. Loads pass it as if it had begun.
+	Paused bool `cbor:",omitempty" since:"6"`
 	// Queued is set by a waiter that has been told of a blocker. It is not stored.
 	Queued bool `cbor:"-"`
 }
@@ -65,7 +72,9 @@ func jobTicket(job uint64) string { return "job-" + kv.Number(job) }
 func (j Job) ticket(since time.Time) Ticket {
 	passes := j.ReservesTable() || j.Kind != IndexBuild && j.Kind != Rewrite && !j.GaveWay
 	t := Ticket{ID: jobTicket(j.ID), Job: j.ID, What: string(j.Kind), Since: since, Names: []Name{j.Name()}, PassesBuild: passes}
-	t.Shares, t.Removes, t.Corrects = j.Shared, j.Kind == Delete || j.Kind == Update, j.Corrects
+	t.Shares, t.Corrects = j.Shared, j.Corrects
+	// A joint load is admitted before its claims say what they remove.
+	t.Removes = j.Kind == Delete || j.Kind == Update || j.Kind == Undo || j.IsJoint() && !j.Shared
 	t.Patient = j.AdmitsLoads || j.Kind != IndexBuild
 	// A build's step needs the table for one write. Behind a backlog of loads, each step would wait for all of them.
 	if j.ReservesTable() {
@@ -119,7 +128,8 @@ func (t Ticket) occupancy(tx *kv.Tx) (o occupancy) {
 			}
 			table, _ := getTable(tx, id)
 			// The index of a build that has failed goes with the last sharer, so there must be a last.
-			draining := o.builder == 0 && table.IsUnfinished()
+			// A brief load does not put that off while one from the build's time is still there.
+			draining := o.builder == 0 && table.IsUnfinished() && (!t.Brief || !t.PassesBuild || !outlastedBuild(tx, id, o.sharers[0]))
 			o.closed = len(o.sharers) >= maxSharers(table.Shards) || draining || t.readsRowsBeside(tx, table, o.sharers)
 		}
 	}
@@ -133,19 +143,28 @@ func (t Ticket) readsRowsBeside(tx *kv.Tx, table *schema.Table, sharers []uint64
 		sharer, _ := activeJob(tx, id)
 		return sharer.Corrects
 	}
-	return (t.Removes || t.Corrects) && table.Removing != nil || t.Removes && slices.ContainsFunc(sharers, corrects)
+	anotherRemoves := table.Removing != nil && table.Removing.Job != t.Job
+	return (t.Removes || t.Corrects) && anotherRemoves || t.Removes && slices.ContainsFunc(sharers, corrects)
 }
 
 // blockerIn is blocker for a queue and the jobs that have the ticket's tables.
 // Those who wait for a build to end hold up nobody who may pass it, or every load would wait for the whole build.
 // They keep their places, and so come first once it has ended.
 func (t Ticket) blockerIn(queue []Ticket, o occupancy) *Blocker {
-	waitsAnyway := func(other Ticket) bool {
-		return slices.ContainsFunc(other.Behind, func(job uint64) bool { return slices.Contains(o.sharers, job) })
+	if i := slices.IndexFunc(queue, func(other Ticket) bool { return other.ID == t.ID }); i >= 0 {
+		t.Place, t.GaveWayAt = queue[i].Place, queue[i].GaveWayAt
 	}
-	waitsForBuild := func(other Ticket) bool { return !other.PassesBuild && o.builder != 0 }
+	waitsAnyway := func(other Ticket) bool {
+		return other.WaitsElsewhere || slices.ContainsFunc(other.Behind, func(job uint64) bool { return slices.Contains(o.sharers, job) })
+	}
+	pausedFrom := t.firstPausedIn(queue)
+	waitsForBuild := func(other Ticket) bool { return !other.PassesBuild && (o.builder != 0 || other.Place >= pausedFrom) }
 	ahead := t.ahead(queue, func(other Ticket) bool {
-		return waitsForBuild(other) || t.Brief && (!other.Brief || other.Corrects) && waitsAnyway(other)
+		slipsBy := t.Brief && (!other.Brief || other.Corrects) && waitsAnyway(other)
+		if other.GaveWayAt != 0 {
+			return (o.builder != 0 || other.WaitsElsewhere || slipsBy) && t.mayOvertake(other)
+		}
+		return waitsForBuild(other) || slipsBy
 	})
 	behind := func(job uint64, what string) *Blocker { return &Blocker{Job: job, What: what, Waiters: len(ahead)} }
 	if o.holder != 0 {
@@ -163,17 +182,29 @@ func (t Ticket) blockerIn(queue []Ticket, o occupancy) *Blocker {
 	return nil
 }
 
+// firstPausedIn returns the place of the first paused build that t may pass. With none, it is past all places.
+func (t Ticket) firstPausedIn(queue []Ticket) int64 {
+	first := int64(math.MaxInt64)
+	for i := range queue {
+		if queue[i].Paused && t.PassesBuild && queue[i].Names[0].overlaps(t.Names...) {
+			first = min(first, queue[i].Place)
+		}
+	}
+	return first
+}
+
+func byPlace(a, b Ticket) int {
+	return cmp.Or(cmp.Compare(a.Place, b.Place), cmp.Compare(a.GaveWayAt, b.GaveWayAt))
+}
+
 // ahead returns up to FarBack tickets of the queue that are served before t, other than those that it passes.
 func (t Ticket) ahead(queue []Ticket, passes func(Ticket) bool) (ahead []Ticket) {
-	if i := slices.IndexFunc(queue, func(other Ticket) bool { return other.ID == t.ID }); i >= 0 {
-		t.Place = queue[i].Place
-	}
 	for _, other := range queue {
 		if len(ahead) == FarBack {
 			break
 		}
 		overlaps := func(name Name) bool { return name.overlaps(other.Names...) }
-		if (t.Place == 0 || other.Place < t.Place) && slices.ContainsFunc(t.Names, overlaps) && !passes(other) {
+		if (t.Place == 0 || byPlace(other, t) < 0) && slices.ContainsFunc(t.Names, overlaps) && !passes(other) {
 			ahead = append(ahead, other)
 		}
 	}
@@ -191,8 +222,13 @@ func (t Ticket) wait(tx *kv.Tx) (since time.Time) {
 		t.Place = cmp.Or(t.Place, tx.Revision())
 		t.put(tx)
 		return t.Since
-	} else if stored.Names == nil { // queued by 0.3.0
-		stored.Names = t.Names
+	}
+	// 0.3.0 stored no names. The wait of a job whose place was kept for it begins when it asks again.
+	if stored.Names == nil || stored.Since.IsZero() && !t.Since.IsZero() || stored.WaitsElsewhere != t.WaitsElsewhere {
+		stored.Names, stored.WaitsElsewhere = t.Names, t.WaitsElsewhere
+		if stored.Since.IsZero() {
+			stored.Since = t.Since
+		}
 		stored.put(tx)
 	}
 	return stored.Since
@@ -222,6 +258,9 @@ func Migrate(tx *kv.Tx, ticket Ticket, m Migration, permit Permit) (*Blocker, er
 			return nil, errLostPlace
 		}
 		return nil, nil
+	}
+	if err := checkVisible(m.names...); err != nil {
+		return nil, err
 	}
 	ticket.What, ticket.Names = m.what, m.names
 	if held, found := m.turn.pass(tx); found {

@@ -53,6 +53,14 @@ func Sharers(tx *kv.Tx, table schema.TableID) (jobs []uint64) {
 	return jobs
 }
 
+// outlastersKey has the sharers that a table had when its build failed, until the unfinished indexes are removed.
+func outlastersKey(id schema.TableID) string { return "outlasters/" + kv.Number(id) }
+
+func outlastedBuild(tx *kv.Tx, table schema.TableID, sharer uint64) bool {
+	var jobs []uint64
+	return tx.Get(outlastersKey(table), &jobs) && slices.Contains(jobs, sharer)
+}
+
 func sharersExcept(tx *kv.Tx, job Job) []uint64 {
 	return slices.DeleteFunc(Sharers(tx, job.Table), func(other uint64) bool { return other == job.ID })
 }
@@ -144,13 +152,14 @@ func Contend(tx *kv.Tx, hold Hold, rivals []uint64) (_ Job, left []uint64, err e
 		return job, nil, err
 	}
 	sharers := sharersExcept(tx, job)
+	remains := func(id uint64) bool { return slices.Contains(sharers, id) || hasKeptPlace(tx, id) }
 	for _, id := range rivals {
-		if !slices.Contains(sharers, id) {
+		if !remains(id) {
 			left = append(left, id)
 			continue
 		}
 		rival, _ := activeJob(tx, id)
-		if rival.awaits(tx, job.ID, sharers) {
+		if rival.awaits(tx, job.ID, remains) {
 			rival.addRival(tx, job.ID) // those in between may fail first
 		} else {
 			job.addRival(tx, id)
@@ -166,8 +175,8 @@ func (j *Job) addRival(tx *kv.Tx, rival uint64) {
 	}
 }
 
-// awaits reports whether the job waits for another, directly or by way of some of the sharers.
-func (j Job) awaits(tx *kv.Tx, other uint64, sharers []uint64) bool {
+// awaits reports whether the job waits for another, directly or by way of others that remain.
+func (j Job) awaits(tx *kv.Tx, other uint64, remains func(job uint64) bool) bool {
 	seen := []uint64{j.ID}
 	for i := 0; i < len(seen); i++ {
 		waiter, _ := activeJob(tx, seen[i])
@@ -175,7 +184,7 @@ func (j Job) awaits(tx *kv.Tx, other uint64, sharers []uint64) bool {
 			if id == other {
 				return true
 			}
-			if slices.Contains(sharers, id) && !slices.Contains(seen, id) {
+			if remains(id) && !slices.Contains(seen, id) {
 				seen = append(seen, id)
 			}
 		}
@@ -185,11 +194,15 @@ func (j Job) awaits(tx *kv.Tx, other uint64, sharers []uint64) bool {
 
 // Outwait returns a rival that the job must still wait for. The caller repeats it until there is none. The job may
 // publish only if it has checked its keys and its files again after that. One that has already read the rows that it
-// corrects begins again, as by Restart, since a rival may have changed them.
+// corrects begins again, as by Restart, since a rival may have changed them. One whose rival has given way queues behind that.
 func Outwait(tx *kv.Tx, hold Hold) (*Blocker, error) {
 	job, err := held(tx, hold)
 	if err != nil || len(job.Rivals) == 0 {
 		return nil, err
+	}
+	if slices.ContainsFunc(job.Rivals, func(rival uint64) bool { return hasKeptPlace(tx, rival) }) {
+		queueAgain(tx, job)
+		return nil, nil
 	}
 	if blocker := job.rivalAmong(Sharers(tx, job.Table)); blocker != nil {
 		return blocker, nil

@@ -54,7 +54,7 @@ func (s *State) Apply(d kv.Delta) (*State, error) {
 	}
 	if next.FenceRevision == d.Revision {
 		slices.SortFunc(next.Jobs, func(a, b Job) int { return cmp.Compare(a.ID, b.ID) })
-		slices.SortFunc(next.Queue, func(a, b Ticket) int { return cmp.Compare(a.Place, b.Place) })
+		slices.SortFunc(next.Queue, byPlace)
 		next.claimed = nil
 		for _, job := range next.Jobs {
 			if job.Claimed {
@@ -240,8 +240,9 @@ func (s *State) tableBlocker(id uint64) *Blocker {
 
 // SureBlocker is Blocker for a queued job whose claim would surely be refused in this state, and otherwise nil.
 // One that waits for a build must ask all the same, since its claim does more than wait if that build is paused.
+// So must one that lets others pass, since only its claim ends that.
 func (s *State) SureBlocker(hold Hold) *Blocker {
-	i := slices.IndexFunc(s.Queue, func(t Ticket) bool { return t.Job == hold.Job && t.PassesBuild })
+	i := slices.IndexFunc(s.Queue, func(t Ticket) bool { return t.Job == hold.Job && t.PassesBuild && !t.WaitsElsewhere })
 	if job, _ := s.Job(hold.Job); i < 0 || job.Hold() != hold {
 		return nil
 	}

@@ -11,6 +11,9 @@ func TakeTurn(tx *kv.Tx, ticket Ticket, permit Permit) (*Blocker, error) {
 	if _, left := receipt(tx, ticket.ID); left || ticket.lost(tx) {
 		return nil, errLostPlace
 	}
+	if err := checkVisible(ticket.Names...); err != nil {
+		return nil, err
+	}
 	blocker := ticket.blocker(tx)
 	if ticket.wait(tx); blocker != nil {
 		return blocker, nil

@@ -1,0 +1,171 @@
+//go:build testhooks
+
+package fence
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/compat"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/test/mutation"
+)
+
+func init() { compat.Reach(compat.Newest) }
+
+var (
+	batch      = loadOf("t", true)
+	deletion   = Job{Kind: Delete, Database: "db", TableName: "t", Shared: true}
+	correction = Job{Kind: Import, Database: "db", TableName: "t", Shared: true, Corrects: true}
+)
+
+// arrive submits a job, and asks for its table once.
+func (w *world) arrive(job Job) Job { return w.step(w.submitAlone(job)) }
+
+func (w *world) night() Hold {
+	hold := w.submitAlone(batch).Hold()
+	_, err := w.tryClaim(hold, Claim{Table: w.id, Generation: w.table().Generation, Bytes: 1 << 30})
+	require.NoError(w, err)
+	return hold
+}
+
+func (w *world) giveWay(job Job) {
+	w.mustOnce(func(tx *kv.Tx) error { return GiveWay(tx, job.Hold()) })
+}
+
+// Each script reports whether one got ahead that must not.
+func TestWhatTheGuardsOfTheOrderStop(t *testing.T) {
+	if mutation.Rerun(t) {
+		return
+	}
+	for guard, script := range map[string]func(*world) bool{
+		"no-kept-place": func(w *world) bool { // a TRUNCATE would come before the import that it has waited for
+			build, _ := w.build()
+			load := w.arrive(batch)
+			w.migrate("later", w.comment("later"))
+			w.giveWay(load)
+			w.step(load)
+			require.NoError(w, w.abort(build))
+			return w.migrate("later", w.comment("later")) == nil
+		},
+		"no-bound-on-overtaking": func(w *world) bool {
+			w.build()
+			first, second := w.arrive(deletion), w.arrive(correction)
+			w.giveWay(first)
+			return w.step(second).Claimed
+		},
+		"no-kept-removal": func(w *world) bool {
+			w.build()
+			w.giveWay(w.arrive(deletion))
+			return w.publish(w.share(), Publication{}) == nil
+		},
+		"no-rival-that-gave-way": func(w *world) bool {
+			w.build()
+			first, load := w.arrive(deletion), w.share()
+			w.giveWay(first)
+			return !w.contend(load, first.Hold())
+		},
+		"no-queueing-behind-a-rival": func(w *world) bool {
+			w.build()
+			first, load := w.arrive(deletion), w.share()
+			w.contend(load, first.Hold())
+			w.giveWay(first)
+			return w.outwait(load) && w.publish(load, Publication{Spares: first.ID}) == nil
+		},
+		"no-place-for-a-paused-build": func(w *world) bool {
+			build := w.submit(IndexBuild)
+			w.must(func(tx *kv.Tx) error { return Pause(tx, build.Job, now) })
+			return w.migrate("later", w.comment("later")) == nil
+		},
+		"no-hidden-names": func(w *world) bool {
+			hidden := NameOf(w.rewrite().hidden)
+			token, load := w.token(), Job{Kind: Import, Database: hidden.Database, TableName: hidden.Table}
+			return w.apply(func(tx *kv.Tx) error { _, _, err := Submit(tx, token, load, now); return err }) == nil ||
+				w.apply(func(tx *kv.Tx) error {
+					_, err := TakeTurn(tx, Ticket{ID: "turn", Names: []Name{hidden}}, nil)
+					return err
+				}) == nil ||
+				w.tryMigrate(DropTables([]Name{hidden}, NoSuchTable)) == nil
+		},
+	} {
+		t.Run(guard, func(t *testing.T) {
+			require.False(t, script(newWorld(t)))
+			defer testhook.Set(guard)()
+			require.True(t, script(newWorld(t)))
+		})
+	}
+}
+
+func TestJobsThatGaveWayComeBackInTheirOrder(t *testing.T) {
+	w := newWorld(t)
+	build, _ := w.build()
+	first, second := w.arrive(correction), w.arrive(correction)
+	require.True(t, w.contend(second.Hold(), first.Hold()))
+	w.giveWay(first)
+	require.False(t, w.step(w.step(second)).Claimed, "the build could not end")
+	require.NoError(t, w.publish(w.share(), Publication{}), "a batch passes both")
+
+	require.NoError(t, w.abort(build))
+	require.False(t, w.step(second).Claimed)
+	first, second = w.step(first), w.step(second)
+	require.False(t, w.contend(first.Hold(), second.Hold()))
+	require.Equal(t, &Blocker{Job: first.ID}, w.state().Blocker(second.ID))
+}
+
+func TestADeleteThatEndsWhileItGivesWayFreesItsRows(t *testing.T) {
+	w := newWorld(t)
+	w.build()
+	job := w.arrive(deletion)
+	w.giveWay(job)
+	require.NotNil(t, w.table().Removing)
+	require.NoError(t, w.cancel(job.Hold()))
+	require.Nil(t, w.table().Removing)
+}
+
+func TestABuildThatIsPausedBeforeItsClaimHoldsUpOnlyMigrations(t *testing.T) {
+	w := newWorld(t)
+	build := w.submit(IndexBuild)
+	w.must(func(tx *kv.Tx) error { return Pause(tx, build.Job, now) })
+	require.NotNil(t, w.migrate("later", w.comment("later")))
+
+	load := w.submit(Import)
+	require.True(t, w.claim(load).Job.Claimed)
+	require.NoError(t, w.publish(load, Publication{}))
+
+	w.must(func(tx *kv.Tx) error { return Resume(tx, build.Job) })
+	require.NotNil(t, w.migrate("later", w.comment("later")))
+	require.True(t, w.claim(w.job(build).Hold()).Job.Claimed)
+}
+
+func TestACancelledBuildHoldsUpNoBatchBesideTheNight(t *testing.T) {
+	w := newWorld(t)
+	build, _ := w.build()
+	night := w.night()
+	require.NoError(t, w.cancel(build))
+	next := w.night()
+	require.False(t, w.job(next).Claimed)
+	beside := w.share()
+
+	require.NoError(t, w.publish(night, Publication{}))
+	require.False(t, w.arrive(batch).Claimed, "batches must not keep the index for good")
+	require.NoError(t, w.publish(beside, Publication{}))
+	require.False(t, w.table().IsUnfinished())
+}
+
+func TestBatchesPassAJointLoadOnlyWhileItWaitsElsewhere(t *testing.T) {
+	w := newWorld(t)
+	w.create("u")
+	holder := w.arrive(loadOf("u", false))
+	joint := w.submitJoint(loadOf("u", true), loadOf("t", false))
+	w.step(joint[0])
+	w.step(joint[1])
+	passed := w.share()
+
+	w.step(holder)
+	w.step(joint[0])
+	require.False(t, w.arrive(batch).Claimed, "batches must not starve it")
+	require.NoError(t, w.publish(passed, Publication{}))
+	require.True(t, w.step(joint[1]).Claimed)
+}
