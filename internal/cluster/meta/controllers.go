@@ -22,7 +22,6 @@ const tickEvery = 250 * time.Millisecond
 
 // startControllers gives each controller a goroutine, so that a slow one holds up no other.
 func (t *term) startControllers(running *sync.WaitGroup) {
-	running.Go(t.saveMoments)
 	last := time.Now()
 	for name, reconcile := range map[string]func(*fence.State) error{
 		"clock": func(*fence.State) error {

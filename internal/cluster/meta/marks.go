@@ -179,6 +179,9 @@ func (t *term) serveMarkings(revisions []int64) ([]struct{}, error) {
 		if err := t.spreadMark(t.ctx); err != nil {
 			return nil, err
 		}
+		if err := t.oracle.moments.awaitCovered(t.ctx); err != nil {
+			return nil, err
+		}
 		t.marked.Store(applied)
 	}
 	return make([]struct{}, len(revisions)), nil

@@ -16,8 +16,8 @@ import (
 const (
 	// saveMomentsEvery is seldom, since each write is a revision that every node must sync before its next commit.
 	saveMomentsEvery = time.Second
-	// A term that was busy and saved nothing more had ended within lostMoments.
-	lostMoments = 2 * saveMomentsEvery
+	// A term that was busy and saved nothing more has confirmed nothing later than lostMoments after that.
+	lostMoments = 10 * saveMomentsEvery
 	// Beyond a burst, one moment is kept for each momentCost. That is about 60 MB for a day of steady commits.
 	momentCost, momentBurst = 10 * time.Millisecond, 100_000
 	// mostSkew is how far a node's clock may be ahead, for a time to be waited for and not refused.
@@ -25,7 +25,7 @@ const (
 )
 
 // moments notes the time of each commit and each change of a table, so that AS OF can find its timestamp.
-// It saves them in the background. No commit waits for that.
+// It saves them in the background. A commit waits for that only if a successor would not know that it may have been made.
 type moments struct {
 	mu sync.Mutex
 	// list begins with the last moment that was saved, or else with the term's first.
@@ -38,6 +38,30 @@ type moments struct {
 	busy bool
 	// wake has the first moment after a quiet time saved at once.
 	wake chan struct{}
+	// changedAt is the time of the last commit or change. Up to coveredUntil, the catalog has the times of all, or says
+	// that some may be lost.
+	changedAt, coveredUntil int64
+	// nextSave, unless nil, is closed when that rises.
+	nextSave chan struct{}
+}
+
+// awaitCovered returns once the commits and changes so far may be confirmed, or the term has ended.
+func (m *moments) awaitCovered(term context.Context) error {
+	m.mu.Lock()
+	for needed := m.changedAt; m.coveredUntil < needed; m.mu.Lock() {
+		if m.nextSave == nil {
+			m.nextSave = make(chan struct{})
+		}
+		saved := m.nextSave
+		m.mu.Unlock()
+		select {
+		case <-saved:
+		case <-term.Done():
+			return errNotElected
+		}
+	}
+	m.mu.Unlock()
+	return nil
 }
 
 // note records that a timestamp sees all that has happened by now. It returns that time.
@@ -59,7 +83,10 @@ func (m *moments) note(at mvcc.Timestamp, changes bool) time.Time {
 	}
 	cost := momentCost.Microseconds()
 	m.paidUntil = max(m.paidUntil, next.Time-momentBurst*cost) + cost
-	m.list, m.sealed, m.busy = append(m.list, next), !changes, m.busy || changes
+	m.list, m.sealed = append(m.list, next), !changes
+	if changes {
+		m.busy, m.changedAt = true, next.Time
+	}
 	select {
 	case m.wakeLocked() <- struct{}{}:
 	default:
@@ -69,7 +96,7 @@ func (m *moments) note(at mvcc.Timestamp, changes bool) time.Time {
 
 // merge puts a moment in place of the newest. The times between the two can no longer be read: see fence.Moments.Gap.
 func (m *moments) merge(next fence.Moment) {
-	m.busy = true
+	m.busy, m.changedAt = true, next.Time
 	n := len(m.list)
 	if n > 2 && m.list[n-2].At == m.list[n-3].At {
 		m.list[n-1] = next
@@ -93,6 +120,9 @@ func (m *moments) unsaved(take bool) (record fence.Moments, woken <-chan struct{
 	record = fence.Moments{List: slices.Clone(m.list), Busy: m.busy}
 	record.Through = max(time.Now().UnixMicro(), m.list[len(m.list)-1].Time)
 	m.sealed, m.busy = true, m.busy && !take
+	if take && !record.Busy { // it is about to say that nothing follows
+		m.coveredUntil = min(m.coveredUntil, m.changedAt)
+	}
 	return record, m.wakeLocked()
 }
 
@@ -100,6 +130,13 @@ func (m *moments) unsaved(take bool) (record fence.Moments, woken <-chan struct{
 func (m *moments) saved(record fence.Moments) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.coveredUntil = m.list[len(record.List)-1].Time; record.Busy {
+		m.coveredUntil = record.Through + lostMoments.Microseconds()
+	}
+	if m.nextSave != nil {
+		close(m.nextSave)
+		m.nextSave = nil
+	}
 	m.list = slices.Clone(m.list[len(record.List)-1:])
 	m.list[0].Time = record.Through
 	for i := 1; i < len(m.list); i++ { // the clock may have been set back

@@ -82,3 +82,25 @@ func TestATimeAmongMergedMomentsIsExactOrRefused(t *testing.T) {
 	require.Equal(t, metarpc.Moment{At: 1}, momentIn(record, times[0]-1))
 	require.Equal(t, metarpc.Moment{At: 5}, momentIn(record, times[3]))
 }
+
+func TestACommitIsConfirmedOnlyOnceASuccessorWouldAllowForIt(t *testing.T) {
+	ended, end := context.WithCancel(t.Context())
+	end()
+	var m moments
+	m.note(1, false)
+	m.note(2, true)
+	require.Error(t, m.awaitCovered(ended))
+	busy, _ := m.unsaved(true)
+	m.saved(busy)
+	m.note(3, true)
+	require.NoError(t, m.awaitCovered(ended), "the catalog says that more may follow")
+
+	busy, _ = m.unsaved(true)
+	m.saved(busy)
+	quiet, _ := m.unsaved(true)
+	require.NoError(t, m.awaitCovered(ended))
+	m.note(4, true)
+	require.Error(t, m.awaitCovered(ended), "the catalog may already say that nothing follows")
+	m.saved(quiet)
+	require.Error(t, m.awaitCovered(ended))
+}

@@ -97,6 +97,7 @@ func (s *session) serveTerm(ctx context.Context, newLeader <-chan struct{}) {
 		slog.Warn("could not begin a term", "error", err)
 		return
 	}
+	controllers.Go(t.saveMoments) // before any call, since replies wait for it
 	s.term.Store(t)
 	defer s.term.Store(nil)
 	s.changed.Notify()
@@ -122,6 +123,9 @@ func (t *term) update(transition func(*kv.Tx) error) error {
 
 func (t *term) timestamps(ctx context.Context, request metarpc.StampRequest) (metarpc.Stamps, error) {
 	stamps, err := t.stamps.Do(ctx, request)
+	if err == nil && request.Commits {
+		err = t.oracle.moments.awaitCovered(t.ctx)
+	}
 	if err == nil && request.Count > 0 && request.Schema != stamps.Schema {
 		stamps.Schemas, err = t.schemas.since(ctx, t.store, request.Schema, stamps)
 	}
