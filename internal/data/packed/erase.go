@@ -49,7 +49,11 @@ func (e *Eraser) Erase(it *Iter) {
 		return
 	}
 	e.notePage(p).gone.add(p.kept[p.at])
-	e.runs[p.lane[p.run].id].Erased++
+	run := e.runs[p.lane[p.run].id]
+	if !run.HasStaleKeys() {
+		run.StaleSince = e.Now
+	}
+	run.Erased++
 }
 
 func (e *Eraser) keepsPages(run *Run) bool {

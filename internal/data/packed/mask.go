@@ -226,6 +226,9 @@ func (r Run) MarkShrinking(batch *pebble.Batch) (*Run, error) {
 
 // MarkShrunk is MarkShrinking, after EraseMasked of all pages.
 func (r Run) MarkShrunk(batch *pebble.Batch) (*Run, error) {
+	if !r.HasStaleKeys() || r.Masks.Since < r.StaleSince {
+		r.StaleSince = r.Masks.Since
+	}
 	r.Masks = Masks{Entries: r.Masks.Entries}
 	return r.MarkShrinking(batch)
 }

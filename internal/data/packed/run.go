@@ -65,6 +65,8 @@ type Run struct {
 	stamp mvcc.Timestamp
 	// Masks has a record of its own. Erased counts its entries, but not in the stored head.
 	Masks Masks `cbor:"-"`
+	// StaleSince is when it came to have stale keys, in Unix seconds. A restart makes that 0, and so puts nothing off.
+	StaleSince int64 `cbor:"-"`
 	// unreadable is set for one that only stands in for others.
 	unreadable error
 	// filters is nil if they are never held in memory.
@@ -130,6 +132,12 @@ func (r *Run) File() int { return int(binary.BigEndian.Uint32(r.id[len(r.id)-4:]
 
 // Deletes reports whether its entries are Deletions.
 func (r *Run) Deletes() bool { return r.File()&Deletions != 0 }
+
+// HasStaleKeys reports whether pages have been rewritten in place. The keys of its records, its head and its bounds may
+// then still quote entries that are gone.
+func (r *Run) HasStaleKeys() bool {
+	return r.Erased > r.Masks.Entries || r.Erased > 0 && !r.Masks.Pending() || r.StaleSince != 0
+}
 
 // Is reports whether other is the same run, perhaps with more or fewer entries erased.
 func (r *Run) Is(other *Run) bool { return r.id == other.id }

@@ -156,6 +156,62 @@ func TestADeletedEntryLeavesTheDiskInTime(t *testing.T) {
 	}
 }
 
+func TestTheFirstAndLastKeysOfARunLeaveTheDiskInTime(t *testing.T) {
+	const limit, first, last = 28 * time.Hour, "Aq7Zk2mXv9RbT4wLc", "zP3nYs8HdK5uGe1Vj"
+	for _, restarts := range []bool{false, true} {
+		r, now := newRig(t), time.Unix(1_800_000_000, 0)
+		setClock := func() {
+			r.Machine.now, r.eraseAfter = func() time.Time { return now }, func() time.Duration { return limit }
+		}
+		setClock()
+		r.leastMasked = smallLoad
+		all := map[string]string{first: "", last: ""}
+		for _, name := range nightNames(0, 50) {
+			all[name] = noise(16)
+		}
+		r.importAll(all)
+		r.write(del(first, ""), del(last, ""))
+		r.collectAll(r.now())
+		require.NoError(t, r.db.Flush())
+		require.True(t, r.filesHave(first) && r.filesHave(last))
+		for range limit / time.Hour {
+			now = now.Add(time.Hour)
+			r.rewriteRuns(PickRewrites)
+			require.NoError(t, errors.Join(r.Reclaim(t.Context()), r.Sync()))
+			if restarts {
+				r.crash()
+				setClock()
+			}
+		}
+		require.Eventually(t, func() bool { return !r.filesHave(first) && !r.filesHave(last) }, 20*time.Second, 10*time.Millisecond)
+		require.EqualValues(t, 50, entries(r.runs()))
+	}
+}
+
+func TestAFewDeletionsWaitForMoreOnlyForATime(t *testing.T) {
+	const limit = 28 * time.Hour
+	r, now := newRig(t), time.Unix(1_800_000_000, 0)
+	r.Machine.now, r.eraseAfter = func() time.Time { return now }, func() time.Duration { return limit }
+	r.importNight(0, 5000, 16)
+	names := nightNames(0, 5000)
+	masked := func() (n int64) {
+		r.rewriteRuns(func(Stack) Rewrites { return Rewrites{} })
+		for _, run := range r.runs() {
+			n += run.Masks.Entries
+		}
+		return n
+	}
+	r.removeAll(names[0])
+	require.EqualValues(t, 1, masked())
+	r.removeAll(names[1])
+	notYetDue := r.claim(false)
+	r.stageDeletions(notYetDue, names[2:10]...)
+	r.publishAll(notYetDue)
+	require.EqualValues(t, 1, masked())
+	now = now.Add(limit / gatheringsPerErasure)
+	require.EqualValues(t, 2, masked())
+}
+
 func TestAFewLongEntriesAreWorthARewrite(t *testing.T) {
 	r := newRig(t)
 	all := map[string]string{"long": noise(1 << 20)}

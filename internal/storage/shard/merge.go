@@ -28,7 +28,7 @@ type Stack struct {
 	Corrections [][]*packed.Run
 	// Lists are the runs of unpacked deletions that some reader is still older than. They only say what to purge.
 	Lists []*packed.Run
-	// Overdue are the runs whose masked entries must now leave the disk.
+	// Overdue are the runs whose masked entries or stale keys must now leave the disk.
 	Overdue []*packed.Run
 	// Bytes is about what all the runs take. It is set only if some have masks.
 	Bytes uint64
@@ -217,13 +217,20 @@ func mayBeFiltered(run *packed.Run) bool {
 }
 
 func (o *overview) describeMasks(stack *Stack) {
+	stack.Overdue = slices.DeleteFunc(slices.Concat(stack.Settled, stack.mergeable()), func(run *packed.Run) bool {
+		return !o.m.hasOverdueKeys(run) && (!run.Masks.Pending() || !o.m.hasPassed(run.Masks.Since, o.m.maskLifetime()))
+	})
 	masked := withMasks(*stack)
 	if len(masked) == 0 {
 		return
 	}
 	// If this fails, the index seems smaller and is only rewritten sooner.
 	stack.Bytes, _ = o.m.diskUsage(indexOf(masked[0].Prefix()).span(o.state.id).packed())
-	stack.Overdue = slices.DeleteFunc(masked, func(run *packed.Run) bool { return !o.m.hasPassed(run.Masks.Since, o.m.maskLifetime()) })
+}
+
+// hasOverdueKeys reports whether a run must now be copied, since nothing else takes stale keys out of it.
+func (m *Machine) hasOverdueKeys(run *packed.Run) bool {
+	return run.HasStaleKeys() && m.hasPassed(run.StaleSince, m.maskLifetime())
 }
 
 // withMasks returns the runs that can be shrunk.

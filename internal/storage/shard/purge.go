@@ -62,11 +62,11 @@ func (o *overview) seenByAll(run *packed.Run) bool {
 // purge removes the deletions that every reader sees, with all that they cover.
 func (o *overview) purge(ctx context.Context) error {
 	due := slices.DeleteFunc(slices.Clone(o.runs), func(run *packed.Run) bool { return !run.Deletes() || !o.seenByAll(run) })
-	if len(due) == 0 || worthWaiting(due, o.runs) {
+	if len(due) == 0 {
 		return nil
 	}
 	index := indexOf(due[0].Prefix())
-	if o.purgedLately(index) && worthGathering(due, o.runs) {
+	if o.purgedLately(index) && (worthWaiting(due, o.runs) || worthGathering(due, o.runs)) {
 		return nil
 	}
 	switch err := (purge{o.newRewrite(due, nil)}).run(ctx, o.runs); {

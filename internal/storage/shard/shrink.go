@@ -11,7 +11,7 @@ import (
 )
 
 func (r *rewrite) mayShrinkInPlace() bool {
-	return len(r.due) == 1 && r.due[0].Masks.Pending() && r.merges()
+	return len(r.due) == 1 && r.due[0].Masks.Pending() && r.merges() && !r.m.hasOverdueKeys(r.due[0])
 }
 
 // shrinkInPlace is for a run whose copy collection has spoilt, as steady updates may do to every copy. It rewrites
