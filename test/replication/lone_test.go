@@ -1,15 +1,14 @@
 package replication
 
 import (
-	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -64,14 +63,18 @@ func TestALoadWhoseOnlyFilesAreDamagedBeforeTheLinkStopsNoOtherTable(t *testing.
 	held := c.Hook("before-publish")
 	c.exec(1, c.source()+" WITH detached")
 	held.Reached()
-	c.flip(c.files(1, stagedFiles), inTheFooter)
+	files := c.files(1, stagedFiles)
+	c.flip(files, inTheFooter)
 	held.Release()
-	c.awaitLog("node-1", "cannot apply")
+	require.Eventually(t, func() bool {
+		_, err := c.DB(1).Exec("SELECT COUNT(*) FROM t")
+		return err != nil && strings.Contains(err.Error(), "is damaged")
+	}, patience, 20*time.Millisecond)
 
-	knownbug.Open(t, "write-that-reaches-an-heir-is-logged-unrehearsed", func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		defer cancel()
-		_, err := c.DB(1).ExecContext(ctx, "INSERT INTO other VALUES (1)")
-		return err
-	})
+	for range 2 {
+		c.exec(1, "REPLACE INTO other VALUES (1)")
+		c.Restart("node-1")
+	}
+	c.flip(files, inTheFooter)
+	c.verify(1)
 }

@@ -34,6 +34,9 @@ func (h *Host) Quarantine(shard int) {
 	}
 }
 
+// IsOnlyReplica reports whether no other node could apply an entry of the shard.
+func (h *Host) IsOnlyReplica(shard int) bool { return len(h.peers(shard)) == 0 }
+
 // ReadLogFiles is damage.ReadFiles for the store of the logs.
 func (h *Host) ReadLogFiles(pace damage.Pace) error { return h.logs.ReadFiles(pace) }
 

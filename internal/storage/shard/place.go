@@ -35,8 +35,10 @@ func (p placedRun) marker(shard int) []byte {
 func (m *Machine) Place(shard int, id LoadID) error {
 	if load := m.PreparedAs(shard, id); load == nil || load.Inline {
 		return nil
-	} else if small, err := m.isSmallCorrection(shard, load); small || err != nil {
+	} else if small, err := m.isSmallCorrection(shard, load); err != nil {
 		return err
+	} else if small {
+		return m.repair(shard, load.Attached())
 	}
 	s := m.shard(shard)
 	s.placing.Lock()

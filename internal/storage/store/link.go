@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/replica/staging"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store/remote"
 )
@@ -52,17 +54,35 @@ func (s *Store) LinkAll(ctx context.Context, ids []int, table schema.TableID, ve
 const placeLimit = 2 * time.Second
 
 // place starts the slow part of a link, so that the shard's writes will not wait for it.
-func (s *Store) place(id int, end shard.End) (await func()) {
+func (s *Store) place(id int, end shard.End) <-chan error {
+	placed := make(chan error, 1)
 	if load := s.machine.PreparedAs(id, end.Load); load == nil || load.Inline || !end.Published || !s.enter() {
-		return func() {}
+		placed <- nil
+		return placed
 	}
-	placing, done := context.WithTimeout(s.life, placeLimit)
 	go func() {
 		defer s.users.Done()
-		defer done()
-		_ = s.machine.Place(id, end.Load) // applying the outcome tries again, and reports a failure
+		placed <- s.machine.Place(id, end.Load)
 	}()
-	return func() { <-placing.Done() }
+	return placed
+}
+
+// rehearseLink refuses an outcome that no replica could apply. The load then stays prepared, which holds up only its
+// own table, whereas the entry would stop the whole shard.
+func (s *Store) rehearseLink(id int, end shard.End) error {
+	alone := s.host.IsOnlyReplica(id)
+	var limit <-chan time.Time
+	if !alone {
+		limit = time.After(placeLimit)
+	}
+	select {
+	case err := <-s.place(id, end):
+		if _, lost := errors.AsType[*staging.LostError](err); alone || lost && s.host.Leads(id) {
+			return err
+		}
+	case <-limit:
+	}
+	return nil
 }
 
 // endAll passes on the outcome for the shards that this node does not lead.

@@ -121,7 +121,9 @@ func (s *Store) end(ctx context.Context, id int, end shard.End) error {
 				return nil, err
 			}
 		}
-		s.place(id, end)()
+		if err := s.rehearseLink(id, end); err != nil {
+			return nil, err
+		}
 		return s.host.Propose(s.life, id, shard.Command{End: &end}.Encode(), nil)
 	})
 	return err

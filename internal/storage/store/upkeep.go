@@ -107,7 +107,8 @@ func (s *Store) linkEnded(ctx context.Context, id int) error {
 		if s.catalog.MayStage(load.Job, load.Version) {
 			continue
 		}
-		if err := s.Link(ctx, id, load.Table, load.Version); err != nil && !fault.Is(err, fault.Conflict) {
+		// A load whose files are damaged must not stop the upkeep of other tables. Status names it.
+		if err := s.Link(ctx, id, load.Table, load.Version); err != nil && !fault.Is(err, fault.Conflict, fault.Corrupt) {
 			return err
 		}
 	}
