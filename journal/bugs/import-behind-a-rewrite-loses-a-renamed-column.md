@@ -6,7 +6,7 @@
 
 **Cause:** Replan took a rewritten table for another one.
 
-**Fix:** It goes by the table's first id, and always reads the statement afresh.
+**Fix:** It goes by the table's first id, and always reads the statement afresh. Such an import also records the names that it found, for a rename that comes before its plan is saved.
 
 **Cost:** None.
 

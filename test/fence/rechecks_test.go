@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,6 +28,75 @@ func TestTheSecondCheckOfKeysSeesEveryStagedRow(t *testing.T) {
 	}
 }
 
+// A DELETE that begins after an import's first check of its rows is noticed only by the second.
+func TestTheSecondCheckHoldsEveryRowAgainstALateDelete(t *testing.T) {
+	f := start(t, testcluster.Options{}, 0)
+	f.exec("INSERT INTO t VALUES (1, 'a', 'a', 1)")
+	f.Hook("delete-as-job")
+	f.Hook("outputs-lost-while-staging", "node-2")
+	checked, deleting := f.Hook("before-contend", "node-2"), f.Hook("after-claim", "node-1")
+	f.rows = []row{newRow(2)}
+	batch := f.on(2).background(f.batch(f.rows...))
+	checked.Reached()
+	f.background("DELETE FROM t WHERE zone = 1")
+	deleting.Reached()
+	checked.Release()
+	f.awaitWait("1", "2")
+	deleting.Release()
+	succeeds(t, batch)
+	f.requireLoaded()
+}
+
+func TestTheSecondCheckOfADraftSeesEveryStagedRow(t *testing.T) {
+	f, held, night := heldNight(t, "before-publish")
+	f.Hook("no-shards-in-the-second-check", "node-2")
+	correction := f.on(2).background(f.batch(f.rows[0]) + " WITH on_duplicate = 'replace'")
+	f.awaitWait("2", "1")
+	held.Release()
+	succeeds(t, night)
+	_, err := correction()
+	require.ErrorContains(t, err, "has not seen all the rows")
+}
+
+func TestABuildIsNotPublishedOnACheckThatAskedNoShard(t *testing.T) {
+	f := start(t, testcluster.Options{}, 0)
+	f.exec("INSERT INTO t VALUES (1, 'a', 'a', 100)")
+	f.Hook("no-shards-in-the-last-check")
+	_, err := f.db.Exec("ALTER TABLE t ADD CHECK (zone < 100)")
+	require.ErrorContains(t, err, "verification failed")
+}
+
+func TestOneRivalWinsThoughAReaderIsLostDuringSlowStaging(t *testing.T) {
+	for _, shards := range []int{1, 48} {
+		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
+			f := start(t, testcluster.Options{Nodes: 4, Shards: shards, StagesFiles: true}, 4000)
+			f.exec("SET GLOBAL bulk_rate_limit = 1000000000") // so that neither is a batch, which its own node would read
+			first := f.Hook("before-publish", "node-4")
+			winner := row{5000, f.rows[0].code, "rival", 1}
+			f.on(4).exec(f.batch(winner) + " WITH detached")
+			first.Reached()
+
+			reading, staging := f.Hook("before-input"), f.Hook("before-conflict-check")
+			f.on(3).exec("IMPORT INTO t FROM '" + f.write(1, f.WriteFile) + "' WITH detached")
+			reader := reading.Reached()
+			reading.Release()
+			staging.Reached()
+			f.Kill(reader)
+			staging.Release()
+			f.Restart(reader)
+			f.awaitJob("2", func(job map[string]string) bool { return job["waiting_for"] == "1" || hasEnded(job) })
+			first.Release()
+
+			states := []string{f.awaitJob("1", hasEnded)["state"], f.awaitJob("2", hasEnded)["state"]}
+			require.ElementsMatch(t, []string{"succeeded", "failed"}, states)
+			if states[0] == "succeeded" {
+				f.rows = []row{winner}
+			}
+			f.requireLoaded()
+		})
+	}
+}
+
 func TestAPanicInPlanningFailsOnlyItsJob(t *testing.T) {
 	f, held, night := heldNight(t, "before-claim")
 	f.ExpectPanic()
@@ -39,14 +109,18 @@ func TestAPanicInPlanningFailsOnlyItsJob(t *testing.T) {
 }
 
 func TestAnImportBehindARewriteNoticesARenamedColumn(t *testing.T) {
-	f := start(t, testcluster.Options{}, 0)
-	held := f.Hook("before-claim", "node-1")
-	batch := f.background(f.batch(newRow(1)) + " WITH ignore_unknown_columns")
-	held.Reached()
-	f.on(2).exec("ALTER TABLE t CHANGE zone area DECIMAL(9,2)")
-	held.Release()
-	_, err := batch()
-	require.ErrorContains(t, err, "column zone of table t was changed")
+	for _, hook := range []string{"before-plan", "before-claim"} {
+		t.Run(hook, func(t *testing.T) {
+			f := start(t, testcluster.Options{}, 0)
+			held := f.Hook(hook, "node-1")
+			batch := f.background(f.batch(newRow(1)) + " WITH ignore_unknown_columns")
+			held.Reached()
+			f.on(2).exec("ALTER TABLE t CHANGE zone area DECIMAL(9,2)")
+			held.Release()
+			_, err := batch()
+			require.ErrorContains(t, err, "column zone of table t was changed")
+		})
+	}
 }
 
 func TestTablesThatAreCopiedTogetherAreOfOneMoment(t *testing.T) {

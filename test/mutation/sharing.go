@@ -47,6 +47,7 @@ var coordination = []Mutation{
 	{"outputs-lost-while-staging", "bulk/job/build.go", "\tif l.duplicates.total > 0 && l.job.Kind ==", "l.results.ForgetWhere(func(plan.Producer) bool { return MUTATED })\n\tif l.duplicates.total > 0 && l.job.Kind =="},
 	{"replanning-panics", "bulk/plan/mapping.go", "\tfresh, err := NewRecipe(", "if MUTATED { panic(0) }\n\tfresh, err := NewRecipe("},
 	{"no-shards-in-the-second-check", "bulk/job/build.go", "mayFill = l.withFiles.Has", "mayFill = func(shard int) bool { return l.withFiles.Has(shard) && !MUTATED }"},
+	{"no-shards-in-the-last-check", "bulk/job/indexcheck.go", "!some.Has(shard)", "!some.Has(shard) && !MUTATED"},
 	{"no-rivals-of-a-group", "bulk/job/group.go", "len(l.built.Rivals) > 0", "len(l.built.Rivals) > 0 && !MUTATED"},
 	{"no-keys-of-an-undone-member", "bulk/worker/undo.go", "if !load.Keys.Has(key)", "if !MUTATED && !load.Keys.Has(key)"},
 	{"no-search-for-rival-files", "bulk/loaded/find.go", "if r != nil &&", "if r != nil && !MUTATED &&"},

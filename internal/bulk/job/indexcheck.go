@@ -77,6 +77,11 @@ func (b *indexBuild) digest(ctx context.Context, table *schema.Table) (verify.Re
 			saved = time.Now()
 		}
 	})
+	for shard := range table.Shards {
+		if err == nil && !done.Digested.Has(shard) { // digests of nothing agree
+			err = notVerified(errors.New("the last check has not heard from every shard"))
+		}
+	}
 	return done.Report, err
 }
 

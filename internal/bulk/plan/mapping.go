@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/data/schema"
@@ -35,7 +36,16 @@ func mapColumns(t *schema.Table, names []string) ([]int, error) {
 func (s *Spec) NoteOrder(t *schema.Table) {
 	if len(s.Columns) == 0 && s.Options.Dialect.NoHeader {
 		s.Order = namesOf(t, t.Writable())
+	} else if len(s.Columns) == 0 && s.Options.Dialect.IgnoreUnknownColumns && compat.Active() >= 6 {
+		s.FoundIn, s.Found = t.FirstID(), make([]string, len(t.Columns))
+		for _, position := range t.Writable() {
+			s.Found[position] = t.Columns[position].Name
+		}
 	}
+}
+
+func columnChanged(name string, t *schema.Table) error {
+	return fault.New(fault.Conflict, "column %s of table %s was changed while the import was planned; submit it again", name, t.Name)
 }
 
 // checkOrder allows for columns that were added at the end. After any other change the file may be in either order,
@@ -43,6 +53,14 @@ func (s *Spec) NoteOrder(t *schema.Table) {
 func (s *Spec) checkOrder(t *schema.Table) error {
 	if now := namesOf(t, t.Writable()); len(now) < len(s.Order) || !slices.EqualFunc(s.Order, now[:len(s.Order)], strings.EqualFold) {
 		return fault.New(fault.BadInput, "the columns of table %s changed their order or names after an import with no header was submitted: list the columns in the files' order", t.Name)
+	}
+	for position, was := range s.Found {
+		if s.FoundIn != t.FirstID() || was == "" {
+			continue
+		}
+		if t.Columns[position].Name != was {
+			return columnChanged(was, t)
+		}
 	}
 	return nil
 }
@@ -91,7 +109,7 @@ func (p *Plan) checkNames(spec Spec, current *schema.Table) error {
 			continue
 		}
 		if is.Name != was.Name || is.Dropped && (named || !byHeader) {
-			return fault.New(fault.Conflict, "column %s of table %s was changed while the import was planned; submit it again", was.Name, current.Name)
+			return columnChanged(was.Name, current)
 		}
 	}
 	return nil

@@ -58,7 +58,12 @@ type Spec struct {
 	// Transform is SET and WHERE, or nil.
 	Transform *convert.Transform `cbor:",omitempty"`
 	// Order has the table's columns as the statement found them, if only their order says what a field is.
-	Order    []string `cbor:",omitempty"`
+	Order []string `cbor:",omitempty"`
+	// Found has their names by position in the table FoundIn, if a field would be ignored once its column was renamed.
+	// A job that is taken over during its listing has no plan that could tell.
+	Found   []string       `cbor:",omitempty" since:"6"`
+	FoundIn schema.TableID `cbor:",omitempty" since:"6"`
+
 	TimeZone string
 	// Connection is the rest of the session's settings, or nil for the server's.
 	Connection *schema.Connection `cbor:",omitempty"`

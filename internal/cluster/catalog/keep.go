@@ -58,6 +58,24 @@ func (c *Catalog) keepAllSeen(ctx context.Context) error {
 	return c.keep(ctx, c.metas.witness.get().Revision)
 }
 
+// KeepSuccesses comes before a user is shown some jobs, since a success among them confirms that job. It gives up after
+// a while, so that the jobs can still be seen when no shard has a majority.
+func (c *Catalog) KeepSuccesses(ctx context.Context, jobs ...Job) {
+	const limit = 5 * time.Second
+	if slices.ContainsFunc(jobs, c.mayBeUnnoted) {
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		_ = c.keepAllSeen(ctx)
+	}
+}
+
+// mayBeUnnoted reports whether a job has succeeded, and it or its group is yet to be settled, which takes its Spec.
+func (c *Catalog) mayBeUnnoted(job Job) bool {
+	state := c.mirror.state.Load()
+	_, groupIsUnsettled := state.Job(job.Group)
+	return job.State == Succeeded && (job.Spec != nil || groupIsUnsettled || job.Version.Revision() > state.Revision)
+}
+
 // noteAllSeen asks the nodes. If that takes long, the elected meta does so too, since it may reach more of them.
 func (c *Catalog) noteAllSeen() error {
 	seen := c.metas.witness.get()

@@ -77,6 +77,7 @@ func timeline(job catalog.Job) any {
 // A part of a larger job comes with that job's owner and table, since it has no owner and fills a hidden table.
 func (a *Admin) job(call *statement.Call, id uint64, overOthers sql.PrivilegeType) (catalog.Job, error) {
 	job, err := a.Catalog.Job(call, id)
+	a.Catalog.KeepSuccesses(call, job)
 	if err == nil && job.Parent != 0 {
 		job, err = a.asItsParents(call, job)
 	}
@@ -107,6 +108,7 @@ func (a *Admin) showJobs(wanted filter) ast.Statement {
 		if !call.Has(cluster, sql.PrivilegeType_Process) {
 			all = slices.DeleteFunc(all, func(job catalog.Job) bool { return !call.Caller().Owns(job) })
 		}
+		a.Catalog.KeepSuccesses(call, all...)
 		caller := call.Caller()
 		for i, job := range all { // before the filter, which could otherwise probe the message
 			all[i] = caller.RedactJob(job)

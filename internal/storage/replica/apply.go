@@ -152,6 +152,10 @@ func (g *group) layOut(p payload, isNew bool) (unsynced []File, err error) {
 	if isNew {
 		err = g.host.files.Secure(g.host.ctx, g.shard, staging.Large(p.Files))
 	}
+	// No copy can come. Whatever reads the files checks them again, so only their own table need stop.
+	if _, lost := errors.AsType[*staging.LostError](err); lost && g.host.IsOnlyReplica(g.shard) {
+		err = nil
+	}
 	return unsynced, err
 }
 
