@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -181,4 +182,16 @@ func TestTheChainsThatAnEarlierReleaseCouldNotReadRestore(t *testing.T) {
 	require.Equal(t, []string{"1|2.3|2|2.3"}, c.rowsOf("widened"))
 	c.do("ALTER TABLE widened FORCE")
 	require.Len(t, c.contents(), 2)
+}
+
+func TestARestoredTableTakesAFileWhoseRowsWereDeleted(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t))
+	from := " FROM '" + c.WriteFile(c.database+".csv", []byte("n\n1\n2\n")) + "'"
+	c.do("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, n INT)", "INSERT INTO t VALUES (-1, 0)", "IMPORT INTO t"+from,
+		"DELETE FROM t WHERE n > 0", "BACKUP TABLE t TO 'file://$db'", "RESTORE TABLE t AS back FROM 'file://$db'", "IMPORT INTO t"+from)
+	knownbug.Open(t, "restored-table-refuses-a-file-whose-rows-were-deleted", func() error {
+		_, err := c.db.Exec("IMPORT INTO back" + from)
+		return err
+	})
 }
