@@ -6,7 +6,5 @@
   And a proposal waited for its entry to be applied, with no bound, on a leader that could apply nothing and had nobody to hand over to.
 - **Fix:** A replica waits until it leads, or refuses, and then always rehearses: again after each thing that blocked the write, which may have linked a load.
   A leader that cannot apply logs nothing more, and ends a waiting proposal after 3 s. The statement gets 1297 with the cause.
-- **Cost:** A blocked write reads its keys once more. Damage on all replicas still stops a shard if it arises between the rehearsal and the entry, or lies in a prepared load's files. Statements there now fail. `TestALoadWhoseOnlyFilesAreDamagedBeforeTheLinkStopsNoOtherTable` shows the second, and is expected to fail.
-- **Weighed, and not built:** A link cannot be rehearsed and refused, since the load is published by then and other shards show its rows. Passing the entry would need a stored mark that the table is unreadable on that shard,
-  which every read, write and snapshot would have to honour.
+- **Cost:** A blocked write reads its keys once more. Damage on all replicas still stops a shard if it arises between the rehearsal and the entry. Statements there now fail. Links are [rehearsed too](one-flipped-bit-in-a-staged-file-ends-all-tables-of-a-lone-node.md), which was first thought impossible.
 - **Test:** `TestWriteThatReachesAnHeirBeforeItLeadsStopsNoShard` in test/replication; `TestProposalsEndWhileNoReplicaCanApply` in replica.
