@@ -29,11 +29,12 @@ func TestShortStatementsThatMakeManyLongValues(t *testing.T) {
 			"SET @v = REPEAT('x', 1000000)",
 			"LOAD DATA LOCAL INFILE 'Reader::one' INTO TABLE t (id, n) SET s = COALESCE(" + mentions + ")", "more than 64 KiB",
 		},
-		"a variable in a query":  {"SET @v = REPEAT('x', 1000000)", "SELECT COUNT(*) FROM t WHERE IF(n < 0, s IN (" + mentions + "), 1)", "1038"},
-		"a variable in a lookup": {"SET @v = REPEAT('x', 1000000)", "DELETE FROM t WHERE id IN (" + mentions + ")", "1038"},
-		"a variable in EXECUTE":  {"SET @v = REPEAT('x', 1000000)", "EXECUTE p USING " + mentions, "1038"},
-		"constants in a query":   {"SELECT 1", "SELECT COUNT(*) FROM t WHERE IF(n < 0, s IN (" + listOf(30, "(SELECT REPEAT('x', 1000000 + %d))") + "), 1)", ""},
-		"maxima":                 {"SELECT 1", "SELECT " + listOf(400, "LENGTH(MAX(REPEAT(id %% 2, 500000 + %d)))") + " FROM t WHERE id % 5000 = 0", "1038"},
+		"a variable in a query":     {"SET @v = REPEAT('x', 1000000)", "SELECT COUNT(*) FROM t WHERE IF(n < 0, s IN (" + mentions + "), 1)", "1038"},
+		"a variable in a lookup":    {"SET @v = REPEAT('x', 1000000)", "DELETE FROM t WHERE id IN (" + mentions + ")", "1038"},
+		"a variable in a new table": {"SET @v = REPEAT('x', 1000000)", "CREATE TABLE y AS SELECT id FROM t WHERE IF(n < 0, s IN (" + mentions + "), 1)", "1038"},
+		"a variable in EXECUTE":     {"SET @v = REPEAT('x', 1000000)", "EXECUTE p USING " + mentions, "1038"},
+		"constants in a query":      {"SELECT 1", "SELECT COUNT(*) FROM t WHERE IF(n < 0, s IN (" + listOf(30, "(SELECT REPEAT('x', 1000000 + %d))") + "), 1)", ""},
+		"maxima":                    {"SELECT 1", "SELECT " + listOf(400, "LENGTH(MAX(REPEAT(id %% 2, 500000 + %d)))") + " FROM t WHERE id % 5000 = 0", "1038"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := startWith(t, 256, 1, 4)

@@ -25,7 +25,7 @@ var housekeeping = []string{
 	"bulk/job.Run", "bulk/job.build", "bulk/job.coordinate", "bulk/job.joinGroup", "bulk/job.linkCommitted", "bulk/job.runTasks",
 	"bulk/job.runWatched", "bulk/job.watchShards", "bulk/loaded.watch", "bulk/worker.Run", "bulk/worker.drop", "sql/admin.follow",
 	"storage/store.GetHere", "storage/store.Open", "storage/store.place", "storage/store.resolveLingering", "storage/store.startRewriting",
-	"storage/store/remote.findLeader", "storage/store/remote.recheck",
+	"storage/store/remote.findLeader", "storage/store/remote.recheck", "bulk/job.apply", "bulk/job.awaitTurnAlone",
 	// These only fetch bytes.
 	"bulk/worker.duringTask", "bulk/worker.run", "sql/parallel.open",
 	// This recovers further in, so that it can still abort its job.

@@ -15,6 +15,7 @@ import (
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/data/sqltree"
+	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/session"
 )
@@ -70,12 +71,16 @@ func (g *Gateway) checkVariables(ctx *sql.Context, stmt Statement) error {
 		}
 		seen[name] = true
 	}
-	if execute, ok := stmt.Parsed.(*sqlparser.Execute); ok {
-		for _, name := range execute.VarList {
+	var tree sqlparser.SQLNode = stmt.Parsed
+	switch s := tree.(type) { // a walk does not reach into these
+	case *ddl.CreateSelect:
+		tree = s.Query()
+	case *sqlparser.Execute:
+		for _, name := range s.VarList {
 			mention(name)
 		}
 	}
-	sqltree.Contains(stmt.Parsed, func(node sqlparser.SQLNode) bool {
+	sqltree.Contains(tree, func(node sqlparser.SQLNode) bool {
 		if name, ok := node.(*sqlparser.ColName); ok && sqltree.IsVariable(name) {
 			mention(strings.TrimPrefix(name.Qualifier.Name.String()+"."+name.Name.String(), "."))
 		}
