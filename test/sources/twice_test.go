@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -74,6 +75,8 @@ func TestACompactedLakeIsNotLoadedTwice(t *testing.T) {
 		{"remove": {"path": "b.parquet"}}`)
 	c.refused(statement, "already loaded the table", "replace_where")
 	c.refused(importOf("file://"+c.name+"/lake/", "format = 'delta'"), "already loaded the table")
+	require.NoError(t, os.Symlink("lake", c.path("latest")))
+	c.refused(importOf(c.url("latest"), "format = 'delta'"), "already loaded the table")
 }
 
 func TestANightDoesNotComeTwiceThroughAStagingTable(t *testing.T) {
@@ -120,6 +123,10 @@ func TestAClientsFileIsKnownByItsPathAndItsBytes(t *testing.T) {
 		for range 2 {
 			c.refused(statement, "another source")
 		}
+	})
+	t.Run("long path", func(t *testing.T) {
+		c.t = t
+		c.run(load(strings.Repeat("folder/", 80)+"d.txt", "4\n", "skip_loaded"))
 	})
 	t.Run("path", func(t *testing.T) {
 		c.t = t

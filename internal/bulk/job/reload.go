@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
@@ -301,7 +303,7 @@ func (g *reloadGuard) settleInput(ctx context.Context, filter uint64) (err error
 	if p.Source() != nil {
 		g.input.From = p.Source().Table
 	} else if p.Options.Dialect.Kind.IsLake() {
-		if g.input.Lake, err = lake.Folder(g.Sources, g.spec.Patterns()[0]); err != nil {
+		if g.input.Lake, err = g.lakeFolder(ctx); err != nil {
 			return err
 		}
 	}
@@ -314,6 +316,18 @@ func (g *reloadGuard) settleInput(ctx context.Context, filter uint64) (err error
 		return nil
 	}
 	return g.settleReading()
+}
+
+// lakeFolder is the same by whichever link a table is reached.
+func (c *coordinator) lakeFolder(ctx context.Context) (string, error) {
+	return askSource(ctx, c, func(context.Context, func(func())) (string, error) {
+		url, err := lake.Folder(c.Sources, c.spec.Patterns()[0])
+		if path, isLocal := strings.CutPrefix(url, "file://"); isLocal {
+			path, err = filepath.EvalSymlinks(path)
+			url = "file://" + path
+		}
+		return url, err
+	})
 }
 
 // settleReading lets the loads of 0.6 prove as much as they can. After a reload the table has the present keys anyway.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"path"
@@ -57,7 +58,10 @@ func (l *Load) NeedsJob() bool { return l.hasOptions }
 // name escapes the file's folders, since one such as night=5 would fill a column.
 func (l *Load) name() string {
 	folders, file := path.Split(path.Clean(strings.ReplaceAll(l.file, `\`, "/")))
-	return strings.NewReplacer("%", "%25", "=", "%3D").Replace(folders) + file
+	if folders = strings.NewReplacer("%", "%25", "=", "%3D").Replace(folders); len(folders+file) > longestSentName {
+		folders = fmt.Sprintf("%x/", sha256.Sum256([]byte(folders)))
+	}
+	return folders + file
 }
 
 func (l *Load) receive(call *statement.Call, t *schema.Table) (source.Object, error) {
