@@ -176,3 +176,22 @@ func TestASmallLoadRepliesAsItsTransactionWould(t *testing.T) {
 		})
 	})
 }
+
+func TestAJobNumbersARowFromTheGivenIDBeforeIt(t *testing.T) {
+	f := newFixture(t, parcels)
+	f.load("", night(1, 0, 20, "old"))
+	f.exec("CREATE TABLE u (n INT AUTO_INCREMENT PRIMARY KEY, id INT)")
+	defer f.Hook("write-as-job").Release()
+	f.exec("INSERT INTO u SELECT IF(id % 2, NULL, id + 1), id FROM t")
+	require.Equal(t, []string{"20"}, f.lines("SELECT COUNT(*) FROM u WHERE n = id + 1"))
+}
+
+func TestASerializableCopyThatIsTooLargeIsToldWhy(t *testing.T) {
+	t.Parallel()
+	f := fixtureOn(t, withHooks(t), parcels+", long_note MEDIUMTEXT")
+	f.load("", night(1, 0, 1000, "old"))
+	err := f.session(1, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE").
+		try("INSERT INTO t (id, night, long_note) SELECT id + 1000, 2, REPEAT('x', 70000) FROM t")
+	require.ErrorContains(t, err, "SERIALIZABLE")
+	require.Empty(t, f.jobs("insert"))
+}

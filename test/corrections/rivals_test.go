@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -155,4 +156,31 @@ func TestACopyDoesNotKeepLosingToRowsThatItNeverRead(t *testing.T) {
 	require.NoError(t, <-done)
 	require.Equal(t, []string{"failed", "succeeded"}, f.jobs("insert"))
 	require.Equal(t, []string{"1,1"}, f.lines("SELECT * FROM archive"))
+}
+
+func TestDuplicatesAreRemovedBesideALockedUpdateOfAnotherRow(t *testing.T) {
+	t.Parallel()
+	c := diverting(t)
+	tries := func(lookup string) int {
+		f := fixtureOn(t, c, parcels)
+		f.load("", night(1, 0, 200, "same"))
+		held := f.Hook("after-diversion")
+		done := f.begin(removeDuplicates)
+		held.Reached()
+		require.NoError(t, f.through(2).commit("SELECT night FROM t WHERE "+lookup+" FOR UPDATE", "UPDATE t SET night = 2 WHERE id = 0"))
+		held.Release()
+		require.NoError(t, <-done)
+		f.holds("0,2,c0,same")
+		return len(f.jobs("delete"))
+	}
+	require.Equal(t, 1, tries("id = 0"))
+	byCode := tries("code = 'c0'")
+	t.Run("through a secondary index", func(t *testing.T) {
+		knownbug.Open(t, "job-from-a-query-loses-to-locks-on-other-rows", func() error {
+			if byCode > 1 {
+				return fmt.Errorf("the DELETE took %d tries", byCode)
+			}
+			return nil
+		})
+	})
 }

@@ -123,6 +123,9 @@ func (c *coordinator) runTasks(ctx context.Context, order worker.Order, feed <-c
 // that needed ids have only counted them, and now run again with their part.
 func (l *load) assignIDs(ctx context.Context) (err error) {
 	if l.firstID == 0 {
+		if l.spec.Selects != nil && l.totals.MaxID > 0 { // a statement numbers each row from the one before it
+			return fault.NotSupported("a job whose workers insert both given and generated ids")
+		}
 		if l.firstID, err = l.reserveIDs(ctx); err != nil {
 			return err
 		}

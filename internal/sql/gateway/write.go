@@ -161,9 +161,10 @@ func (g *Gateway) unlessJobIsBetter(ctx *sql.Context, stmt Statement, job worker
 	attempt, giveUp := context.WithCancelCause(ctx.Context)
 	sampling, stopSampling := context.WithCancel(attempt)
 	defer stopSampling()
+	s := session.Of(ctx)
 	defer time.AfterFunc(sampleAfter, func() {
 		if !job.TableIsBusy() && job.IsQuicker(sampling) && g.admin.Bulk.HasRoom(sampling) && sampling.Err() == nil {
-			giveUp(errJobIsBetter)
+			s.BetweenReservations(func() { giveUp(errJobIsBetter) })
 		}
 	}).Stop()
 	losses := losses{job: job, wasBusy: job.TableIsBusy()}

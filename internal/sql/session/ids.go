@@ -36,11 +36,24 @@ func ReserveIDs(ctx *sql.Context, request IDRequest) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	s.reserving.Lock()
+	defer s.reserving.Unlock()
+	if err := ctx.Err(); err != nil {
+		return 0, err
+	}
 	first, err := s.catalog.ReserveAutoIncrementIn(ctx, t.UnconfirmedView(), request.Table, request.Count, request.Above)
 	if err == nil && s.statement.blind {
 		s.ids = append(s.ids, reservation{request, first})
 	}
 	return first, err
+}
+
+// BetweenReservations calls end while no ids are on their way. A try that ended then would lose them, and the
+// next try's could be the very ones that its later rows give. Any goroutine may call it.
+func (s *Session) BetweenReservations(end func()) {
+	s.reserving.Lock()
+	defer s.reserving.Unlock()
+	end()
 }
 
 // RaiseIDs has a table's later AUTO_INCREMENT values pass that of a row which the statement has accepted.

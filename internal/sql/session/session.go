@@ -68,6 +68,7 @@ type Session struct {
 	// usedIDs are as in UsedIDs, and of one table.
 	usedIDs   []IDSpan
 	usedIDsOf schema.TableID
+	reserving sync.Mutex
 	// ids are what a blind try of the running statement reserved, and the next has yet to use.
 	ids      []reservation
 	zoneName string

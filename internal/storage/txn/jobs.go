@@ -40,7 +40,7 @@ func WatchedKeys(keys [][]byte, was mvcc.Snapshot) *Watched {
 
 // Watched returns what was read through Watching, or more. The transaction may have ended.
 func (t *Txn) Watched() *Watched {
-	w := &Watched{Locked: t.locked.hashes()}
+	w := &Watched{Locked: t.locked.hashes(nil)}
 	t.watched.mu.Lock()
 	defer t.watched.mu.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(t.watched.tables)) {

@@ -54,7 +54,7 @@ func hashOf(key []byte) uint32 { return uint32(xxh3.Hash(key)) }
 
 // rowLocks describes a commit, so that its Written shares a hash with the Locked of any rival that locked one of its keys.
 func (t *Txn) rowLocks(p *Protocol) (locks catalog.RowLocks) {
-	locks.Locked = t.locked.hashes()
+	locks.Locked = t.locked.hashes(t.locked.among(p))
 	if t.watched.none() {
 		return locks
 	}
@@ -76,17 +76,41 @@ func (t *Txn) rowLocks(p *Protocol) (locks catalog.RowLocks) {
 	return locks
 }
 
-func (r *reads) hashes() (hashes []uint32) {
+// among returns the keys that were looked up, and that a commit writes.
+func (r *reads) among(p *Protocol) map[string]bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.tables) == 0 {
+		return nil
+	}
+	written := map[string]bool{}
+	for _, mutations := range p.mutations {
+		for _, m := range mutations {
+			if of := r.tables[codec.TableOf(m.Key)]; of != nil && of.keys[string(m.Key)].At != 0 {
+				written[string(m.Key)] = true
+			}
+		}
+	}
+	return written
+}
+
+// hashes leaves out the written keys. Their rivals meet the new versions, and a large write of other rows need not lose to them.
+func (r *reads) hashes(written map[string]bool) (hashes []uint32) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for table, of := range r.tables {
-		hashes = append(hashes, someKey(table))
 		if of.partial || of.size > mostRemembered || len(of.ranges) > 0 || len(of.keys) > mostNamed {
-			hashes = append(hashes, allKeys(table))
+			hashes = append(hashes, someKey(table), allKeys(table))
 			continue
 		}
+		before := len(hashes)
 		for key := range of.keys {
-			hashes = append(hashes, hashOf([]byte(key)))
+			if !written[key] {
+				hashes = append(hashes, hashOf([]byte(key)))
+			}
+		}
+		if len(hashes) > before {
+			hashes = append(hashes, someKey(table))
 		}
 	}
 	return hashes
