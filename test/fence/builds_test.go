@@ -327,6 +327,17 @@ func TestADeletionOfDuplicatesWaitsForTheBuild(t *testing.T) {
 	require.Equal(t, "2", job["deleted_rows"], job["error"])
 }
 
+func TestATriedDeletionKeepsItsPlaceWhenItGivesWay(t *testing.T) {
+	b := startBuild(t, 1, addIndex, "UPDATE t SET ref = 'twice' WHERE id >= 1998")
+	b.Hook("job-is-quicker")
+	b.background("DELETE FROM t WHERE id >= 1998")
+	b.awaitJob("3", func(job map[string]string) bool { return job["waiting_for"] == b.id || hasEnded(job) })
+	time.Sleep(2 * time.Second) // well past the wait of a job that is only tried
+	b.finish()
+	job := b.awaitJob("3", hasEnded)
+	require.Equal(t, "2", job["deleted_rows"], job["error"])
+}
+
 func TestAnUnfinishedIndexIsNotTrustedToNoticeANightThatComesTwice(t *testing.T) {
 	f := start(t, testcluster.Options{}, 100)
 	f.exec("CREATE TABLE keyless (id BIGINT, code TEXT, ref VARCHAR(64) NOT NULL, zone INT)")

@@ -27,7 +27,7 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 		if err != nil {
 			return err
 		}
-		claim := catalog.Claim{Table: p.Table.ID, Generation: p.Generation, Removes: p.Removes, Permit: fence.Granted(c.permit), Wait: c.spec.LockWait}
+		claim := catalog.Claim{Table: p.Table.ID, Generation: p.Generation, Removes: p.Removes, Permit: fence.Granted(c.permit), Wait: c.lockWait()}
 		claim.Bytes, claim.Throttled = p.Bytes, c.isThrottled(p)
 		if !p.WritesRows() {
 			claim.During, claim.Ranges = p.Table, p.Ranges()

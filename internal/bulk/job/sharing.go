@@ -71,7 +71,7 @@ func (c *coordinator) contend(ctx context.Context, rivals []uint64) (again bool,
 	}
 	c.progress.enter(phaseClaim)
 	c.job.Rivals = nil
-	return c.Catalog.Contend(ctx, c.hold, slices.Compact(slices.Sorted(slices.Values(rivals))), c.spec.LockWait)
+	return c.Catalog.Contend(ctx, c.hold, slices.Compact(slices.Sorted(slices.Values(rivals))), c.lockWait())
 }
 
 // noteRemoval has the next check of keys also hold the rows against the condition of a job that is removing some.

@@ -2,6 +2,7 @@ package job
 
 import (
 	"context"
+	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
@@ -26,6 +27,19 @@ func (s *Service) submitWrite(ctx context.Context, job catalog.Job, t *schema.Ta
 		return s.submitUnclaimed(ctx, fence.Create, fence.NameOf(t), job.Access, spec)
 	}
 	return s.submit(ctx, job, t, spec)
+}
+
+// TriedWait is the LockWait of a job that is only tried, and ends it if its table proves busy. No session's is so short.
+const TriedWait = 500 * time.Millisecond
+
+// lockWait is 0 for no limit. Once a tried job that changes stored rows has claimed its table, others count on its
+// coming first, so it must not leave its place to a later transaction.
+func (c *coordinator) lockWait() time.Duration {
+	hasClaimed, changesRows := c.job.Claimed || c.job.Abandoned != nil, c.spec.Removes != nil || c.job.Corrects
+	if c.spec.LockWait == TriedWait && hasClaimed && changesRows {
+		return 0
+	}
+	return c.spec.LockWait
 }
 
 // beyondWorkers is the error for a statement that the workers cannot plan. The engine may run it all the same, and otherwise has the right error.

@@ -11,6 +11,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
+	bulk "bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/admin"
@@ -29,8 +30,6 @@ const (
 	sampleAfter = 30 * time.Millisecond
 	// A write starves once it has lost to others leastLosses times, and for starvedAfter. They lose to a job.
 	starvedAfter, leastLosses = 5 * time.Second, 3
-	// briefWait ends a job that is only tried, if its table proves busy after all.
-	briefWait = 500 * time.Millisecond
 	// A statement that runs out of memory with fewer than manyRows owes that to their size, which a job would meet too.
 	manyRows = 10_000
 	// A write of largeRows may well be too large for a transaction.
@@ -83,7 +82,7 @@ func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (s
 	heading, rows, err := g.unlessJobIsBetter(ctx, stmt, job, deadline)
 	switch _, selects := job.(*admin.SelectJob); {
 	case errors.Is(err, errJobIsBetter):
-		if heading, rows, err = g.asJob(session.WaitingFor(ctx, briefWait), stmt, job); !wasTurnedAway(ctx, err) {
+		if heading, rows, err = g.asJob(session.WaitingFor(ctx, bulk.TriedWait), stmt, job); !wasTurnedAway(ctx, err) {
 			return heading, rows, err
 		}
 		return g.afterTriedJob(ctx, stmt, err, isLarge, func() (sql.Schema, sql.RowIter, error) { return g.asJob(ctx, stmt, job) })
@@ -110,7 +109,7 @@ func (g *Gateway) load(ctx *sql.Context, stmt Statement, target *admin.LoadData)
 	} else if load.NeedsJob() {
 		return patiently()
 	}
-	heading, rows, err := g.runAsJob(session.WaitingFor(ctx, briefWait), stmt, load.AsJob(true))
+	heading, rows, err := g.runAsJob(session.WaitingFor(ctx, bulk.TriedWait), stmt, load.AsJob(true))
 	if !wasTurnedAway(ctx, err) {
 		return heading, rows, err
 	}
@@ -148,7 +147,9 @@ func (g *Gateway) afterTriedJob(ctx *sql.Context, stmt Statement, jobErr error, 
 // unlessJobIsBetter runs a write as a transaction, or gives errJobIsBetter with nothing changed.
 func (g *Gateway) unlessJobIsBetter(ctx *sql.Context, stmt Statement, job workersJob, deadline time.Time,
 ) (sql.Schema, sql.RowIter, error) {
-	if job == nil {
+	if testhook.On("job-is-quicker") {
+		return nil, nil, errJobIsBetter
+	} else if job == nil {
 		giveUp := backend.Outgrown(func(t *schema.Table) error {
 			if g.admin.TableIsBusy(fence.NameOf(t)) {
 				return nil
@@ -215,6 +216,9 @@ func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.S
 
 // mayRunAgain reports whether a transaction or a job has surely failed, and its client still waits.
 func mayRunAgain(ctx *sql.Context, err error) bool {
+	if _, final := errors.AsType[admin.FinalError](err); final {
+		return false
+	}
 	return err != nil && !errors.Is(err, txn.ErrUnknown) && codeOf(err) != fault.CodeUnknownOutcome && ctx.Err() == nil
 }
 
