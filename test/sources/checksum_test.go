@@ -40,3 +40,43 @@ func TestDamageInAFileThatIsReadInPiecesFailsTheImport(t *testing.T) {
 	server.WriteFile("bucket/a.csv", content)
 	require.ErrorContains(t, load("damaged"), "CRC64NVME checksum")
 }
+
+func TestDamageFailsTheImportWhateverTheFormatAndTheChecksum(t *testing.T) {
+	t.Parallel()
+	server := testcluster.S3(t)
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Metas: 1, Env: testcluster.S3Env("http://" + server.Addr)})
+	require.NoError(t, os.Mkdir(server.Dir+"/bucket", 0o700))
+	type row struct {
+		ID   int64  `parquet:"id"`
+		Note string `parquet:"note"`
+	}
+	// A Parquet file is written again, so that its pages' own checksums hold.
+	fileOf := func(name string, count int, odd rune) string {
+		rows, text := make([]row, count), []byte("id,note\n")
+		for i := range rows {
+			if rows[i] = (row{int64(i), strings.Repeat("seven", 20)}); i == count/2 {
+				rows[i].Note = rows[i].Note[1:] + string(odd)
+			}
+			text = fmt.Appendf(text, "%d,%s\n", i, rows[i].Note)
+		}
+		if name == "a.csv" {
+			return string(text)
+		}
+		return parquetOf(t, rows)
+	}
+	for name, count := range map[string]int{"one.parquet": 10_000, "three.parquet": 30_000, "a.csv": 30_000} {
+		content, damaged := fileOf(name, count, 'a'), fileOf(name, count, 'b')
+		require.Equal(t, len(content), len(damaged))
+		for _, algorithm := range []types.ChecksumAlgorithm{types.ChecksumAlgorithmCrc32, types.ChecksumAlgorithmSha256} {
+			c, key := connect(t, cluster, notes), string(algorithm)+name
+			_, err := testcluster.S3Client(server.Addr).PutObject(t.Context(), &s3.PutObjectInput{
+				Bucket: new("bucket"), Key: &key, Body: strings.NewReader(content), ChecksumAlgorithm: algorithm,
+			})
+			require.NoError(t, err)
+			c.load("s3://bucket/"+key, "dry_run")
+			c.job("IMPORT INTO t (id) FROM 's3://bucket/%s' WITH dry_run", key)
+			server.WriteFile("bucket/"+key, []byte(damaged))
+			c.refused(importOf("s3://bucket/"+key, ""), string(algorithm)+" checksum")
+		}
+	}
+}

@@ -143,3 +143,22 @@ func TestLoadDataHasMySQLsCharacterSets(t *testing.T) {
 		require.Equal(t, []string{k.text, k.text}, c.lines("SELECT s FROM t"))
 	}
 }
+
+func TestATypedValueLoadsAsItIsMeantOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	avroField := func(rest string, value any) string {
+		return avroOf(t, `{"type": "record", "name": "r", "namespace": "x", "fields": [{"name": "v", `+rest+`}]}`, map[string]any{"v": value})
+	}
+	const onField = `"type": "bytes", "logicalType": "decimal", "precision": 9, "scale": 2`
+	const namesakes = `"type": {"type": "record", "name": "n", "fields": [{"name": "a", "type": {"type": "enum", "name": "p.S", "symbols": ["A"]}},
+		{"name": "b", "type": {"type": "enum", "name": "x.p.S", "symbols": ["B"]}}, {"name": "c", "type": "p.S"}]}`
+	c := connect(t, shared.Get(t), "CREATE TABLE t (v TEXT)")
+	c.refused(importOf(c.write("long.avro", avroField(onField, []byte(strings.Repeat("1", 80)))), ""), "a decimal has 80 bytes")
+	c.refused(importOf(c.write("late.avro", avroField(`"type": {"type": "int", "logicalType": "time-millis"}`, -1)), ""), "not a time of day")
+	c.refused(importOf(c.write("late.parquet", parquetOf(t, []struct {
+		V int32 `parquet:"v,time(millisecond)"`
+	}{{-1}})), ""), "not a time of day")
+	c.load(c.write("field.avro", avroField(onField, []byte("12"))), "")
+	c.load(c.write("names.avro", avroField(namesakes, map[string]any{"a": "A", "b": "B", "c": "A"})), "")
+	require.Equal(t, []string{"125.94", `{"a":"A","b":"B","c":"A"}`}, c.lines("SELECT v FROM t ORDER BY LENGTH(v)"))
+}

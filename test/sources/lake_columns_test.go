@@ -3,6 +3,7 @@ package sources_test
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -91,7 +92,7 @@ func TestAnIcebergNameMappingIsExact(t *testing.T) {
 	require.Equal(t, []string{"220|" + null}, c.lines("SELECT * FROM t"))
 }
 
-func TestAnIcebergStructMustHaveTheFieldsOfItsTable(t *testing.T) {
+func TestAnIcebergStructHasTheFieldsOfItsTable(t *testing.T) {
 	type parcel struct {
 		Kg int64 `parquet:"kg,id(3)"`
 	}
@@ -104,8 +105,76 @@ func TestAnIcebergStructMustHaveTheFieldsOfItsTable(t *testing.T) {
 			"element": {"type": "struct", "fields": [{"id": %d, "name": %q, "type": "long"}]}}}`, id, name)
 		return importOf(c.place(fmt.Sprint(name, id), icebergOfFile(t, data, fields, "")), "format = 'iceberg'")
 	}
-	c.refused(load(3, "net_kg"), "fields have changed")
-	c.refused(load(4, "kg"), "fields have changed")
-	c.run(load(3, "kg"))
-	require.Equal(t, []string{`[{"kg": 7}]`}, c.lines("SELECT * FROM t"))
+	for want, statement := range map[string]string{`[{"kg": 7}]`: load(3, "kg"), `[{"net_kg": 7}]`: load(3, "net_kg"), `[{"kg": null}]`: load(4, "kg")} {
+		c.run("TRUNCATE t", statement)
+		require.Equal(t, []string{want}, c.lines("SELECT * FROM t"))
+	}
+}
+
+func TestDeltaFilesKeepTheirOrderOrAreRefused(t *testing.T) {
+	const checkpoint, options = "_delta_log/00000000000000000009.checkpoint.00000000-0000-0000-0000-000000000000.json", "format = 'delta', on_duplicate = 'replace'"
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, price INT)")
+	head := deltaHead(t, "price", "long", "")
+	data := files{"old": parquetOf(t, []pricedRow{{1, 100}}), "new": parquetOf(t, []pricedRow{{1, 200}}), "other": parquetOf(t, []pricedRow{{2, 300}})}
+	c.refused(importOf(c.place("tie", with(data, checkpoint, head+deltaAdd("old", "")+deltaAdd("new", ""))), options), "have the same time")
+	c.load(c.place("harmless", with(data, checkpoint, head+deltaAdd("old", "")+deltaAdd("other", ""))), options)
+	for version, commit := range []string{head + deltaAdd("old", ""), deltaAdd("new", ""), `{"remove": {"path": "old"}}`, deltaAdd("old", "")} {
+		data[deltaCommit(version)] = commit
+	}
+	c.load(c.place("restored", data), options)
+	require.Equal(t, []string{"200", "300"}, c.lines("SELECT price FROM t ORDER BY id"))
+}
+
+func TestALakesColumnThatMatchesNothingNeedsAReason(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, cost INT)")
+	data := parquetOf(t, []pricedRow{{1, 5}})
+	delta := func(head, partition string) files {
+		return files{"a.parquet": data, deltaCommit(0): deltaHead(t, "cost", "long", head) + deltaAdd("a.parquet", partition)}
+	}
+	iceberg := func(more, names string) files {
+		return icebergOfFile(t, data, `{"id": 1, "name": "id", "type": "long"}, {"id": 2, "name": "cost", "type": "long"`+more+"}",
+			fmt.Sprintf(`"schema.name-mapping.default": %q`, `[{"field-id": 1, "names": [`+names+`]}]`))
+	}
+	for i, k := range []struct {
+		table           files
+		format, refusal string
+	}{
+		{delta("", ""), "delta", "does not explain"},
+		{delta(`, "partitionColumns": ["cost"]`, `, "partitionValues": {"col-7": "5"}`), "delta", "other columns"},
+		{iceberg(`, "required": true`, `"id"`), "iceberg", "requires"},
+		{iceberg("", `"id", "price"`), "iceberg", "for certain"},
+	} {
+		c.refused(importOf(c.place(fmt.Sprint(i), k.table), "format = '"+k.format+"'"), k.refusal)
+	}
+}
+
+func TestALakesValuesHaveItsPresentTypes(t *testing.T) {
+	type parcel struct {
+		Kg   int64  `parquet:"col-kg"`
+		Seal []byte `parquet:"col-seal"`
+	}
+	data := parquetOf(t, []struct {
+		Weight float32 `parquet:"col-weight"`
+		Seen   int64   `parquet:"col-seen,timestamp(microsecond:local)"`
+		Parcel *parcel `parquet:"col-parcel"`
+	}{{0.1, 0, &parcel{7, []byte{0xff}}}, {0.5, 1e6, nil}})
+	field := func(name, kind string) string {
+		return fmt.Sprintf(`{"name": %q, "type": %s, "metadata": {"delta.columnMapping.physicalName": "col-%[1]s"}}`, name, kind)
+	}
+	structOf := func(fields ...string) string {
+		return `{"type": "struct", "fields": [` + strings.Join(fields, ",") + "]}"
+	}
+	schema := structOf(field("weight", `"double"`), field("seen", `"timestamp"`), field("rate", `"double"`),
+		field("parcel", structOf(field("kg", `"long"`), field("added", `"long"`))))
+	log := fmt.Sprintf(`{"protocol": {"minReaderVersion": 2}} {"metaData": {"format": {"provider": "parquet"}, "schemaString": %q,
+		"partitionColumns": ["rate"], "configuration": {"delta.columnMapping.mode": "name"}}}`, schema)
+	c := connect(t, shared.Get(t), "CREATE TABLE t (weight DOUBLE, seen DATETIME, parcel JSON, rate TEXT, again TEXT)")
+	c.db.SetMaxOpenConns(1)
+	c.lines("SET time_zone = '+02:00'")
+	url := c.place("lake", files{"a": data, deltaCommit(0): log + deltaAdd("a", `, "partitionValues": {"col-rate": "1.0E7"}`)})
+	c.job("IMPORT INTO t SET again = CONCAT(@weight, @parcel) FROM '%s' WITH format = 'delta'", url)
+	require.Equal(t, []string{
+		`0.10000000149011612|1970-01-01 02:00:00|{"kg": 7, "added": null}|10000000|0.10000000149011612{"kg":7,"added":null}`,
+		"0.5|1970-01-01 02:00:01|<null>|10000000|<null>",
+	}, c.lines("SELECT * FROM t ORDER BY weight"))
 }

@@ -134,3 +134,31 @@ func TestAvroFieldsThatAreLeftOutCountAtOnce(t *testing.T) {
 	entries := input{name: "f.avro", content: content, columns: "id", options: options{"ignore_unknown_columns": "true"}}.read(t, t.TempDir()).entries
 	require.Regexp(t, `\b14\b.*expands too far`, entries[len(entries)-1])
 }
+
+// FuzzAvro looks for panics, and for a file that gives other rows in pieces.
+func FuzzAvro(f *testing.F) {
+	for _, kind := range []string{
+		`["null", "string", "r"]`, `{"type": "map", "values": {"type": "array", "items": "boolean"}}`, `"float"`,
+		`{"type": "fixed", "name": "f", "size": 2, "logicalType": "decimal", "precision": 4, "scale": 1}`,
+		`{"type": "enum", "name": "p.e", "symbols": ["A", "B"]}`, `{"type": "long", "logicalType": "timestamp-nanos"}`,
+		`{"type": "long", "logicalType": "time-micros"}`, `{"type": "fixed", "name": "u", "size": 16, "logicalType": "uuid"}`,
+		`["null", {"type": "record", "name": "n", "fields": [{"name": "m", "type": ["null", "n"]}]}, "bytes"], "logicalType": "decimal", "precision": 3`,
+	} {
+		f.Add(kind, uint8(1), []byte{2, 2, 0})
+	}
+	for _, codec := range []ocf.Codec{nil, ocf.SnappyCodec(), ocf.DeflateCodec(1), ocf.MustZstdCodec(nil, nil)} {
+		f.Add("", uint8(0), []byte(avroFile(f, idAndText, []map[string]any{{"id": 1, "a": "text"}, {"id": 2, "a": nil}}, ocf.WithCodec(codec), ocf.WithBlockCount(1))))
+	}
+	dir := f.TempDir()
+	f.Fuzz(func(t *testing.T, kind string, records uint8, data []byte) {
+		in := input{name: "f.avro", content: string(data), columns: "id a"}
+		if kind != "" {
+			in.content = rawAvro(`{"type": "record", "name": "r", "fields": [{"name": "id", "type": "long"}, {"name": "a", "type": `+kind+`}]}`, int64(records), data)
+		}
+		whole := in.read(t, dir).entries
+		in.pieceSize = int64(len(in.content)) + 1
+		if !strings.Contains(strings.Join(whole, ""), "Avro") {
+			require.Equal(t, whole, in.read(t, dir).entries)
+		}
+	})
+}

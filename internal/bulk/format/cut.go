@@ -21,14 +21,14 @@ func Weight(o source.Object, dialect Dialect) int64 {
 
 // Cut divides an object into pieces whose Weight is about size. It reads nothing: each
 // piece finds its own first record, or its own row groups. A file that can only
-// be decoded from its start is one piece.
+// be decoded, or checked, from its start is one piece.
 func Cut(o source.Object, dialect Dialect, size int64) ([]Piece, error) {
 	kind, compression, err := dialect.fileType(o.URL)
 	if err != nil {
 		return nil, err
 	}
 	count := int64(1)
-	if compression == "" && (dialect.Encoding == "" || kind == Parquet || kind == Avro) {
+	if compression == "" && !o.IsCheckedWhole() && (dialect.Encoding == "" || kind == Parquet || kind == Avro) {
 		count = max((Weight(o, dialect)+size/2)/size, 1)
 	}
 	pieces := make([]Piece, count)

@@ -3,13 +3,11 @@ package format
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
 	"bulkhead/internal/bulk/format/parquet"
 	"bulkhead/internal/bulk/lake"
-	"bulkhead/internal/data/schema"
 )
 
 // matchLake is matchParquet for a file of a table in a lake, whose columns are those of the table as it is now.
@@ -22,75 +20,35 @@ func (r *Reader) matchLake(ctx context.Context, file *parquet.File) ([]int, erro
 		return nil, err
 	}
 	m := &r.columns
-	names := make([]string, len(m.Lake))
-	for i, column := range m.Lake {
-		names[i] = column.Name
-	}
-	mapping, refusal := m.match(names)
+	mapping, refusal := m.match(lake.Names(m.Lake))
 	if refusal != nil {
 		return nil, refusal
 	}
-	stored, ids := file.Names(), file.IDs()
-	hasIDs := slices.ContainsFunc(ids, func(id int32) bool { return id != 0 })
-	if !hasIDs && !slices.ContainsFunc(m.Lake, func(c lake.Column) bool { return c.Stored != nil }) {
-		return nil, fatal(0, "the file's columns have no ids, and its table has no name mapping")
+	fields := file.Fields()
+	positions, err := lake.Find(m.Lake, fields, func(i int) bool { return mapping.slots[i] >= 0 })
+	if err != nil {
+		return nil, parquetError(err, 0)
 	}
-	positionOf := func(column lake.Column) int {
-		if hasIDs && !column.ByName {
-			return slices.Index(ids, column.ID)
-		}
-		return positionByName(column, stored)
-	}
-	if !slices.ContainsFunc(m.Lake, func(c lake.Column) bool { return positionOf(c) >= 0 }) {
-		return nil, fatal(0, "the file has none of the columns that its table's log names")
-	}
-	slots := slices.Repeat([]int{dropped}, len(stored))
+	slots := slices.Repeat([]int{dropped}, len(fields))
 	for i, column := range m.Lake {
-		slot := mapping.slots[i]
-		if slot < 0 {
-			continue
-		} else if column.Refusal != "" {
-			return nil, &Error{Column: column.Name, Cause: column.Refusal + leaveOut}
-		}
-		switch position := positionOf(column); {
-		case position < 0:
-			m.lacking[slot] = partitionField(entry.Partition[column.Name], column, m.Columns[slot].Kind)
-		case slots[position] != dropped:
-			return nil, &Error{Column: column.Name, Cause: "the table's log gives another column the same place in this file"}
-		case column.Members != nil && !areSameMembers(file.Members(position), column.Members):
-			return nil, &Error{Column: column.Name, Cause: lake.ChangedFields + leaveOut}
+		switch slot, position := mapping.slots[i], positions[i]; {
+		case slot < 0:
+		case column.Refusal != "":
+			return nil, &Error{Column: column.Name, Cause: column.Refusal + ": leave it out of the column list"}
+		case position >= 0:
+			slots[position], err = slot, column.Project(fields[position])
 		default:
-			slots[position] = slot
+			for _, slot := range append(m.viewsOf(slot), slot) {
+				var value []byte
+				value, err = column.Lacking(entry.Partition[column.Name], m.column(slot).spelling())
+				m.lacking[slot] = Field{Text: value, Null: value == nil, Typed: column.Typed}
+			}
+		}
+		if err != nil {
+			return nil, parquetError(err, 0)
 		}
 	}
 	return slots, nil
-}
-
-const leaveOut = ": leave it out of the column list"
-
-// positionByName ignores case only for Delta, and only if no name is exact.
-func positionByName(column lake.Column, stored []string) int {
-	position := slices.IndexFunc(stored, func(name string) bool { return slices.Contains(column.Stored, name) })
-	if position >= 0 || !column.ByName {
-		return position
-	}
-	return slices.IndexFunc(stored, func(name string) bool {
-		return slices.ContainsFunc(column.Stored, func(own string) bool { return strings.EqualFold(own, name) })
-	})
-}
-
-func areSameMembers(stored, defined []parquet.Member) bool {
-	return len(stored) == len(defined) && !slices.ContainsFunc(defined, func(want parquet.Member) bool {
-		return !slices.Contains(stored, want) && !slices.Contains(stored, parquet.Member{Name: want.Name})
-	})
-}
-
-// partitionField spells a boolean for its column, as the readers of files do.
-func partitionField(value []byte, column lake.Column, kind schema.Kind) Field {
-	if digit := slices.Index([]string{"false", "true"}, string(value)); digit >= 0 && column.Typed && kind != schema.Enum {
-		value = []byte{'0' + byte(digit)}
-	}
-	return Field{Text: value, Null: value == nil, Typed: column.Typed}
 }
 
 // deletedRows leaves a file's deleted rows out of its batches.

@@ -63,14 +63,15 @@ func (r *Reader) readParquet(ctx context.Context, piece Piece) error {
 			return parquetError(err, r.extent.Lines+1)
 		}
 	}
-	return nil
+	rows.Close()
+	r.extent.Share, err = file.Check(ctx, source.Span{Start: piece.Start, End: piece.End})
+	return err
 }
 
 // matchParquet returns where each of a file's columns goes, and notes which of its rows are deleted.
 func (r *Reader) matchParquet(ctx context.Context, file *parquet.File) (slots []int, _ *rangeColumn, err error) {
 	if r.deleted = (deletedRows{}); r.columns.Lake != nil {
 		slots, err = r.matchLake(ctx, file)
-		copyToViews(&r.columns, r.columns.lacking)
 		return slots, nil, err
 	}
 	index, refusal := r.columns.rangeColumn(file)

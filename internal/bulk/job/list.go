@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/bulk/format"
@@ -74,9 +75,6 @@ func (c *coordinator) list(ctx context.Context, recipe *plan.Recipe, found func(
 	if c.spec.Options.Dialect.Kind.IsLake() {
 		list = func(ctx context.Context, urls []string, found func(source.Batch)) (_ []source.Object, err error) {
 			table, err = c.readLake(ctx, urls[0], found)
-			if err == nil && table.Unordered != "" && c.spec.Options.OnDuplicate != "" {
-				err = fault.New(fault.BadInput, "on_duplicate needs the order of the files of %s, but %s", urls[0], table.Unordered)
-			}
 			return table.Files, err
 		}
 	} else if c.spec.Sent != nil {
@@ -87,13 +85,18 @@ func (c *coordinator) list(ctx context.Context, recipe *plan.Recipe, found func(
 	objects, err := askSource(ctx, c, func(ctx context.Context, step func(func())) ([]source.Object, error) {
 		return list(ctx, c.spec.Patterns(), func(batch source.Batch) {
 			step(func() {
-				c.progress.update(func(p *catalog.Progress) { p.Files, p.IgnoredFiles = int64(batch.Files), int64(batch.Ignored) })
+				c.progress.update(func(p *catalog.Progress) {
+					p.Files, p.IgnoredFiles = int64(batch.Files), int64(batch.Ignored)
+					if compat.Active() >= 6 {
+						p.Doubt = batch.Doubt
+					}
+				})
 				found(batch)
 			})
 		})
 	})
 	if err == nil {
-		recipe.Lake = table.Columns
+		err = recipe.TakeLake(table)
 	}
 	if want := c.spec.Options.ExpectFiles; err == nil && want > 0 && want != len(objects) {
 		kind := fault.BadInput

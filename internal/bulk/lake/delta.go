@@ -57,8 +57,8 @@ type replay struct {
 	// settled has the files on which the commits so far have had their word.
 	settled map[fileKey]bool
 	live    []*fileAction
-	// added has, by its URL, the version that added each live file, or unknownVersion.
-	added map[string]int64
+	// added has, by its URL, what is known of the commit that added each live file.
+	added map[string]*birth
 }
 
 // fileKey has a file's deletion vector too, since a commit changes that by removing the file and adding it.
@@ -78,7 +78,7 @@ func Delta(ctx context.Context, sources *source.Sources, root string, ordered bo
 	if err != nil {
 		return Table{}, err
 	}
-	p := &replay{reader: r, settled: map[fileKey]bool{}, added: map[string]int64{}}
+	p := &replay{reader: r, settled: map[fileKey]bool{}, added: map[string]*birth{}}
 	for i, commit := range slices.Backward(log.commits) {
 		if err := p.readCommit(ctx, commit, log.first+int64(i)); err != nil {
 			return Table{}, err
@@ -121,7 +121,10 @@ func (p *replay) take(a action) error {
 		return nil
 	}
 	p.live, p.settled[p.keyOf(a.Add)] = append(p.live, a.Add), true
-	p.added[p.urlOf(a.Add.Path)] = unknownVersion
+	p.added[p.urlOf(a.Add.Path)] = &birth{version: unknownVersion, written: a.Add.ModificationTime}
+	for name, value := range a.Add.PartitionValues {
+		p.room -= int64(len(name) + len(orZero(value)))
+	}
 	return p.keep(a.Add.Path)
 }
 
@@ -131,7 +134,7 @@ func (p *replay) readCommit(ctx context.Context, commit source.Object, version i
 		return p.damaged("%s is empty", commit.URL)
 	}
 	var removed []fileKey
-	_, err := p.dateBy(ctx, commit, version, func(a action) error {
+	err := p.dateBy(ctx, commit, version, func(a action) error {
 		if a.Remove == nil {
 			return p.take(a)
 		}
@@ -236,14 +239,17 @@ func (p *replay) snapshot(ctx context.Context) (Table, error) {
 	if err := p.checkProtocol(); err != nil {
 		return Table{}, err
 	}
-	columns, partitions, err := p.metadata.columns(p.protocol.mapsColumns())
+	columns, partitions, err := p.metadata.columns(p.protocol)
 	if err != nil {
 		return Table{}, p.damaged("its schema cannot be read: %v", err)
 	}
 	files, unordered := make([]liveFile, len(p.live)), p.whyUnordered()
 	for i, add := range p.live {
-		file := liveFile{Named: source.Named{URL: p.urlOf(add.Path), Size: add.Size}, age: p.ageOf(add)}
-		file.Partition = partitionOf(partitions, add.PartitionValues)
+		file := liveFile{Named: source.Named{URL: p.urlOf(add.Path), Size: add.Size}}
+		file.age, file.written = p.added[file.URL].commit(), add.ModificationTime
+		if file.Partition, err = partitionOf(partitions, add.PartitionValues); err != nil {
+			return Table{}, p.damaged("%s: %v", file.URL, err)
+		}
 		if add.DeletionVector != nil {
 			deletion, err := p.deletionOf(add.DeletionVector)
 			if err != nil {

@@ -1,10 +1,9 @@
 package lake
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"math"
-	"regexp"
 
 	"bulkhead/internal/bulk/source"
 )
@@ -13,45 +12,58 @@ import (
 
 const unknownVersion = -1
 
-// dateBy reads a commit, and returns how many live files it has added. One that it also removes has only got another deletion vector.
-func (p *replay) dateBy(ctx context.Context, commit source.Object, version int64, take func(action) error) (dated int, _ error) {
-	isNew := map[string]bool{}
-	err := p.readLines(ctx, commit, func(a action) error {
-		if a.Remove != nil {
-			isNew[a.Remove.Path] = false
-		} else if a.Add != nil {
-			_, removed := isNew[a.Add.Path]
-			isNew[a.Add.Path] = !removed
-		}
-		return take(a)
-	})
-	for path, isNew := range isNew {
-		if url := p.urlOf(path); isNew && p.added[url] == unknownVersion {
-			p.added[url] = version
-			dated++
-		}
-	}
-	return dated, err
+// birth is learnt from the log's end backwards.
+type birth struct {
+	version, written int64
+	// isBack is set if a commit before version has removed the file, which RESTORE has then brought back.
+	isBack bool
 }
 
-func (p *replay) dateByOlderCommits(ctx context.Context, log logFiles) error {
-	undated := 0
-	for _, version := range p.added {
-		if version == unknownVersion {
-			undated++
+func (b *birth) commit() int64 {
+	if b.isBack {
+		return unknownVersion
+	}
+	return b.version
+}
+
+// dateBy reads a commit. A file that it both removes and adds has only got another deletion vector.
+func (p *replay) dateBy(ctx context.Context, commit source.Object, version int64, take func(action) error) error {
+	removed := map[string]bool{}
+	err := p.readLines(ctx, commit, func(a action) error {
+		err := take(a)
+		if file := cmp.Or(a.Remove, a.Add); file != nil {
+			switch b := p.added[p.urlOf(file.Path)]; {
+			case a.Remove != nil:
+				removed[p.urlOf(file.Path)] = true
+			case b != nil && (b.version == unknownVersion || b.written == file.ModificationTime):
+				*b = birth{version: version, written: file.ModificationTime}
+			case b != nil: // that was another file of the same name
+				b.isBack = false
+			}
+		}
+		return err
+	})
+	for url := range removed {
+		if b := p.added[url]; b != nil && b.version == version {
+			b.version = unknownVersion
+		} else if b != nil {
+			b.isBack = true
 		}
 	}
+	return err
+}
+
+// dateByOlderCommits reads them all, since any later one may only have added a file again.
+func (p *replay) dateByOlderCommits(ctx context.Context, log logFiles) error {
 	const atOnce = 256
-	for version := log.first - 1; version >= log.oldest && undated > 1; {
+	for version := log.first - 1; version >= log.oldest && len(p.live) > 1; {
 		var names []source.Named
 		for back := range min(atOnce, version-log.oldest+1) {
 			names = append(names, namedCommit(version-back))
 		}
 		commits, err := p.lookUp(ctx, names...)
-		for ; err == nil && len(commits) > 0 && undated > 1; commits, version = commits[1:], version-1 {
-			var dated int
-			dated, err = p.dateBy(ctx, commits[0], version, func(action) error { return nil })
-			undated -= dated
+		for ; err == nil && len(commits) > 0; commits, version = commits[1:], version-1 {
+			err = p.dateBy(ctx, commits[0], version, func(action) error { return nil })
 		}
 		if err != nil {
 			return err
@@ -60,33 +72,16 @@ func (p *replay) dateByOlderCommits(ctx context.Context, log logFiles) error {
 	return nil
 }
 
-// ageOf puts the files of unknown versions first, by their times.
-func (p *replay) ageOf(file *fileAction) int64 {
-	if version := p.added[p.urlOf(file.Path)]; version != unknownVersion {
-		return math.MaxInt64/2 + version
-	}
-	return file.ModificationTime
-}
-
-var uuidInName = regexp.MustCompile(`[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}`)
-
-// whyUnordered looks for files of different commits that have only one time to tell them apart. A commit numbers the
-// files that it writes to a folder, so no two of its own differ in nothing but a UUID.
+// whyUnordered looks for files that nothing tells apart. They may be of one commit, or of two.
 func (p *replay) whyUnordered() string {
-	type place struct {
-		name string
-		time int64
-	}
-	taken := map[place]string{}
+	taken := map[int64]string{}
 	for _, file := range p.live {
-		if p.added[p.urlOf(file.Path)] != unknownVersion {
+		if p.added[p.urlOf(file.Path)].commit() != unknownVersion {
 			continue
-		}
-		own := place{uuidInName.ReplaceAllString(file.Path, ""), file.ModificationTime}
-		if other := taken[own]; other != "" {
+		} else if other := taken[file.ModificationTime]; other != "" {
 			return fmt.Sprintf("%s and %s have the same time, and their commits have expired", other, file.Path)
 		}
-		taken[own] = file.Path
+		taken[file.ModificationTime] = file.Path
 	}
 	return ""
 }

@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
+
+	"bulkhead/internal/bulk/format/parquet"
 )
 
 type deltaMetadata struct {
@@ -18,6 +22,7 @@ type deltaMetadata struct {
 type deltaField struct {
 	Name     string
 	Type     json.RawMessage
+	Nullable *bool
 	Metadata struct {
 		ID           int32  `json:"delta.columnMapping.id"`
 		PhysicalName string `json:"delta.columnMapping.physicalName"`
@@ -34,54 +39,119 @@ func primitive(spelt json.RawMessage) (name string) {
 	return name
 }
 
-func (m *deltaMetadata) columns(mayMap bool) (columns []Column, partitions []partitionColumn, _ error) {
+// mappingMode returns "name", "id" or "". The property counts only under a protocol that has the feature.
+func (m *deltaMetadata) mappingMode(protocol *deltaProtocol) string {
+	mode := strings.ToLower(m.Configuration["delta.columnMapping.mode"])
+	if (mode == "name" || mode == "id") && protocol.mapsColumns() {
+		return mode
+	}
+	return ""
+}
+
+func (f *deltaField) column(mode string, depth int) (_ Column, err error) {
+	column := Column{Name: f.Name, Stored: []string{f.Name}, ByName: true}
+	isMapped := mode != "" && f.Metadata.PhysicalName != "" // deltalake gives none, and writes the plain names
+	if isMapped {
+		column.Stored[0] = f.Metadata.PhysicalName
+	}
+	if mode == "id" && f.Metadata.ID != 0 {
+		column.ID, column.ByName = f.Metadata.ID, false
+	}
+	column.Type, err = deltaType(f.Type, mode, depth)
+	column.Type.Required, column.Type.Lasting = f.Nullable != nil && !*f.Nullable, !isMapped
+	column.Typed = column.Type.Name != "string" && column.Type.Name != "binary"
+	return column, err
+}
+
+var icebergNames = map[string]string{"timestamp": "timestamptz", "timestamp_ntz": "timestamp", "array": parquet.List}
+
+func deltaType(spelt json.RawMessage, mode string, depth int) (t Type, _ error) {
+	var nested struct {
+		Type                            string
+		Fields                          []deltaField
+		ElementType, KeyType, ValueType json.RawMessage
+	}
+	if nested.Type = primitive(spelt); nested.Type == "" {
+		if err := decodeNested(spelt, &nested, depth); err != nil {
+			return t, err
+		}
+	}
+	switch t.Name = cmp.Or(icebergNames[nested.Type], nested.Type); t.Name {
+	case parquet.List:
+		nested.Fields = []deltaField{{Type: nested.ElementType}}
+	case parquet.Map:
+		nested.Fields = []deltaField{{Type: nested.KeyType}, {Type: nested.ValueType}}
+	}
+	for _, field := range nested.Fields {
+		member, err := field.column(mode, depth+1)
+		if err != nil {
+			return t, err
+		}
+		t.Members = append(t.Members, member)
+	}
+	return t, nil
+}
+
+func (m *deltaMetadata) columns(protocol *deltaProtocol) (columns []Column, partitions []partitionColumn, _ error) {
 	var schema struct{ Fields []deltaField }
 	if err := json.Unmarshal([]byte(m.SchemaString), &schema); err != nil {
 		return nil, nil, err
 	}
-	mode := strings.ToLower(m.Configuration["delta.columnMapping.mode"])
-	mapped := mayMap && (mode == "name" || mode == "id")
+	mode := m.mappingMode(protocol)
 	for _, field := range schema.Fields {
-		kind, stored := primitive(field.Type), field.Name
-		if mapped {
-			stored = cmp.Or(field.Metadata.PhysicalName, stored) // deltalake gives none, and writes the plain names
+		column, err := field.column(mode, 0)
+		if err != nil {
+			return nil, nil, err
 		}
-		column := Column{Name: field.Name, ByName: true, Typed: kind != "string" && kind != "binary"}
+		kind := column.Type.Name
 		isPartition := slices.ContainsFunc(m.PartitionColumns, func(name string) bool { return strings.EqualFold(name, field.Name) })
 		if isPartition {
-			partitions = append(partitions, partitionColumn{field.Name, stored, kind})
-		} else if column.Stored = []string{stored}; mapped && mode == "id" && field.Metadata.ID != 0 {
-			column.ID, column.ByName = field.Metadata.ID, false
+			partitions = append(partitions, partitionColumn{field.Name, column.Stored[0], kind})
+			column.Type.InLog, column.Stored, column.ByName = column.Stored[0], nil, true
 		}
 		switch {
 		case kind == "variant" || strings.HasPrefix(kind, "interval") || bytes.Contains(field.Type, []byte(`"type":"variant"`)):
 			column.Refusal = "the Delta types VARIANT and INTERVAL can't be read"
-		case mapped && bytes.Contains(field.Type, []byte("delta.columnMapping")):
-			column.Refusal = "a struct can't be read under Delta's column mapping"
+		case mode != "" && !plansHaveTypes() && bytes.Contains(field.Type, []byte("delta.columnMapping")):
+			column.Refusal = "a struct can't be read under Delta's column mapping before the upgrade is finished"
 		case isPartition && kind == "binary":
 			column.Refusal = "a partition by a binary column can't be read"
 		}
 		columns = append(columns, column)
 	}
+	if len(columns) == 0 || len(partitions) != len(m.PartitionColumns) {
+		return nil, nil, errors.New("it has no columns, or lacks one that the table is partitioned by")
+	}
 	return columns, partitions, nil
 }
 
-func partitionOf(columns []partitionColumn, values map[string]*string) map[string][]byte {
-	partition := map[string][]byte{}
-	for _, column := range columns {
-		for stored, value := range values {
-			if value != nil && *value != "" && strings.EqualFold(stored, column.stored) { // an empty one is NULL
-				partition[column.name] = []byte(column.spell(*value))
+func partitionOf(columns []partitionColumn, values map[string]*string) (_ map[string][]byte, err error) {
+	partition, strays := map[string][]byte{}, 0
+	for stored, value := range values {
+		at := slices.IndexFunc(columns, func(c partitionColumn) bool { return strings.EqualFold(stored, c.stored) })
+		if at < 0 {
+			strays++
+		} else if value != nil && *value != "" { // an empty one is NULL
+			if partition[columns[at].name], err = columns[at].spell(*value); err != nil {
+				return nil, err
 			}
 		}
 	}
-	return partition
+	if strays > 0 && len(values)-strays < len(columns) {
+		return nil, errors.New("its partition has other columns than the table's")
+	}
+	return partition, nil
 }
 
 // spell leaves an instant with no zone to the session's, since Spark writes it in its own session's.
-func (c partitionColumn) spell(value string) string {
-	if c.kind == "boolean" {
-		return strings.ToLower(value)
+func (c partitionColumn) spell(value string) ([]byte, error) {
+	switch {
+	case c.kind != "boolean":
+		return []byte(value), nil
+	case strings.EqualFold(value, "true"):
+		return []byte("1"), nil
+	case strings.EqualFold(value, "false"):
+		return []byte("0"), nil
 	}
-	return value
+	return nil, fmt.Errorf("its partition has %.60q for a boolean", value)
 }

@@ -88,8 +88,8 @@ func Iceberg(ctx context.Context, sources *source.Sources, url string, found fun
 	}
 	s.isMoved = s.metadata.Location != "" && s.metadata.Properties["write.metadata.path"] == nil && (file == "" || strings.HasPrefix(file, icebergLog))
 	columns, err := s.metadata.columns()
-	if err != nil || len(columns) == 0 {
-		return Table{}, r.damaged("its schema or its name mapping cannot be read")
+	if err != nil {
+		return Table{}, r.damaged("its schema or its name mapping cannot be read: %v", err)
 	}
 	if err := s.readSnapshot(ctx); err != nil {
 		return Table{}, err
@@ -193,7 +193,9 @@ func (s *scan) readManifest(ctx context.Context, manifest source.Object, listed 
 			return s.unsupported("a file in the format %s", file.Format)
 		case content == contentData:
 			live := liveFile{Named: source.Named{URL: s.urlOf(file.Path), Size: &file.Size}, age: age}
-			live.Partition = spec.identityValues(file.Partition)
+			if live.Partition, err = spec.identityValues(file.Partition); err != nil {
+				return err
+			}
 			s.files, s.scopes = append(s.files, live), append(s.scopes, scope{file.Path, partition})
 		default:
 			d, applies := Deletion{File: source.Object{URL: s.urlOf(file.Path)}}, scope{partition: partition}

@@ -5,13 +5,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"regexp"
 	"slices"
 	"strings"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/format/parquet"
 	"bulkhead/internal/bulk/source"
@@ -38,10 +38,11 @@ type icebergSchema struct {
 }
 
 type icebergField struct {
-	ID      int32
-	Name    string
-	Type    json.RawMessage
-	Default any `json:"initial-default"`
+	ID       int32
+	Name     string
+	Type     json.RawMessage
+	Required bool
+	Default  any `json:"initial-default"`
 }
 
 type icebergSnapshot struct {
@@ -172,43 +173,79 @@ func (m *icebergMetadata) fields() []icebergField {
 	return m.Schema.Fields
 }
 
-// storedNames returns the names that each field has in files with no ids, or nil if the table has none.
-func (m *icebergMetadata) storedNames() (names map[int32][]string, _ error) {
-	text, given := m.Properties["schema.name-mapping.default"].(string)
-	if !given {
-		return nil, nil
+// nameMapping has the names that fields have in files with no ids.
+type nameMapping []struct {
+	ID     int32 `json:"field-id"`
+	Names  []string
+	Fields nameMapping
+}
+
+func (f *icebergField) column(mapping nameMapping, depth int) (Column, error) {
+	column := Column{Name: f.Name, ID: f.ID, Type: Type{Name: primitive(f.Type), Required: f.Required}}
+	var inner nameMapping
+	for _, mapped := range mapping {
+		if mapped.ID == f.ID {
+			column.Stored, inner = mapped.Names, mapped.Fields
+		}
 	}
-	var mapping []struct {
-		ID    int32 `json:"field-id"`
-		Names []string
+	if column.Type.Name != "" {
+		return column, nil
 	}
-	err := json.Unmarshal([]byte(text), &mapping)
-	names = map[int32][]string{}
-	for _, field := range mapping {
-		names[field.ID] = field.Names
+	var nested struct {
+		Type                string
+		Fields              []icebergField
+		Element, Key, Value json.RawMessage
+		ElementID           int32 `json:"element-id"`
+		KeyID               int32 `json:"key-id"`
+		ValueID             int32 `json:"value-id"`
 	}
-	return names, err
+	if err := decodeNested(f.Type, &nested, depth); err != nil {
+		return column, err
+	}
+	switch column.Type.Name = nested.Type; nested.Type {
+	case parquet.List:
+		nested.Fields = []icebergField{{ID: nested.ElementID, Type: nested.Element}}
+	case parquet.Map:
+		nested.Fields = []icebergField{{ID: nested.KeyID, Type: nested.Key}, {ID: nested.ValueID, Type: nested.Value}}
+	}
+	for _, field := range nested.Fields {
+		member, err := field.column(inner, depth+1)
+		if err != nil {
+			return column, err
+		}
+		column.Type.Members = append(column.Type.Members, member)
+	}
+	return column, nil
 }
 
 func (m *icebergMetadata) columns() (columns []Column, _ error) {
-	stored, err := m.storedNames()
+	var mapping nameMapping
+	if text, given := m.Properties["schema.name-mapping.default"].(string); given {
+		if err := json.Unmarshal([]byte(text), &mapping); err != nil {
+			return nil, err
+		}
+	}
 	for _, field := range m.fields() {
+		column, err := field.column(mapping, 0)
+		if err != nil {
+			return nil, err
+		}
 		kind := primitive(field.Type)
-		column := Column{Name: field.Name, ID: field.ID, Stored: stored[field.ID]}
 		column.Typed = !slices.Contains([]string{"string", "binary", "uuid"}, kind) && !strings.HasPrefix(kind, "fixed")
 		switch {
 		case kind == "variant":
 			column.Refusal = "the Iceberg type VARIANT can't be read"
 		case field.Default != nil || bytes.Contains(field.Type, []byte(`"initial-default"`)):
 			column.Refusal = "a column with an initial-default can't be read"
-		case kind == "" && m.hasChanged(field):
-			column.Refusal = ChangedFields
-		case compat.Active() >= 6:
-			column.Members = structMembers(field.Type, 0)
+		case kind == "" && !plansHaveTypes() && m.hasChanged(field):
+			column.Refusal = "a struct, list or map whose fields have changed can't be read before the upgrade is finished"
 		}
 		columns = append(columns, column)
 	}
-	return columns, err
+	if len(columns) == 0 {
+		return nil, errors.New("it has no columns")
+	}
+	return columns, nil
 }
 
 func (m *icebergMetadata) hasChanged(now icebergField) bool {
@@ -217,23 +254,4 @@ func (m *icebergMetadata) hasChanged(now icebergField) bool {
 			return then.ID == now.ID && !bytes.Equal(then.Type, now.Type)
 		})
 	})
-}
-
-// structMembers stops at a depth that no file may have, since each level decodes all below it.
-func structMembers(spelt json.RawMessage, depth int) (members []parquet.Member) {
-	const deepest = 100
-	var nested struct {
-		Fields              []icebergField
-		Element, Key, Value json.RawMessage
-	}
-	if depth > deepest || json.Unmarshal(spelt, &nested) != nil { // a primitive type is a string
-		return nil
-	}
-	for _, field := range nested.Fields {
-		members = append(append(members, parquet.Member{ID: field.ID, Name: field.Name}), structMembers(field.Type, depth+1)...)
-	}
-	for _, part := range []json.RawMessage{nested.Element, nested.Key, nested.Value} {
-		members = append(members, structMembers(part, depth+1)...)
-	}
-	return members
 }

@@ -91,32 +91,63 @@ func (p *partitionSpec) key(partition map[string]any) string {
 				value = v.UnixNano()
 			}
 		}
-		key = fmt.Appendf(key, " %q", spellValue(nil, value, ""))
+		key = fmt.Appendf(key, " %q", spellValue(nil, value, "", nil))
 	}
 	return string(key)
 }
 
-func (p *partitionSpec) identityValues(partition map[string]any) map[string][]byte {
-	values := map[string][]byte{}
+func (p *partitionSpec) identityValues(partition map[string]any) (values map[string][]byte, err error) {
+	values = map[string][]byte{}
 	for member, field := range p.identities {
 		if value := partition[member]; value != nil {
-			values[field.Name] = spellValue([]byte{}, value, primitive(field.Type))
+			values[field.Name] = spellValue([]byte{}, field.typed(value), primitive(field.Type), func(cause error) { err = cause })
 		}
 	}
-	return values
+	return values, err
 }
 
-func spellValue(dst []byte, value any, kind string) []byte {
+// typed gives a partition's value the column's present type, which a manifest's own may fall short of.
+func (f *icebergField) typed(value any) any {
+	switch v := value.(type) {
+	case float32:
+		return float64(v)
+	case int32:
+		return f.typed(int64(v))
+	case *big.Rat:
+		_, scale, _ := strings.Cut(string(f.Type), ",")
+		digits, _ := v.FloatPrec()
+		return v.FloatString(max(digits, int(min(number(strings.Trim(scale, ` )"`)), spell.MaxDecimalDigits))))
+	case int64:
+		switch primitive(f.Type) {
+		case "date":
+			return time.Unix(v*spell.SecondsPerDay, 0).UTC()
+		case "time":
+			return time.Duration(v) * time.Microsecond
+		case "timestamp", "timestamptz":
+			return time.UnixMicro(v).UTC()
+		case "timestamp_ns", "timestamptz_ns":
+			return time.Unix(0, v).UTC()
+		}
+	}
+	return value
+}
+
+func spellValue(dst []byte, value any, kind string, fail func(error)) []byte {
 	switch v := value.(type) {
 	case []byte:
 		return append(dst, v...)
 	case [16]byte:
 		return spell.UUID(dst, v[:])
+	case bool:
+		if v {
+			return append(dst, '1')
+		}
+		return append(dst, '0')
 	case *big.Rat:
 		digits, _ := v.FloatPrec() // it is a decimal
 		return append(dst, v.FloatString(digits)...)
 	case time.Duration:
-		return spell.TimeOfDay(dst, int64(v), int64(time.Second))
+		return spell.TimeOfDay(dst, int64(v), int64(time.Second), fail)
 	case time.Time:
 		if kind == "date" {
 			return v.AppendFormat(dst, time.DateOnly)

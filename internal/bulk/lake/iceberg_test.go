@@ -25,7 +25,7 @@ type icebergFile struct {
 
 const icebergPlace = "s3://lake/t/"
 
-func avroOf(t *testing.T, fields string, records ...map[string]any) string {
+func avroOf(t testing.TB, fields string, records ...map[string]any) string {
 	var out bytes.Buffer
 	w, err := ocf.NewWriter(&out, avro.MustParse(`{"type": "record", "name": "r", "fields": [`+fields+`]}`),
 		ocf.WithMetadata(map[string][]byte{"partition-spec": []byte(`[{"transform": "day", "source-id": 1}]`)}))
@@ -38,7 +38,7 @@ func avroOf(t *testing.T, fields string, records ...map[string]any) string {
 }
 
 // icebergOf makes a table with no sequence numbers, whose first snapshots have expired.
-func icebergOf(t *testing.T, expired int, commits ...icebergFile) map[string]string {
+func icebergOf(t testing.TB, expired int, commits ...icebergFile) map[string]string {
 	files := map[string]string{}
 	var manifests []map[string]any
 	var snapshots []string

@@ -14,27 +14,8 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/bulk/format/parquet"
 	"bulkhead/internal/bulk/source"
 )
-
-// Column is one of a table's, as it is now. A file that lacks it has NULL there, unless its partition has a value.
-type Column struct {
-	Name string
-	// A file's column is found by its ID, unless the file has none or ByName is set, and else by the Stored names.
-	ID     int32    `cbor:",omitempty"`
-	Stored []string `cbor:",omitempty"`
-	ByName bool     `cbor:",omitempty"`
-	// Typed values are numbers or times.
-	Typed bool `cbor:",omitempty"`
-	// Members has those of all the structs in an Iceberg column, depth first. A file must have the same.
-	Members []parquet.Member `cbor:",omitempty" since:"6"`
-	// Refusal says why it cannot be read, if it can't.
-	Refusal string `cbor:",omitempty"`
-}
-
-// ChangedFields is the Refusal of a nested column that older files have in another shape.
-const ChangedFields = "a struct, list or map whose fields have changed can't be read"
 
 // Table is a table's current snapshot.
 type Table struct {
@@ -47,7 +28,7 @@ type Table struct {
 
 // Entry is what a table's log says of the rows of one file.
 type Entry struct {
-	// Partition has SQL's spelling of values by their columns' names, but true and false for booleans. Nil is NULL.
+	// Partition has SQL's spelling of values by their columns' names. Nil is NULL.
 	Partition map[string][]byte `json:"p,omitempty"`
 	Deletions []Deletion        `json:"d,omitempty"`
 }
@@ -64,8 +45,8 @@ func EntryOf(file source.Object) (entry Entry, err error) {
 type liveFile struct {
 	source.Named
 	Entry
-	// age orders the files as they were added.
-	age int64
+	// age orders the files by their commits, and written those whose commits are the same or forgotten.
+	age, written int64
 }
 
 // reader reads one table's log.
@@ -128,7 +109,14 @@ func (r *reader) lookUp(ctx context.Context, files ...source.Named) ([]source.Ob
 }
 
 func (r *reader) table(ctx context.Context, columns []Column, files []liveFile) (Table, error) {
-	slices.SortFunc(files, func(a, b liveFile) int { return cmp.Or(cmp.Compare(a.age, b.age), strings.Compare(a.URL, b.URL)) })
+	slices.SortFunc(files, func(a, b liveFile) int {
+		return cmp.Or(cmp.Compare(a.age, b.age), cmp.Compare(a.written, b.written), strings.Compare(a.URL, b.URL))
+	})
+	if !plansHaveTypes() {
+		for i := range columns {
+			columns[i].Type = Type{}
+		}
+	}
 	named := make([]source.Named, len(files))
 	for i, file := range files {
 		named[i] = file.Named

@@ -60,5 +60,6 @@ func readParquet(ctx context.Context, sources *source.Sources, lease *source.Lea
 			return err
 		}
 	}
-	return nil
+	_, err = file.Check(ctx, source.Span{End: o.Size})
+	return err
 }

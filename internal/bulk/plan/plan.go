@@ -51,6 +51,8 @@ type Recipe struct {
 	TimeZone   string
 	Connection *schema.Connection `cbor:",omitempty"`
 	KeepZeroID bool
+	// Unordered is as in lake.Table.
+	Unordered string `cbor:",omitempty" since:"6"`
 	// Exported is as in convert.Settings.
 	Exported bool `cbor:",omitempty" since:"6"`
 	Now      time.Time

@@ -16,6 +16,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/minio/crc64nvme"
+
+	"bulkhead/internal/base/fault"
 )
 
 // algorithm is a kind of checksum that stores keep.
@@ -66,6 +68,11 @@ func mismatch(algorithm string) string {
 	return "its bytes do not match the store's " + algorithm + " checksum, so they were damaged in the store or on the way"
 }
 
+// damaged is of a kind that moves a task, since another node may get the bytes whole.
+func damaged(url, algorithm string) error {
+	return fault.New(fault.SourceDown, "%s: %s", url, mismatch(algorithm))
+}
+
 // summing hashes the bytes of one span of a download as they pass.
 type summing struct {
 	checksum
@@ -102,9 +109,13 @@ func ShareOf(reader io.Reader, span Span) func(context.Context) (Share, error) {
 	if !ok || !d.object.NeedsShares(span) {
 		return func(context.Context) (Share, error) { return Share{}, nil }
 	}
-	crc := crcNamed(d.object.Checksum)
-	d.part = summing{checksum: checksum{algorithm: crc}, hash: crc.new(), left: span}
+	d.sumPart(crcNamed(d.object.Checksum), span)
 	return func(ctx context.Context) (Share, error) { return d.share(ctx, span) }
+}
+
+func (d *download) sumPart(crc algorithm, span Span) *summing {
+	d.part = summing{checksum: checksum{algorithm: crc}, hash: crc.new(), left: span}
+	return &d.part
 }
 
 // NeedsShares reports whether a reader of this span should sum it. A download checks a whole object by itself.
@@ -127,11 +138,16 @@ func (d *download) share(ctx context.Context, span Span) (Share, error) {
 		return Share{}, nil
 	}
 	share := Share{Bytes: span.End - span.Start, CRC: part.shift(number(part.hash.Sum(nil)), d.object.Size-span.End)}
-	if span.Start > 0 {
+	return d.withStored(ctx, span, share)
+}
+
+// withStored adds the store's own value to the share of the span that has the first byte.
+func (d *download) withStored(ctx context.Context, span Span, share Share) (Share, error) {
+	if span.Start > 0 || span.End == 0 {
 		return share, nil
 	}
 	stored, err := d.storedChecksum(ctx)
-	if err != nil || stored.name != part.name {
+	if err != nil || stored.name != d.object.Checksum {
 		return Share{}, err
 	}
 	share.CRC ^= number(stored.value)

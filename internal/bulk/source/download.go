@@ -86,8 +86,8 @@ func (d *download) Read(p []byte) (n int, err error) {
 		})
 	}
 	if d.whole.fails() {
-		// The last bytes are held back, so no reader can miss this. Another node may get them whole.
-		return 0, fault.New(fault.SourceDown, "%s: %s", d.object.URL, mismatch(d.whole.name))
+		// The last bytes are held back, so no reader can miss this.
+		return 0, damaged(d.object.URL, d.whole.name)
 	}
 	return n, err
 }

@@ -1,10 +1,12 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"bulkhead/internal/base/fault"
 )
@@ -26,6 +28,8 @@ type Batch struct {
 	// The rest are totals so far. Ignored counts the files that wildcards passed over.
 	Files, Ignored int
 	Bytes          int64
+	// Doubt, in a last batch, names a check of the files that the store has not allowed.
+	Doubt string
 }
 
 // List returns the objects that match pattern, sorted by URL. No match is an error, and so are more than Config.Memory has room for.
@@ -54,7 +58,7 @@ func (s *Sources) List(ctx context.Context, pattern string, found func(Batch)) (
 
 // refuseStrayFiles fails if a wildcard has matched a file that its writer does not count as data.
 func (s *Sources) refuseStrayFiles(ctx context.Context, pattern string, l *listing) error {
-	if err := l.refuseTables(); err != nil {
+	if err := cmp.Or(l.refuseTables(), l.judgeUnlisted()); err != nil {
 		return err
 	}
 	if err := l.refuseHalfCopied(pattern); err != nil {
@@ -87,11 +91,16 @@ type listing struct {
 	found  func(Batch)
 	// tables has the tableFormat of each folder that is known to be a table's, and markers the Object of each commit marker, by URL.
 	tables, markers sync.Map
+	// unlisted has the tableFormat of each log, by its URL, of which the store would not say whether it is there.
+	unlisted sync.Map
+	// hidesMarkers is set if it would not list the commit markers.
+	hidesMarkers atomic.Bool
 
 	mu      sync.Mutex
 	seen    map[string]bool
 	objects []Object
 	bytes   int64
+	doubt   string
 	// room is the memory that is left for more.
 	room int64
 	// The objects from announced on have been in no batch yet. They stay out of them while holding is set.
@@ -118,10 +127,16 @@ func (l *listing) hold(holding bool) {
 	l.holding = holding
 }
 
+func (l *listing) noteDoubt(doubt string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.doubt = cmp.Or(l.doubt, doubt)
+}
+
 func (l *listing) add(objects []Object, ignored []string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	batch := Batch{Bytes: l.bytes}
+	batch := Batch{Bytes: l.bytes, Doubt: l.doubt}
 	for _, o := range objects {
 		if !l.seen[o.URL] {
 			l.seen[o.URL] = true

@@ -5,10 +5,14 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
@@ -22,16 +26,26 @@ type tableFormat struct {
 	log string
 	// entry, if set, must match a file in that folder, because other folders have the same name.
 	entry *regexp.Regexp
+	// landmarks are files that a log usually has, for credentials that may not list it.
+	landmarks []string
+	// dataFile, if set, matches the paths that only this format gives to a table's files.
+	dataFile *regexp.Regexp
 	// option is the value of the format option under which it is read, if it is.
 	option string
 }
 
 var tableFormats = []tableFormat{
-	{name: "a Delta table", log: "_delta_log", option: "delta"},
-	{name: "a Hudi table", log: ".hoodie"},
-	{name: "a Spark streaming sink", log: "_spark_metadata"},
-	{name: "an Iceberg table", log: "metadata", option: "iceberg", entry: regexp.MustCompile(
-		`^((v\d+|\d+-[^/]+)(\.gz)?\.metadata\.json(\.gz)?|version-hint\.text|snap-\d+-[^/]+\.avro|[-\da-f]{36}-m\d+\.avro)$`)},
+	{name: "a Delta table", log: "_delta_log", option: "delta", landmarks: []string{"00000000000000000000.json", "_last_checkpoint"}},
+	{
+		name: "a Hudi table", log: ".hoodie", landmarks: []string{"hoodie.properties"},
+		dataFile: regexp.MustCompile(`_\d+-\d+-\d+_\d{14,17}\.parquet$`),
+	},
+	{name: "a Spark streaming sink", log: "_spark_metadata", landmarks: []string{"0", "9.compact"}},
+	{
+		name: "an Iceberg table", log: "metadata", option: "iceberg", landmarks: []string{"version-hint.text"},
+		entry:    regexp.MustCompile(`^((v\d+|\d+-[^/]+)(\.gz)?\.metadata\.json(\.gz)?|version-hint\.text|snap-\d+-[^/]+\.avro|[-\da-f]{36}-m\d+\.avro)$`),
+		dataFile: regexp.MustCompile(`^data/(.+/)?\d{5}-\d+-[-\da-f]{36}[^/]*$`),
+	},
 }
 
 // note takes the URL of every file that a listing meets, matched or not, and of every folder, with its last slash.
@@ -76,6 +90,35 @@ func (l *listing) refuseTables() error {
 	return nil
 }
 
+// judgeUnlisted goes by the names of the matched files, where the store hides whether they have a log. Those of
+// a Delta table are as any of Spark's, and a plain export must stay readable under such a policy, so they only raise a doubt.
+func (l *listing) judgeUnlisted() error {
+	for log, value := range l.unlisted.Range {
+		format := value.(tableFormat)
+		root := strings.TrimSuffix(log.(string), format.log)
+		for _, o := range l.objects {
+			name, isBelow := strings.CutPrefix(o.URL, root)
+			if isBelow && format.dataFile != nil && format.dataFile.MatchString(name) {
+				return fault.New(fault.BadInput, "%s is named as a file of %s, and the nodes may not list %s, which would say whether it "+
+					"still counts: allow that, or name the files in full", o.URL, format.name, log)
+			}
+		}
+	}
+	isHidden := l.hidesMarkers.Load()
+	for range l.unlisted.Range {
+		isHidden = true
+	}
+	at := slices.IndexFunc(l.objects, func(o Object) bool {
+		return isHidden && (strings.HasSuffix(o.URL, ".parquet") || strings.Contains(o.URL, "/part-"))
+	})
+	if at < 0 {
+		return nil
+	}
+	l.noteDoubt("the nodes may not look for a table's log or commit markers above " + l.objects[at].URL +
+		": if it has any, the wildcard has also matched deleted and uncommitted files")
+	return l.add(nil, nil)
+}
+
 func (f tableFormat) remedy() string {
 	if f.option == "" {
 		return "export the current rows to another folder, and import that"
@@ -95,24 +138,65 @@ func (l *lister) findTablesAbove(ctx context.Context, group *goroutines.Group) {
 				query.delimiter, query.size = "/", pageSize
 			}
 			group.Go(func() error {
-				_, err := l.look(ctx, query)
-				return err
+				_, refused, err := l.look(ctx, query)
+				if err != nil || !refused {
+					return err
+				}
+				return l.findLandmarks(ctx, folder[1:], format)
 			})
 		}
 	}
 }
 
 // look notes what a query lists. The credentials may be good for the pattern's own prefix alone, so a refusal is no error.
-func (l *lister) look(ctx context.Context, query pageQuery) (p page, err error) {
-	err = retry(ctx, l.pattern, func() error {
+func (l *lister) look(ctx context.Context, query pageQuery) (p page, refused bool, err error) {
+	refused, err = l.probe(ctx, func() (err error) {
 		p, err = l.requestPage(ctx, query)
-		if err != nil && transient(err) && !errors.Is(err, errNotPublic) {
+		return err
+	})
+	l.note(p)
+	return p, refused, err
+}
+
+// probe repeats a request until the store grants or refuses it.
+func (l *lister) probe(ctx context.Context, request func() error) (refused bool, _ error) {
+	err := retry(ctx, l.pattern, func() error {
+		err := request()
+		if refused = err != nil; refused && transient(err) && !errors.Is(err, errNotPublic) {
 			return err
 		}
 		return nil
 	})
-	l.note(p)
-	return p, err
+	return refused, err
+}
+
+// findLandmarks asks for single files of a log that cannot be listed.
+func (l *lister) findLandmarks(ctx context.Context, folder string, format tableFormat) error {
+	bucket := s3Scheme + l.bucket + "/"
+	log := folder + format.log
+	isUnknown := format.entry != nil // such a log need have no landmark
+	for _, name := range format.landmarks {
+		var answer error
+		key := log + "/" + name
+		refused, err := l.probe(ctx, func() error {
+			answer = l.call(ctx, func(client *s3.Client, options func(*s3.Options)) error {
+				_, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &l.bucket, Key: &key}, options)
+				return err
+			})
+			return answer
+		})
+		if err != nil {
+			return err
+		} else if !refused {
+			l.found.note(bucket + key)
+			return nil
+		}
+		isUnknown = isUnknown || refusalIn(answer).status != http.StatusNotFound
+	}
+	if isUnknown {
+		l.found.unlisted.Store(bucket+log, format)
+	}
+	return nil
 }
 
 // findTables looks for a log in a folder, and in each above it, up to the root. It does so both
@@ -145,13 +229,16 @@ func (w *walk) formatOf(ctx context.Context, folder string) (found *tableFormat)
 			return &tableFormats[i]
 		}
 		if log, err := w.resolve(filepath.Join(folder, format.log)); err == nil {
-			_, _ = w.readDir(ctx, log, func(entries []fs.DirEntry) { // a folder that cannot be read is somebody else's
+			_, err = w.readDir(ctx, log, func(entries []fs.DirEntry) {
 				for _, entry := range entries {
 					if format.entry.MatchString(entry.Name()) {
 						found = &tableFormats[i]
 					}
 				}
 			})
+			if err != nil {
+				w.found.unlisted.Store(fileScheme+folder+format.log, format)
+			}
 		}
 	}
 	return found

@@ -50,7 +50,8 @@ func (l *lister) findCommitMarkers(ctx context.Context) error {
 		return nil
 	}
 	for query := (pageQuery{prefix: folder + "_", delimiter: "/", size: pageSize}); ; {
-		p, err := l.look(ctx, query)
+		p, refused, err := l.look(ctx, query)
+		l.found.hidesMarkers.Store(refused)
 		if err != nil || p.token == "" || p.token == query.token {
 			return err
 		}

@@ -119,7 +119,7 @@ func (r *Records) Finish() error {
 }
 
 func (r *Records) compile(n *avro.SchemaNode, to target) reading {
-	in, exact := &r.in, to.Kind == schema.Int || to.Kind == schema.Decimal
+	in, exact := &r.in, spell.Exactly(to.Type)
 	switch n = r.schema.Definition(n); n.Type {
 	case "null":
 		return func(dst []byte) ([]byte, Class) { return dst, Null }
@@ -215,8 +215,9 @@ func (r *Records) integer(n *avro.SchemaNode, to target) reading {
 			checkCalendar(day * spell.SecondsPerDay)
 			return spell.Day(dst, day), Typed
 		}
-	case kind == "time" && perSecond > 0:
-		return func(dst []byte) ([]byte, Class) { return spell.TimeOfDay(dst, in.long(), perSecond), Typed }
+	case kind == "time" && perSecond > 0 && !to.isDropped:
+		fail := in.fail
+		return func(dst []byte) ([]byte, Class) { return spell.TimeOfDay(dst, in.long(), perSecond, fail), Typed }
 	case kind == "timestamp" && perSecond > 0:
 		isInstant := !isLocal && n.Props["adjust-to-utc"] != false // which is how Iceberg's writers mark a clock time
 		return func(dst []byte) ([]byte, Class) {
@@ -237,11 +238,11 @@ func (r *Records) bytes(n *avro.SchemaNode, to target) reading {
 	case to.isDropped:
 		return func(dst []byte) ([]byte, Class) { next(); return dst, Null }
 	case n.LogicalType == "decimal" && n.Type != "string" && n.Precision > 0 && n.Scale >= 0 && n.Scale <= spell.MaxDecimalDigits:
-		decimal := spell.Decimal(n.Scale)
+		decimal := spell.Decimal(n.Scale, r.in.fail)
 		return func(dst []byte) ([]byte, Class) { return decimal(dst, next()), Bare }
 	case n.LogicalType == "decimal" || n.LogicalType == "big-decimal" || n.LogicalType == "duration":
 		return r.refusal("this Avro " + n.LogicalType + " can't be read: write it as a number or as text")
-	case n.LogicalType == "uuid" && n.Size == 16 && (to.Kind != schema.Binary || to.Length >= spell.UUIDLength):
+	case n.LogicalType == "uuid" && n.Size == 16 && spell.UUIDAsText(to.Type):
 		return func(dst []byte) ([]byte, Class) {
 			var id [16]byte
 			copy(id[:], next())

@@ -52,15 +52,37 @@ func prune(tree any) {
 		if node["type"] == "record" && node["name"] == "" {
 			node["name"] = "_"
 		}
+		fields, _ := node["fields"].([]any)
+		for _, field := range fields {
+			moveDecimal(field)
+		}
 		for _, member := range node {
 			prune(member)
 		}
 	}
 }
 
+// moveDecimal gives a field's type the marks of a decimal that a schema written by hand has put on the field itself.
+// Its bytes could otherwise pass for the text of another number.
+func moveDecimal(tree any) {
+	field, _ := tree.(map[string]any)
+	if field["logicalType"] != "decimal" {
+		return
+	}
+	marked := map[string]any{"type": "bytes", "logicalType": "decimal", "precision": field["precision"], "scale": cmp.Or(field["scale"], 0)}
+	branches, _ := field["type"].([]any)
+	if at := slices.Index(branches, "bytes"); at >= 0 {
+		branches[at] = marked
+	} else if field["type"] == "bytes" {
+		field["type"] = marked
+	}
+}
+
 func (s *Schema) noteNames(n *avro.SchemaNode, namespace string) {
 	if isUseOfName(n) {
-		s.definitions[n] = cmp.Or(s.named[namespace+"."+n.Type], s.named[strings.TrimPrefix(n.Type, ".")])
+		if s.definitions[n] = s.named[strings.TrimPrefix(n.Type, ".")]; !strings.Contains(n.Type, ".") { // a name with a dot is a full one
+			s.definitions[n] = cmp.Or(s.named[namespace+"."+n.Type], s.definitions[n])
+		}
 		return
 	}
 	if slices.Contains(namedKinds, n.Type) {

@@ -50,6 +50,8 @@ type Config struct {
 // File is an open Parquet file. It serves one goroutine.
 type File struct {
 	Config
+	// ledger gets every range that is fetched.
+	ledger *source.Ledger
 	writer writer
 	groups []rowGroup
 	fields []*node
@@ -73,6 +75,8 @@ func Tail(o source.Object) source.Span {
 func Open(ctx context.Context, config Config, tail io.Reader) (*File, error) {
 	span := Tail(config.Object)
 	f := &File{Config: config, block: make([]byte, span.End-span.Start), blockStart: span.Start}
+	f.ledger = f.Sources.NewLedger(f.Object)
+	f.ledger.Note(tail, span)
 	if _, err := io.ReadFull(tail, f.block); err != nil {
 		return nil, err
 	}
@@ -137,24 +141,15 @@ func (f *File) Names() []string {
 	return names
 }
 
-// IDs lists their field ids, which are 0 if the writer gave none.
-func (f *File) IDs() []int32 {
-	ids := make([]int32, len(f.fields))
-	for i, field := range f.fields {
-		ids[i] = field.FieldID
-	}
-	return ids
-}
-
 // KeepMembers has the struct at a position read as if it had only the named members, if it has any of them.
 func (f *File) KeepMembers(position int, names []string) {
 	field := f.fields[position]
-	kept := slices.DeleteFunc(slices.Clone(field.children), func(member *node) bool { return !slices.Contains(names, member.Name) })
+	kept := slices.DeleteFunc(slices.Clone(field.members), func(m member) bool { return !slices.Contains(names, m.name) })
 	if len(kept) > 0 {
-		field.children, field.leaves = kept, nil
+		field.members, field.leaves = kept, nil
 	}
-	for _, member := range kept {
-		field.leaves = append(field.leaves, member.leaves...)
+	for _, m := range kept {
+		field.leaves = append(field.leaves, m.node.leaves...)
 	}
 }
 
@@ -174,6 +169,28 @@ func (f *File) Groups(span source.Span) (first, end int) {
 		before += float64(group.NumRows)
 	}
 	return first, end
+}
+
+// Check follows the reading of a span's Groups. It returns their share in the store's checksum, or checks a whole file itself.
+func (f *File) Check(ctx context.Context, span source.Span) (source.Share, error) {
+	return f.ledger.Settle(ctx, f.aligned(span))
+}
+
+// aligned moves a span's ends to where its Groups lie. Spans that tile the file still do.
+func (f *File) aligned(span source.Span) source.Span {
+	bound := func(at int64, groupsBefore int) (aligned int64) {
+		if at == 0 || at == f.Object.Size {
+			return at
+		}
+		for _, group := range f.groups[:groupsBefore] {
+			for i := range group.Columns {
+				aligned = max(aligned, (&column{chunk: &group.Columns[i].MetaData}).span().End)
+			}
+		}
+		return min(aligned, f.Object.Size)
+	}
+	first, end := f.Groups(span)
+	return source.Span{Start: bound(span.Start, first), End: bound(span.End, end)}
 }
 
 // RowCount adds up the row groups from first to before end.
@@ -196,6 +213,7 @@ func (f *File) fetch(ctx context.Context, span source.Span) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
+		f.ledger.Note(in, wider)
 		f.block, f.blockStart = make([]byte, wider.End-wider.Start), wider.Start
 		_, err = io.ReadFull(in, f.block)
 		if err = errors.Join(err, in.Close()); err != nil {

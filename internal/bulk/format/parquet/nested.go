@@ -12,6 +12,7 @@ import (
 type assembler struct {
 	out            []byte
 	earlier, limit int
+	skips          bool
 }
 
 // nextNested is given how much the row's earlier nested values took.
@@ -72,31 +73,40 @@ func (a *assembler) value(ctx context.Context, n *node) error {
 	if n.isLeaf() {
 		return a.leaf(n.leaves[0], false)
 	}
-	if inner := n.children[0]; len(n.children) == 1 && inner.repeated {
-		switch n.logicalType().(type) {
-		case *meta.ListType:
-			if inner.isElementOf(n) {
-				return a.field(ctx, inner)
-			}
-			return a.elements(ctx, inner, "[]", func(ctx context.Context, n *node) error { return a.field(ctx, n.children[0]) })
-		case *meta.MapType:
-			if len(inner.children) == 2 && inner.children[0].isFlat() {
-				return a.elements(ctx, inner, "{}", a.entry)
-			}
-		}
+	switch inner, element := n.children[0], n.element(); {
+	case element == inner:
+		return a.field(ctx, inner)
+	case element != nil:
+		return a.elements(ctx, inner, "[]", func(ctx context.Context, _ *node) error { return a.field(ctx, element) })
+	case n.isMap() && inner.children[0].isFlat():
+		return a.elements(ctx, inner, "{}", a.entry)
 	}
-	separator := byte('{')
-	for _, child := range n.children {
-		a.out, separator = append(a.out, separator), ','
-		if err := a.quote([]byte(child.Name)); err != nil {
+	a.out = append(a.out, '{')
+	for i, m := range n.members {
+		if i > 0 {
+			a.out = append(a.out, ',')
+		}
+		if err := a.quote([]byte(m.name)); err != nil {
 			return err
 		}
-		a.out = append(a.out, ':')
-		if err := a.field(ctx, child); err != nil {
+		if a.out = append(a.out, ':'); m.node == nil {
+			a.out = append(a.out, "null"...)
+		} else if err := a.field(ctx, m.node); err != nil {
 			return err
 		}
 	}
 	a.out = append(a.out, '}')
+	return a.skip(ctx, n.dropped)
+}
+
+// skip takes the values of members that are left out. Their leaves may be all that shows whether the struct is present.
+func (a *assembler) skip(ctx context.Context, members []*node) error {
+	for _, n := range members {
+		unseen := assembler{out: a.out[len(a.out):], limit: a.limit, skips: true}
+		if err := unseen.field(ctx, n); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -124,45 +134,10 @@ func (a *assembler) leaf(c *column, isKey bool) error {
 }
 
 func (a *assembler) quote(text []byte) error {
-	if !utf8.Valid(text) {
+	if !a.skips && !utf8.Valid(text) {
 		return refuse("a nested value holds bytes that are not UTF-8, which JSON can't hold")
 	}
 	quoted, err := json.Marshal(string(text))
 	a.out = append(a.out, quoted...)
 	return err
-}
-
-// isElementOf is for the repeated node of a list. Older writers make that the element itself, and say so by its name.
-func (n *node) isElementOf(list *node) bool {
-	return len(n.children) != 1 || n.children[0].repeated || n.Name == "array" || n.Name == list.Name+"_tuple"
-}
-
-// Member is a field of a struct. Its ID is 0 if the writer gave none.
-type Member struct {
-	ID   int32
-	Name string
-}
-
-// Members lists those of all the structs in a column, depth first.
-func (f *File) Members(position int) []Member { return f.fields[position].members() }
-
-func (n *node) members() (members []Member) {
-	parts, areMembers := n.children, true
-	if len(parts) == 1 && parts[0].repeated {
-		switch n.logicalType().(type) {
-		case *meta.ListType:
-			if areMembers = false; !parts[0].isElementOf(n) {
-				parts = parts[0].children
-			}
-		case *meta.MapType:
-			parts, areMembers = parts[0].children, false
-		}
-	}
-	for _, part := range parts {
-		if areMembers {
-			members = append(members, Member{part.FieldID, part.Name})
-		}
-		members = append(members, part.members()...)
-	}
-	return members
 }

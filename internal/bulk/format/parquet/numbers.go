@@ -45,7 +45,7 @@ func (f *File) keepNumbers(s *spelling, n *node, kind schema.Kind) {
 	case nil:
 		if s.keep = exact && (isInteger || physical == meta.Boolean); kind == schema.Float && (physical == meta.Float || physical == meta.Double) {
 			size := 64
-			if s.keep, s.unit.Single = true, physical == meta.Float; s.unit.Single {
+			if s.keep, s.unit.Single = true, physical == meta.Float && !n.isWidened; s.unit.Single {
 				size = 32
 			}
 			s.integer = func(dst []byte, v int64) []byte {
@@ -60,7 +60,7 @@ func (f *File) keepNumbers(s *spelling, n *node, kind schema.Kind) {
 		s.keep = kind == schema.Date && !f.writer.usesJulian(false)
 	case *meta.TimestampType:
 		s.keep = (kind == schema.DateTime || kind == schema.Timestamp) && (!t.IsAdjustedToUTC || !f.writer.usesJulian(false))
-		s.unit = Unit{PerSecond: ticksPerSecond(t.Unit), Instant: t.IsAdjustedToUTC}
+		s.unit = Unit{PerSecond: ticksPerSecond(t.Unit), Instant: n.inUTC(t)}
 	}
 }
 

@@ -110,6 +110,7 @@ func (c *column) start(ctx context.Context) (err error) {
 	if c.in = f.Sources.Prefetch(ctx, f.Object, span); c.in == nil {
 		c.in, err = f.Sources.Open(ctx, f.Object, span)
 	}
+	f.ledger.Note(c.in, span)
 	return err
 }
 
@@ -122,6 +123,19 @@ func (n *node) again(f *File) *node {
 	for _, child := range n.children {
 		child = child.again(f)
 		twin.children, twin.leaves = append(twin.children, child), append(twin.leaves, child.leaves...)
+	}
+	twinOf := func(child *node) *node {
+		if at := slices.Index(n.children, child); at >= 0 {
+			return twin.children[at]
+		}
+		return nil
+	}
+	twin.members, twin.dropped = nil, nil
+	for _, m := range n.members {
+		twin.members = append(twin.members, member{m.name, twinOf(m.node)})
+	}
+	for _, child := range n.dropped {
+		twin.dropped = append(twin.dropped, twinOf(child))
 	}
 	return twin
 }

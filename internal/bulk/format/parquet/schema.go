@@ -15,6 +15,14 @@ type node struct {
 	// its repetition level is repetition if it starts another element of the node.
 	definition, repetition int32
 	repeated               bool
+
+	// These say how it is read. See Field.
+	members   []member
+	dropped   []*node
+	isWidened bool
+	isInstant *bool
+	// unspelt says why one of its values has no text, if one has none.
+	unspelt error
 }
 
 func (n *node) isLeaf() bool { return n.children == nil }
@@ -43,6 +51,7 @@ func (f *File) readChildren(parent *node, rest []meta.SchemaElement, depth int) 
 		}
 		n := &node{SchemaElement: &rest[0], definition: parent.definition, repetition: parent.repetition}
 		rest, parent.children = rest[1:], append(parent.children, n)
+		parent.members = append(parent.members, member{n.Name, n})
 		if n.RepetitionType.V != meta.Required {
 			n.definition++
 		}

@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -37,12 +38,12 @@ func number(integer func([]byte, int64) []byte, bytes func(dst, v []byte) []byte
 
 // spelling is for a leaf of field, which fills a SQL column of the given type.
 func (f *File) spelling(n, field *node, to schema.Type) (spelling, error) {
-	kind := to.Kind
 	if !field.isFlat() {
-		kind = schema.JSON
+		to.Kind = schema.JSON
 	}
+	kind := to.Kind
 	_, isInteger := n.logicalType().(*meta.IntType)
-	s, ok := n.spelling(kind == schema.Int || kind == schema.Decimal)
+	s, ok := n.spelling(spell.Exactly(to) || n.isWidened && n.Type.V == meta.Float)
 	if !ok {
 		return s, errors.New("its Parquet type has no SQL counterpart: write it as a number or as text")
 	}
@@ -60,21 +61,23 @@ func (f *File) spelling(n, field *node, to schema.Type) (spelling, error) {
 	switch _, isDate := n.logicalType().(*meta.DateType); {
 	case int96:
 		instant, err := f.writer.int96IsInstant(field.Name)
-		if err != nil {
+		if n.isInstant != nil {
+			instant = *n.isInstant
+		} else if err != nil {
 			return s, fmt.Errorf(unclear, err)
 		}
 		s.bytes = func(dst, v []byte) []byte { return spell.Timestamp(dst, rebase(readInt96(v)), instant) }
 	case isTimestamp:
-		perSecond := ticksPerSecond(timestamp.Unit)
+		perSecond, instant := ticksPerSecond(timestamp.Unit), n.inUTC(timestamp)
 		s.integer = func(dst []byte, v int64) []byte {
-			return spell.Timestamp(dst, rebase(spell.Ticks(v, perSecond)), timestamp.IsAdjustedToUTC)
+			return spell.Timestamp(dst, rebase(spell.Ticks(v, perSecond)), instant)
 		}
 	case isDate && f.writer.usesJulian(false):
 		s.integer = func(dst []byte, day int64) []byte { return spell.Day(dst, fromJulianDay(day)) }
-	case isUUID && kind == schema.Binary && to.Length < spell.UUIDLength:
+	case isUUID && !spell.UUIDAsText(to):
 		s.bytes = nil
-	case kind == schema.Enum && n.Type.V == meta.Boolean: // 1 would be a position
-		s.integer = func(dst []byte, v int64) []byte { return strconv.AppendBool(dst, v != 0) }
+	case n.Type.V == meta.Boolean:
+		s.integer = func(dst []byte, v int64) []byte { return spell.Bool(dst, v != 0, to) }
 	case kind == schema.Time && n.Type.V == meta.Int64 && (isInteger || n.logicalType() == nil):
 		perSecond, err := f.writer.durationTicks(field.Name)
 		if err != nil {
@@ -90,6 +93,10 @@ func (f *File) spelling(n, field *node, to schema.Type) (spelling, error) {
 	return s, nil
 }
 
+func (n *node) fail(err error) { n.unspelt = err }
+
+func (n *node) inUTC(t *meta.TimestampType) bool { return *cmp.Or(n.isInstant, &t.IsAdjustedToUTC) }
+
 // spelling goes by the type alone, and leaves timestamps to File.spelling. It reports false for a type that
 // SQL has no spelling of. With exact, a float has all its digits, and not just enough to tell it from the next.
 func (n *node) spelling(exact bool) (s spelling, ok bool) {
@@ -98,12 +105,12 @@ func (n *node) spelling(exact bool) (s spelling, ok bool) {
 	fixed := func(size int32) bool { return physical == meta.FixedLenByteArray && n.TypeLength.V == size }
 	switch t := n.logicalType().(type) {
 	case *meta.DecimalType:
-		return decimalSpelling(int(t.Scale)), t.Scale >= 0 && t.Scale <= spell.MaxDecimalDigits
+		return decimalSpelling(int(t.Scale), n.fail), t.Scale >= 0 && t.Scale <= spell.MaxDecimalDigits
 	case *meta.DateType:
 		return spelling{typed: true, integer: spell.Day}, physical == meta.Int32
 	case *meta.TimeType:
 		perSecond := ticksPerSecond(t.Unit)
-		return spelling{typed: true, integer: func(dst []byte, v int64) []byte { return spell.TimeOfDay(dst, v, perSecond) }}, isInteger && perSecond > 0
+		return spelling{typed: true, integer: func(dst []byte, v int64) []byte { return spell.TimeOfDay(dst, v, perSecond, n.fail) }}, isInteger && perSecond > 0
 	case *meta.TimestampType:
 		return spelling{typed: true}, isInteger && ticksPerSecond(t.Unit) > 0
 	case *meta.IntType:
@@ -161,6 +168,6 @@ func readInt96(v []byte) time.Time {
 	return time.Unix(days*spell.SecondsPerDay, int64(binary.LittleEndian.Uint64(v))).UTC()
 }
 
-func decimalSpelling(scale int) spelling {
-	return number(func(dst []byte, v int64) []byte { return spell.Scaled(dst, v, scale) }, spell.Decimal(scale))
+func decimalSpelling(scale int, fail func(error)) spelling {
+	return number(func(dst []byte, v int64) []byte { return spell.Scaled(dst, v, scale) }, spell.Decimal(scale, fail))
 }

@@ -128,6 +128,9 @@ func (c *column) decodeValues(out *texts, encoding meta.Encoding, data []byte, c
 		err = errShortPage
 	}
 	if err == nil {
+		err = c.unspelt
+	}
+	if err == nil {
 		out.seal(c.spelling.forText)
 	}
 	return err

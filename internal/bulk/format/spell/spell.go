@@ -9,7 +9,22 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"bulkhead/internal/data/schema"
 )
+
+// Bool gives an ENUM a label, since 1 would be a position.
+func Bool(dst []byte, v bool, to schema.Type) []byte {
+	if to.Kind == schema.Enum {
+		return strconv.AppendBool(dst, v)
+	} else if v {
+		return append(dst, '1')
+	}
+	return append(dst, '0')
+}
+
+// Exactly reports whether a column needs all the digits of a float.
+func Exactly(to schema.Type) bool { return to.Kind == schema.Int || to.Kind == schema.Decimal }
 
 // Float has all its digits if exact is set, and else just enough to tell it from the next.
 func Float(dst []byte, v float64, bits int, exact bool) []byte {
@@ -25,8 +40,11 @@ func Float(dst []byte, v float64, bits int, exact bool) []byte {
 	return strconv.AppendFloat(dst, v, 'f', -1, bits)
 }
 
-// UUIDLength is that of a UUID's text. A binary column that is too short for it gets the 16 bytes.
-const UUIDLength = 36
+// UUIDAsText is false for a binary column that is too short for a UUID's text, and gets the 16 bytes.
+func UUIDAsText(to schema.Type) bool {
+	const length = 36
+	return to.Kind != schema.Binary || to.Length >= length
+}
 
 // UUID takes 16 bytes.
 func UUID(dst, v []byte) []byte {
@@ -44,8 +62,8 @@ func Scaled(dst []byte, v int64, scale int) []byte {
 	return placePoint(strconv.AppendInt(dst, v, 10), len(dst), scale)
 }
 
-// Decimal returns Scaled for numbers of any length. It serves one goroutine.
-func Decimal(scale int) func(dst, v []byte) []byte {
+// Decimal returns Scaled for numbers of any length. It serves one goroutine, and tells fail of one that is too long.
+func Decimal(scale int, fail func(error)) func(dst, v []byte) []byte {
 	var wide, span big.Int
 	return func(dst, v []byte) []byte {
 		// The bytes are big-endian two's complement, often with many that only extend the sign.
@@ -56,7 +74,8 @@ func Decimal(scale int) func(dst, v []byte) []byte {
 		case len(v) == 0: // as Polars writes zero
 			return Scaled(dst, 0, scale)
 		case len(v) > MaxDecimalDigits/2:
-			return append(dst, "(a decimal of "+strconv.Itoa(len(v))+" bytes)"...) // no column takes it, and the message shows it
+			fail(fmt.Errorf("a decimal has %d bytes, and so more than %d digits", len(v), MaxDecimalDigits))
+			return dst
 		case len(v) <= 8:
 			small := int64(int8(v[0]))
 			for _, b := range v[1:] {
@@ -129,13 +148,14 @@ func appendDateTime(dst []byte, t time.Time) []byte {
 	return appendClock(append(appendDate(dst, t), ' '), t)
 }
 
-// TimeOfDay counts from midnight.
-func TimeOfDay(dst []byte, ticks, perSecond int64) []byte {
+// TimeOfDay counts from midnight. It tells fail of a count that is outside the day.
+func TimeOfDay(dst []byte, ticks, perSecond int64, fail func(error)) []byte {
 	switch day := SecondsPerDay * perSecond; {
 	case ticks == day:
 		return append(dst, "24:00:00"...)
 	case ticks < 0 || ticks > day:
-		return append(dst, "(not a time of day)"...) // no TIME column takes it
+		fail(fmt.Errorf("%s is not a time of day", Duration(nil, ticks, perSecond)))
+		return dst
 	}
 	return appendClock(dst, time.Unix(0, ticks*(1e9/perSecond)).UTC())
 }

@@ -144,6 +144,8 @@ type Progress struct {
 	OutputFiles, FileBound int
 	// SkippedFiles were loaded before, and wildcards passed over IgnoredFiles. Neither are among Files.
 	SkippedFiles, IgnoredFiles int64
+	// Doubt names a check of the files that their store has not allowed.
+	Doubt string `cbor:",omitempty" since:"6"`
 	// Stored rows were replaced or deleted, and DuplicateRows of the input were left out.
 	ReplacedRows, DuplicateRows, DeletedRows int64
 	// OutageKind and OutageCause are the job's error if the shard that is now out of service stays so.
