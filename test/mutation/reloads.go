@@ -8,4 +8,8 @@ var reloads = []Mutation{
 	{"no-filter-of-a-copy", "bulk/loaded/inherit.go", "if in.Filter != 0 {", "if in.Filter != 0 && !MUTATED {"},
 	{"no-doubt-after-an-undo", "bulk/loaded/reader.go", "own.Keys != nil ||", "own.Keys != nil || MUTATED ||"},
 	{"no-doubt-of-an-undone-copy", fenceDir + "lineage.go", "if undone == nil {", "if undone == nil || MUTATED {"},
+	{"no-doubt-of-a-lakes-order", "bulk/plan/lake.go", "|| !hasChosen", "|| !hasChosen || MUTATED"},
+	{"no-reason-for-a-missing-column", "bulk/lake/column.go", "len(strays) > 0:", "len(strays) > 0 && !MUTATED:"},
+	{"no-doubt-of-two-spellings", "bulk/convert/respell.go", "other != spelt {", "other != spelt && !MUTATED {"},
+	{"no-doubt-of-two-shapes", "bulk/format/shape.go", "hasOtherColumns(tied) {", "hasOtherColumns(tied) && !MUTATED {"},
 }

@@ -21,6 +21,25 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 	for guard, scenario := range map[string]func(c *client) string{
 		"no-overlap-of-a-copy":        staged,
 		"no-record-of-generated-keys": staged,
+		"no-doubt-of-a-lakes-order": func(c *client) string {
+			c.run("CREATE TABLE t (id INT PRIMARY KEY, price INT)")
+			const checkpoint = "_delta_log/00000000000000000009.checkpoint.00000000-0000-0000-0000-000000000000.json"
+			data, log := parquetOf(t, []pricedRow{{1, 5}}), deltaHead(t, "price", "long", "")+deltaAdd("a", "")+deltaAdd("b", "")
+			return importOf(c.place("lake", files{"a": data, "b": data, checkpoint: log}), "format = 'delta', on_duplicate = 'skip'")
+		},
+		"no-reason-for-a-missing-column": func(c *client) string {
+			c.run("CREATE TABLE t (id INT, cost INT)")
+			table := files{"a": parquetOf(t, []pricedRow{{1, 5}}), deltaCommit(0): deltaHead(t, "cost", "long", "") + deltaAdd("a", "")}
+			return importOf(c.place("lake", table), "format = 'delta'")
+		},
+		"no-doubt-of-two-spellings": func(c *client) string {
+			c.run("CREATE TABLE t (price DOUBLE)")
+			return "IMPORT INTO t SET price = CONCAT('-', @p) FROM '" + c.write("a.csv", "p\n1.250\n") + "' WITH decimal_separator = ','"
+		},
+		"no-doubt-of-two-shapes": func(c *client) string {
+			c.run("CREATE TABLE t (id INT, night INT, n INT)")
+			return "IMPORT INTO t SET night = 5 FROM '" + c.write("a.csv", "1,4\n2,4,7\n") + "' WITH header = false, max_bad_rows = 1"
+		},
 		"no-types-in-a-reading": func(c *client) string {
 			load := importOf(c.write("a.csv", "k\n59.91\n"), "")
 			c.run("CREATE TABLE t (k FLOAT PRIMARY KEY)", load, "ALTER TABLE t MODIFY k DOUBLE NOT NULL")

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -141,8 +142,34 @@ func (d Deletion) addVector(ctx context.Context, sources *source.Sources, all *r
 	} else if count := positions.GetCardinality(); count != d.Count {
 		return fmt.Errorf("they are %d, and the log says %d", count, d.Count)
 	}
-	all.Or(positions)
-	return nil
+	return addAscending(ctx, all, positions)
+}
+
+// addAscending trusts nothing of a bitmap's own order, by which the library would search it.
+// Validate is no use here, since it also refuses a sound bitmap that could have been smaller.
+func addAscending(ctx context.Context, all, positions *roaring64.Bitmap) error {
+	least, left := uint64(0), positions.GetCardinality()
+	if left > math.MaxInt32 {
+		return errors.New("they are more than a file has rows")
+	}
+	batch := make([]uint64, 4096)
+	for each := positions.ManyIterator(); left > 0 && ctx.Err() == nil; {
+		n := each.NextMany(batch)
+		for _, position := range batch[:n] {
+			if position < least || position > math.MaxInt64 {
+				return errors.New("they are out of order")
+			}
+			least = position + 1
+		}
+		if n == 0 || uint64(n) > left {
+			return errors.New("they are not as many as their bitmap says")
+		}
+		all.AddMany(batch[:n])
+		if left -= uint64(n); left%(1<<24) < uint64(n) { // or long runs would take a bit for each row
+			all.RunOptimize()
+		}
+	}
+	return ctx.Err()
 }
 
 func (d Deletion) fetchVector(ctx context.Context, sources *source.Sources) ([]byte, error) {

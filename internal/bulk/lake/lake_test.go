@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -25,6 +26,7 @@ func open(t *testing.T, as opener, files map[string]string) (Table, error) {
 		name = filepath.Join(root, "t", name)
 		require.NoError(t, os.MkdirAll(filepath.Dir(name), 0o700))
 		require.NoError(t, os.WriteFile(name, []byte(content), 0o600))
+		require.NoError(t, os.Chtimes(name, time.Time{}, time.Unix(1e9, 0))) // a listing waits for a new file to settle
 	}
 	return as(t.Context(), source.New(source.Config{FileRoot: root}), "file://"+root+"/t", func(source.Batch) {})
 }
