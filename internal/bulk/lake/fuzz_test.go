@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/source/flaky"
 )
 
 func requireReadOrExplained(t *testing.T, table Table, err error) {
@@ -22,6 +23,7 @@ func requireReadOrExplained(t *testing.T, table Table, err error) {
 }
 
 func FuzzDeltaCommit(f *testing.F) {
+	flaky.RefuseS3(f)
 	f.Add(deltaHead)
 	f.Add(`{"remove": {"path": "a"}} {"add": {"path": "a", "size": 1, "modificationTime": 1, "partitionValues": {"hub": "x"},
 		"deletionVector": {"storageType": "i", "pathOrInlineDv": "wi5b=000010000siXQKl0rr91000f55c8Xg0@@D72lkbi5=-{L", "sizeInBytes": 40, "cardinality": 6}}}`)
@@ -34,6 +36,7 @@ func FuzzDeltaCommit(f *testing.F) {
 }
 
 func FuzzIcebergFile(f *testing.F) {
+	flaky.RefuseS3(f)
 	sound := icebergOf(f, 0, icebergFile{name: "a"}, icebergFile{name: "d", deletesFrom: "b", partition: 1})
 	names := slices.Sorted(maps.Keys(sound))
 	for i, name := range names {

@@ -9,10 +9,12 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/bulk/source/flaky"
 )
 
 // FuzzManifest looks for one that names a file twice, or any but the one there is, or that fails with no reason.
 func FuzzManifest(f *testing.F) {
+	flaky.RefuseS3(f)
 	f.Add("a.csv\n./a.csv\n")
 	f.Add(`{"entries": [{"url": "a.csv", "mandatory": true, "meta": {"content_length": 1}}, {"url": "x/../b.csv", "mandatory": false}]}`)
 	root := f.TempDir()
