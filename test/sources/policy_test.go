@@ -1,6 +1,7 @@
 package sources_test
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -26,7 +28,7 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 	}))
 	t.Cleanup(policy.Close)
 	for _, name := range []string{
-		"open/_delta_log/_last_checkpoint", "open/day=5/a.parquet", "closed/day=5/a.parquet",
+		"open/_delta_log/_last_checkpoint", "open/day=5/a.parquet", "closed/day=5/a.parquet", "hidden/day=5/a.parquet",
 		"ice/data/day=5/00000-0-4d7353f6-51c5-4f41-bfc8-659145292868.parquet",
 	} {
 		server.WriteFile("bucket/"+name, []byte(parquetOf(t, []pricedRow{{1, 5}})))
@@ -37,4 +39,14 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 	c.refused(importOf("s3://bucket/ice/data/day=5/*", ""), "an Iceberg table")
 	c.load("s3://bucket/closed/day=5/*", "")
 	require.Contains(t, strings.Join(c.lines("SHOW WARNINGS"), ""), "may not look for a table's log")
+
+	t.Run("a Delta log that may not be read either", func(t *testing.T) {
+		server.WriteFile("bucket/hidden/"+deltaCommit(0), []byte(`{"remove": {"path": "day=5/a.parquet"}}`))
+		knownbug.Open(t, "a wildcard loads a Delta table whose log is hidden", func() error {
+			if _, err := c.query(importOf("s3://bucket/hidden/day=5/*", "reload")); err == nil {
+				return errors.New("a removed file was loaded")
+			}
+			return nil
+		})
+	})
 }
