@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/test/testcluster"
@@ -104,5 +105,18 @@ func TestEachGuardOfAnAnswerIsNeeded(t *testing.T) {
 		right, hook := c.query(query), cluster.Hook(guard)
 		require.NotEqual(t, right, c.query(query), guard)
 		hook.Release()
+	}
+}
+
+func TestWhatIsComputedOnceStillGoesToTheNodes(t *testing.T) {
+	c := connect(t).tied(35_000)
+	for _, query := range []string{
+		"SELECT id, (SELECT ROUND(AVG(kg), 6) FROM s WHERE customer = c.id) k FROM c WHERE # ORDER BY k DESC LIMIT 2",
+		"SELECT SUM(k > 5) FROM (SELECT (SELECT SUM(kg) FROM s t WHERE t.tracking = s.tracking) k FROM s WHERE #) d",
+		"WITH t AS (SELECT tracking, SUM(kg) kg FROM s GROUP BY 1) SELECT SUM(t.kg > u.kg + 0.0001) FROM t JOIN t u ON t.tracking = u.tracking + 1 WHERE #",
+	} {
+		large := strings.Replace(query, "#", "TRUE", 1)
+		c.gives(c.query(strings.Replace(query, "#", "RAND() < 2", 1)), large)
+		assert.Regexp(t, `join \d+ `, c.query("EXPLAIN ANALYZE "+large), query)
 	}
 }

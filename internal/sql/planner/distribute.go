@@ -151,7 +151,7 @@ func (d *distributedPart) runOnNodes(ctx *sql.Context, frame sql.Row, emit func(
 	}
 	outputs, emitted := executor.Operator(executor.OneRow{}), false
 	if d.level >= deduplicated {
-		outputs = d.planOutputs(d.q, outputs)
+		outputs = d.planOutputs(d.q, outputs, plan.Slots...)
 	}
 	stages, err := d.Nodes.Run(ctx, plan, frame, func() error {
 		emitted = true

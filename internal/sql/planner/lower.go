@@ -28,7 +28,11 @@ type lowering struct {
 	plan  parallel.Query
 	// scans are the plan's.
 	scans []*parallel.Scan
-	room  pushdown.Room
+	// settled are the correlated subqueries in the plan that nothing else may evaluate.
+	settled []*executor.Query
+	// readsKept is set if the gateway sends rows that it keeps, which may be too many for it to join.
+	readsKept bool
+	room      pushdown.Room
 }
 
 var errStaysHere = fault.New(fault.Unsupported, "the nodes cannot run this query")
@@ -48,15 +52,18 @@ func (d *distribution) lower(ctx *sql.Context, frame sql.Row, upTo level) (_ par
 		Strict: session.Of(ctx).Writes() && !d.ignore, Warn: ctx.Session.Warn, Account: session.Of(ctx).Account(),
 	}
 	root, ties := l.block(q, upTo)
-	if len(l.scans) == 0 { // at any other level too
+	if len(l.scans) == 0 && !l.readsKept { // at any other level too
 		d.most = none
 		fail(errStaysHere)
 	}
+	var sent []int
 	if upTo == whole {
 		l.plan.First = q.first()
 		for _, o := range q.outputs {
 			if slices.Contains(executor.Slots(valuesOf(q.order)...), o.slot) {
-				l.output(&root, o)
+				if l.output(&root, o); l.hasSettled(o.value) {
+					sent = append(sent, o.slot)
+				}
 			}
 		}
 		l.plan.Order = l.sortKeys(&root, q.order)
@@ -71,8 +78,16 @@ func (d *distribution) lower(ctx *sql.Context, frame sql.Row, upTo level) (_ par
 		ties, l.plan.Tidy = l.readingOrder(&l.plan.Root), false
 	}
 	l.plan.Order = append(l.plan.Order, parallel.Ascending(ties...)...)
-	l.plan.Slots = l.filledOf(root, l.readAfter(q, upTo))
+	for _, o := range q.outputs {
+		stayUnless(slices.Contains(sent, o.slot) || !l.hasSettled(o.value))
+	}
+	l.plan.Slots = l.filledOf(root, distinct(l.readAfter(q, upTo), sent))
 	return l.plan, nil
+}
+
+// hasSettled reports whether an expression has one of the settled subqueries that are in the plan.
+func (l *lowering) hasSettled(e sql.Expression) bool {
+	return slices.ContainsFunc(subqueriesOf(e), func(s *executor.Subquery) bool { return slices.Contains(l.settled, s.Query) })
 }
 
 // readingOrder returns slots that sort a join's rows by the primary keys of its tables, from the one that the gateway
@@ -93,7 +108,7 @@ func (l *lowering) readingOrder(root *parallel.Node) []int {
 // isScanned reports whether the plan's first scan is that of the query's only table.
 func (l *lowering) isScanned(root parallel.Node) bool {
 	own := filled(l.q.from.tables...)
-	return len(own) > 0 && slices.Contains(l.scans[0].Slots, own[0]) && slices.Contains(root.Fills(), own[0])
+	return len(own) > 0 && len(l.scans) > 0 && slices.Contains(l.scans[0].Slots, own[0]) && slices.Contains(root.Fills(), own[0])
 }
 
 // readAfter lists the slots that a query's clauses read after a level.
@@ -174,6 +189,7 @@ func (l *lowering) block(q *query, upTo level) (node parallel.Node, keys []int) 
 
 // table gives all of a query's outputs, in no order.
 func (l *lowering) table(q *query) parallel.Node {
+	l.readsKept = l.readsKept || q.kept != nil
 	stayUnless(q.limit == nil && q.kept == nil && len(q.order) == 0 && len(q.outer) == 0)
 	stayUnless(len(q.windows) == 0 || !q.inheritsOrder())
 	node, _ := l.block(q, deduplicated)

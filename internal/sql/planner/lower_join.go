@@ -272,7 +272,10 @@ func (l *lowering) subquery(node *parallel.Node, s *executor.Subquery, onlyTruth
 	if s.Constant {
 		inner = l.tableOr(func() parallel.Node { return l.table(q) }, s.Plan, s.Columns)
 	} else {
-		stayUnless(!q.settled && q.combined == nil && q.limit == nil && len(q.groupBy)+len(q.having)+len(q.windows) == 0)
+		if stayUnless(!l.hasSettled(s)); q.settled {
+			l.settled = append(l.settled, s.Query)
+		}
+		stayUnless(q.combined == nil && q.limit == nil && len(q.groupBy)+len(q.having)+len(q.windows) == 0)
 		inner, conditions = l.inner(q.from)
 	}
 	if s.Test == nil && !s.Exists {

@@ -155,10 +155,11 @@ func (b *binder) planWindows(q *query, op executor.Operator) executor.Operator {
 	return op
 }
 
-func (b *binder) planOutputs(q *query, op executor.Operator) executor.Operator {
+// planOutputs works out those whose slots are not given.
+func (b *binder) planOutputs(q *query, op executor.Operator, given ...int) executor.Operator {
 	project := &executor.Project{Input: op}
 	for _, o := range q.outputs {
-		if c := b.columnOf(o.value); c == nil || c.slot != o.slot {
+		if c := b.columnOf(o.value); (c == nil || c.slot != o.slot) && !slices.Contains(given, o.slot) {
 			project.Values, project.Slots = append(project.Values, o.value), append(project.Slots, o.slot)
 		}
 	}

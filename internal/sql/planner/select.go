@@ -34,7 +34,7 @@ type query struct {
 	outer []int
 	// kept, if set, has the rows that it gives on every run, and in every use of a common table.
 	kept *executor.Kept
-	// settled is set for an arbitrary subquery that only the gateway may run, since it is evaluated in several places.
+	// settled is set for an arbitrary subquery that a plan might evaluate in several places, and must not.
 	settled bool
 	// read are the tables of a database that it and the queries inside it name.
 	read []*source
