@@ -8,6 +8,6 @@
 
 **Fix:** A load that gives way keeps its place and its hold on the rows that it removes. See [the design](../keeping-a-place.md).
 
-**Cost:** Writes of those rows get 1213 until the build and the DELETE have ended. The fix needs cluster version 6.
+**Cost:** Writes of those rows get 1213 until the build and the DELETE have ended. Behind an UNDO or a `replace_where` that has given way, every batch waits for the build. The fix needs cluster version 6.
 
 **Test:** `TestADeleteThatGivesWayStaysAheadOfTheImportThatWaitsForIt`, `TestWhatTheGuardsOfTheOrderStop`.

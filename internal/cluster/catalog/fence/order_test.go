@@ -3,6 +3,7 @@
 package fence
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,8 @@ import (
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
+	"bulkhead/test/knownbug"
 	"bulkhead/test/mutation"
 )
 
@@ -168,4 +171,19 @@ func TestBatchesPassAJointLoadOnlyWhileItWaitsElsewhere(t *testing.T) {
 	require.False(t, w.arrive(batch).Claimed, "batches must not starve it")
 	require.NoError(t, w.publish(passed, Publication{}))
 	require.True(t, w.step(joint[1]).Claimed)
+}
+
+func TestAReplacementThatGaveWayHoldsUpEveryBatch(t *testing.T) {
+	w := newWorld(t)
+	w.build()
+	job := w.submitAlone(loadOf("t", false))
+	_, err := w.tryClaim(job.Hold(), Claim{Table: w.id, Generation: w.table().Generation, Removes: &schema.Condition{Expression: "id = 1"}})
+	require.NoError(t, err)
+	w.giveWay(job)
+	knownbug.Open(t, "correction-that-gives-way-stops-all-batches-until-the-build-ends", func() error {
+		if !w.arrive(batch).Claimed {
+			return errors.New("a batch of other rows waits for the whole build")
+		}
+		return nil
+	})
 }
