@@ -5,4 +5,4 @@
 - **Cause:** A job that is only tried waits for half a second, and that also ended its wait after it had given way. Its statement then ran again, behind the import.
 - **Fix:** A tried job that changes stored rows has that limit only until its first claim. A DELETE whose job had claimed its table is never run again.
 - **Cost:** Such a job then waits with no limit, until KILL. A DELETE whose job runs out of room after its claim gets 1021.
-- **Test:** `TestATriedDeletionKeepsItsPlaceWhenItGivesWay` in test/fence/builds_test.go.
+- **Test:** `TestATriedDeletionKeepsItsPlaceWhenItGivesWay` and `TestATriedDeletionThatHasHeldItsRowsIsNotRunAgain` in test/fence/builds_test.go.

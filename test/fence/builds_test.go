@@ -338,6 +338,16 @@ func TestATriedDeletionKeepsItsPlaceWhenItGivesWay(t *testing.T) {
 	require.Equal(t, "2", job["deleted_rows"], job["error"])
 }
 
+func TestATriedDeletionThatHasHeldItsRowsIsNotRunAgain(t *testing.T) {
+	b := startBuild(t, 1, addIndex, "UPDATE t SET ref = 'twice' WHERE id >= 1998")
+	b.Hook("job-is-quicker")
+	deleted := b.background("DELETE FROM t WHERE id >= 1998")
+	b.awaitJob("3", func(job map[string]string) bool { return job["waiting_for"] == b.id || hasEnded(job) })
+	b.exec("PAUSE IMPORT JOB " + b.id)
+	_, err := deleted()
+	require.ErrorContains(t, err, "which is paused")
+}
+
 func TestAnUnfinishedIndexIsNotTrustedToNoticeANightThatComesTwice(t *testing.T) {
 	f := start(t, testcluster.Options{}, 100)
 	f.exec("CREATE TABLE keyless (id BIGINT, code TEXT, ref VARCHAR(64) NOT NULL, zone INT)")
