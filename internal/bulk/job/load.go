@@ -48,7 +48,7 @@ func (c *coordinator) startLoad(p *plan.Plan, version mvcc.Timestamp) *load {
 	c.withFiles = nil
 	l := &load{coordinator: c, plan: p, order: c.orderFor(&p.Recipe, version), results: plan.NewResults(p.Tasks), staged: make([]bool, p.Table.Shards), lost: map[placement.NodeID]bool{}}
 	l.order.Shared, l.order.Spares = c.job.Shared, c.removal
-	l.order.Batch = c.isBatch(p) || p.IsRewritePass() && p.Source().Rewrites.Urgent
+	l.order.Batch = c.isBatch(p) || p.IsUrgentPass()
 	if c.mayBeBatch() {
 		l.order.Generation = c.generation
 	}

@@ -101,3 +101,6 @@ func backfilledRows(spec Spec, source, hidden *schema.Table) (*Plan, error) {
 
 // IsRewritePass reports whether the recipe is that of one.
 func (r *Recipe) IsRewritePass() bool { return r.Source() != nil && r.Source().Rewrites != nil }
+
+// IsUrgentPass reports whether loads or writers wait for the load, which is a pass of a rewrite.
+func (r *Recipe) IsUrgentPass() bool { return r.IsRewritePass() && r.Source().Rewrites.Urgent }

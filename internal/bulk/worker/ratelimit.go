@@ -10,6 +10,7 @@ import (
 
 	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/bulk/plan"
 )
 
 // rateLimit is a node's bulk_rate_limit. Jobs take turns at it, so one with many tasks does not starve the others.
@@ -92,6 +93,14 @@ func (r *rateLimit) reserve(bytes int, limit int64) time.Duration {
 	r.limiter.SetLimit(rate.Limit(limit))
 	r.limiter.SetBurst(max(bytesIn(2*jobTurn, limit), leastBurst))
 	return r.limiter.ReserveN(time.Now(), bytes).Delay()
+}
+
+// shareFor gives no limit to a rewrite's pass that writers wait for. The limit is there to spare them.
+func (w *Worker) shareFor(recipe *plan.Recipe) *share {
+	if recipe.IsUrgentPass() {
+		return newRateLimit(func() int64 { return 0 }, 0).newShare(jobTurn)
+	}
+	return w.limit.newShare(jobTurn)
 }
 
 // pace counts bytes as progress of the job, and holds them to the node's rate limit.

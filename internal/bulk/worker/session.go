@@ -106,7 +106,7 @@ func (w *Worker) enter(order Order) *session {
 			producer:      plan.Producer{Node: w.Node, Session: rand.Uint64()},
 			planned:       codec.New(order.Recipe.Table),
 			shuffled:      order.Recipe.Shuffled(),
-			share:         w.limit.newShare(jobTurn),
+			share:         w.shareFor(order.Recipe),
 			awaitingStage: map[uint64]*unstaged{},
 			finished:      map[plan.OutputID]finishedTask{},
 			advances:      map[*meter]Advance{},

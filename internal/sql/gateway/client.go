@@ -22,8 +22,8 @@ const (
 	headerLen = protocol.HeaderLen
 	// sequenceAt is where a header numbers its packet. A command starts again from 0.
 	sequenceAt = 3
-	// bufferBytes is the size of a connection's buffer in each direction.
-	bufferBytes = 16 << 10
+	// bufferBytes is the size of a reply's buffer. Each connection has one of readBytes, which long commands bypass.
+	bufferBytes, readBytes = 16 << 10, 4 << 10
 	// longestLogin is the longest packet before the login has ended. The library makes room for whatever a header announces.
 	longestLogin = 128 << 10
 	// loginUserAt is where the user's name starts in a login's packet.
@@ -51,7 +51,7 @@ func (l clients) Accept() (net.Conn, error) {
 		_ = conn.SetDeadline(time.Now().Add(l.patience)) // fails only if it is closed, as the first read will tell
 		select {
 		case l.places <- struct{}{}:
-			c := &client{Conn: conn, tls: l.tls, from: bufio.NewReaderSize(conn, bufferBytes), to: conn, leave: sync.OnceFunc(func() { <-l.places })}
+			c := &client{Conn: conn, tls: l.tls, from: bufio.NewReaderSize(conn, readBytes), to: conn, leave: sync.OnceFunc(func() { <-l.places })}
 			c.alive, c.left = context.WithCancelCause(context.Background())
 			return c, nil
 		default:
@@ -123,7 +123,7 @@ func (c *client) nextPacket() error {
 	if c.reading = packetLen(packet); c.reading > longestLogin {
 		return errLongLogin
 	}
-	if packet, err = c.from.Peek(min(c.reading, bufferBytes)); err != nil {
+	if packet, err = c.from.Peek(min(c.reading, readBytes)); err != nil {
 		return err
 	}
 	c.sequence = packet[sequenceAt]
@@ -149,7 +149,7 @@ func (c *client) secure() error {
 		return err
 	}
 	conn := tls.Server(buffered{c.Conn, c.from}, c.tls)
-	c.from, c.to = bufio.NewReaderSize(conn, bufferBytes), conn
+	c.from, c.to = bufio.NewReaderSize(conn, readBytes), conn
 	login, err := c.from.Peek(flagsEnd)
 	if err != nil {
 		return err

@@ -81,7 +81,7 @@ func (c *connection) serve() {
 			}
 		}
 		c.command.release(c.sentAhead)
-		if c.out.Flush() != nil {
+		if c.flush() != nil {
 			return
 		}
 	}

@@ -26,7 +26,7 @@ func (c *connection) readFile(ctx *sql.Context, name string, read func(io.Reader
 	c.unwatch()
 	defer func() { c.unwatch = c.watch(c.gone) }()
 	c.send(append([]byte{mysql.LocalInfilePacket}, name...))
-	file := &clientFile{packets: c.packets, patience: session.WaitTimeout(ctx), end: c.out.Flush()}
+	file := &clientFile{packets: c.packets, patience: session.WaitTimeout(ctx), end: c.flush()}
 	c.stalling(true)
 	defer c.stalling(false)
 	err := read(interruptible{ctx, file})

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dolthub/vitess/go/mysql"
@@ -18,7 +20,8 @@ const watchAfter = 20 * time.Millisecond
 
 // packets reads a client's commands and writes the replies. Deadlines can only fail to be set on a closed socket, which the next call reports.
 type packets struct {
-	peer     *client
+	peer *client
+	// out is nil between replies, so that a connection which waits has no buffer for them.
 	out      *bufio.Writer
 	sequence byte
 	// patience is how long the peer may take over each part of a reply, and stalling is told when it is waited for.
@@ -29,10 +32,10 @@ type packets struct {
 }
 
 func newPackets(peer *client, stalling func(bool)) *packets {
-	p := &packets{peer: peer, stalling: stalling}
-	p.out = bufio.NewWriterSize(p, bufferBytes)
-	return p
+	return &packets{peer: peer, stalling: stalling}
 }
+
+var replyBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferBytes) }}
 
 // readCommand waits up to patience for each part of a command. It tells admit its length so far before it reads each packet.
 // Of one that is refused, it gives the start and the refusal.
@@ -70,12 +73,27 @@ func (p *packets) readCommand(admit func(length int) error, patience time.Durati
 
 // send adds one message to the reply.
 func (p *packets) send(body []byte) {
+	if p.out == nil {
+		p.out = replyBuffers.Get().(*bufio.Writer)
+		p.out.Reset(p)
+	}
 	for more := true; more && p.failed == nil; p.sequence++ {
 		size := min(len(body), mysql.MaxPacketSize)
 		_, _ = p.out.Write(protocol.AppendHeader(p.out.AvailableBuffer(), size, p.sequence)) // its error lasts
 		_, p.failed = p.out.Write(body[:size])
 		body, more = body[size:], size == mysql.MaxPacketSize
 	}
+}
+
+// flush ends a reply.
+func (p *packets) flush() error {
+	if p.out != nil {
+		p.failed = cmp.Or(p.failed, p.out.Flush())
+		p.out.Reset(nil)
+		replyBuffers.Put(p.out)
+		p.out = nil
+	}
+	return p.failed
 }
 
 // Write is for the buffer.

@@ -26,6 +26,7 @@ import (
 // Session is the state of one connection.
 type Session struct {
 	*sql.BaseSession
+	status statusCounts
 	// AccountID tells the account that logged in from a later one of its name.
 	AccountID string
 	// InsertFailed spares a run of duplicates its blind tries, each of which would waste two rounds of the log.
