@@ -127,7 +127,7 @@ func TestCatalogThatFillsBehindAnUnsettledLoadRecovers(t *testing.T) {
 	c.saveUntilRefused(save)
 	c.Kill("node-1")
 	unsettled, _ := c.catalog.Unsettled()
-	require.True(t, slices.ContainsFunc(unsettled, func(job catalog.Job) bool { return job.Kind == catalog.Import }))
+	require.True(t, slices.ContainsFunc(unsettled, func(job *catalog.Job) bool { return job.Kind == catalog.Import }))
 	c.mustWrite()
 	c.check()
 

@@ -150,3 +150,12 @@ func (w *world) restartAll(held *testcluster.Hook) {
 	held.Release()
 	w.Restart(all...)
 }
+
+func TestThePassThatWritersWaitForHasNoRateLimit(t *testing.T) {
+	w := ownWorld(t)
+	w.createParcels(30_000)
+	finish := w.hold("before-rewrite-turn", rescale)
+	w.exec("SET GLOBAL bulk_rate_limit = 1", "UPDATE t SET amount = 2")
+	require.NoError(t, finish())
+	w.want("SELECT SUM(amount) FROM t", "60000.000")
+}

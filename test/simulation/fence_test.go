@@ -30,7 +30,7 @@ type fenceState struct {
 	jobs map[uint64]fence.Job
 	// unsettled leaves out the passes of rewrites, which have tables of their own.
 	unsettled, passes []fence.Job
-	queue             []fence.Ticket
+	queue             []*fence.Ticket
 	// queuedAt and sharedAt have the revisions at which each ticket joined the queue, and each job the sharers.
 	queuedAt  map[string]int64
 	sharedAt  map[uint64]int64
@@ -53,9 +53,9 @@ func (a *actor) readFence(revision int64) fenceState {
 	f := fenceState{revision: revision, jobs: maps.Clone(a.fence.jobs), queue: state.Queue, safePoint: state.SafePoints}
 	for _, job := range state.Jobs {
 		if job.Kind == fence.RewritePass {
-			f.passes = append(f.passes, job)
+			f.passes = append(f.passes, *job)
 		} else {
-			f.unsettled = append(f.unsettled, job)
+			f.unsettled = append(f.unsettled, *job)
 		}
 	}
 	if f.reservedAt = a.fence.reservedAt; slices.ContainsFunc(f.unsettled, fence.Job.ReservesTable) {
@@ -86,7 +86,7 @@ func (a *actor) readFence(revision int64) fenceState {
 
 // checkLoadsPass requires that no load waits for a migration which is itself waiting for a build.
 func (a *actor) checkLoadsPass(state *fence.State) {
-	reserved := slices.ContainsFunc(state.Jobs, fence.Job.ReservesTable)
+	reserved := slices.ContainsFunc(state.Jobs, (*fence.Job).ReservesTable)
 	for _, ticket := range state.Queue {
 		if blocker := state.Blocker(ticket.Job); reserved && ticket.PassesBuild && blocker != nil && blocker.Job == 0 {
 			a.fail("liveness: job %d waits for %s, and so for a whole build", ticket.Job, blocker)
@@ -241,8 +241,8 @@ func (a *actor) checkTurn(was, is fenceState, claimed, changed bool) {
 		return job.Claimed && !was.jobs[job.ID].Claimed && job.Kind != fence.IndexBuild && job.Kind != fence.Rewrite
 	})
 	awaitsBuild := builder >= 0 // or, from some ticket on, one that was paused before its claim
-	head := slices.IndexFunc(was.queue, func(t fence.Ticket) bool {
-		if claimedByBrief && was.mayPass(t) && is.queuedAt[t.ID] != 0 {
+	head := slices.IndexFunc(was.queue, func(t *fence.Ticket) bool {
+		if claimedByBrief && was.mayPass(*t) && is.queuedAt[t.ID] != 0 {
 			a.count("load passed a waiter that the sharers kept waiting")
 			return false
 		}
@@ -252,7 +252,7 @@ func (a *actor) checkTurn(was, is fenceState, claimed, changed bool) {
 		awaitsBuild = awaitsBuild || t.Paused && claimedByLoad
 		return (!awaitsBuild || t.PassesBuild) && (builder < 0 || t.GaveWayAt == 0)
 	})
-	if head >= 0 && (claimed || changed) && slices.ContainsFunc(is.queue, func(t fence.Ticket) bool { return t.ID == was.queue[head].ID }) {
+	if head >= 0 && (claimed || changed) && slices.ContainsFunc(is.queue, func(t *fence.Ticket) bool { return t.ID == was.queue[head].ID }) {
 		a.fail("one fence: %s was first in the queue, and was passed over", was.queue[head].ID)
 	}
 }

@@ -296,7 +296,7 @@ func (a *actor) supervise() {
 		}
 	}
 	for _, ticket := range a.fence.queue {
-		if hasLease(ticket) && (!a.waiters[ticket.ID] || a.strikes("a waiter's lease")) {
+		if hasLease(*ticket) && (!a.waiters[ticket.ID] || a.strikes("a waiter's lease")) {
 			a.dropped[ticket.ID] = true
 			a.spawn(func(a *actor) { a.apply("drop ticket", func(tx *kv.Tx) { fence.DropTicket(tx, ticket.ID) }) })
 		}

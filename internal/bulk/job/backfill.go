@@ -25,8 +25,8 @@ func (c *coordinator) isBackfill() bool { return c.spec.Selects != nil }
 // rows and a deletion too, which costs more than a copy of all.
 func (s *Service) suitsBackfill(ctx context.Context, spec plan.Spec, t *schema.Table) bool {
 	const leastRows = 250_000
-	jobs, _ := s.Catalog.Unsettled()
-	mayNeverEnd := func(j catalog.Job) bool { return j.Table == t.ID && j.ReservesTable() && j.Paused }
+	jobs := s.Catalog.Claimed()
+	mayNeverEnd := func(j *catalog.Job) bool { return j.Table == t.ID && j.ReservesTable() && j.Paused }
 	if noteFor(spec, t) == loaded.Moved || slices.ContainsFunc(jobs, mayNeverEnd) {
 		return false
 	} else if testhook.On("backfill-any-rows") {

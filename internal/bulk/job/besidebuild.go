@@ -61,8 +61,8 @@ func (l *load) readUntilBuildEnds(ctx context.Context) error {
 }
 
 func (c *coordinator) isBesideBuild() bool {
-	jobs, _ := c.Catalog.Unsettled()
-	return slices.ContainsFunc(jobs, func(j catalog.Job) bool {
+	jobs := c.Catalog.Claimed()
+	return slices.ContainsFunc(jobs, func(j *catalog.Job) bool {
 		return j.ReservesTable() && !j.Paused && j.Name() == c.name
 	})
 }

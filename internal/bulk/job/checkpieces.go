@@ -67,10 +67,10 @@ const (
 )
 
 // yieldToImports waits, for a while, until no large import runs.
-func yieldToImports(ctx context.Context, unsettled func() ([]catalog.Job, <-chan struct{})) {
+func yieldToImports(ctx context.Context, unsettled func() ([]*catalog.Job, <-chan struct{})) {
 	ctx, cancel := context.WithTimeout(ctx, longestYield)
 	defer cancel()
-	isLarge := func(j catalog.Job) bool { return !j.Ended() && !j.Paused && j.Progress.Bytes >= largeImport }
+	isLarge := func(j *catalog.Job) bool { return !j.Ended() && !j.Paused && j.Progress.Bytes >= largeImport }
 	for jobs, changed := unsettled(); slices.ContainsFunc(jobs, isLarge); jobs, changed = unsettled() {
 		select {
 		case <-changed:

@@ -16,11 +16,11 @@ func TestACheckYieldsToALargeImportButNotForEver(t *testing.T) {
 		waited := func(bytes int64, lasts time.Duration) time.Duration {
 			began, ended := time.Now(), make(chan struct{})
 			defer time.AfterFunc(lasts, func() { close(ended) }).Stop()
-			yieldToImports(t.Context(), func() ([]catalog.Job, <-chan struct{}) {
+			yieldToImports(t.Context(), func() ([]*catalog.Job, <-chan struct{}) {
 				if time.Since(began) >= lasts {
 					return nil, nil
 				}
-				return []catalog.Job{{State: fence.Running, Progress: catalog.Progress{Bytes: bytes}}}, ended
+				return []*catalog.Job{{State: fence.Running, Progress: catalog.Progress{Bytes: bytes}}}, ended
 			})
 			return time.Since(began)
 		}

@@ -15,6 +15,9 @@ func (c *coordinator) watchDelays(ctx context.Context) {
 	// A node that has stopped answering keeps its last figures.
 	nodes := map[string]delay.Totals{}
 	for wait.Sleep(ctx, max(2*time.Second, time.Duration(len(layout.Nodes))*20*time.Millisecond)) {
+		if c.progress.isIdle() {
+			continue
+		}
 		layout, _ = c.Catalog.Map()
 		for id, totals := range askBusy(ctx, c, worker.Delays, c.hold.Job) {
 			nodes[layout.Nodes[id].Name] = totals

@@ -114,7 +114,7 @@ func (c *coordinator) runGroup(ctx context.Context) (err error) {
 
 // yieldTo returns the failure of a group that has met rivals. Another group is most likely the one that its members have left.
 func (c *coordinator) yieldTo(rivals []uint64) error {
-	if slices.ContainsFunc(c.Catalog.Claimed(), func(job catalog.Job) bool { return job.Kind != fence.Group && slices.Contains(rivals, job.ID) }) {
+	if slices.ContainsFunc(c.Catalog.Claimed(), func(job *catalog.Job) bool { return job.Kind != fence.Group && slices.Contains(rivals, job.ID) }) {
 		return errDissolved
 	}
 	return errRegroup

@@ -169,7 +169,7 @@ func (s *Service) formGroups(table schema.TableID, shards int) {
 func (s *Service) groupEvery(shards int) time.Duration {
 	const perShard, longest, long, whenQuiet = 6 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second, 2
 	every := min(time.Duration(shards)*perShard, longest)
-	if slices.ContainsFunc(s.Catalog.Claimed(), func(job fence.Job) bool { return isAtWork(job) && time.Since(job.Created) > long }) {
+	if slices.ContainsFunc(s.Catalog.Claimed(), func(job *fence.Job) bool { return isAtWork(job) && time.Since(job.Created) > long }) {
 		return every
 	}
 	return every / whenQuiet

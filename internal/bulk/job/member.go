@@ -65,8 +65,8 @@ func (l *load) apply(ctx context.Context, a applicant) (published bool, _ error)
 		go l.watchFellows(waiting, a.Table, giveUp)
 		published, err := joinGroup.Call(waiting, l.Client, node.Addr, a)
 		giveUp()
-		if err == nil {
-			return published, nil
+		if err == nil || ctx.Err() != nil {
+			return published, err
 		}
 		l.log.Info("applying to another group", "error", fault.From(err).Kind)
 		if !l.lookout.outage.Load() {
@@ -114,7 +114,7 @@ func (l *load) hasCompany() bool {
 	return others*l.plan.Table.Shards >= leastSparedShards || testhook.On("always-group")
 }
 
-func isAtWork(job fence.Job) bool { return job.Claimed && !job.Ended() && !job.Paused }
+func isAtWork(job *fence.Job) bool { return job.Claimed && !job.Ended() && !job.Paused }
 
 // groupingNode forms the table's groups, unless it has failed to. Nodes that disagree on it only make them smaller.
 // They take turns, or one of them would end its part of each night last.

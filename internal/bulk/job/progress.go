@@ -31,7 +31,7 @@ const (
 // The usual shares of a load's time.
 const encodeShare, buildShare = 0.35, 0.64
 
-const reportEvery = 250 * time.Millisecond
+const reportEvery, idleReportEvery = 250 * time.Millisecond, 5 * time.Second
 
 // maxRedoers lets one long task outlast two rolling restarts.
 const maxRedoers = 4
@@ -102,6 +102,9 @@ func (p *progress) update(change func(*catalog.Progress)) {
 func (p *progress) noteOutage(kind fault.Kind, cause string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if cause != p.current.OutageCause {
+		wait.Nudge(p.entered)
+	}
 	p.current.OutageKind, p.current.OutageCause = kind, cause
 }
 
@@ -190,6 +193,13 @@ func (p *progress) isDue(last time.Time) bool {
 	return p.current.Bytes > batchBytes || time.Since(last) >= p.quiet
 }
 
+// isIdle reports whether the job waits for its table, and is too small for any node to be reading ahead meanwhile.
+func (p *progress) isIdle() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.current.Phase == phaseClaim && p.current.Bytes <= batchBytes
+}
+
 func (p *progress) now() catalog.Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -212,6 +222,11 @@ func (p *progress) report(ctx context.Context, c *catalog.Catalog, hold catalog.
 		}
 		// In this order, no phase is later than the current one.
 		phases, current := p.latestPhases(), p.now()
+		if current == reported && p.isIdle() {
+			ticker.Reset(idleReportEvery)
+		} else {
+			ticker.Reset(reportEvery)
+		}
 		if current != reported && p.isDue(last) {
 			if err := c.Report(ctx, hold, current, phases...); fault.Is(err, fault.Fenced) {
 				return err
@@ -228,7 +243,7 @@ func (c *coordinator) watchPulse(ctx context.Context) {
 	quiet := func() time.Duration { return min(5*time.Second, c.stallLimit()/6) }
 	last, mark := map[placement.NodeID]uint64{}, c.progress.now().Mark
 	for wait.Sleep(ctx, quiet()) {
-		if c.progress.now().Mark == mark {
+		if c.progress.now().Mark == mark && !c.progress.isIdle() {
 			for node, pulse := range askBusy(ctx, c, worker.Heartbeat, c.hold.Job) {
 				if pulse != last[node] {
 					last[node] = pulse

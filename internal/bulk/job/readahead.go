@@ -59,7 +59,7 @@ type reading struct {
 func (c *coordinator) startReadAhead(ctx context.Context, recipe plan.Recipe) *readAhead {
 	jobs, _ := c.Catalog.Unsettled()
 	options := c.spec.Options
-	if options.SkipLoaded || options.MarkLoaded || options.OnDuplicate != "" || slices.ContainsFunc(jobs, func(j catalog.Job) bool {
+	if options.SkipLoaded || options.MarkLoaded || options.OnDuplicate != "" || slices.ContainsFunc(jobs, func(j *catalog.Job) bool {
 		return j.ID < c.job.ID && j.Kind == catalog.Import && !j.Ended() && j.Name() == c.job.Name() && (!j.Shared || !c.job.Shared)
 	}) {
 		return nil

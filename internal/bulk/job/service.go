@@ -27,8 +27,6 @@ const (
 	maxSlowCoordinators = 3
 	// adoptionsAtOnce keeps a lost node's backlog from costing its successor the lease too.
 	adoptionsAtOnce = 8
-	// restPerJob spaces the looks at all jobs, so that they take the same share of a core however many there are.
-	restPerJob = 10 * time.Microsecond
 )
 
 // Config is what bulk work needs of its node.
@@ -75,6 +73,7 @@ func New(config Config) (*Service, error) {
 // Run takes over jobs that have lost their coordinator, until ctx ends. The
 // node's own jobs then stop without aborting, so that another node resumes them.
 func (s *Service) Run(ctx context.Context) {
+	defer s.acquitJobs()
 	defer s.stop()
 	go s.worker.Run(ctx)
 	go s.watchShards(ctx)
@@ -84,7 +83,7 @@ func (s *Service) Run(ctx context.Context) {
 		jobs, jobsChanged := s.Catalog.Unsettled()
 		layout, nodesChanged := s.Catalog.Map()
 		orphanedAt = s.adoptOrphans(jobs, layout, orphanedAt)
-		wait.Sleep(ctx, time.Duration(len(jobs))*restPerJob)
+		wait.Sleep(ctx, time.Duration(len(jobs))*catalog.RestPerJob)
 		var again <-chan time.Time
 		if len(jobs) > 0 {
 			again = time.After(time.Second)
@@ -100,13 +99,34 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
+// acquitJobs keeps a stop from counting as a crash.
+func (s *Service) acquitJobs() {
+	ctx, cancel := context.WithTimeout(context.Background(), deadline.Poll)
+	defer cancel()
+	if err := s.Catalog.AcquitJobs(ctx); err != nil {
+		slog.Warn("could not note that this node stops on purpose", "error", err)
+	}
+}
+
+// mostJobs bounds the unfinished jobs of the whole cluster, since one node may come to coordinate them all.
+func (s *Service) mostJobs() int {
+	const (
+		// most is a quarter of an hour at five batches a second.
+		most = 5000
+		// These make up what a waiting job takes.
+		bytesEach, bytesPerNode, bytesPerShard = 64 << 10, 256, 32
+	)
+	layout, _ := s.Catalog.Map()
+	return min(most, int(s.Memory)/(bytesEach+bytesPerNode*len(layout.Nodes)+bytesPerShard*len(layout.Shards)))
+}
+
 // Stopping reports whether Run has returned.
 func (s *Service) Stopping() bool { return s.life.Err() != nil }
 
 // adoptOrphans returns since when each job has been without a coordinator that may keep it.
 // The lease only starts a takeover; the new epoch makes it safe. A coordinator that has
 // restarted is its own last successor, since it may well crash again.
-func (s *Service) adoptOrphans(jobs []catalog.Job, layout *placement.Map, before map[uint64]time.Time) map[uint64]time.Time {
+func (s *Service) adoptOrphans(jobs []*catalog.Job, layout *placement.Map, before map[uint64]time.Time) map[uint64]time.Time {
 	orphanedAt, now := map[uint64]time.Time{}, time.Now()
 	for _, job := range jobs {
 		since := cmp.Or(before[job.ID], now)
@@ -115,16 +135,16 @@ func (s *Service) adoptOrphans(jobs []catalog.Job, layout *placement.Map, before
 		case job.Coordinator == s.Node && job.Incarnation == layout.Nodes[s.Node].Incarnation: // submitted here, or handed over
 			orphanedAt[job.ID] = since
 			if s.submitting.TryLock() {
-				s.drive(job, true)
+				s.drive(*job, true)
 				s.submitting.Unlock()
 			} else if job.Epoch > 1 || now.Sub(since) >= heirDelay { // on a busy node the submissions never pause
-				s.drive(job, true)
+				s.drive(*job, true)
 			}
-		case orphaned(job, layout):
+		case orphaned(*job, layout):
 			orphanedAt[job.ID] = since
-			rank := slices.Index(append(successorsOf(job, layout), job.Coordinator), s.Node)
-			if rank >= 0 && time.Since(since) >= respite(job, layout)+time.Duration(rank)*heirDelay {
-				s.drive(job, true)
+			rank := slices.Index(append(successorsOf(*job, layout), job.Coordinator), s.Node)
+			if rank >= 0 && time.Since(since) >= respite(*job, layout)+time.Duration(rank)*heirDelay {
+				s.drive(*job, true)
 			}
 		}
 	}
@@ -213,6 +233,9 @@ func (s *Service) adopt(seen catalog.Job) {
 		slog.Debug("not adopted", "job", seen.ID, "error", err)
 		return
 	}
-	wait.Nudge(s.adopted)
+	if wait.Nudge(s.adopted); job.Ended() {
+		slog.Warn("aborted a job whose coordinators keep crashing", "job", job.ID)
+		return
+	}
 	s.coordinate(s.life, job)
 }

@@ -207,6 +207,7 @@ func onTable(job catalog.Job, t *schema.Table) catalog.Job {
 // complete makes a job ready for the catalog, with this node as its coordinator.
 func (s *Service) complete(job catalog.Job, spec plan.Spec) (_ catalog.Job, err error) {
 	job.User, job.Host, job.AccountID, job.Coordinator = job.Access.User, job.Access.Address, job.Access.AccountID, s.Node
+	job.MostJobs = s.mostJobs()
 	job.Spec, err = wire.MarshalStrict(spec)
 	return job, cmp.Or(err, job.CheckSize())
 }

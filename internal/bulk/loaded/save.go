@@ -135,12 +135,12 @@ func (h History) write(ctx context.Context, job uint64, produce func(add func(Di
 // endedBefore tells the jobs that had ended before the call. One that a later snapshot does not count has failed.
 func (h History) endedBefore(job uint64) func(other uint64) bool {
 	unsettled, _ := h.Catalog.Unsettled()
-	running := map[uint64]bool{}
-	for _, other := range unsettled {
-		running[other.ID] = !other.Ended()
+	runs := func(id uint64) bool {
+		i, found := slices.BinarySearchFunc(unsettled, id, func(j *catalog.Job, id uint64) int { return cmp.Compare(j.ID, id) })
+		return found && !unsettled[i].Ended()
 	}
 	// This node's list may lag. If it has the job, it has seen all that were submitted earlier.
-	return func(other uint64) bool { return running[job] && other < job && !running[other] }
+	return func(other uint64) bool { return runs(job) && other < job && !runs(other) }
 }
 
 // addMarks gives each digest its mark, and takes away the marks that failed jobs have left there.

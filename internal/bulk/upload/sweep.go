@@ -48,7 +48,10 @@ func (s *Store) sweep(ctx context.Context) error {
 		ids = append(ids, entry.Name())
 	}
 	known, _ := s.Catalog.Unsettled()
-	if ids = s.released(ctx, withoutNeeded(ids, known)); len(ids) == 0 {
+	for _, job := range known {
+		ids = withoutNeeded(ids, []catalog.Job{*job})
+	}
+	if ids = s.released(ctx, ids); len(ids) == 0 {
 		return nil
 	}
 	jobs, err := s.Catalog.Jobs(ctx)

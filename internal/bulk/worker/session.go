@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/exchange"
@@ -226,13 +227,14 @@ func (s *session) drop() {
 func (w *Worker) Run(ctx context.Context) {
 	go w.link.Run(ctx, w.jobMayRun, w.Catalog.TellLink)
 	for {
-		jobs, changed := w.Catalog.Unsettled()
+		_, changed := w.Catalog.Unsettled()
 		var again <-chan time.Time
-		for _, id := range w.pulses.jobs() {
+		ids := w.pulses.jobs()
+		for _, id := range ids {
 			var job catalog.Job
 			var err error
-			if i := slices.IndexFunc(jobs, func(j catalog.Job) bool { return j.ID == id }); i >= 0 {
-				job = jobs[i]
+			if listed, found := w.Catalog.UnsettledJob(id); found {
+				job = listed
 			} else if claimed := w.claimOf(id); claimed != 0 {
 				if w.Catalog.HasEnded(id, claimed) {
 					w.forget(id)
@@ -245,10 +247,11 @@ func (w *Worker) Run(ctx context.Context) {
 				w.forget(id)
 			} else if err != nil {
 				again = time.After(time.Second)
-			} else {
+			} else if job.Claimed || job.Abandoned != nil {
 				w.dropSessions(func(s *session) bool { return s.job == id && job.HasLeft(s.version) })
 			}
 		}
+		wait.Sleep(ctx, time.Duration(len(ids))*catalog.RestPerJob)
 		select {
 		case <-ctx.Done():
 			return

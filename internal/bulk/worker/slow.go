@@ -65,5 +65,5 @@ func blameSlowness(ctx context.Context, err error) error {
 // jobMayRun allows for a link so full that the news of a job does not get through.
 func (w *Worker) jobMayRun() (bool, <-chan struct{}) {
 	jobs, changed := w.Catalog.Unsettled()
-	return w.Catalog.Behind() || slices.ContainsFunc(jobs, func(j catalog.Job) bool { return !j.Ended() && !j.Paused }), changed
+	return w.Catalog.Behind() || slices.ContainsFunc(jobs, func(j *catalog.Job) bool { return !j.Ended() && !j.Paused }), changed
 }

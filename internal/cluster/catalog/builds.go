@@ -89,7 +89,7 @@ func (c *Catalog) DormantHeir(table schema.TableID) (heir Job, found bool) {
 	jobs, _ := c.Unsettled()
 	for _, job := range jobs {
 		if job.Dormant && !job.Ended() && job.Table == table {
-			return job, true
+			return *job, true
 		}
 	}
 	return Job{}, false

@@ -156,8 +156,24 @@ func (c *Catalog) Cancel(ctx context.Context, job uint64) error {
 }
 
 // Adopt takes over a job that was seen at an epoch, and returns it under the next one, with its progress.
+// It may abort the job instead: see fence.AdoptUnlessDeadly.
 func (c *Catalog) Adopt(ctx context.Context, job, epoch uint64, me placement.NodeID) (Job, error) {
-	return rehearsedResult(ctx, c, func(tx *kv.Tx) (Job, error) { return fence.Adopt(tx, Hold{Job: job, Epoch: epoch}, me) })
+	return rehearsedResult(ctx, c, func(tx *kv.Tx) (Job, error) {
+		return fence.AdoptUnlessDeadly(tx, Hold{Job: job, Epoch: epoch}, me, time.Now())
+	})
+}
+
+// AcquitJobs is fence.Acquit for all that this process coordinates.
+func (c *Catalog) AcquitJobs(ctx context.Context) error {
+	jobs, _ := c.Unsettled()
+	return c.update(ctx, func(tx *kv.Tx) error {
+		for _, job := range jobs {
+			if job.Deaths > 0 && job.Lease() == c.lease() && !c.mirror.state.Load().IsQueued(job.ID) {
+				fence.Acquit(tx, job.Hold())
+			}
+		}
+		return nil
+	})
 }
 
 // HandOver gives a job to another node, with its last report. It is one write, since the link may be slow.
@@ -215,13 +231,19 @@ func (c *Catalog) addWaitingFor(job *Job) {
 
 // Unsettled is this node's copy of the jobs that are running, or have ended and
 // are not yet linked everywhere. It may lag, has no progress, and must not be modified.
-func (c *Catalog) Unsettled() (jobs []Job, changed <-chan struct{}) {
+func (c *Catalog) Unsettled() (jobs []*Job, changed <-chan struct{}) {
 	state, changed := c.mirror.watch(c.mirror.fence)
 	return state.Jobs, changed
 }
 
+// RestPerJob spaces the rounds of a loop over jobs, so that it takes the same share of a core however many there are.
+const RestPerJob = 20 * time.Microsecond
+
+// UnsettledJob finds one of Unsettled.
+func (c *Catalog) UnsettledJob(id uint64) (_ Job, found bool) { return c.mirror.state.Load().Job(id) }
+
 // Claimed is Unsettled without the jobs that have yet to claim their tables.
-func (c *Catalog) Claimed() []Job { return c.mirror.state.Load().Claimed() }
+func (c *Catalog) Claimed() []*Job { return c.mirror.state.Load().Claimed() }
 
 // Batches lists the sharers of a table that this node knows to be free to join a group.
 func (c *Catalog) Batches(table schema.TableID) (ids []uint64) {

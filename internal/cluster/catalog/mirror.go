@@ -164,7 +164,7 @@ func (c *Catalog) poll(ctx context.Context) error {
 	attended := c.mirror.attended.Receive()
 	attending := c.mirror.attending.Load() > 0
 	// The loss of a job that is far back in the queue holds up nobody.
-	poll.Brief = slices.ContainsFunc(state.Jobs, func(job Job) bool {
+	poll.Brief = slices.ContainsFunc(state.Jobs, func(job *Job) bool {
 		return !job.Ended() && job.Lease() == poll.Lease && (attending || !state.IsQueued(job.ID))
 	}) || state.JobRuns() && state.Map.IsSentry(poll.Lease.Node)
 	if attending {

@@ -59,11 +59,10 @@ func (p *prefetcher) Read(ctx context.Context, q kv.Query) (kv.Result, error) {
 		q.Revision = p.state.Revision
 	}
 	if p.state != nil && q.Revision == p.state.Revision {
-		entries, found := p.fetched[q.Span]
 		if mirrored {
-			entries, found = p.state.Entries(q.Span)
-		}
-		if found {
+			entries, _ := p.state.Entries(q.Span)
+			return kv.Result{Revision: q.Revision, Entries: entries, Decoded: p.state}, nil
+		} else if entries, found := p.fetched[q.Span]; found {
 			return kv.Result{Revision: q.Revision, Entries: slices.Clone(entries)}, nil
 		}
 	}

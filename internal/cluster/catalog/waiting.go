@@ -94,12 +94,11 @@ func (c *Catalog) takeTurnAs(
 			return err
 		}
 		var dropped <-chan struct{}
-		if blocker.Waiters >= fence.FarBack {
-			state := c.mirror.state.Load()
-			if ahead, found := state.Pacemaker(ticket); found {
-				changed, dropped = c.mirror.changeOf(fence.TicketKey(ahead), state), c.mirror.changeOf(fence.TicketKey(ticket), state)
-			}
-		} else if !attending {
+		state := c.mirror.state.Load()
+		if ahead, found := state.Pacemaker(ticket); found {
+			changed, dropped = c.mirror.changeOf(fence.TicketKey(ahead), state), c.mirror.changeOf(fence.TicketKey(ticket), state)
+		}
+		if !attending && blocker.Waiters < fence.FarBack {
 			attending = true
 			defer c.mirror.attend()()
 		}
@@ -115,7 +114,7 @@ func (c *Catalog) takeTurnAs(
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if !attending && !wait.Sleep(ctx, restFarBack) {
+		if !attending && dropped == nil && !wait.Sleep(ctx, restFarBack) {
 			return context.Cause(ctx)
 		}
 	}

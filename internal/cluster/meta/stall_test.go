@@ -28,7 +28,7 @@ func TestAStallIsCountedAcrossElections(t *testing.T) {
 	// serve is a term of two thirds of the stall limit, by its own clock.
 	serve := func() *term {
 		watch, state := &stallWatch{term: electTerm(t, store)}, fence.NewState()
-		for state.Jobs = []fence.Job{job}; watch.clock.now() < 2*fence.DefaultStallLimit/3; watch.clock.advance(tickEvery) {
+		for state.Jobs = []*fence.Job{&job}; watch.clock.now() < 2*fence.DefaultStallLimit/3; watch.clock.advance(tickEvery) {
 			require.NoError(t, watch.abortStalled(state))
 		}
 		require.NoError(t, watch.update(func(tx *kv.Tx) (err error) {

@@ -88,8 +88,8 @@ func (a *Admin) TableIsBusy(table statement.Name) bool { return a.isBusy(table, 
 
 func (a *Admin) isBusy(table statement.Name, letsPass func(catalog.Job) bool) bool {
 	jobs, _ := a.Catalog.Unsettled()
-	return a.Catalog.HasQueue(table) || slices.ContainsFunc(jobs, func(other catalog.Job) bool {
-		return !letsPass(other) && strings.EqualFold(other.Database, table.Database) && strings.EqualFold(other.TableName, table.Table)
+	return a.Catalog.HasQueue(table) || slices.ContainsFunc(jobs, func(other *catalog.Job) bool {
+		return !letsPass(*other) && strings.EqualFold(other.Database, table.Database) && strings.EqualFold(other.TableName, table.Table)
 	})
 }
 

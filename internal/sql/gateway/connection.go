@@ -190,6 +190,9 @@ func (c *connection) execute(ctx *sql.Context, stmt Statement, how reply) (err e
 	defer func() { c.unwatch() }() // readFile replaces it
 	started := time.Now()
 	if stmt, err = c.gateway.Resolve(ctx, stmt); err == nil {
+		if stmt.is(session.Reads) || stmt.is(session.Writes) {
+			defer c.gateway.turnstile.enter(ctx)()
+		}
 		err = stmt.inDatabase(ctx, func() error { return c.spool(ctx.WithQuery(stmt.Text), stmt, how) })
 	}
 	// A stopping node also cuts off the writes that KILL lets finish, so only a read is safe to repeat.

@@ -67,14 +67,15 @@ type Config struct {
 
 // Gateway is a node's SQL server.
 type Gateway struct {
-	life    context.Context
-	config  Config
-	started time.Time
-	engine  *sqle.Engine
-	planner planner.Planner
-	admin   *admin.Admin
-	memory  *memory.Budget
-	slowLog slowLog
+	turnstile turnstile
+	life      context.Context
+	config    Config
+	started   time.Time
+	engine    *sqle.Engine
+	planner   planner.Planner
+	admin     *admin.Admin
+	memory    *memory.Budget
+	slowLog   slowLog
 	// connections holds each open *mysql.Conn by its id.
 	connections sync.Map
 
@@ -93,6 +94,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	shared := cmp.Or(config.Memory, math.MaxInt64)
 	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin), memory: memory.NewBudget(shared)}
 	g.started, g.slowLog.limit = time.Now(), rate.NewLimiter(slowLinesPerSecond, slowLinesAtOnce)
+	g.turnstile = newTurnstile(config.Catalog.Behind)
 
 	sqlexpr.SetNode(int64(config.Node))
 	config.Store.SetFilter(pushdown.CompileFilter)

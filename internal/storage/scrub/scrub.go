@@ -288,7 +288,7 @@ func (s *Scrubber) impatient() bool { return s.waited >= mostWaiting || testhook
 func (s *Scrubber) awaitJobs(ctx context.Context, last uint64) {
 	for {
 		jobs, changed := s.Catalog.Unsettled()
-		busy := ctx.Err() == nil && slices.ContainsFunc(jobs, func(j catalog.Job) bool { return j.ID <= last && !j.Ended() && !j.Paused })
+		busy := ctx.Err() == nil && slices.ContainsFunc(jobs, func(j *catalog.Job) bool { return j.ID <= last && !j.Ended() && !j.Paused })
 		if s.update(func(p *Progress) { p.Paused = busy }); !busy {
 			return
 		}

@@ -1,6 +1,11 @@
 package fence
 
-import "slices"
+import (
+	"slices"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+)
 
 // JobKey is the key that changes whenever an unsettled job does.
 func JobKey(job uint64) string { return activeKey(job) }
@@ -13,20 +18,23 @@ func (h Hold) Ticket() string { return jobTicket(h.Job) }
 
 // Pacemaker returns the ticket that is FarBack places ahead of a waiter, among those that ask for the very same.
 // Whatever holds that one up holds up the waiter, which so has nothing to try until one of the two tickets changes.
-func (s *State) Pacemaker(ticket string) (_ string, found bool) {
+// For a batch that has fewer ahead, it is the nearest of them, since batches never pass each other.
+func (s *State) Pacemaker(ticket string) (nearest string, found bool) {
 	own := len(s.Queue) - 1
 	for own >= 0 && s.Queue[own].ID != ticket {
 		own--
 	}
 	for i, ahead := own-1, 0; i >= 0; i-- {
-		if !s.Queue[i].asksLike(&s.Queue[own]) {
+		if !s.Queue[i].asksLike(s.Queue[own]) {
 			continue
 		}
 		if ahead++; ahead == FarBack {
 			return s.Queue[i].ID, true
+		} else if !found && s.Queue[own].isBatch() && s.Queue[i].isBatch() {
+			nearest, found = s.Queue[i].ID, true
 		}
 	}
-	return "", false
+	return nearest, found
 }
 
 func (t *Ticket) asksLike(other *Ticket) bool {
@@ -35,4 +43,54 @@ func (t *Ticket) asksLike(other *Ticket) bool {
 }
 
 // Claimed returns those of the Jobs that have claimed their tables. It leaves out a backlog, however long.
-func (s *State) Claimed() []Job { return s.claimed }
+func (s *State) Claimed() []*Job { return s.claimed }
+
+// isBatch reports whether the ticket is that of a brief load that only adds rows. No later one passes it.
+func (t *Ticket) isBatch() bool { return t.Brief && t.PassesBuild && !t.Corrects && t.GaveWayAt == 0 }
+
+// readQueueAhead is readQueue for a batch that has its place. Its commit does not fail for those that join behind
+// it, or a table that gets many would serve none. Whoever joins ahead of it changes the table's occupancy too.
+func (t *Ticket) readQueueAhead(tx *kv.Tx) []*Ticket {
+	queue := peekQueue(tx)
+	ahead := t.ahead(queue, func(*Ticket) bool { return false })
+	if len(ahead) == FarBack {
+		return readQueue(tx)
+	}
+	for _, other := range ahead {
+		tx.Get(ticketPrefix+other.ID, nil)
+	}
+	return queue
+}
+
+// seats is maxSharers for a batch. To queue costs each two writes, so a backlog would clear slowly or never.
+// More sharers make larger groups, which wins that back.
+func seats(shards, queued int) int {
+	const backlog, least = 64, 48
+	if queued < backlog {
+		return maxSharers(shards)
+	}
+	return max(maxSharers(shards), least)
+}
+
+// stepPlace is that of a build's or a rewrite's next step, which goes before all others.
+const stepPlace = 1
+
+// announceStep fails the claims that are under way, by writing the reservation again.
+func (t *Ticket) announceStep(tx *kv.Tx) {
+	for _, name := range t.Names {
+		for _, table := range resolve(tx, name) {
+			var builder uint64
+			if tx.Get(reservationKey(table), &builder) {
+				tx.Put(reservationKey(table), builder)
+			}
+		}
+	}
+}
+
+// checkBacklog refuses a new job if the cluster has as many as it may. One that is a part of another is always taken.
+func (j Job) checkBacklog(tx *kv.Tx) error {
+	if j.MostJobs == 0 || j.Parent != 0 || len(tx.Peek(activePrefix)) < j.MostJobs {
+		return nil
+	}
+	return fault.New(fault.LockWait, "the cluster already has %d unfinished jobs, which is this node's limit; try again later", j.MostJobs)
+}

@@ -1,9 +1,13 @@
 package fence
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
 )
 
 func TestOnlyTheHeadOfABacklogNeedsToAskForAFreeSeat(t *testing.T) {
@@ -40,4 +44,79 @@ func TestNoTwoSharersConfirmTheSameImport(t *testing.T) {
 	require.Empty(t, share().Confirms)
 	require.NoError(t, w.cancel(second.Hold()))
 	require.Equal(t, []uint64{first.ID}, share().Confirms)
+}
+
+// racesWithClaim reports whether a write that commits during the claim of the batch which is first in line makes that try again.
+func racesWithClaim(w *world, write func()) bool {
+	holder := w.submit(Import)
+	w.claim(holder)
+	head, _, err := w.trySubmit(Job{Kind: Import, Coordinator: 1, Shared: true})
+	require.NoError(w, err)
+	require.NotNil(w, w.claim(head.Hold()).Blocker)
+	require.NoError(w, w.cancel(holder))
+	tries, claim := 0, Claim{Table: w.id, Generation: w.table().Generation}
+	_, err = kv.Update(w.Context(), w.store, func(tx *kv.Tx) error {
+		_, err := ClaimTable(tx, head.Hold(), claim, now)
+		if tries++; tries == 1 {
+			write()
+		}
+		return err
+	})
+	require.NoError(w, err)
+	return tries > 1
+}
+
+func TestTheHeadOfABacklogLosesOnlyToThoseWhoJoinAhead(t *testing.T) {
+	w := newWorld(t)
+	require.False(t, racesWithClaim(w, func() { require.NotNil(t, w.claim(w.submit(Import)).Blocker) }))
+
+	w = newWorld(t)
+	build, _ := w.build()
+	step := w.job(build).ticket(now)
+	require.True(t, racesWithClaim(w, func() { get(w, step.wait) }))
+}
+
+func TestAChangeAllocatesTheSameHoweverLongTheQueueIs(t *testing.T) {
+	w := newWorld(t)
+	var allocations []float64
+	for range 2 {
+		for range 50 {
+			w.claim(w.submit(Import))
+		}
+		state := w.state()
+		entries, _ := state.Entries(kv.Span{Key: JobKey(1)})
+		next, err := state.Apply(kv.Delta{Revision: state.Revision + 1, Entries: entries})
+		require.NoError(t, err)
+		require.Same(t, state.Jobs[1], next.Jobs[1])
+		allocations = append(allocations, testing.AllocsPerRun(1, func() {
+			require.NoError(t, kv.ReadAt(t.Context(), mirrored{State: state}, state.Revision, func(tx *kv.Tx) { peekQueue(tx) }))
+		}))
+	}
+	require.InDelta(t, allocations[0], allocations[1], 25)
+}
+
+type mirrored struct {
+	*State
+	kv.Store
+}
+
+func (m mirrored) Read(_ context.Context, q kv.Query) (kv.Result, error) {
+	entries, _ := m.Entries(q.Span)
+	return kv.Result{Revision: m.Revision, Entries: entries, Decoded: m.State}, nil
+}
+
+func TestAFullBacklogRefusesNewJobsButAttachesALabel(t *testing.T) {
+	w := newWorld(t)
+	job := Job{Kind: Import, Coordinator: 1, Label: "first", MostJobs: 1}
+	first, _, err := w.trySubmit(job)
+	require.NoError(t, err)
+	_, attached, err := w.trySubmit(job)
+	require.NoError(t, err)
+	require.True(t, attached)
+	job.Label = "second"
+	_, _, err = w.trySubmit(job)
+	w.refused(err, fault.LockWait)
+	require.NoError(t, w.cancel(first.Hold()))
+	_, _, err = w.trySubmit(job)
+	require.NoError(t, err)
 }

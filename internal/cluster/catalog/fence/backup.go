@@ -22,6 +22,9 @@ func SubmitUnclaimed(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, at
 		job, err = FindJob(tx, id)
 		return job, job.Epoch > 1, err
 	}
+	if err := job.checkBacklog(tx); err != nil {
+		return Job{}, false, err
+	}
 	job.State, job.Epoch, job.Created, job.ID = Running, 1, now, nextJobID(tx)
 	job.assign(tx, job.Coordinator)
 	tx.Put(activeKey(job.ID), job)

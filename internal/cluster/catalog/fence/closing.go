@@ -29,5 +29,5 @@ func (j Job) setClosing(tx *kv.Tx, closing bool) {
 
 // HasQueue reports whether anybody waits for a table.
 func (s *State) HasQueue(name Name) bool {
-	return slices.ContainsFunc(s.Queue, func(t Ticket) bool { return name.overlaps(t.Names...) })
+	return slices.ContainsFunc(s.Queue, func(t *Ticket) bool { return name.overlaps(t.Names...) })
 }

@@ -34,7 +34,7 @@ func (j Job) deservesHeir(tx *kv.Tx) bool {
 	if j.isBackfill(tx) { // an UPDATE that has failed must never take effect
 		return false
 	}
-	return !slices.ContainsFunc(readQueue(tx), func(t Ticket) bool {
+	return !slices.ContainsFunc(readQueue(tx), func(t *Ticket) bool {
 		return !t.PassesBuild && j.Name().overlaps(t.Names...)
 	})
 }
@@ -45,7 +45,7 @@ func (j Job) bequeath(tx *kv.Tx, now time.Time) uint64 {
 	cursor.Step = Step{}
 	heir.ID, heir.Epoch, heir.Created, heir.Build = nextJobID(tx), j.Epoch+1, now, &cursor
 	heir.Paused, heir.Dormant = true, true
-	heir.Former, heir.SlowCoordinators, heir.Timeline = nil, 0, nil
+	heir.Former, heir.SlowCoordinators, heir.Deaths, heir.Timeline = nil, 0, 0, nil
 	heir.Progress = Progress{Phase: j.Progress.Phase, Fraction: j.Progress.Fraction, Rows: cursor.Rows}
 	Blob{j.ID, PlanBlob}.copyTo(tx, Blob{heir.ID, PlanBlob})
 	heir.lock(tx)

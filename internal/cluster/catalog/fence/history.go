@@ -43,6 +43,9 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 	if earlier, attached, err := Attach(tx, job); attached || err != nil {
 		return earlier, attached, err
 	}
+	if err := job.checkBacklog(tx); err != nil {
+		return Job{}, false, err
+	}
 	job.ID = nextJobID(tx)
 	tx.Put(activeKey(job.ID), job)
 	tx.Put(receiptPrefix+token, job.ID)

@@ -68,6 +68,8 @@ type Job struct {
 	Former []topology.Lease `cbor:",omitempty"`
 	// SlowCoordinators counts those of them that were slow.
 	SlowCoordinators int `cbor:",omitempty"`
+	// Deaths counts the coordinators that have been lost since the job last got further.
+	Deaths int `cbor:",omitempty" since:"6"`
 	// Generation is the table's, as the job last saw it. Under the claim it is the one to publish on.
 	Generation uint64
 	Replans    int
@@ -125,6 +127,8 @@ type Job struct {
 	WaitingFor uint64 `cbor:"-"`
 	// Attached tells a statement that its label led to an earlier one's job. It is not stored.
 	Attached bool `cbor:"-"`
+	// MostJobs, for Submit, is the number of unsettled jobs at which it is refused, or 0. It is not stored.
+	MostJobs int `cbor:"-"`
 	// Turn, for Submit, is a place in the queue that the job takes over. It is not stored.
 	Turn Turn `cbor:"-"`
 }

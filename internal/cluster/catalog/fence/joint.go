@@ -265,11 +265,10 @@ func endJoint(tx *kv.Tx, job Job, now time.Time) {
 // partnerBlocker returns the partner that a job waits for, or nil. That one waits for no partner itself, so a joint load
 // that is stuck has a job that counts as stalled.
 func (s *State) partnerBlocker(id uint64) *Blocker {
-	i := slices.IndexFunc(s.Jobs, func(j Job) bool { return j.ID == id && j.Joint.Planned && !j.Ended() })
-	if i < 0 {
+	job, found := s.Job(id)
+	if !found || !job.Joint.Planned || job.Ended() {
 		return nil
 	}
-	job := s.Jobs[i]
 	for _, partner := range s.Jobs {
 		if partner.Joint.ID() != job.Joint.ID() {
 			continue

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/topology"
@@ -47,6 +48,8 @@ type Ticket struct {
 	Paused bool `cbor:",omitempty" since:"6"`
 	// Queued is set by a waiter that has been told of a blocker. It is not stored.
 	Queued bool `cbor:"-"`
+	// queueLength is set by blocker, for a batch.
+	queueLength int
 }
 
 // Blocker is what a waiter waits for: the holder of a table, or else a waiter ahead of it.
@@ -78,7 +81,7 @@ func (j Job) ticket(since time.Time) Ticket {
 	t.Patient = j.AdmitsLoads || j.Kind != IndexBuild
 	// A build's step needs the table for one write. Behind a backlog of loads, each step would wait for all of them.
 	if j.ReservesTable() {
-		t.Place = 1
+		t.Place = stepPlace
 	}
 	return t
 }
@@ -93,8 +96,14 @@ type occupancy struct {
 
 // blocker is nil if it is the ticket's turn.
 func (t Ticket) blocker(tx *kv.Tx) *Blocker {
-	tx.Get(ticketPrefix+t.ID, new(Ticket)) // a list would not notice that the place is lost before the commit
+	var stored Ticket
+	tx.Get(ticketPrefix+t.ID, &stored) // a list would not notice that the place is lost before the commit
 	t.displaceHeirs(tx)
+	if stored.isBatch() && compat.Active() >= 6 { // 0.6.0 does not call announceStep
+		queue := stored.readQueueAhead(tx)
+		t.queueLength = len(queue)
+		return t.blockerIn(queue, t.occupancy(tx))
+	}
 	return t.blockerIn(readQueue(tx), t.occupancy(tx))
 }
 
@@ -102,19 +111,32 @@ func (t Ticket) blocker(tx *kv.Tx) *Blocker {
 const joinedKey = "queue-joined"
 
 // readQueue returns the tickets. The commit fails if one is added meanwhile.
-func readQueue(tx *kv.Tx) []Ticket {
+func readQueue(tx *kv.Tx) []*Ticket {
 	tx.Get(joinedKey, nil)
-	entries := tx.Peek(ticketPrefix)
-	queue := make([]Ticket, len(entries))
-	for i, entry := range entries {
-		tx.Decode(entry, &queue[i])
+	return peekQueue(tx)
+}
+
+// peekQueue returns the tickets in order of service.
+func peekQueue(tx *kv.Tx) []*Ticket {
+	entries, decoded := tx.PeekDecoded(ticketPrefix)
+	if state, mirrored := decoded.(*State); mirrored {
+		return state.Queue
 	}
+	queue := make([]*Ticket, len(entries))
+	for i, entry := range entries {
+		queue[i] = new(Ticket)
+		tx.Decode(entry, queue[i])
+	}
+	slices.SortStableFunc(queue, byPlace)
 	return queue
 }
 
 func (t Ticket) put(tx *kv.Tx) {
 	tx.Put(ticketPrefix+t.ID, t)
 	tx.Put(joinedKey, true)
+	if t.Place == stepPlace {
+		t.announceStep(tx)
+	}
 }
 
 func (t Ticket) occupancy(tx *kv.Tx) (o occupancy) {
@@ -130,7 +152,7 @@ func (t Ticket) occupancy(tx *kv.Tx) (o occupancy) {
 			// The index of a build that has failed goes with the last sharer, so there must be a last.
 			// A brief load does not put that off while one from the build's time is still there.
 			draining := o.builder == 0 && table.IsUnfinished() && (!t.Brief || !t.PassesBuild || !outlastedBuild(tx, id, o.sharers[0]))
-			o.closed = len(o.sharers) >= maxSharers(table.Shards) || draining || t.readsRowsBeside(tx, table, o.sharers)
+			o.closed = len(o.sharers) >= seats(table.Shards, t.queueLength) || draining || t.readsRowsBeside(tx, table, o.sharers)
 		}
 	}
 	return o
@@ -150,19 +172,19 @@ func (t Ticket) readsRowsBeside(tx *kv.Tx, table *schema.Table, sharers []uint64
 // blockerIn is blocker for a queue and the jobs that have the ticket's tables.
 // Those who wait for a build to end hold up nobody who may pass it, or every load would wait for the whole build.
 // They keep their places, and so come first once it has ended.
-func (t Ticket) blockerIn(queue []Ticket, o occupancy) *Blocker {
-	if i := slices.IndexFunc(queue, func(other Ticket) bool { return other.ID == t.ID }); i >= 0 {
+func (t Ticket) blockerIn(queue []*Ticket, o occupancy) *Blocker {
+	if i := slices.IndexFunc(queue, func(other *Ticket) bool { return other.ID == t.ID }); i >= 0 {
 		t.Place, t.GaveWayAt = queue[i].Place, queue[i].GaveWayAt
 	}
-	waitsAnyway := func(other Ticket) bool {
+	waitsAnyway := func(other *Ticket) bool {
 		return other.WaitsElsewhere || slices.ContainsFunc(other.Behind, func(job uint64) bool { return slices.Contains(o.sharers, job) })
 	}
 	pausedFrom := t.firstPausedIn(queue)
-	waitsForBuild := func(other Ticket) bool { return !other.PassesBuild && (o.builder != 0 || other.Place >= pausedFrom) }
-	ahead := t.ahead(queue, func(other Ticket) bool {
+	waitsForBuild := func(other *Ticket) bool { return !other.PassesBuild && (o.builder != 0 || other.Place >= pausedFrom) }
+	ahead := t.ahead(queue, func(other *Ticket) bool {
 		slipsBy := t.Brief && (!other.Brief || other.Corrects) && waitsAnyway(other)
 		if other.GaveWayAt != 0 {
-			return (o.builder != 0 || other.WaitsElsewhere || slipsBy) && t.mayOvertake(other)
+			return (o.builder != 0 || other.WaitsElsewhere || slipsBy) && t.mayOvertake(*other)
 		}
 		return waitsForBuild(other) || slipsBy
 	})
@@ -183,7 +205,7 @@ func (t Ticket) blockerIn(queue []Ticket, o occupancy) *Blocker {
 }
 
 // firstPausedIn returns the place of the first paused build that t may pass. With none, it is past all places.
-func (t Ticket) firstPausedIn(queue []Ticket) int64 {
+func (t Ticket) firstPausedIn(queue []*Ticket) int64 {
 	first := int64(math.MaxInt64)
 	for i := range queue {
 		if queue[i].Paused && t.PassesBuild && queue[i].Names[0].overlaps(t.Names...) {
@@ -193,18 +215,18 @@ func (t Ticket) firstPausedIn(queue []Ticket) int64 {
 	return first
 }
 
-func byPlace(a, b Ticket) int {
+func byPlace(a, b *Ticket) int {
 	return cmp.Or(cmp.Compare(a.Place, b.Place), cmp.Compare(a.GaveWayAt, b.GaveWayAt))
 }
 
 // ahead returns up to FarBack tickets of the queue that are served before t, other than those that it passes.
-func (t Ticket) ahead(queue []Ticket, passes func(Ticket) bool) (ahead []Ticket) {
+func (t Ticket) ahead(queue []*Ticket, passes func(*Ticket) bool) (ahead []*Ticket) {
 	for _, other := range queue {
-		if len(ahead) == FarBack {
+		if len(ahead) == FarBack || t.Place != 0 && byPlace(other, &t) >= 0 {
 			break
 		}
 		overlaps := func(name Name) bool { return name.overlaps(other.Names...) }
-		if (t.Place == 0 || byPlace(other, t) < 0) && slices.ContainsFunc(t.Names, overlaps) && !passes(other) {
+		if slices.ContainsFunc(t.Names, overlaps) && !passes(other) {
 			ahead = append(ahead, other)
 		}
 	}

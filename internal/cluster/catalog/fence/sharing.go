@@ -25,15 +25,12 @@ func maxSharers(shards int) int { return min(max(shards/3, 16), 128) }
 // leftToConfirm returns the table's recent imports that no sharer is to confirm. Two that confirmed the same one would
 // write one key, so that one of them had to begin again. That is all, so the commit need not depend on the sharers.
 func leftToConfirm(tx *kv.Tx, table *schema.Table) (jobs []uint64) {
-	var keys []string
-	for _, sharer := range Sharers(tx, table.ID) {
-		keys = append(keys, activeKey(sharer))
-	}
 	var taken []uint64
-	for _, entry := range tx.Peek(activePrefix) {
-		if slices.Contains(keys, entry.Key) {
+	sharers, active := Sharers(tx, table.ID), tx.Peek(activePrefix)
+	for _, id := range sharers {
+		if i, found := searchEntries(active, activeKey(id)); found {
 			var sharer Job
-			tx.Decode(entry, &sharer)
+			tx.Decode(active[i], &sharer)
 			taken = append(taken, sharer.Confirms...)
 		}
 	}

@@ -74,5 +74,5 @@ func AbortStalled(tx *kv.Tx, seen Job, cause error, now time.Time) error {
 
 // JobRuns reports whether some job is waiting for the nodes' work.
 func (s *State) JobRuns() bool {
-	return slices.ContainsFunc(s.Jobs, func(job Job) bool { return !job.Ended() && !job.Paused })
+	return slices.ContainsFunc(s.Jobs, func(job *Job) bool { return !job.Ended() && !job.Paused })
 }

@@ -18,8 +18,9 @@ type State struct {
 	Revision int64
 	Map      *placement.Map
 	// Jobs are the unsettled ones, by id, without their progress. Queue is in order of service.
-	Jobs  []Job
-	Queue []Ticket
+	// Successive states share the records, so that a change costs little however long the queue is.
+	Jobs  []*Job
+	Queue []*Ticket
 	// FenceRevision is when Jobs or Queue last changed.
 	FenceRevision int64
 	Settings      Settings
@@ -29,7 +30,7 @@ type State struct {
 
 	// stored has the entries of Jobs and Queue, by key, and claimed those of the Jobs that are.
 	stored  []kv.Entry
-	claimed []Job
+	claimed []*Job
 }
 
 // NewState is the state before the first delta.
@@ -50,16 +51,6 @@ func (s *State) Apply(d kv.Delta) (*State, error) {
 	for _, entry := range d.Entries {
 		if err := next.apply(entry); err != nil {
 			return nil, err
-		}
-	}
-	if next.FenceRevision == d.Revision {
-		slices.SortFunc(next.Jobs, func(a, b Job) int { return cmp.Compare(a.ID, b.ID) })
-		slices.SortFunc(next.Queue, byPlace)
-		next.claimed = nil
-		for _, job := range next.Jobs {
-			if job.Claimed {
-				next.claimed = append(next.claimed, job)
-			}
 		}
 	}
 	return &next, nil
@@ -125,40 +116,65 @@ func (s *State) applyShard(name string, entry kv.Entry) error {
 
 func (s *State) applyFence(prefix, name string, entry kv.Entry) (err error) {
 	if s.FenceRevision != s.Revision {
-		s.FenceRevision, s.Jobs, s.Queue = s.Revision, slices.Clone(s.Jobs), slices.Clone(s.Queue)
-		s.stored = slices.Clone(s.stored)
+		s.FenceRevision, s.Jobs, s.Queue = s.Revision, cloneWithRoom(s.Jobs), cloneWithRoom(s.Queue)
+		s.stored, s.claimed = cloneWithRoom(s.stored), cloneWithRoom(s.claimed)
 	}
 	i, found := s.find(entry.Key)
-	if found {
-		s.stored = slices.Delete(s.stored, i, i+1)
-	}
-	if entry.Value != nil {
-		s.stored = slices.Insert(s.stored, i, entry)
-	}
+	s.stored = replaceAt(s.stored, i, found, entry, entry.Value != nil)
 	if prefix == ticketPrefix {
-		s.Queue, err = replace(s.Queue, entry, func(t Ticket) bool { return t.ID == name })
-		return err
+		return s.applyTicket(name, entry, found)
 	}
-	id, err := kv.ParseNumber(name)
-	if err != nil {
+	job := new(Job)
+	if job.ID, err = kv.ParseNumber(name); err != nil {
 		return fault.New(fault.Corrupt, "catalog key %q: %w", entry.Key, err)
 	}
-	s.Jobs, err = replace(s.Jobs, entry, func(j Job) bool { return j.ID == id })
-	if err == nil && entry.Value != nil {
-		s.Jobs[len(s.Jobs)-1].FillVersion(entry.Revision)
+	if entry.Value != nil {
+		err = kv.Decode(entry, job)
+		job.FillVersion(entry.Revision)
 	}
+	i, found = searchJobs(s.Jobs, job.ID)
+	s.Jobs = replaceAt(s.Jobs, i, found, job, entry.Value != nil)
+	i, found = searchJobs(s.claimed, job.ID)
+	s.claimed = replaceAt(s.claimed, i, found, job, job.Claimed)
 	return err
 }
 
-// replace takes out the old record, and appends the entry's unless that is a deletion.
-func replace[T any](records []T, entry kv.Entry, old func(T) bool) ([]T, error) {
-	records = slices.DeleteFunc(records, old)
-	if entry.Value == nil {
-		return records, nil
+func (s *State) applyTicket(id string, entry kv.Entry, wasQueued bool) error {
+	if wasQueued {
+		i := slices.IndexFunc(s.Queue, func(t *Ticket) bool { return t.ID == id })
+		s.Queue = slices.Delete(s.Queue, i, i+1)
 	}
-	var record T
-	err := kv.Decode(entry, &record)
-	return append(records, record), err
+	if entry.Value == nil {
+		return nil
+	}
+	ticket := new(Ticket)
+	err := kv.Decode(entry, ticket)
+	ticket.ID = id
+	i, _ := slices.BinarySearchFunc(s.Queue, ticket, func(a, b *Ticket) int { return cmp.Or(byPlace(a, b), cmp.Compare(a.ID, b.ID)) })
+	s.Queue = slices.Insert(s.Queue, i, ticket)
+	return err
+}
+
+func cloneWithRoom[T any](records []T) []T {
+	const room = 4
+	return append(make([]T, 0, len(records)+room), records...)
+}
+
+// replaceAt takes out the record at i if it was found there, and puts in the new one if that exists.
+func replaceAt[T any](records []T, i int, found bool, record T, exists bool) []T {
+	switch {
+	case found && exists:
+		records[i] = record
+	case found:
+		return slices.Delete(records, i, i+1)
+	case exists:
+		return slices.Insert(records, i, record)
+	}
+	return records
+}
+
+func searchJobs(jobs []*Job, id uint64) (int, bool) {
+	return slices.BinarySearchFunc(jobs, id, func(j *Job, id uint64) int { return cmp.Compare(j.ID, id) })
 }
 
 // IsNews reports whether a key is an unsettled job's or a ticket's. Those change far more often than other Watched ones.
@@ -166,8 +182,10 @@ func IsNews(key string) bool {
 	return strings.HasPrefix(key, activePrefix) || strings.HasPrefix(key, ticketPrefix)
 }
 
-func (s *State) find(key string) (int, bool) {
-	return slices.BinarySearchFunc(s.stored, key, func(e kv.Entry, key string) int { return cmp.Compare(e.Key, key) })
+func (s *State) find(key string) (int, bool) { return searchEntries(s.stored, key) }
+
+func searchEntries(entries []kv.Entry, key string) (int, bool) {
+	return slices.BinarySearchFunc(entries, key, func(e kv.Entry, key string) int { return cmp.Compare(e.Key, key) })
 }
 
 // Entries returns what the catalog held in a span at the state's Revision, if the state knows that.
@@ -183,11 +201,11 @@ func (s *State) Entries(span kv.Span) (_ []kv.Entry, known bool) {
 
 // Job finds an unsettled job.
 func (s *State) Job(id uint64) (_ Job, found bool) {
-	i, found := slices.BinarySearchFunc(s.Jobs, id, func(j Job, id uint64) int { return cmp.Compare(j.ID, id) })
+	i, found := searchJobs(s.Jobs, id)
 	if !found {
 		return Job{}, false
 	}
-	return s.Jobs[i], true
+	return *s.Jobs[i], true
 }
 
 // IsQueued reports whether a job has a ticket.
@@ -208,7 +226,7 @@ func (s *State) Published(staged mvcc.Timestamp) (_ Ending, known bool) {
 
 // FarBlocker returns what a waiter waits for, if it is FarBack.
 func (s *State) FarBlocker(ticket string) *Blocker {
-	i := slices.IndexFunc(s.Queue, func(t Ticket) bool { return t.ID == ticket })
+	i := slices.IndexFunc(s.Queue, func(t *Ticket) bool { return t.ID == ticket })
 	if i < FarBack {
 		return nil
 	}
@@ -226,7 +244,7 @@ func (s *State) tableBlocker(id uint64) *Blocker {
 	if job, found := s.Job(id); found && job.SharesTable() {
 		return job.rivalAmong(s.occupancy(job.Name()).sharers)
 	}
-	i := slices.IndexFunc(s.Queue, func(t Ticket) bool { return t.Job == id })
+	i := slices.IndexFunc(s.Queue, func(t *Ticket) bool { return t.Job == id })
 	if i < 0 {
 		return nil
 	}
@@ -242,12 +260,12 @@ func (s *State) tableBlocker(id uint64) *Blocker {
 // One that waits for a build must ask all the same, since its claim does more than wait if that build is paused.
 // So must one that lets others pass, since only its claim ends that.
 func (s *State) SureBlocker(hold Hold) *Blocker {
-	i := slices.IndexFunc(s.Queue, func(t Ticket) bool { return t.Job == hold.Job && t.PassesBuild && !t.WaitsElsewhere })
+	i := slices.IndexFunc(s.Queue, func(t *Ticket) bool { return t.Job == hold.Job && t.PassesBuild && !t.WaitsElsewhere })
 	if job, _ := s.Job(hold.Job); i < 0 || job.Hold() != hold {
 		return nil
 	}
 	o := s.occupancy(s.Queue[i].Names...)
-	o.closed = len(o.sharers) >= maxSharers(len(s.Map.Shards))
+	o.closed = len(o.sharers) >= seats(len(s.Map.Shards), len(s.Queue))
 	return s.Queue[i].blockerIn(s.Queue, o)
 }
 

@@ -75,7 +75,9 @@ func (r *rehearsal) Read(_ context.Context, q Query) (Result, error) {
 	if noted || !q.Prefix {
 		r.wanted = append(r.wanted, q.Span)
 	}
-	if newer, found := r.newer(q.Span); found {
+	if newer, found := r.newer(q.Span); found && q.Prefix { // it may be a whole backlog, and says little about what else is read
+		entries = nil
+	} else if found {
 		entries = newer
 	}
 	return Result{Revision: r.revision, Entries: slices.Clone(entries)}, nil

@@ -46,6 +46,8 @@ type Entry struct {
 type Result struct {
 	Revision int64
 	Entries  []Entry
+	// Decoded, from a store in the same process, is whatever it has already made of the entries.
+	Decoded any `cbor:"-"`
 }
 
 // Guard holds if a key was last written at Revision (0 for absent), or if no

@@ -120,7 +120,7 @@ func (tx *Tx) entry(key string) Entry {
 	return entry
 }
 
-// Scan reads the snapshot's entries under a prefix. The commit fails if one is
+// Scan reads the snapshot's entries under a prefix, which must not be modified. The commit fails if one is
 // added or changed meanwhile, but not if one is deleted.
 func (tx *Tx) Scan(prefix string) []Entry {
 	span := Span{Key: prefix, Prefix: true}
@@ -131,6 +131,12 @@ func (tx *Tx) Scan(prefix string) []Entry {
 
 // Peek is Scan for entries whose later changes need not fail the commit.
 func (tx *Tx) Peek(prefix string) []Entry { return tx.query(Span{Key: prefix, Prefix: true}) }
+
+// PeekDecoded is Peek that also returns the Decoded of its Result.
+func (tx *Tx) PeekDecoded(prefix string) ([]Entry, any) {
+	result := tx.resultOf(Query{Span: Span{Key: prefix, Prefix: true}})
+	return result.Entries, result.Decoded
+}
 
 // PeekSince is Peek for the entries that were written after a revision. The others' values are not fetched.
 func (tx *Tx) PeekSince(prefix string, revision int64) []Entry {
@@ -175,15 +181,17 @@ func (tx *Tx) DeletePrefix(prefix string) { tx.writes[Span{Key: prefix, Prefix: 
 
 func (tx *Tx) query(span Span) []Entry { return tx.ask(Query{Span: span}) }
 
-func (tx *Tx) ask(q Query) []Entry {
+func (tx *Tx) ask(q Query) []Entry { return tx.resultOf(q).Entries }
+
+func (tx *Tx) resultOf(q Query) Result {
 	if tx.err != nil {
-		return nil
+		return Result{}
 	}
 	q.Revision = tx.revision
 	result, err := tx.store.Read(tx.ctx, q)
 	tx.Fail(err)
 	tx.revision = result.Revision
-	return result.Entries
+	return result
 }
 
 // Fail makes a record that cannot be used count as a failed read. It does nothing for nil.

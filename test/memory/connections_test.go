@@ -1,0 +1,38 @@
+//go:build linux
+
+package memory
+
+import (
+	"database/sql"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+func TestAllTheConnectionsThatANodeAllowsCanSendAtOnce(t *testing.T) {
+	t.Parallel()
+	const mebibytes, rounds = 384, 3
+	w := startWith(t, mebibytes, 1, 12, "GOMAXPROCS=1")
+	conns := make([]*sql.Conn, w.number("SELECT @@max_connections")-10)
+	for i := range conns {
+		conn, err := w.dbs[0].Conn(w.ctx)
+		require.NoError(t, err)
+		defer conn.Close()
+		conns[i] = conn
+	}
+	var clients errgroup.Group
+	for i, conn := range conns {
+		clients.Go(func() (err error) {
+			for round := 0; round < rounds && err == nil; round++ {
+				_, err = conn.ExecContext(w.ctx, fmt.Sprintf("INSERT INTO t (id, n) VALUES (%d, 0), (-%[1]d, 0)", 1+i*rounds+round))
+			}
+			return err
+		})
+	}
+	require.NoError(t, clients.Wait())
+	require.Equal(t, 2*rounds*len(conns), w.number("SELECT COUNT(*) FROM t"))
+	t.Log(w.peak())
+	require.Less(t, w.peak(), float64(mebibytes))
+}
