@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/knownbug"
 )
 
 // TestExpressionsReadAFieldByTheImportsOptions compares each with itself on a file that has SQL's spelling.
@@ -161,4 +163,36 @@ func TestATypedValueLoadsAsItIsMeantOrNotAtAll(t *testing.T) {
 	c.load(c.write("field.avro", avroField(onField, []byte("12"))), "")
 	c.load(c.write("names.avro", avroField(namesakes, map[string]any{"a": "A", "b": "B", "c": "A"})), "")
 	require.Equal(t, []string{"125.94", `{"a":"A","b":"B","c":"A"}`}, c.lines("SELECT v FROM t ORDER BY LENGTH(v)"))
+}
+
+func TestOnlyTheFieldItselfIsReadAsAField(t *testing.T) {
+	t.Parallel()
+	for _, k := range []struct{ column, set, value, point, want string }{
+		{"DATETIME", "CONVERT_TZ(TRIM(@v), '+00:00', '+01:00')", "2027-01-05T23:30:00Z", ".", "2027-01-06 00:30:00"},
+		{"JSON", "IF(@v = '[]', '[]', @v)", "[]", ".", "[]"},
+		{"JSON", "IF(@v LIKE '[%', CAST(@v AS JSON), @v)", "[1]", ".", "[1]"},
+		{"JSON", "NULLIF(NULLIF(NULLIF(NULLIF(NULLIF(NULLIF(@v, ''), 'a'), 'b'), 'c'), 'd'), 'e')", "1", ".", `"1"`},
+		{"DOUBLE", "IF(@v <> '', @v / 1000, @v)", "1125", ",", "1.125"},
+		{"DOUBLE", "REPLACE(@v, 'n/a', '0.00')", "1,5", ",", "1.5"},
+		{"DOUBLE", "NULLIF(@v, '')", "1,234.50", ".", "1234.5"},
+	} {
+		c := connect(t, shared.Get(t), "CREATE TABLE t (c "+k.column+")")
+		c.db.SetMaxOpenConns(1)
+		c.lines("SET time_zone = '+02:00'")
+		c.job("IMPORT INTO t SET c = %s FROM '%s' WITH decimal_separator = '%s'", k.set, c.write("a.jsonl", fmt.Sprintf(`{"v": %q}`, k.value)), k.point)
+		require.Equal(t, []string{k.want}, c.lines("SELECT c FROM t"), k.set)
+	}
+}
+
+func TestAFieldWithTwoReadingsIsRefusedInAnExpressionToo(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t), "CREATE TABLE t (day DATE)")
+	from := " FROM '" + c.write("a.csv", "d\n03/04/27\n") + "'"
+	c.refused("IMPORT INTO t SET day = @d" + from)
+	knownbug.Open(t, "with no option, an expression reads a doubtful field as SQL does", func() error {
+		if _, err := c.query("IMPORT INTO t SET day = NULLIF(@d, '')" + from); err == nil {
+			return fmt.Errorf("it stored %v", c.lines("SELECT day FROM t"))
+		}
+		return nil
+	})
 }

@@ -176,7 +176,7 @@ func (f *formula) take() (v codec.Value, _ error) {
 	}
 	text, isText := sqlvalue.Scalar(result).(string)
 	for _, input := range f.taken {
-		if own := &f.stored[input.position]; !isText || own.Null || text != string(own.Bytes) {
+		if own := &f.stored[input.position]; !slices.Contains(f.chosen, input.position) || !isText || own.Null || text != string(own.Bytes) {
 			continue
 		}
 		var field format.Field

@@ -45,12 +45,15 @@ func (t *transformer) respell(result, origin sql.Expression, as sqlexpr.Reading)
 		}
 		origin = operand
 	}
+	if sqlexpr.ReadingFor(origin.Type(t.session)) != sqlexpr.AsText { // SQL has printed it
+		return result
+	}
 	r := &respelt{Expression: result, t: t, as: as, field: NoField}
 	if read, ok := origin.(*expression.GetField); ok {
 		r.field = t.fieldAt(read.Index())
 	}
 	// With no option, a time still needs it for an offset that SQL does not know, such as Z.
-	if as == sqlexpr.AsNumber && t.spelling.point != ',' || !slices.ContainsFunc(sqltype.FieldsOf(t.session, origin), t.holdsText) {
+	if as == sqlexpr.AsNumber && t.spelling.point == 0 || !slices.ContainsFunc(sqltype.FieldsOf(t.session, origin), t.holdsText) {
 		return result
 	}
 	return r
@@ -83,6 +86,9 @@ func (r *respelt) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	differs := r.t.spelling.order != "" && r.t.spelling.order != "ymd"
 	if r.as == sqlexpr.AsNumber {
 		read, inSQL, differs = r.t.spelling.respellNumber, respellSQLNumber, true
+	}
+	if clock, inUTC := strings.CutSuffix(strings.TrimSpace(text), "Z"); inUTC && r.as == sqlexpr.AsClock {
+		text, value = clock, clock
 	}
 	spelt, err := read(text)
 	switch {

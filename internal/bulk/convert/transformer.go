@@ -46,6 +46,8 @@ type transformer struct {
 	// batch is the one being converted, if it is a file's, and row the one being evaluated.
 	batch *format.Batch
 	row   int
+	// chosen has the positions whose values the last branch that was evaluated may give as they are.
+	chosen []int
 	// wide is the table with more columns: the inputs, and last SOURCE_FILE(). Vectors is indexed like them.
 	wide    *schema.Table
 	vectors []*codec.Vector
@@ -163,11 +165,13 @@ func (c *Converter) newStep(t *transformer, settings Settings, a Assignment) (st
 		return s, err
 	}
 	to := sqltype.ToEngine(s.Type)
-	if e = sqlexpr.Assignable(t.session, e, to); taken == nil {
-		e = sqlexpr.ChangeResults(e, func(result, origin sql.Expression) sql.Expression {
-			return t.respell(result, origin, sqlexpr.ReadingFor(to))
-		})
-	}
+	e = sqlexpr.ChangeResults(sqlexpr.Assignable(t.session, e, to), func(result, origin sql.Expression) sql.Expression {
+		if taken != nil {
+			passed := sqlexpr.PassedFields(origin)
+			return sqlexpr.Noting(t.session, result, func() { t.chosen = passed })
+		}
+		return t.respell(result, origin, sqlexpr.ReadingFor(to))
+	})
 	if s.formula, err = t.newFormula(e, &s.Type); err != nil {
 		return s, err
 	} else if s.formula.taken = taken; !s.formula.isConstant() {

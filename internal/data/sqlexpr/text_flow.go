@@ -16,12 +16,13 @@ import (
 // Reading is what a text is taken for.
 type Reading int
 
-// AsTime is a time of day, which may follow a date.
+// AsTime is a time of day, which may follow a date. AsClock is a date and time whose zone the expression names itself.
 const (
 	AsText Reading = iota
 	AsNumber
 	AsDate
 	AsTime
+	AsClock
 )
 
 // ReadingFor returns how a text becomes a value of a type.
@@ -93,18 +94,23 @@ func isChoice(c *call) bool {
 
 // ChangeReadings is ChangeResults for every operand in e that is read as a number or a time.
 func ChangeReadings(ctx *sql.Context, e sql.Expression, change func(result, origin sql.Expression, as Reading) sql.Expression) (sql.Expression, error) {
-	var visit func(e, operand sql.Expression) (sql.Expression, bool, error)
-	visit = func(e, operand sql.Expression) (_ sql.Expression, changed bool, _ error) {
+	var visit func(e, operand sql.Expression, hasZone bool) (sql.Expression, bool, error)
+	visit = func(e, operand sql.Expression, hasZone bool) (_ sql.Expression, changed bool, _ error) {
 		children := slices.Clone(e.Children())
 		for i := range children {
 			if c, ok := e.(*call); ok && c.name == "once" && i == 1 {
 				operand = c.args[0]
+			} else if ok && c.name == "convert_tz" {
+				hasZone = true
 			}
-			child, below, err := visit(children[i], operand)
+			child, below, err := visit(children[i], operand, hasZone)
 			if err != nil {
 				return nil, false, err
 			}
 			if as := ReadingOf(e, i); as != AsText {
+				if hasZone && as == AsDate {
+					as = AsClock
+				}
 				child = changeResults(child, operand, func(result, origin sql.Expression) sql.Expression {
 					read := change(result, origin, as)
 					below = below || !Same(read, result)
@@ -119,7 +125,7 @@ func ChangeReadings(ctx *sql.Context, e sql.Expression, change func(result, orig
 		e, err := e.WithChildren(ctx, children...)
 		return e, true, err
 	}
-	e, _, err := visit(e, nil)
+	e, _, err := visit(e, nil, false)
 	return e, err
 }
 
@@ -148,8 +154,11 @@ func Cut(ctx *sql.Context, e sql.Expression) (operand sql.Expression, givesPoint
 			return results[0], false
 		}
 	case name == "replace" || name == "regexp_replace":
-		if with, known := constant(ctx, c.args[2]); known && !strings.Contains(fmt.Sprint(with), "$") { // which may change the order
-			return c.args[0], strings.Contains(fmt.Sprint(with), ".")
+		old, _ := constant(ctx, c.args[1])
+		if with, known := constant(ctx, c.args[2]); known && !strings.ContainsAny(fmt.Sprint(with), "$.") { // a $ may change the order
+			return c.args[0], false
+		} else if fmt.Sprint(with) == "." && strings.Contains(fmt.Sprint(old), ",") {
+			return c.args[0], true
 		}
 	case c.hidden || slices.Contains(cutting, name):
 		return c.args[0], false
@@ -169,6 +178,29 @@ func Edits(ctx *sql.Context, e sql.Expression, field int) bool {
 		return slices.ContainsFunc(e.Children(), func(child sql.Expression) bool { return reads(child, edited) })
 	}
 	return reads(e, false)
+}
+
+// Noting has e's value, and calls note whenever that is not NULL.
+func Noting(ctx *sql.Context, e sql.Expression, note func()) sql.Expression {
+	return wrap("noting", e, e.Type(ctx), func(_ *sql.Context, value any) (any, error) {
+		note()
+		return value, nil
+	})
+}
+
+// PassedFields is Passed for a bound expression.
+func PassedFields(e sql.Expression) (fields []int) {
+	ChangeResults(e, func(result, origin sql.Expression) sql.Expression {
+		if read, ok := origin.(*expression.GetField); ok {
+			fields = append(fields, read.Index())
+		} else if c, ok := origin.(*call); ok && c.hidden {
+			fields = append(fields, PassedFields(c.args[0])...)
+		} else if ok && isChoice(c) {
+			fields = append(fields, PassedFields(c)...)
+		}
+		return result
+	})
+	return fields
 }
 
 // Passed names the columns whose value a written expression may have as it is.

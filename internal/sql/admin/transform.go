@@ -213,7 +213,8 @@ func (s *speller) spellVariable(e *convert.Expression, out *ast.TrackedBuffer, n
 	before := out.Len()
 	out.WriteByte('(')
 	v, err := variableOf(s.session, n)
-	if compat.Active() >= 6 {
+	// A constant says all of an integer or NULL, and is what the labels of 0.6.0 stand for.
+	if isPlain := v.Type.Kind == "" || v.Type.Kind == schema.Int && !v.Type.Unsigned; !isPlain && compat.Active() >= 6 {
 		out.WriteString(v.Name)
 		e.Variables, s.variableBytes = append(e.Variables, v), s.variableBytes+len(v.Bytes)
 	} else if number, ok := sqltype.ValueOf(v).(float64); ok { // until then a node may know only constants
