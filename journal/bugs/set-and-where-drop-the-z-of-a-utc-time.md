@@ -6,8 +6,8 @@
 
 **Cause.** SQL's reader of times drops a final Z, as MySQL does, but gave no warning.
 
-**Fix.** A file's time goes through the import's parser, which converts it. Any other gets MySQL's warning outside UTC, so a write fails with 1292. Its value stays, since indexes on expressions hold it.
+**Fix.** A file's time goes through the import's parser, which converts it. In any other text the Z is still dropped, since indexes on expressions hold that value. MySQL's warning was tried, and undone: a CHECK with such a constant then stopped every write from outside UTC.
 
-**Cost.** Such a write must spell the Z as +00:00.
+**Cost.** None.
 
-**Test.** `TestExpressionsReadAFieldByTheImportsOptions`, `TestAWriteDoesNotDropTheZOfATime`.
+**Test.** `TestExpressionsReadAFieldByTheImportsOptions`. `TestAWriteDoesNotDropTheZOfATime` shows the part that is open.

@@ -117,8 +117,7 @@ func parseInstant(ctx *sql.Context, text string) (at time.Time, timed, ok bool) 
 			at = timezone.Clock(timezone.Instant(at, zone), SessionZone(ctx))
 		}
 	}
-	// MySQL drops a Z too, with a warning. Only in UTC does that lose nothing.
-	if ok && (written.Rest != "" || strings.HasSuffix(text, "Z") && !timezone.Clock(at, SessionZone(ctx)).Equal(at)) {
+	if ok && written.Rest != "" {
 		ctx.Warn(mysql.ERTruncatedWrongValue, "Truncated incorrect datetime value: '%.128s'", text)
 	}
 	return at, written.Timed, ok
