@@ -158,6 +158,15 @@ func TestAGiveUpOutlastsTheReturnOfAMajority(t *testing.T) {
 
 func TestAGiveUpThatIsPassedOnLateSparesTheReplacement(t *testing.T) {
 	t.Parallel()
+	passOnAGiveUpLate(t, false)
+}
+
+func TestAGiveUpThatIsPassedOnLateSparesAReplacementThatHasLostItsVote(t *testing.T) {
+	t.Parallel()
+	passOnAGiveUpLate(t, true)
+}
+
+func passOnAGiveUpLate(t *testing.T, afterItsRemoval bool) {
 	c := start(t, 5)
 	others := []string{"meta-2", "meta-3", "meta-4"}
 	c.Stop("node-1")
@@ -175,7 +184,17 @@ func TestAGiveUpThatIsPassedOnLateSparesTheReplacement(t *testing.T) {
 	c.await("the replacement counts", func(metas []catalog.MetaStatus) bool {
 		return metas[4].Quorate && !slices.ContainsFunc(metas, isGivenUp)
 	})
+	removals := func() (count int) {
+		for _, name := range others {
+			count += strings.Count(c.Log(name), `until it returns","member":"`+name+`","name":"meta-5","error":null`)
+		}
+		return count
+	}
+	before := removals()
 	c.Kill("meta-5")
+	if afterItsRemoval {
+		c.await("the replacement has lost its vote", func([]catalog.MetaStatus) bool { return removals() > before })
+	}
 	c.Resume("meta-1")
 	c.await("meta-1 follows a leader", func(metas []catalog.MetaStatus) bool { return metas[0].Quorate })
 	time.Sleep(3 * time.Second) // for it to pass the give-up on

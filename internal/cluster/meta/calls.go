@@ -36,8 +36,9 @@ func (s *server) handle(calls *wire.Server) {
 	metarpc.TellConfirmed.Handle(calls, s.hearConfirmed)
 	metarpc.SpreadConfirmed.Handle(calls, s.spreadConfirmed)
 	askConfirmed.Handle(calls, func(context.Context, struct{}) (confirmed.News, error) { return s.confirmed.All(), nil })
-	passOnGiveUp.Handle(calls, func(ctx context.Context, lost lostMeta) (struct{}, error) {
-		return struct{}{}, s.giveUp(ctx, lost.Name, func() bool { return s.replaced(lost) })
+	passOnGiveUp.Handle(calls, func(ctx context.Context, lost lostMeta) (heard heardGiveUp, _ error) {
+		err := s.giveUp(ctx, lost.Name, func() bool { heard.Replaced = s.replaced(lost); return heard.Replaced })
+		return heard, err
 	})
 	tellRoster.Handle(calls, func(_ context.Context, r topology.Roster) (struct{}, error) { return struct{}{}, s.adopt(r) })
 	takeMark.Handle(calls, s.marker.raise)

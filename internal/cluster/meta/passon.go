@@ -14,7 +14,12 @@ import (
 // A give-up that finds no leader has reached only the metas that ran, and etcd still counts the lost one.
 // The process that was told passes it on. A list that was only found on a disk is never passed on, since the disk may be old.
 
-const passOnGiveUp = wire.Method[lostMeta, struct{}]("meta.pass-on-give-up")
+const passOnGiveUp = wire.Method[lostMeta, heardGiveUp]("meta.pass-on-give-up")
+
+type heardGiveUp struct {
+	// Replaced is set if the name is another member's now, so that nothing was given up.
+	Replaced bool `cbor:",omitempty"`
+}
 
 // lostMeta is the meta that an operator meant. A replacement has the same name, but is another member of etcd.
 type lostMeta struct {
@@ -62,13 +67,22 @@ func (s *server) passOn(ctx context.Context, lost lostMeta) (settled bool) {
 	metas = slices.DeleteFunc(metas, func(m metarpc.Status) bool { return m.Name == name || slices.Contains(givenUp, m.Name) })
 	led := !slices.ContainsFunc(metas, func(m metarpc.Status) bool { return !m.Quorate })
 	var err error
+	others, replaced := 0, 0
 	for _, m := range metas {
 		if led || m.Live && !slices.Contains(m.GivenUp, name) {
 			brief, cancel := context.WithTimeout(ctx, reconfigureTimeout)
-			_, refusal := passOnGiveUp.Call(brief, s.client, m.Addr, lost)
+			heard, refusal := passOnGiveUp.Call(brief, s.client, m.Addr, lost)
 			cancel()
 			err = errors.Join(err, refusal)
+			if m.Name == s.Name {
+				continue
+			} else if others++; heard.Replaced {
+				replaced++
+			}
 		}
+	}
+	if led && others > 0 && replaced == others { // the replacement may have lost its vote again before this meta saw it
+		err = errors.Join(err, s.givenUp.replace(slices.DeleteFunc(s.givenUp.list(), func(other string) bool { return other == name })))
 	}
 	return led && err == nil
 }
