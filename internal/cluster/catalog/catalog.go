@@ -189,7 +189,7 @@ func (c *Catalog) updateInLine(ctx context.Context, l line, transition func(*kv.
 }
 
 func (c *Catalog) commit(ctx context.Context, transition func(*kv.Tx) error) (revision int64, err error) {
-	return commitTo(ctx, c.metas, transition)
+	return commitTo(ctx, &contender{prefetcher: prefetcher{Catalog: c}}, transition)
 }
 
 func commitTo(ctx context.Context, store kv.Store, transition func(*kv.Tx) error) (revision int64, err error) {

@@ -110,3 +110,24 @@ func (p *prefetcher) Commit(ctx context.Context, c kv.Commit) (kv.Committed, err
 	_, _ = p.takeChanges(closed.Changes) // it is committed either way, and the next poll reports the failure
 	return closed.Committed, nil
 }
+
+// contender is the kv.Store of a transition that is not rehearsed. Once that keeps losing, it fetches its keys in one
+// call too. With a call for each, it would never be as quick as the batches that it loses to.
+type contender struct {
+	prefetcher
+	reads, lost int
+}
+
+func (c *contender) Read(ctx context.Context, q kv.Query) (kv.Result, error) {
+	const patientTries, mostReads = 2, 256
+	if c.lost >= patientTries && c.reads <= mostReads {
+		return c.prefetcher.Read(ctx, q)
+	}
+	c.reads++
+	return c.metas.Read(ctx, q)
+}
+
+func (c *contender) Commit(ctx context.Context, commit kv.Commit) (kv.Committed, error) {
+	c.lost++ // or there is no next try
+	return c.metas.Commit(ctx, commit)
+}

@@ -120,3 +120,20 @@ func TestAFullBacklogRefusesNewJobsButAttachesALabel(t *testing.T) {
 	_, _, err = w.trySubmit(job)
 	require.NoError(t, err)
 }
+
+func TestABuildsStepDoesNotLoseToThoseWhoJoinTheQueue(t *testing.T) {
+	w := newWorld(t)
+	build, _ := w.build()
+	w.claim(w.submit(Import))
+	step, tries := w.job(build).ticket(now), 0
+	_, err := kv.Update(t.Context(), w.store, func(tx *kv.Tx) error {
+		require.NotNil(t, step.blocker(tx))
+		step.wait(tx)
+		if tries++; tries == 1 {
+			require.NotNil(t, w.claim(w.submit(Import)).Blocker)
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, 1, tries)
+}

@@ -99,6 +99,9 @@ func (t Ticket) blocker(tx *kv.Tx) *Blocker {
 	var stored Ticket
 	tx.Get(ticketPrefix+t.ID, &stored) // a list would not notice that the place is lost before the commit
 	t.displaceHeirs(tx)
+	if cmp.Or(stored.Place, t.Place) == stepPlace { // nobody can be ahead, so it need not lose to those who join
+		return t.blockerIn(nil, t.occupancy(tx))
+	}
 	if stored.isBatch() && compat.Active() >= 6 { // 0.6.0 does not call announceStep
 		queue := stored.readQueueAhead(tx)
 		t.queueLength = len(queue)
