@@ -22,3 +22,10 @@ so past some length the cluster served fewer than arrived, and never recovered.
 - Smaller connections alone took a node from 840 MiB to 640, and it still never caught up.
 - Turns that always ended after a second let every statement in, during an outage of the metas or on starved processors.
 - With that mended, a thousand waiters still cost a fifth of the throughput. Each makes two writes in joining. Hence the extra seats.
+
+## Still open
+
+48 nodes on four cores lost a zone, then a node for 35 s, then the elected meta for 20 s, during an index build. Batches came at 10 a second,
+70% of what the cluster had carried without that index. Statements recovered within 20 s, the build succeeded and no job failed.
+But only about seven batches a second were published afterwards, so the queue still grew after two minutes.
+Only 15 of 128 seats were taken. So the likely cause is that waiters claim, and plan again, strictly one after another.

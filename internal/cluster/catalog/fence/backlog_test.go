@@ -2,12 +2,14 @@ package fence
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/test/knownbug"
 )
 
 func TestOnlyTheHeadOfABacklogNeedsToAskForAFreeSeat(t *testing.T) {
@@ -136,4 +138,29 @@ func TestABuildsStepDoesNotLoseToThoseWhoJoinTheQueue(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, 1, tries)
+}
+
+func TestABacklogPlansAgainAllAtOnce(t *testing.T) {
+	w := newWorld(t)
+	holder := w.submit(Import)
+	w.claim(holder)
+	require.NotNil(t, w.migrate("alter", w.comment("changed")))
+	planned := Claim{Table: w.id, Generation: w.table().Generation}
+	var last Hold
+	for range 2 {
+		job, _, err := w.trySubmit(Job{Kind: Import, Coordinator: 1, Shared: true})
+		require.NoError(t, err)
+		last = job.Hold()
+		require.NotNil(t, w.claim(last).Blocker)
+	}
+	require.NoError(t, w.cancel(holder))
+	require.Nil(t, w.migrate("alter", w.comment("changed")))
+	got, err := w.tryClaim(last, planned)
+	require.NoError(t, err)
+	knownbug.Open(t, "a backlog of batches on a fleet clears one claim at a time", func() error {
+		if !got.Stale {
+			return errors.New("a batch learns of a new definition only once all ahead of it have claimed the table")
+		}
+		return nil
+	})
 }
