@@ -13,3 +13,12 @@ Suspicions that had no script, and what testers (models) found when they tried t
 | Changing the database rolls a transaction back | Not seen through JDBC. |
 | A BLOB counts as a number in a job | Seen only with test hooks. |
 | A whole DOUBLE added to a BIGINT differs from MySQL | INSERT … SELECT agreed. UPDATE was not tried. |
+
+These come from reading the fixes, and nobody has tried them yet.
+
+- A DELETE job from a query, or an UPDATE's job, may still run again as a transaction after it has held its table. f7850925 stops that only for the workers' DELETE.
+- A tried job that has given way may ignore `lock_wait_timeout`.
+- `queueAgain` may drop a job's hold on its rows if the table is being rewritten.
+- A MODIFY that repeats a generated column of 0.6.0 may change its values.
+- `whyUnordered` may refuse one expired Delta commit whose files differ only by UUID, and `areSameMembers` a struct whose names a writer has sanitised.
+- AS OF a moment between `accept-loss` and its drop of a NOT NULL may trust that constraint.

@@ -193,3 +193,11 @@ func TestJointLoadsEndTogetherAndNeverDeadlock(t *testing.T) {
 		}
 	})
 }
+
+// outwait reports whether the job has no more to wait for.
+func (w *world) outwait(hold Hold) bool {
+	var blocker *Blocker
+	_, err := kv.Update(w.Context(), w.store, func(tx *kv.Tx) (err error) { blocker, err = Outwait(tx, hold); return err })
+	require.NoError(w, err)
+	return blocker == nil
+}

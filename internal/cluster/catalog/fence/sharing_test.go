@@ -25,14 +25,6 @@ func (w *world) contend(hold, rival Hold) bool {
 	return len(w.job(hold).Rivals) > 0
 }
 
-// outwait reports whether the job has no more to wait for.
-func (w *world) outwait(hold Hold) bool {
-	var blocker *Blocker
-	_, err := kv.Update(w.Context(), w.store, func(tx *kv.Tx) (err error) { blocker, err = Outwait(tx, hold); return err })
-	require.NoError(w, err)
-	return blocker == nil
-}
-
 func (w *world) restamp(hold Hold) {
 	w.must(func(tx *kv.Tx) error { _, err := Restamp(tx, hold); return err })
 }
