@@ -151,7 +151,11 @@ func (g *group) tickFollower() {
 	if !g.mayElect(g.log.Last) || g.leader == 0 && g.log.Writing() {
 		return
 	}
-	g.raft.Tick()
+	if g.rest > 0 {
+		g.rest--
+	} else {
+		g.raft.Tick()
+	}
 	g.campaignIfEager()
 	g.standIfCalled()
 

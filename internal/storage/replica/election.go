@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -69,6 +70,16 @@ func (h *Host) unreachable(node placement.NodeID) {
 		g.suspect(node)
 		g.mu.Unlock()
 	}
+}
+
+// noteCandidacy spreads the timeouts wider after each election that has failed. Raft's own spread is lost in the time that
+// a slow disk takes, so that two replicas could split the vote again and again.
+func (g *group) noteCandidacy() {
+	const mostTimeouts = 3
+	if spread := min(g.candidacies, mostTimeouts) * electionTicks; spread > 0 && !g.successor(g.host.layout.Load(), 0) {
+		g.rest = rand.N(2 * spread)
+	}
+	g.candidacies++
 }
 
 // campaignEagerly skips the election timeout, when it is known that there is no leader.

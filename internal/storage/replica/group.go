@@ -61,8 +61,10 @@ type group struct {
 	unsyncedAt int // the last tick as a leader whose entries were not all on its disk
 	roomAt     int // the last time that the disk had room for rows
 	eagerUntil int // it campaigns on every tick until then
-	handOverAt int // the earliest next transfer of the leadership
-	called     call
+	// candidacies counts its own since it last had a leader, and rest is the ticks that it adds to the next timeout.
+	candidacies, rest int
+	handOverAt        int // the earliest next transfer of the leadership
+	called            call
 
 	// As a leader.
 	followers map[membership.ID]follower
@@ -333,8 +335,10 @@ func (g *group) changeLeader(state *raft.SoftState) {
 	clear(g.followers)
 	clear(g.lagsSince)
 	if g.leader != 0 {
-		g.eagerUntil = 0
+		g.eagerUntil, g.candidacies, g.rest = 0, 0, 0
 		g.repeatRead()
+	} else if g.role == raft.StateCandidate {
+		g.noteCandidacy()
 	}
 	if g.leads() {
 		slog.Debug("leading", "shard", g.shard)
