@@ -188,6 +188,14 @@ func TestTheFirstAndLastKeysOfARunLeaveTheDiskInTime(t *testing.T) {
 	}
 }
 
+// Pebble may compact a file away just after a sweep has chosen it.
+func TestRewritingAFileThatIsGoneLeavesNoneOfItsKeys(t *testing.T) {
+	const first, last = "Aq7Zk2mXv9RbT4wLc", "zP3nYs8HdK5uGe1Vj"
+	r := newRig(t)
+	require.NoError(t, r.rewriteSpan(t.Context(), Span{key(first), key(last)}))
+	require.Eventually(t, func() bool { return !r.filesHave(first) && !r.filesHave(last) }, 20*time.Second, 10*time.Millisecond)
+}
+
 func TestAFewDeletionsWaitForMoreOnlyForATime(t *testing.T) {
 	const limit = 28 * time.Hour
 	r, now := newRig(t), time.Unix(1_800_000_000, 0)

@@ -84,9 +84,29 @@ func spanOf(table pebble.SSTableInfo) Span {
 	return Span{first, append(slices.Clone(last), 0)}
 }
 
-// rewriteSpan compacts a span. Pebble would only move a file that nothing overlaps, so
-// this first deletes the span's range keys: the store has none, and they are apart from its entries.
+// rewriteSpan rewrites the files of a span. If Pebble has just compacted them away, the marker meets nothing and is
+// moved down whole. It quotes the span's ends, which may be deleted keys, so a second one is sent after it.
 func (m *Machine) rewriteSpan(ctx context.Context, span Span) error {
+	if err := m.markAndCompact(ctx, span); err != nil {
+		return err
+	}
+	bounds := span.stored()
+	levels, err := m.db.SSTables(pebble.WithKeyRangeFilter(bounds.Start, bounds.End))
+	for _, table := range slices.Concat(levels...) {
+		if err == nil && beginsWithMarker(table) {
+			err = m.markAndCompact(ctx, spanOf(table))
+		}
+	}
+	return err
+}
+
+func beginsWithMarker(table pebble.SSTableInfo) bool {
+	return table.Smallest.Kind() == pebble.InternalKeyKindRangeKeyDelete
+}
+
+// markAndCompact compacts a span. Pebble would only move a file that nothing overlaps, so this first writes a marker,
+// which deletes the span's range keys: the store has none, and they are apart from its entries.
+func (m *Machine) markAndCompact(ctx context.Context, span Span) error {
 	bounds := span.stored()
 	if err := m.db.RangeKeyDelete(bounds.Start, bounds.End, pebble.NoSync); err != nil {
 		return err

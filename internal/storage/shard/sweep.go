@@ -86,7 +86,9 @@ func (m *Machine) unsweptTables() ([]pebble.SSTableInfo, error) {
 		return nil, err
 	}
 	last := len(levels) - 1
-	levels[last] = slices.DeleteFunc(levels[last], func(table pebble.SSTableInfo) bool { return !table.Virtual })
+	levels[last] = slices.DeleteFunc(levels[last], func(table pebble.SSTableInfo) bool {
+		return !table.Virtual && !beginsWithMarker(table) // which a crash in rewriteSpan may leave
+	})
 	return slices.Concat(levels...), nil
 }
 
