@@ -140,6 +140,27 @@ func TestABackupWhoseBaseIsDroppedMeanwhileFails(t *testing.T) {
 	require.Equal(t, []string{"full"}, c.kinds("b"))
 }
 
+// A base does not hold the safe point of a dropped table, which may pass it just as the next backup begins.
+func TestABackupStaysIncrementalWhenADroppedTableExpiresAsItBegins(t *testing.T) {
+	c := withHooks(t)
+	const backUp = "BACKUP DATABASE $db TO 'file://b'"
+	c.do("CREATE TABLE gone (id INT)", backUp, "DROP TABLE gone", "CREATE TABLE unheld (id INT)")
+	then := c.now()
+	pinning := c.Hook("before-base-pinned")
+	job := c.row(backUp + " WITH detached")
+	pinning.Reached()
+	c.do("SET GLOBAL version_retention_seconds = 1")
+	require.Eventually(t, func() bool {
+		_, err := c.db.Exec("SELECT 1 FROM " + asOf("unheld", then))
+		return err != nil
+	}, patience, 50*time.Millisecond)
+	pinning.Release()
+	c.succeeds(job)
+	require.Equal(t, []string{"full", "incremental"}, c.kinds("b"))
+	c.do("RESTORE DATABASE $db AS later FROM 'file://b'")
+	require.Equal(t, c.contents(), c.in(2, "later").contents())
+}
+
 // The first coordinator has had the workers read the table's history, so they know the table as it was then.
 func TestATakeoverWithANewSnapshotHasTheLoadsSinceTheOldOne(t *testing.T) {
 	c := withHooks(t)

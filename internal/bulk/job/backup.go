@@ -165,14 +165,11 @@ type pinnedBase struct {
 
 // pinBase returns no tables if this backup is to be a full one.
 func (b *backingUp) pinBase(ctx context.Context) (base pinnedBase, _ error) {
-	kept, err := b.Catalog.Base(ctx, b.place.URL(""), b.name)
-	if err != nil || b.spec.FullBackup || len(kept.Tables) == 0 {
-		return base, err
-	}
-	err = b.Catalog.PinDurably(ctx, b.hold.BasePin(), kept.At, kept.Tables)
-	if fault.Is(err, fault.TooOld) {
+	if b.spec.FullBackup {
 		return base, nil
-	} else if err != nil {
+	}
+	kept, err := b.pinKept(ctx)
+	if err != nil || len(kept.Tables) == 0 {
 		return base, err
 	}
 	if base.Base, err = backup.OpenBase(ctx, b.place, backup.Token(kept.Token), b.progress.beat); base.Base == nil {
@@ -185,6 +182,23 @@ func (b *backingUp) pinBase(ctx context.Context) (base pinnedBase, _ error) {
 		}
 	}
 	return base, nil
+}
+
+// pinKept pins those of the base's tables whose versions are still kept. A base does not hold a dropped table, so one
+// may expire between the lookup and the pin. The next lookup leaves it out.
+func (b *backingUp) pinKept(ctx context.Context) (fence.Base, error) {
+	var refused []schema.TableID
+	for {
+		kept, err := b.Catalog.Base(ctx, b.place.URL(""), b.name)
+		if err != nil || len(kept.Tables) == 0 || slices.Equal(kept.Tables, refused) {
+			return fence.Base{}, err
+		}
+		testhook.Wait(ctx, "before-base-pinned")
+		if err := b.Catalog.PinDurably(ctx, b.hold.BasePin(), kept.At, kept.Tables); !fault.Is(err, fault.TooOld) {
+			return kept, err
+		}
+		refused = kept.Tables
+	}
 }
 
 // describe returns a table's record, without its rows. An index that is still being built is left out.
