@@ -17,8 +17,8 @@ func identify(t *schema.Table, identity int64) {
 	}
 }
 
-// newIdentity is above all ids, and exact as a JSON number.
-func newIdentity() int64 { return 1<<52 + rand.Int64N(1<<52) }
+// NewIdentity is above all ids, and exact as a JSON number. The simulation replaces it, since its seeds must repeat.
+var NewIdentity = func(schema.TableID) int64 { return 1<<52 + rand.Int64N(1<<52) }
 
 // LineageOf is empty for a table that does not exist.
 func LineageOf(tx *kv.Tx, id schema.TableID) schema.Lineage {
