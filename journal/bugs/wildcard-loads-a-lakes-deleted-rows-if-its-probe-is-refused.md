@@ -6,8 +6,8 @@
 
 **Cause.** A refused listing counted as an empty one.
 
-**Fix.** The nodes then ask for the files that a log usually has. If that leaves it open, a file with Iceberg's or Hudi's kind of name is refused. Delta's names are those of any Spark export, so they get a warning.
+**Fix.** The nodes then ask for the files that a log usually has. If that leaves it open, a file is refused if it lies where the format's writers would have put it. Delta's names are those of any Spark export, so at first they got only a warning, and deleted rows still loaded. But its files lie in the table's folder or its partitions, so a policy that opens an export's whole folder leaves no such doubt.
 
-**Cost.** Up to six more requests for each folder above the pattern, under such a policy.
+**Cost.** Up to six more requests for each folder above the pattern, under such a policy. Plain Parquet files are refused too if the nodes may list only their partition.
 
 **Test.** `TestAWildcardDoesNotTakeARefusedListingForNoTable`.

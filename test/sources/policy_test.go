@@ -1,17 +1,16 @@
 package sources_test
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -19,16 +18,19 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 	t.Parallel()
 	server := testcluster.S3(t)
 	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: server.Addr})
+	allowed := regexp.MustCompile(`day=5/|Xq/|exports/|bricks/part-`)
 	policy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if wanted := r.URL.Path + r.URL.Query().Get("prefix"); strings.Contains(wanted, "day=5/") || strings.HasPrefix(r.URL.Path, "/bucket/open/") {
+		if allowed.MatchString(r.URL.Path+r.URL.Query().Get("prefix")) || strings.HasPrefix(r.URL.Path, "/bucket/open/") {
 			forward.ServeHTTP(w, r)
 		} else {
 			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
 		}
 	}))
 	t.Cleanup(policy.Close)
+	const part = "part-00000-4d7353f6-51c5-4f41-bfc8-659145292868.c000"
 	for _, name := range []string{
-		"open/_delta_log/_last_checkpoint", "open/day=5/a.parquet", "closed/day=5/a.parquet", "hidden/day=5/a.parquet",
+		"open/_delta_log/_last_checkpoint", "open/day=5/a.parquet", "hidden/day=5/a.parquet", "hidden/" + deltaCommit(0),
+		"mapped/Xq/" + part + ".parquet", "sink/day=5/" + part + ".json", "exports/day=5/" + part + ".parquet", "bricks/part-00000-tid-7-a.csv",
 		"ice/data/day=5/00000-0-4d7353f6-51c5-4f41-bfc8-659145292868.parquet",
 	} {
 		server.WriteFile("bucket/"+name, []byte(parquetOf(t, []pricedRow{{1, 5}})))
@@ -37,16 +39,13 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 	c.db.SetMaxOpenConns(1)
 	c.refused(importOf("s3://bucket/open/day=5/*", ""), "a Delta table")
 	c.refused(importOf("s3://bucket/ice/data/day=5/*", ""), "an Iceberg table")
-	c.load("s3://bucket/closed/day=5/*", "")
-	require.Contains(t, strings.Join(c.lines("SHOW WARNINGS"), ""), "may not look for a table's log")
+	c.refused(importOf("s3://bucket/hidden/day=5/*", ""), "may not list s3://bucket/hidden/_delta_log/")
+	c.refused(importOf("s3://bucket/mapped/Xq/*", ""), "a Delta table")
+	c.refused(importOf("s3://bucket/sink/day=5/*", ""), "a Spark streaming sink")
+	c.refused(importOf("s3://bucket/bricks/part-*.csv", ""), "a Databricks write")
+	require.Empty(t, c.lines("SELECT * FROM t"))
 
-	t.Run("a Delta log that may not be read either", func(t *testing.T) {
-		server.WriteFile("bucket/hidden/"+deltaCommit(0), []byte(`{"remove": {"path": "day=5/a.parquet"}}`))
-		knownbug.Open(t, "a wildcard loads a Delta table whose log is hidden", func() error {
-			if _, err := c.query(importOf("s3://bucket/hidden/day=5/*", "reload")); err == nil {
-				return errors.New("a removed file was loaded")
-			}
-			return nil
-		})
-	})
+	c.load("s3://bucket/hidden/day=5/a.parquet", "")
+	c.load("s3://bucket/exports/day=5/*", "reload")
+	require.Contains(t, strings.Join(c.lines("SHOW WARNINGS"), ""), "may not look for a table's log")
 }

@@ -1,10 +1,12 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"iter"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -28,19 +30,30 @@ type tableFormat struct {
 	entry *regexp.Regexp
 	// landmarks are files that a log usually has, for credentials that may not list it.
 	landmarks []string
-	// dataFile, if set, matches the paths that only this format gives to a table's files.
+	// keepsLandmark is set if every log has one of them.
+	keepsLandmark bool
+	// dataFile matches the paths, from the root folder, that the format's writers give to a table's files.
 	dataFile *regexp.Regexp
 	// option is the value of the format option under which it is read, if it is.
 	option string
 }
 
+const partitionFolders, uuidInName = `([^/=]+=[^/]*/)*`, `[^/]*[-\da-f]{36}[^/]*`
+
 var tableFormats = []tableFormat{
-	{name: "a Delta table", log: "_delta_log", option: "delta", landmarks: []string{"00000000000000000000.json", "_last_checkpoint"}},
 	{
-		name: "a Hudi table", log: ".hoodie", landmarks: []string{"hoodie.properties"},
+		name: "a Delta table", log: "_delta_log", option: "delta", landmarks: []string{"00000000000000000000.json", "_last_checkpoint"}, keepsLandmark: true,
+		// A converted table keeps any names, Trino's have no ending, and column mapping puts two random characters for the partitions.
+		dataFile: regexp.MustCompile(`^(` + partitionFolders + `([^/]+\.parquet|\d{8}_\d{6}_[^/.]+)|\w\w/` + uuidInName + `\.parquet)$`),
+	},
+	{
+		name: "a Hudi table", log: ".hoodie", landmarks: []string{"hoodie.properties"}, keepsLandmark: true,
 		dataFile: regexp.MustCompile(`_\d+-\d+-\d+_\d{14,17}\.parquet$`),
 	},
-	{name: "a Spark streaming sink", log: "_spark_metadata", landmarks: []string{"0", "9.compact"}},
+	{
+		name: "a Spark streaming sink", log: "_spark_metadata", landmarks: []string{"0", "9.compact"},
+		dataFile: regexp.MustCompile(`^` + partitionFolders + `part-` + uuidInName + `$`),
+	},
 	{
 		name: "an Iceberg table", log: "metadata", option: "iceberg", landmarks: []string{"version-hint.text"},
 		entry:    regexp.MustCompile(`^((v\d+|\d+-[^/]+)(\.gz)?\.metadata\.json(\.gz)?|version-hint\.text|snap-\d+-[^/]+\.avro|[-\da-f]{36}-m\d+\.avro)$`),
@@ -90,32 +103,32 @@ func (l *listing) refuseTables() error {
 	return nil
 }
 
-// judgeUnlisted goes by the names of the matched files, where the store hides whether they have a log. Those of
-// a Delta table are as any of Spark's, and a plain export must stay readable under such a policy, so they only raise a doubt.
+// judgeUnlisted goes by the paths of the matched files, where the store hides whether they have a log. One that lies
+// where a writer would have put it is refused. Others only raise a doubt, or no policy could keep a node to one folder.
 func (l *listing) judgeUnlisted() error {
-	for log, value := range l.unlisted.Range {
-		format := value.(tableFormat)
-		root := strings.TrimSuffix(log.(string), format.log)
+	logs := map[string]tableFormat{}
+	for log, format := range l.unlisted.Range {
+		logs[log.(string)] = format.(tableFormat)
+	}
+	fromTheTop := func(a, b string) int { return cmp.Or(strings.Count(a, "/")-strings.Count(b, "/"), cmp.Compare(a, b)) }
+	for _, log := range slices.SortedFunc(maps.Keys(logs), fromTheTop) {
+		format := logs[log]
+		root := strings.TrimSuffix(log, format.log)
 		for _, o := range l.objects {
-			name, isBelow := strings.CutPrefix(o.URL, root)
-			if isBelow && format.dataFile != nil && format.dataFile.MatchString(name) {
-				return fault.New(fault.BadInput, "%s is named as a file of %s, and the nodes may not list %s, which would say whether it "+
-					"still counts: allow that, or name the files in full", o.URL, format.name, log)
+			if name, isBelow := strings.CutPrefix(o.URL, root); isBelow && format.dataFile.MatchString(name) {
+				return fault.New(fault.BadInput, "%s may belong to %s, and the nodes may not list %s/, which would say whether it "+
+					"still counts: allow that, or name the files in full or in a manifest", o.URL, format.name, log)
 			}
 		}
 	}
-	isHidden := l.hidesMarkers.Load()
-	for range l.unlisted.Range {
-		isHidden = true
-	}
 	at := slices.IndexFunc(l.objects, func(o Object) bool {
-		return isHidden && (strings.HasSuffix(o.URL, ".parquet") || strings.Contains(o.URL, "/part-"))
+		return len(logs) > 0 && (strings.HasSuffix(o.URL, ".parquet") || strings.Contains(o.URL, "/part-"))
 	})
 	if at < 0 {
 		return nil
 	}
-	l.noteDoubt("the nodes may not look for a table's log or commit markers above " + l.objects[at].URL +
-		": if it has any, the wildcard has also matched deleted and uncommitted files")
+	l.noteDoubt("the nodes may not look for a table's log above " + l.objects[at].URL +
+		": if it has one, the wildcard has also matched deleted and uncommitted files")
 	return l.add(nil, nil)
 }
 
@@ -174,7 +187,7 @@ func (l *lister) probe(ctx context.Context, request func() error) (refused bool,
 func (l *lister) findLandmarks(ctx context.Context, folder string, format tableFormat) error {
 	bucket := s3Scheme + l.bucket + "/"
 	log := folder + format.log
-	isUnknown := format.entry != nil // such a log need have no landmark
+	isUnknown := !format.keepsLandmark
 	for _, name := range format.landmarks {
 		var answer error
 		key := log + "/" + name
@@ -223,6 +236,9 @@ func (w *walk) findTables(ctx context.Context, dir, resolved string) {
 func (w *walk) formatOf(ctx context.Context, folder string) (found *tableFormat) {
 	for i, format := range tableFormats {
 		if info, err := os.Stat(folder + format.log); err != nil || !info.IsDir() {
+			if errors.Is(err, fs.ErrPermission) {
+				w.found.unlisted.Store(fileScheme+folder+format.log, format)
+			}
 			continue
 		}
 		if format.entry == nil {

@@ -61,6 +61,12 @@ func (l *lister) findCommitMarkers(ctx context.Context) error {
 
 // refuseUncommitted fails if the markers beside a matched file say that it does not count.
 func (s *Sources) refuseUncommitted(ctx context.Context, l *listing) error {
+	for i := 0; i < len(l.objects) && l.hidesMarkers.Load(); i++ {
+		if folder, name := path.Split(l.objects[i].URL); writeID.MatchString(name) && !IsExported(name) {
+			return fault.New(fault.BadInput, "%s%s is named as a file of a Databricks write, and the nodes may not list %[1]s_*, which would "+
+				"say whether it counts: allow that, or name the files in full or in a manifest", folder, name)
+		}
+	}
 	var markers []Object
 	for _, marker := range l.markers.Range {
 		markers = append(markers, marker.(Object))
