@@ -192,13 +192,36 @@ func TestOnlyTheFieldItselfIsReadAsAField(t *testing.T) {
 
 func TestAFieldWithTwoReadingsIsRefusedInAnExpressionToo(t *testing.T) {
 	t.Parallel()
-	c := connect(t, shared.Get(t), "CREATE TABLE t (day DATE)")
-	from := " FROM '" + c.write("a.csv", "d\n03/04/27\n") + "'"
-	c.refused("IMPORT INTO t SET day = @d" + from)
-	knownbug.Open(t, "with no option, an expression reads a doubtful field as SQL does", func() error {
-		if _, err := c.query("IMPORT INTO t SET day = NULLIF(@d, '')" + from); err == nil {
-			return fmt.Errorf("it stored %v", c.lines("SELECT day FROM t"))
+	const twoReadings, besideComma = "has two readings", "may have decimals or thousands"
+	c := connect(t, shared.Get(t), "CREATE TABLE t (other DOUBLE, day DATE, n INT, x DOUBLE)")
+	for i, k := range []struct{ clause, rows, refusal, want string }{
+		{"SET day = NULLIF(@v, '')", "1;03/04/27", twoReadings, ""},
+		{"SET n = YEAR(CONCAT(@v, ' 10:00'))", "1;03/04/27", twoReadings, ""},
+		{"WHERE DATE(@v) > '2027-01-01'", "1;03/04/27", twoReadings, ""},
+		{"SET n = NULLIF(@v, '')", "1;1.5\n1;1.250", twoReadings, ""},
+		{"SET n = REPLACE(@v, ' kg', '')", "1;1.250 kg", twoReadings, ""},
+		{"SET x = CAST(@v AS DECIMAL(9,2))", "1;1.250", twoReadings, ""},
+		{"SET x = @v * 2", "1,5;1.250", besideComma, ""},
+		{"WHERE @v > 1000", "1,5;1.250", besideComma, ""},
+		{"SET x = @v * 2", "1,5;1.250\n1;1.5", "", "2.5 3"},
+		{"SET n = @v * 1000", "1;1.250", "", "1250"},
+		{"SET n = REPLACE(@v, '.', '')", "1,5;1.250", "", "1250"},
+		{"SET n = CONCAT(@v, '.250')", "1,5;1", "", "1"},
+		{"SET day = STR_TO_DATE(@v, '%d/%m/%y')", "1;03/04/27", "", "2027-04-03"},
+	} {
+		c.lines("DELETE FROM t")
+		statement := fmt.Sprintf("IMPORT INTO t %s FROM '%s' WITH reload", k.clause, c.write(fmt.Sprint(i, ".csv"), "other;v\n"+k.rows+"\n"))
+		if strings.HasPrefix(k.clause, "WHERE") {
+			statement = strings.NewReplacer(k.clause, "", "WITH", k.clause+" WITH").Replace(statement)
 		}
-		return nil
-	})
+		if k.refusal != "" {
+			c.refused(statement, k.refusal)
+		} else {
+			c.job("%s", statement)
+		}
+		require.Equal(t, k.want, strings.Join(c.lines("SELECT CONCAT_WS('', day, n, x) FROM t ORDER BY 1"), " "), k.clause)
+	}
+	_, err := loadData(t, c.db, "03/04/27\n", "INTO TABLE t (@v) SET n = 7, day = DATE(@v)")
+	require.NoError(t, err)
+	require.Equal(t, []string{"2003-04-27"}, c.lines("SELECT day FROM t WHERE n = 7"))
 }

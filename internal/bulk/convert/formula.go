@@ -31,6 +31,8 @@ type formula struct {
 	// assigner is nil for a condition.
 	assigner *Assigner
 	taken    []takenInput
+	// doubted has the sources of the expression's nodes of that name.
+	doubted []*column
 
 	// Each shortcut is nil if it does not apply. Known has results by the values that were read,
 	// which serves any function of a status, a code or a day.
@@ -70,6 +72,9 @@ func (t *transformer) newFormula(e sql.Expression, to *schema.Type) (f *formula,
 		f.expression, _, err = transform.Expr(t.session, e, t.repeatable)
 		return f, err
 	}
+	if e, err = f.withoutDoubts(e); err != nil {
+		return nil, err
+	}
 	f.kernel, f.known = kernel.Compile(t.session, e, t.vectors), map[string]codec.Value{}
 	isZoned := func(position int) bool {
 		return t.wide.Columns[position].Type.Kind == schema.Timestamp && t.zone != time.UTC
@@ -91,7 +96,8 @@ func (f *formula) isSameInFile() bool {
 // evaluate sets v to the value for a row of the batch. Its bytes are valid until the next call.
 func (f *formula) evaluate(v *codec.Value, row int) (err error) {
 	*v, f.row = codec.Value{}, row
-	if f.kernel != nil && f.taken == nil {
+	needsEngine := f.taken != nil || f.raisesDoubt()
+	if f.kernel != nil && !needsEngine {
 		status := f.kernel.Eval(row)
 		if v.Null = status == kernel.Null; v.Null || status == kernel.Known && f.store(v) {
 			return nil
@@ -101,9 +107,9 @@ func (f *formula) evaluate(v *codec.Value, row int) (err error) {
 		f.stored[position] = f.vectors[position].Value(row)
 	}
 	switch {
-	case f.test != nil:
+	case f.test != nil && !needsEngine:
 		v.Int = int64(oneIf(f.test(f.stored)))
-	case f.known != nil && f.taken == nil && f.makeKey():
+	case f.known != nil && !needsEngine && f.makeKey():
 		*v, err = f.remembered()
 	default:
 		*v, err = f.byEngine()

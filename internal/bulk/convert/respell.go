@@ -3,6 +3,7 @@ package convert
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,7 +33,7 @@ type respelt struct {
 }
 
 // respell leaves a result as it is unless its origin may have a file's own spelling.
-func (t *transformer) respell(result, origin sql.Expression, as sqlexpr.Reading) sql.Expression {
+func (t *transformer) respell(result, origin sql.Expression, as sqlexpr.Reading, to sql.Type) sql.Expression {
 	if typ := result.Type(t.session); as == sqlexpr.AsText || !engine.IsText(typ) && !engine.IsJSON(typ) || t.fromTable {
 		return result
 	}
@@ -52,9 +53,10 @@ func (t *transformer) respell(result, origin sql.Expression, as sqlexpr.Reading)
 	if read, ok := origin.(*expression.GetField); ok {
 		r.field = t.fieldAt(read.Index())
 	}
-	// With no option, a time still needs it for an offset that SQL does not know, such as Z.
-	if as == sqlexpr.AsNumber && t.spelling.point == 0 || !slices.ContainsFunc(sqltype.FieldsOf(t.session, origin), t.holdsText) {
+	if !slices.ContainsFunc(sqltype.FieldsOf(t.session, origin), t.holdsText) {
 		return result
+	} else if as == sqlexpr.AsNumber && t.spelling.point == 0 {
+		return t.doubt(result, origin, to)
 	}
 	return r
 }
@@ -92,7 +94,11 @@ func (r *respelt) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	spelt, err := read(text)
 	switch {
-	case r.as == sqlexpr.AsTime && (err != nil || !strings.Contains(text, ":")), !differs && !strings.HasSuffix(spelt, "+00:00"):
+	case r.as == sqlexpr.AsTime && (err != nil || !strings.Contains(text, ":")):
+		return value, nil
+	case r.as != sqlexpr.AsNumber && r.t.spelling.order == "" && !r.t.loadData && hasTwoDates(text):
+		return nil, fault.New(fault.BadInput, "%s %v", quote([]byte(text)), errTwoDates)
+	case !differs && !strings.HasSuffix(spelt, "+00:00"):
 		return value, nil
 	case err != nil && r.field == NoField:
 		return value, nil
@@ -106,6 +112,11 @@ func (r *respelt) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		}
 	}
 	return spelt, nil
+}
+
+func hasTwoDates(text string) bool {
+	_, _, err := newInstant(schema.Type{}, spelling{}).readDateTime(&format.Field{Text: []byte(text)})
+	return errors.Is(err, errTwoDates)
 }
 
 func respellSQLNumber(text string) (string, error) {

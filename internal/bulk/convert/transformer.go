@@ -41,8 +41,10 @@ const computedBytes = 1 << 20
 // transformer applies a Transform to batches.
 type transformer struct {
 	*expressions
+	converter *Converter
 	spelling  spelling
-	fromTable bool
+	// fromTable and loadData are as in Settings.
+	fromTable, loadData bool
 	// batch is the one being converted, if it is a file's, and row the one being evaluated.
 	batch *format.Batch
 	row   int
@@ -77,7 +79,8 @@ type step struct {
 type loader func(col *column, v *codec.Vector, bad []*BadValue)
 
 func (c *Converter) newTransformer(settings Settings) (*transformer, error) {
-	t := &transformer{expressions: c.expressions, spelling: c.spelling, fromTable: settings.FromTable, wide: widen(c.table, settings.Inputs)}
+	t := &transformer{expressions: c.expressions, converter: c, spelling: c.spelling, wide: widen(c.table, settings.Inputs)}
+	t.fromTable, t.loadData = settings.FromTable, settings.LoadData
 	t.vectors = make([]*codec.Vector, len(t.wide.Columns))
 	for position := len(c.table.Columns); position < len(t.vectors); position++ {
 		t.vectors[position] = new(codec.Vector)
@@ -170,7 +173,7 @@ func (c *Converter) newStep(t *transformer, settings Settings, a Assignment) (st
 			passed := sqlexpr.PassedFields(origin)
 			return sqlexpr.Noting(t.session, result, func() { t.chosen = passed })
 		}
-		return t.respell(result, origin, sqlexpr.ReadingFor(to))
+		return t.respell(result, origin, sqlexpr.ReadingFor(to), to)
 	})
 	if s.formula, err = t.newFormula(e, &s.Type); err != nil {
 		return s, err

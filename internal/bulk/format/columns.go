@@ -30,7 +30,7 @@ type matcher struct {
 }
 
 func newMatcher(target Target, dialect Dialect) matcher {
-	target.Listed = target.Listed || dialect.isLoadData()
+	target.Listed = target.Listed || dialect.IsLoadData()
 	m := matcher{
 		Target: target, ignoreUnknown: dialect.IgnoreUnknownColumns, nullFolder: dialect.NullFolder,
 		slots: map[string]int{}, lacking: make([]Field, len(target.Columns)+len(target.Views)),

@@ -183,8 +183,8 @@ func (d *Dialect) setEncoding(value string) bool {
 	return err == nil && d.Encoding != "replacement"
 }
 
-// isLoadData reports whether the options are those of package infile, for a file that LOAD DATA has sent.
-func (d Dialect) isLoadData() bool {
+// IsLoadData reports whether the options are those of package infile, for a file that LOAD DATA has sent.
+func (d Dialect) IsLoadData() bool {
 	return d.Exporter == MySQL && d.LineEnd == lineFeed && d.TrailingDelimiter == beforeField && d.Compression == noCompression && d.BinaryFormat == Raw
 }
 

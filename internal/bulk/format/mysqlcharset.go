@@ -20,7 +20,7 @@ var mysqlCharacters = map[*charmap.Charmap]map[byte]rune{
 func (d Dialect) decoder(e encoding.Encoding) *encoding.Decoder {
 	usual, _ := e.(*charmap.Charmap)
 	own := mysqlCharacters[usual]
-	if own == nil || !d.isLoadData() {
+	if own == nil || !d.IsLoadData() {
 		return e.NewDecoder()
 	}
 	table := new(byteDecoder)

@@ -101,7 +101,7 @@ func (r *Recipe) FileBound() int {
 func (r *Recipe) Converter() (*convert.Converter, error) {
 	positions, inputs, _ := r.inputs()
 	return convert.New(r.Table, positions, convert.Settings{
-		Transform: r.Transform, Inputs: inputs, FromTable: r.Source() != nil,
+		Transform: r.Transform, Inputs: inputs, FromTable: r.Source() != nil, LoadData: r.Options.Dialect.IsLoadData(),
 		TimeZone: r.TimeZone, Now: r.Now, DateFormat: r.Options.DateFormat, DecimalSeparator: r.Options.DecimalSeparator,
 		Exported: r.Exported, KeepZeroID: r.KeepZeroID,
 		BinaryFormat: r.Options.Dialect.BinaryFormat, Connection: r.Connection, Required: r.required(),

@@ -52,7 +52,7 @@ func ReadingOf(e sql.Expression, operand int) Reading {
 	}
 	name, rest, _ := strings.Cut(c.name, "(")
 	switch own := ownReadings[name]; {
-	case c.hidden || strings.HasPrefix(c.format, "convert("):
+	case c.converts():
 		return ReadingFor(c.typ)
 	case operand > 0 && strings.Contains(rest, "_"): // an interval of several fields
 		return AsText
@@ -61,6 +61,8 @@ func ReadingOf(e sql.Expression, operand int) Reading {
 	}
 	return AsText
 }
+
+func (c *call) converts() bool { return c.hidden || strings.HasPrefix(c.format, "convert(") }
 
 // ChangeResults passes each expression that e may take its value from, as it is, through change.
 // Where that only holds the value of another, the other is given as its origin.
@@ -93,7 +95,10 @@ func isChoice(c *call) bool {
 }
 
 // ChangeReadings is ChangeResults for every operand in e that is read as a number or a time.
-func ChangeReadings(ctx *sql.Context, e sql.Expression, change func(result, origin sql.Expression, as Reading) sql.Expression) (sql.Expression, error) {
+// Change also gets the type to which e casts it, or else DOUBLE.
+func ChangeReadings(ctx *sql.Context, e sql.Expression,
+	change func(result, origin sql.Expression, as Reading, to sql.Type) sql.Expression,
+) (sql.Expression, error) {
 	var visit func(e, operand sql.Expression, hasZone bool) (sql.Expression, bool, error)
 	visit = func(e, operand sql.Expression, hasZone bool) (_ sql.Expression, changed bool, _ error) {
 		children := slices.Clone(e.Children())
@@ -111,8 +116,12 @@ func ChangeReadings(ctx *sql.Context, e sql.Expression, change func(result, orig
 				if hasZone && as == AsDate {
 					as = AsClock
 				}
+				to := sql.Type(types.Float64)
+				if c := e.(*call); c.converts() {
+					to = c.typ
+				}
 				child = changeResults(child, operand, func(result, origin sql.Expression) sql.Expression {
-					read := change(result, origin, as)
+					read := change(result, origin, as, to)
 					below = below || !Same(read, result)
 					return read
 				})
