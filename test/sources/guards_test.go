@@ -25,7 +25,22 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 			c.run("CREATE TABLE t (id INT PRIMARY KEY, price INT)")
 			const checkpoint = "_delta_log/00000000000000000009.checkpoint.00000000-0000-0000-0000-000000000000.json"
 			data, log := parquetOf(t, []pricedRow{{1, 5}}), deltaHead(t, "price", "long", "")+deltaAdd("a", "")+deltaAdd("b", "")
-			return importOf(c.place("lake", files{"a": data, "b": data, checkpoint: log}), "format = 'delta', on_duplicate = 'skip'")
+			table := files{"a": data, "b": parquetOf(t, []pricedRow{{1, 6}}), checkpoint: log}
+			return importOf(c.place("lake", table), "format = 'delta', on_duplicate = 'skip'")
+		},
+		"no-doubt-of-a-compaction": func(c *client) string {
+			c.run("CREATE TABLE t (id INT PRIMARY KEY, price INT)")
+			log := deltaHead(t, "price", "long", "") + `{"remove": {"path": "a"}}` + deltaAdd("b", "")
+			table := files{"b": parquetOf(t, []pricedRow{{1, 6}, {1, 5}}), deltaCommit(0): log}
+			return importOf(c.place("lake", table), "format = 'delta', on_duplicate = 'skip'")
+		},
+		"no-doubt-of-a-number-in-set": func(c *client) string {
+			c.run("CREATE TABLE t (n INT)")
+			return "IMPORT INTO t SET n = TRIM(@v) FROM '" + c.write("a.csv", "v\n1.250\n") + "'"
+		},
+		"no-doubt-of-a-date-in-set": func(c *client) string {
+			c.run("CREATE TABLE t (day DATE)")
+			return "IMPORT INTO t SET day = TRIM(@v) FROM '" + c.write("a.csv", "v\n03/04/27\n") + "'"
 		},
 		"no-reason-for-a-missing-column": func(c *client) string {
 			c.run("CREATE TABLE t (id INT, cost INT)")

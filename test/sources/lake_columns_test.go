@@ -178,3 +178,45 @@ func TestALakesValuesHaveItsPresentTypes(t *testing.T) {
 		"0.5|1970-01-01 02:00:01|<null>|10000000|<null>",
 	}, c.lines("SELECT * FROM t ORDER BY weight"))
 }
+
+func TestOnDuplicateDoesNotTakeRewrittenRowsForNewOnes(t *testing.T) {
+	const checkpoint = "_delta_log/00000000000000000009.checkpoint.00000000-0000-0000-0000-000000000000.json"
+	const remove, overwrite = `{"remove": {"path": "old"}}`, `{"commitInfo": {"operation": "WRITE"}}`
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, price INT)")
+	head := deltaHead(t, "price", "long", "")
+	table := func(commits ...string) files {
+		table := files{"merged": parquetOf(t, []pricedRow{{1, 200}, {1, 100}})}
+		for name, price := range map[string]int64{"old": 100, "moved": 100, "again": 100, "new": 200, "newest": 300} {
+			table[name] = parquetOf(t, []pricedRow{{1, price}})
+		}
+		for version, commit := range commits {
+			table[deltaCommit(version)] = commit
+		}
+		return table
+	}
+	first, second, moved := head+deltaAdd("old", ""), deltaAdd("new", ""), remove+deltaAdd("moved", "")
+	for name, k := range map[string]struct {
+		table         files
+		replace, skip string
+	}{
+		"moved":       {table(first, second, moved), "", ""},
+		"merged":      {table(first, second, remove+`{"remove": {"path": "new"}}`+deltaAdd("merged", "")), "", ""},
+		"expired":     {with(table(), checkpoint, head+second+`{"add": {"path": "moved", "modificationTime": 2000}}`), "", ""},
+		"corrected":   {table(first, second, moved, deltaAdd("newest", "")), "300", ""},
+		"appended":    {table(first, moved, second), "200", "100"},
+		"equal":       {table(first, deltaAdd("again", ""), moved), "100", "100"},
+		"overwritten": {table(first, second, overwrite+moved), "100", "200"},
+	} {
+		url := c.place(name, k.table)
+		for option, want := range map[string]string{"replace": k.replace, "skip": k.skip} {
+			c.run("TRUNCATE t")
+			if statement := importOf(url, "format = 'delta', on_duplicate = '"+option+"'"); want == "" {
+				c.refused(statement, "may hold older rows")
+				c.refused(statement+", dry_run", "may hold older rows")
+			} else {
+				c.run(statement)
+				require.Equal(t, []string{want}, c.lines("SELECT price FROM t"), "%s under %s", name, option)
+			}
+		}
+	}
+}

@@ -13,6 +13,15 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
+// Unordered says that the rows of a draft's first tasks may not be in the order in which they were written.
+type Unordered struct {
+	Tasks int
+	// Refusal is the error if the choice lies between two of them that differ.
+	Refusal error
+}
+
+func (u Unordered) has(rank int64) bool { return max(rank, -rank) < int64(u.Tasks) }
+
 // ranking takes the sorted rows of a draft, and keeps the first of each primary key.
 type ranking struct {
 	rows, one columns.Batch
@@ -21,12 +30,17 @@ type ranking struct {
 	others    []int
 	hasher    verify.Hasher
 	dropped   verify.Digest
+	// tasks has the first rank field of the rows. Kept digests the row that has the last key, if isOpen: it is of Unordered's tasks.
+	tasks  []int64
+	kept   verify.Digest
+	isOpen bool
 }
 
 func (r *ranking) withoutRank(ranked *columns.Batch) *columns.Batch {
 	rows := &r.rows
 	rows.Len, rows.Keys = ranked.Len, ranked.Keys-encode.RankFields
 	rows.Columns = append(append(rows.Columns[:0], ranked.Columns[:rows.Keys]...), ranked.Payload()...)
+	r.tasks = ranked.Columns[rows.Keys].Numbers
 	return rows
 }
 
@@ -47,21 +61,31 @@ func checkOldKeys(table *codec.Table, prefix []byte, rows *columns.Batch) error 
 }
 
 // first removes all rows but the first of each key.
-func (r *ranking) first(rows *columns.Batch) *columns.Batch {
+func (r *ranking) first(rows *columns.Batch, unordered Unordered) (*columns.Batch, error) {
 	keys, last := r.joiner.Join(nil, rows.Key(), nil, rows.Len), r.last
 	r.others = r.others[:0]
 	for i, cell := range keys.Cells {
 		if key := cell.In(keys.Text); !bytes.Equal(key, last) {
-			last = key
+			if last, r.isOpen = key, unordered.Tasks > 0 && unordered.has(r.tasks[i]); r.isOpen {
+				r.kept = r.digest(rows, i)
+			}
 			continue
 		}
-		rows.Slice(&r.one, i, i+1)
-		r.dropped.Merge(r.hasher.Rows(&r.one))
+		other := r.digest(rows, i)
+		if r.isOpen && unordered.has(r.tasks[i]) && other != r.kept {
+			return nil, unordered.Refusal
+		}
+		r.dropped.Merge(other)
 		r.others = append(r.others, i)
 	}
 	r.last = slices.Clone(last)
 	rows.Remove(r.others)
-	return rows
+	return rows, nil
+}
+
+func (r *ranking) digest(rows *columns.Batch, i int) verify.Digest {
+	rows.Slice(&r.one, i, i+1)
+	return r.hasher.Rows(&r.one)
 }
 
 // Dropped digests the rows that a draft has left out, after Build.

@@ -43,6 +43,7 @@ type Config struct {
 	MaxDuplicates int
 	// Deletes makes runs of deletions. Draft takes ranked rows, and keeps one for each key.
 	Deletes, Draft bool
+	Unordered      Unordered
 	// CreateAside opens the next file for the rows that SetAside picks.
 	CreateAside func() (io.WriteCloser, error)
 }
@@ -144,7 +145,10 @@ func (s *Shard) buildIndex(ctx context.Context, index int) error {
 			if err := checkOldKeys(s.config.Codec, files.target.Prefix, rows); err != nil {
 				return err
 			}
-			batch = s.ranking.first(rows)
+			var err error
+			if batch, err = s.ranking.first(rows, s.config.Unordered); err != nil {
+				return err
+			}
 			if err := s.aside.take(batch); err != nil || batch.Len == 0 {
 				return err
 			}

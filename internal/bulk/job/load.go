@@ -1,7 +1,6 @@
 package job
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -78,7 +77,7 @@ func (l *load) encodeBuildAndStage(ctx context.Context) error {
 		before, whole := slices.Clone(l.staged), l.results.Clone()
 		if err := l.build(ctx); err != nil || !slices.Contains(l.staged, false) {
 			l.results = whole // later checks need what every task has read, also if its output has been lost since
-			return cmp.Or(err, l.plan.CheckOrder(l.built.Report.Dropped.Count > 0))
+			return err
 		}
 		if fruitless++; !slices.Equal(l.staged, before) {
 			fruitless = 0

@@ -17,6 +17,8 @@ type action struct {
 	Add, Remove, Sidecar *fileAction
 	MetaData             *deltaMetadata
 	Protocol             *deltaProtocol
+	// CommitInfo may be any JSON.
+	CommitInfo any
 }
 
 type fileAction struct {
@@ -59,6 +61,8 @@ type replay struct {
 	live    []*fileAction
 	// added has, by its URL, what is known of the commit that added each live file.
 	added map[string]*birth
+	// rewrites has the versions that may have moved rows from the files that they removed to those that they added.
+	rewrites map[int64]bool
 }
 
 // fileKey has a file's deletion vector too, since a commit changes that by removing the file and adding it.
@@ -78,7 +82,7 @@ func Delta(ctx context.Context, sources *source.Sources, root string, ordered bo
 	if err != nil {
 		return Table{}, err
 	}
-	p := &replay{reader: r, settled: map[fileKey]bool{}, added: map[string]*birth{}}
+	p := &replay{reader: r, settled: map[fileKey]bool{}, added: map[string]*birth{}, rewrites: map[int64]bool{}}
 	for i, commit := range slices.Backward(log.commits) {
 		if err := p.readCommit(ctx, commit, log.first+int64(i)); err != nil {
 			return Table{}, err
@@ -90,7 +94,7 @@ func Delta(ctx context.Context, sources *source.Sources, root string, ordered bo
 	if err != nil {
 		return Table{}, err
 	}
-	return p.snapshot(ctx)
+	return p.snapshot(ctx, log.oldest)
 }
 
 func (p *replay) urlOf(path string) string {
@@ -235,7 +239,7 @@ func (p *replay) checkProtocol() error {
 	return nil
 }
 
-func (p *replay) snapshot(ctx context.Context) (Table, error) {
+func (p *replay) snapshot(ctx context.Context, expired int64) (Table, error) {
 	if err := p.checkProtocol(); err != nil {
 		return Table{}, err
 	}
@@ -243,10 +247,11 @@ func (p *replay) snapshot(ctx context.Context) (Table, error) {
 	if err != nil {
 		return Table{}, p.damaged("its schema cannot be read: %v", err)
 	}
-	files, unordered := make([]liveFile, len(p.live)), p.whyUnordered()
+	files := make([]liveFile, len(p.live))
 	for i, add := range p.live {
 		file := liveFile{Named: source.Named{URL: p.urlOf(add.Path), Size: add.Size}}
 		file.age, file.written = p.added[file.URL].commit(), add.ModificationTime
+		file.doubt = doubtOfRewrite(p.rewrites[p.added[file.URL].version])
 		if file.Partition, err = partitionOf(partitions, add.PartitionValues); err != nil {
 			return Table{}, p.damaged("%s: %v", file.URL, err)
 		}
@@ -259,7 +264,6 @@ func (p *replay) snapshot(ctx context.Context) (Table, error) {
 		}
 		files[i], p.live[i] = file, nil
 	}
-	table, err := p.table(ctx, columns, files)
-	table.Unordered = unordered
-	return table, err
+	doubtExpired(files, expired)
+	return p.table(ctx, columns, files)
 }

@@ -3,7 +3,7 @@ package lake
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"slices"
 
 	"bulkhead/internal/bulk/source"
 )
@@ -28,9 +28,13 @@ func (b *birth) commit() int64 {
 
 // dateBy reads a commit. A file that it both removes and adds has only got another deletion vector.
 func (p *replay) dateBy(ctx context.Context, commit source.Object, version int64, take func(action) error) error {
-	removed := map[string]bool{}
+	removed, added, overwrites := map[string]bool{}, map[string]bool{}, false
 	err := p.readLines(ctx, commit, func(a action) error {
 		err := take(a)
+		overwrites = overwrites || isOverwrite(a.CommitInfo)
+		if a.Add != nil {
+			added[p.urlOf(a.Add.Path)] = true
+		}
 		if file := cmp.Or(a.Remove, a.Add); file != nil {
 			switch b := p.added[p.urlOf(file.Path)]; {
 			case a.Remove != nil:
@@ -44,6 +48,9 @@ func (p *replay) dateBy(ctx context.Context, commit source.Object, version int64
 		return err
 	})
 	for url := range removed {
+		if !added[url] && !overwrites {
+			p.rewrites[version] = true
+		}
 		if b := p.added[url]; b != nil && b.version == version {
 			b.version = unknownVersion
 		} else if b != nil {
@@ -53,10 +60,19 @@ func (p *replay) dateBy(ctx context.Context, commit source.Object, version int64
 	return err
 }
 
+// isOverwrite reports whether a commit says that it keeps no row of the files that it removes.
+func isOverwrite(commitInfo any) bool {
+	info, _ := commitInfo.(map[string]any)
+	operation, _ := info["operation"].(string)
+	parameters, _ := info["operationParameters"].(map[string]any)
+	return parameters["predicate"] == nil &&
+		slices.Contains([]string{"WRITE", "STREAMING UPDATE", "REPLACE TABLE AS SELECT", "CREATE OR REPLACE TABLE AS SELECT"}, operation)
+}
+
 // dateByOlderCommits reads them all, since any later one may only have added a file again.
 func (p *replay) dateByOlderCommits(ctx context.Context, log logFiles) error {
 	const atOnce = 256
-	for version := log.first - 1; version >= log.oldest && len(p.live) > 1; {
+	for version := log.first - 1; version >= log.oldest && len(p.live) > 0; {
 		var names []source.Named
 		for back := range min(atOnce, version-log.oldest+1) {
 			names = append(names, namedCommit(version-back))
@@ -72,16 +88,20 @@ func (p *replay) dateByOlderCommits(ctx context.Context, log logFiles) error {
 	return nil
 }
 
-// whyUnordered looks for files that nothing tells apart. They may be of one commit, or of two.
-func (p *replay) whyUnordered() string {
-	taken := map[int64]string{}
-	for _, file := range p.live {
-		if p.added[p.urlOf(file.Path)].commit() != unknownVersion {
-			continue
-		} else if other := taken[file.ModificationTime]; other != "" {
-			return fmt.Sprintf("%s and %s have the same time, and their commits have expired", other, file.Path)
+// doubtExpired judges the files whose commits are not known. Two of one time may be of one commit, or of two. And each
+// append leaves a time of its own, so if there are fewer than expired commits after the first, others were among them.
+func doubtExpired(files []liveFile, commits int64) {
+	times := map[int64]int{}
+	for _, file := range files {
+		if file.age == unknownVersion {
+			times[file.written]++
 		}
-		taken[file.ModificationTime] = file.Path
 	}
-	return ""
+	for i, file := range files {
+		if file.age == unknownVersion && times[file.written] > 1 {
+			files[i].doubt = "and another file have the same time, and their commits have expired"
+		} else if file.age == unknownVersion && int64(len(times)) < commits-1 {
+			files[i].doubt = doubtOfRewrite(true)
+		}
+	}
 }

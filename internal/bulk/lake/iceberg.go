@@ -29,8 +29,10 @@ type manifestFile struct {
 type manifestEntry struct {
 	Status   int    `avro:"status"`
 	Sequence *int64 `avro:"sequence_number"`
-	Snapshot *int64 `avro:"snapshot_id"`
-	File     struct {
+	// FileSequence is that of the commit which added the file. A compaction gives its rows an earlier one.
+	FileSequence *int64 `avro:"file_sequence_number"`
+	Snapshot     *int64 `avro:"snapshot_id"`
+	File         struct {
 		Content   *int           `avro:"content"`
 		Path      string         `avro:"file_path"`
 		Format    string         `avro:"file_format"`
@@ -61,6 +63,8 @@ type scan struct {
 	// ancestors has how many commits back each known snapshot lies. Files came from the expired ones too.
 	ancestors map[int64]int64
 	expired   map[int64]bool
+	// rewrites has the snapshots that may have moved rows to new files.
+	rewrites map[int64]bool
 }
 
 type agedDeletion struct {
@@ -94,11 +98,12 @@ func Iceberg(ctx context.Context, sources *source.Sources, url string, found fun
 	if err := s.readSnapshot(ctx); err != nil {
 		return Table{}, err
 	}
-	table, err := r.table(ctx, columns, s.files)
-	if len(s.expired) > 1 {
-		table.Unordered = "its files have no sequence numbers, and the snapshots that added them have expired"
+	for i, file := range s.files {
+		if len(s.expired) > 1 && file.age == -int64(len(s.ancestors)) {
+			s.files[i].doubt = "and other files have no sequence numbers, and the snapshots that added them have expired"
+		}
 	}
-	return table, err
+	return r.table(ctx, columns, s.files)
 }
 
 func (s *scan) urlOf(path string) string {
@@ -123,6 +128,11 @@ func (s *scan) readSnapshot(ctx context.Context) error {
 		return s.unsupported("encryption")
 	}
 	s.ancestors, s.expired = s.metadata.ancestors(), map[int64]bool{}
+	s.rewrites = map[int64]bool{}
+	for _, known := range s.metadata.Snapshots {
+		removed, _ := known.Summary["deleted-data-files"].(string)
+		s.rewrites[known.ID] = known.Summary["operation"] == "replace" || number(removed) > 0 && known.Summary["replace-partitions"] != "true"
+	}
 	manifests, err := s.manifestsOf(ctx, snapshot)
 	if err != nil {
 		return err
@@ -193,6 +203,7 @@ func (s *scan) readManifest(ctx context.Context, manifest source.Object, listed 
 			return s.unsupported("a file in the format %s", file.Format)
 		case content == contentData:
 			live := liveFile{Named: source.Named{URL: s.urlOf(file.Path), Size: &file.Size}, age: age}
+			live.doubt = doubtOfRewrite(s.rewrites[orZero(cmp.Or(entry.Snapshot, listed.Snapshot))] || orZero(entry.FileSequence) > max(age, 0))
 			if live.Partition, err = spec.identityValues(file.Partition); err != nil {
 				return err
 			}

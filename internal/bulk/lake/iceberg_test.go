@@ -10,6 +10,8 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/compat"
 	"github.com/twmb/avro"
 	"github.com/twmb/avro/ocf"
 )
@@ -127,5 +129,17 @@ func TestAManifestWhoseSchemaMultipliesValuesIsRefused(t *testing.T) {
 		files["list.avro"] = avroOf(t, `{"name": "manifest_path", "type": "string"}, {"name": "extra", "type": ["null", `+kind+`]}`)
 		_, err := open(t, Iceberg, files)
 		require.ErrorContains(t, err, want)
+	}
+}
+
+func TestAnIcebergCompactionLeavesTheOrderOpenUpToItsFiles(t *testing.T) {
+	const metadata = "metadata/v1.metadata.json"
+	compat.Reach(compat.Newest)
+	for _, summary := range []string{`"operation": "replace"`, `"operation": "overwrite", "deleted-data-files": "1"`} {
+		files := icebergOf(t, 0, icebergFile{name: "c"}, icebergFile{name: "d"}, icebergFile{name: "a"})
+		files[metadata] = strings.Replace(files[metadata], `{"snapshot-id": 999,`, `{"snapshot-id": 999, "summary": {`+summary+`},`, 1)
+		table, err := open(t, Iceberg, files)
+		require.NoError(t, err)
+		require.Equal(t, "d", path.Base(table.LastUnordered))
 	}
 }

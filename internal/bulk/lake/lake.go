@@ -13,6 +13,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
 )
@@ -22,8 +23,9 @@ type Table struct {
 	Columns []Column
 	// Files come oldest first. Their Log is for Entry.
 	Files []source.Object
-	// Unordered says why the log cannot tell which file is older, if it cannot.
-	Unordered string
+	// Unordered says why the log cannot tell which rows are older, if it cannot. That holds
+	// for the files up to the one with the URL LastUnordered. All rows of the others are newer.
+	Unordered, LastUnordered string
 }
 
 // Entry is what a table's log says of the rows of one file.
@@ -47,6 +49,17 @@ type liveFile struct {
 	Entry
 	// age orders the files by their commits, and written those whose commits are the same or forgotten.
 	age, written int64
+	// doubt says why its rows may be older than those before them, if they may.
+	doubt string
+}
+
+// doubtOfRewrite is that of a file which may hold the rows of earlier ones. Until a plan can keep a doubt,
+// any would refuse the import, though most such tables have no key twice.
+func doubtOfRewrite(mayBeRewritten bool) string {
+	if !mayBeRewritten || compat.Active() < 6 {
+		return ""
+	}
+	return "may hold older rows, which a compaction or a change has rewritten"
 }
 
 // reader reads one table's log.
@@ -129,7 +142,11 @@ func (r *reader) table(ctx context.Context, columns []Column, files []liveFile) 
 		return Table{}, err
 	}
 	seen := make(map[string]bool, len(files))
+	table := Table{Columns: columns, Files: objects}
 	for i, file := range files {
+		if file.doubt != "" {
+			table.Unordered, table.LastUnordered = file.URL+" "+file.doubt, objects[i].URL
+		}
 		if seen[objects[i].URL] {
 			return Table{}, r.unsupported("a file that counts twice (%s)", file.URL)
 		} else if seen[objects[i].URL] = true; len(file.Partition)+len(file.Deletions) == 0 {
@@ -144,7 +161,7 @@ func (r *reader) table(ctx context.Context, columns []Column, files []liveFile) 
 		}
 	}
 	r.found(source.Batch{Files: len(objects)})
-	return Table{Columns: columns, Files: objects}, nil
+	return table, nil
 }
 
 // read gives a file of the log to decode, whose errors mean damage unless they have a kind.

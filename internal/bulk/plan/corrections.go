@@ -81,6 +81,9 @@ func (r *Recipe) DeletionFiles() int {
 func (p *Plan) Draft() *Plan {
 	draft := *p
 	draft.Pass, draft.Tasks = DraftPass, slices.Clone(p.Tasks)
+	if p.Unordered != "" {
+		draft.partUnordered()
+	}
 	for i := range draft.Tasks {
 		draft.Tasks[i].ID = i
 	}

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/lake"
@@ -9,18 +11,36 @@ import (
 // TakeLake notes what the log of the input says.
 func (r *Recipe) TakeLake(table lake.Table) error {
 	if r.Lake = table.Columns; r.Options.OnDuplicate != "" {
-		r.Unordered = table.Unordered
+		r.Unordered, r.LastUnordered = table.Unordered, table.LastUnordered
 	}
 	if compat.Active() < 6 { // no plan can keep the doubt
-		return r.CheckOrder(true)
+		return r.OrderError()
 	}
 	return nil
 }
 
-// CheckOrder refuses to choose among input rows of one key unless it is known which came last.
-func (r *Recipe) CheckOrder(hasChosen bool) error {
-	if r.Unordered == "" || !hasChosen {
+// OrderError is the refusal to choose among input rows of one key, or nil if their order is known.
+func (r *Recipe) OrderError() error {
+	if r.Unordered == "" {
 		return nil
 	}
-	return fault.New(fault.BadInput, "on_duplicate needs the order of the table's files, but %s", r.Unordered)
+	return fault.New(fault.BadInput, "on_duplicate needs the order of the table's rows, but %s. "+
+		"Remove the duplicates there, or import into a table with no key and choose by a column", r.Unordered)
+}
+
+// partUnordered ends a task with the last file whose order is open, and counts the tasks up to there.
+func (p *Plan) partUnordered() {
+	for i, task := range slices.Backward(p.Tasks) {
+		for j, piece := range slices.Backward(task.Pieces) {
+			if piece.Object.URL != p.LastUnordered {
+				continue
+			}
+			if rest := task.Pieces[j+1:]; len(rest) > 0 {
+				p.Tasks = slices.Replace(p.Tasks, i, i+1, Task{Pieces: task.Pieces[:j+1]}, Task{Pieces: rest})
+			}
+			p.UnorderedTasks = i + 1
+			return
+		}
+	}
+	p.UnorderedTasks = len(p.Tasks)
 }

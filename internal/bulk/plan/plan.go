@@ -51,8 +51,10 @@ type Recipe struct {
 	TimeZone   string
 	Connection *schema.Connection `cbor:",omitempty"`
 	KeepZeroID bool
-	// Unordered is as in lake.Table.
-	Unordered string `cbor:",omitempty" since:"6"`
+	// Unordered and LastUnordered are as in lake.Table. The first UnorderedTasks of a draft read those files, and no other.
+	Unordered      string `cbor:",omitempty" since:"6"`
+	LastUnordered  string `cbor:",omitempty" since:"6"`
+	UnorderedTasks int    `cbor:",omitempty" since:"6"`
 	// Exported is as in convert.Settings.
 	Exported bool `cbor:",omitempty" since:"6"`
 	Now      time.Time

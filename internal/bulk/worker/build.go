@@ -148,6 +148,7 @@ func (s *session) newBuilder(ctx context.Context, req BuildRequest) *builder {
 		config.Sort.Memory = func() int64 { return beside(b.deletions) }
 		b.deletions = build.NewShard(deleting)
 	}
+	config.Unordered = build.Unordered{Tasks: b.req.Recipe.UnorderedTasks, Refusal: b.req.Recipe.OrderError()}
 	b.shard = build.NewShard(config)
 	return b
 }
