@@ -1,13 +1,13 @@
-# A date divided by a text parameter is a DOUBLE
+# A date divided by a text parameter was a DOUBLE
 
-**Found by:** a tester (a model), part "queries".
+**Found by** a tester (a model), part "queries".
 
-**Showed:** `day / ?` gives 2895728.714285714, where MySQL gives a DECIMAL with four places.
+**Showed** as more digits than MySQL gives for `day / ?` with `'7'`.
 
-**Cause:** Not traced beyond the typing of the parameter.
+**Cause.** Beside a date, a parameter that is no date stayed text.
 
-**Fix:** None yet.
+**Fix.** Arithmetic then reads it as a number.
 
-**Cost:** None.
+**Cost.** None. MySQL cuts the decimals off such a parameter in a sum, and Bulkhead still keeps them.
 
-**Test:** `TestADateDividedByATextParameterIsADecimal`, which is expected to fail.
+**Test.** `TestADateDividedByATextParameterIsADecimal`.

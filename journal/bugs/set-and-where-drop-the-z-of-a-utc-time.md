@@ -6,8 +6,8 @@
 
 **Cause.** SQL's reader of times drops a final Z, as MySQL does, but gave no warning.
 
-**Fix.** A file's time goes through the import's parser, which converts it. In any other text the Z is still dropped, since indexes on expressions hold that value. MySQL's warning was tried, and undone: a CHECK with such a constant then stopped every write from outside UTC.
+**Fix.** A file's time goes through the import's parser, which converts it. For any other text, see [its own file](write-with-a-time-in-z-deletes-and-stores-wrong-rows.md).
 
 **Cost.** None.
 
-**Test.** `TestExpressionsReadAFieldByTheImportsOptions`. `TestAWriteDoesNotDropTheZOfATime` shows the part that is open.
+**Test.** `TestExpressionsReadAFieldByTheImportsOptions`.

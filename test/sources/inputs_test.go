@@ -1,14 +1,11 @@
 package sources_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"bulkhead/test/knownbug"
 )
 
 // TestExpressionsReadAFieldByTheImportsOptions compares each with itself on a file that has SQL's spelling.
@@ -73,12 +70,19 @@ func TestAWriteDoesNotDropTheZOfATime(t *testing.T) {
 	const insert = "INSERT INTO t VALUES (DATE('2027-01-05T23:30:00Z'))"
 	c.lines(insert)
 	c.lines("SET time_zone = '+02:00'")
-	knownbug.Open(t, "SQL drops the Z of a time that is no file's", func() error {
-		if _, err := c.query(insert); err == nil && len(c.lines("SELECT DISTINCT day FROM t")) == 1 {
-			return errors.New("the time was read as a local one")
-		}
-		return nil
-	})
+	const z = "'2027-01-05T23:30:00Z'"
+	c.run("CREATE TABLE u (id INT PRIMARY KEY, s TEXT, at TIMESTAMP, KEY (at))", "INSERT INTO u VALUES (1, "+z+", "+z+")")
+	for _, write := range []string{
+		insert, "INSERT INTO t SELECT CAST(s AS DATE) FROM u", "UPDATE u SET at = s + INTERVAL 1 DAY", "UPDATE u SET s = '' WHERE at > " + z,
+		"DELETE FROM u WHERE at > " + z, "DELETE FROM u WHERE id = 1 AND at NOT IN (" + z + ", '2027-01-01')",
+		"DELETE FROM u WHERE at BETWEEN " + z + " AND '2028-01-01'", "IMPORT INTO t SET day = DATE(@s) FROM TABLE u WITH ignore_unknown_columns",
+	} {
+		c.refused(write, "Truncated incorrect datetime value")
+	}
+	require.Equal(t, []string{"2027-01-06 01:30:00"}, c.lines("SELECT at FROM u"))
+
+	c.run("CREATE TABLE defined (at DATETIME CHECK (at > "+z+"), day DATE DEFAULT (DATE("+z+")))", "INSERT INTO defined (at) VALUES ('2028-01-01')",
+		"IMPORT INTO defined FROM '"+c.write("a.csv", "at\n2028-01-02\n")+"'", "UPDATE defined SET at = '2028-01-03'", "ALTER TABLE defined FORCE")
 }
 
 func TestAFieldLoadsAlikeWhateverElseReadsIt(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -211,12 +210,7 @@ func TestAnAddressMayBeBytes(t *testing.T) {
 func TestADateDividedByATextParameterIsADecimal(t *testing.T) {
 	c := connect(t, "CREATE TABLE w (d DATE)", "INSERT INTO w VALUES ('2027-01-01')")
 	got := c.with(func(config *mysql.Config) { config.InterpolateParams = false }).query("SELECT CONCAT(d / ?) FROM w", "7")
-	knownbug.Open(t, "date-divided-by-a-text-parameter-is-a-double", func() error {
-		if got != "2895728.7143" {
-			return fmt.Errorf("the quotient is %s", got)
-		}
-		return nil
-	})
+	require.Equal(t, "2895728.7143", got)
 }
 
 func TestEveryConnectionDefinesExpressionsThatWork(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // Default gives a column its default in one session, as if the statement had listed the expression.
@@ -21,6 +22,7 @@ type Default struct {
 
 // NewDefault binds the default of a column that has one. The zone is ctx's.
 func NewDefault(ctx *sql.Context, c schema.Column, zone *time.Location) (*Default, error) {
+	ctx = sqlvalue.InDefinition(ctx)
 	e, err := sqltype.Bind(ctx, &schema.Table{}, c.Default)
 	if err != nil {
 		return nil, err
@@ -36,12 +38,12 @@ func (d *Default) Strict(ctx *sql.Context) (codec.Value, error) {
 	if d.assigner.to.Kind == schema.JSON {
 		return d.Value(ctx)
 	}
-	return d.assigner.evaluate(ctx, d.expression, nil)
+	return d.assigner.evaluate(sqlvalue.InDefinition(ctx), d.expression, nil)
 }
 
 // Value is Strict, but a constant that an earlier release let into a definition keeps the value that it had there.
 func (d *Default) Value(ctx *sql.Context) (codec.Value, error) {
-	v, err := d.assigner.evaluate(ctx, d.expression, nil)
+	v, err := d.assigner.evaluate(sqlvalue.InDefinition(ctx), d.expression, nil)
 	if constant, ok := d.expression.(*expression.Literal); ok && err != nil && !d.assigner.to.Kind.HasDate() {
 		if lenient, err := sqltype.Convert(ctx, d.assigner.to, constant.Value()); err == nil {
 			return lenient, nil

@@ -20,6 +20,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // expressions evaluates a table's defaults and CHECKs as the statement's session would, but with a clock that stands still and seeded chance.
@@ -56,7 +57,7 @@ func newExpressions(t *schema.Table, settings Settings, zone *time.Location) (e 
 	e.session = e.taken.Context
 	for i := range t.Checks {
 		c := check{Check: &t.Checks[i]}
-		c.condition, err = sqltype.BindCondition(e.session, t, c.Expression)
+		c.condition, err = sqltype.BindCondition(sqlvalue.InDefinition(e.session), t, c.Expression)
 		if err = sqltype.Judge(e.session, err); err != nil {
 			return nil, fault.New(fault.BadInput, "the CHECK constraint %s fails: %w", c.Name, err)
 		}

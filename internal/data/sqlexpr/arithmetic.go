@@ -24,6 +24,9 @@ func Arithmetic(ctx *sql.Context, left, right sql.Expression, op string) (sql.Ex
 		return nil, err
 	}
 	operands := TypeParameters(ctx, left, right)
+	if hasType(ctx, operands, types.IsTime) { // a parameter that is no date is a number
+		operands = each(operands, func(e sql.Expression) sql.Expression { return withParameters(ctx, e, numberLiteral) })
+	}
 	left, right = asNumeric(ctx, operands[0]), asNumeric(ctx, operands[1])
 	a := &arithmetic{Arithmetic: expression.NewArithmetic(left, right, op)}
 	l, r := left.Type(ctx), right.Type(ctx)

@@ -19,6 +19,7 @@ import (
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltree"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // functionsOnly is a catalog with no tables, in which an expression means what it does in a statement.
@@ -150,7 +151,7 @@ func Field(at int, c schema.Column) sql.Expression {
 
 // Violates reports whether a row fails a bound CHECK. An unknown result passes.
 func Violates(ctx *sql.Context, check sql.Expression, row sql.Row) (bool, error) {
-	result, err := sql.EvaluateCondition(ctx, check, row)
+	result, err := sql.EvaluateCondition(sqlvalue.InDefinition(ctx), check, row)
 	return err == nil && sql.IsFalse(result), err
 }
 

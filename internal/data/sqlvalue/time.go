@@ -1,6 +1,7 @@
 package sqlvalue
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"regexp"
@@ -117,10 +118,22 @@ func parseInstant(ctx *sql.Context, text string) (at time.Time, timed, ok bool) 
 			at = timezone.Clock(timezone.Instant(at, zone), SessionZone(ctx))
 		}
 	}
-	if ok && written.Rest != "" {
+	if ok && (written.Rest != "" || losesZone(ctx, text, at)) {
 		ctx.Warn(mysql.ERTruncatedWrongValue, "Truncated incorrect datetime value: '%.128s'", text)
 	}
 	return at, written.Timed, ok
+}
+
+// losesZone reports whether a time is another instant without its Z, which MySQL drops with a warning.
+func losesZone(ctx *sql.Context, text string, at time.Time) bool {
+	return strings.HasSuffix(text, "Z") && ctx.Value(definitionKey{}) == nil && !timezone.Clock(at, SessionZone(ctx)).Equal(at)
+}
+
+type definitionKey struct{}
+
+// InDefinition is for a table's CHECKs and defaults, which drop a Z in silence. A warning would stop every write from outside UTC.
+func InDefinition(ctx *sql.Context) *sql.Context {
+	return ctx.WithContext(context.WithValue(ctx.Context, definitionKey{}, true))
 }
 
 // instantNumeral spells a number such as 260131 as the text of the same date.

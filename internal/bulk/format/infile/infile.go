@@ -79,7 +79,7 @@ func (s Syntax) Respell(out io.Writer, in io.Reader, fields int) error {
 	if c := int(s.FieldEnd[0]); len(s.FieldEnd) == 1 && c != r.quote && c != r.escape && c != int(s.LineEnd[0]) {
 		r.plain[c] = '\t'
 	}
-	if r.take(byteOrderMark) { // a quote after it still opens a field
+	if s.LineStart == "" && r.take(byteOrderMark) { // a quote after it still opens a field
 		r.text = append(r.text, byteOrderMark...)
 	}
 	for ; r.lines < s.IgnoredLines && r.has(1); r.lines++ {

@@ -38,6 +38,7 @@ func TestFieldsAreThoseThatMySQLReads(t *testing.T) {
 		{Syntax{FieldEnd: ",", LineEnd: "\n"}, `\N,NULL`, `\\N|NULL;`},
 		{Syntax{FieldEnd: "~~", LineEnd: "~\n", Escape: "^"}, "a~b~~^N~\n", `a~b|\N;`},
 		{Syntax{FieldEnd: ",", LineEnd: "\n", LineStart: ">>", IgnoredLines: 1}, ">>h,h\nx>>a,b\nnone\n>>c,d\n>>", ";a|b;c|d;"},
+		{Syntax{FieldEnd: ",", LineEnd: "\n", LineStart: ">>"}, byteOrderMark + ">>a,b\n", "a|b;"},
 	} {
 		require.Equal(t, c.want, strings.NewReplacer("\t", "|", "\n", ";").Replace(respelt(t, c.syntax, c.text, 2)))
 	}

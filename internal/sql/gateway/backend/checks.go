@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/data/sqlvalue"
 	"bulkhead/internal/sql/session"
 )
 
@@ -37,7 +38,7 @@ func (e *editor) enforce(ctx *sql.Context, restores bool) (err error) {
 	}
 	for _, stored := range e.stored.Checks {
 		c := check{Check: stored, restores: restores}
-		if c.condition, err = sqltype.BindCondition(ctx, e.stored, stored.Expression); err == nil && restores {
+		if c.condition, err = sqltype.BindCondition(sqlvalue.InDefinition(ctx), e.stored, stored.Expression); err == nil && restores {
 			if c.dependsOnZone, err = sqltype.DependsOnZone(e.stored, stored.Expression); err == nil {
 				c.byOldWeights, err = sqltype.BindCondition(sqlexpr.WithOldEquality(ctx), e.stored.WithOldWeights(), stored.Expression)
 			}
