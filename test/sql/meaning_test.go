@@ -225,3 +225,24 @@ func TestEveryConnectionDefinesExpressionsThatWork(t *testing.T) {
 		})
 	}
 }
+
+func TestAModifyThatRepeatsAGeneratedColumnKeepsItsValues(t *testing.T) {
+	const paid = " INT AS (CAST(s AS CHAR) = 'paid') STORED"
+	c := connect(t, "SET NAMES utf8mb4 COLLATE utf8mb4_0900_bin", "CREATE TABLE w (s VARCHAR(9), paid"+paid+")", // as 0.6.0 stored it on any connection
+		"INSERT INTO w (s) VALUES ('PAID')", "SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci")
+	c.do("ALTER TABLE w MODIFY paid"+paid+" COMMENT 'billed'", "ALTER TABLE w CHANGE paid settled"+paid, "INSERT INTO w (s) VALUES ('Paid')")
+	shown := c.query("SELECT generation_expression FROM information_schema.columns WHERE table_schema = DATABASE() AND column_name = 'settled'")
+	c.do("ALTER TABLE w MODIFY settled INT AS ("+shown+") STORED")
+	c.gives("0", "SELECT SUM(settled) FROM w")
+}
+
+func TestTheTextTrueIsNoDigitInAnEnum(t *testing.T) {
+	c := connect(t, "CREATE TABLE w (s VARCHAR(9), kept ENUM('0', '1') AS (CONCAT(s)))", "INSERT INTO w (s) VALUES ('true')")
+	c.fails(1265, "ALTER TABLE w MODIFY s ENUM('0', '1')")
+	c.gives("true,1", "SELECT * FROM w")
+}
+
+func TestACheckThatSeesASignIsProvedAgain(t *testing.T) {
+	c := connect(t, "CREATE TABLE w (n INT UNSIGNED, CHECK (JSON_TYPE(CAST(n AS JSON)) = 'UNSIGNED INTEGER'))", "INSERT INTO w VALUES (1)")
+	c.fails(3819, "ALTER TABLE w MODIFY n BIGINT")
+}

@@ -41,13 +41,15 @@ var (
 type Assigner struct {
 	to   schema.Type
 	zone *time.Location
+	// generates is set for a generated column. Its older rows may depend on an ENUM's reading 'true' as the label '1'.
+	generates bool
 	// Parse is the type's Parser.
 	Parse func(*codec.Value, *format.Field) error
 }
 
 // NewAssigner returns one for a session in the given zone.
 func NewAssigner(t schema.Type, zone *time.Location) Assigner {
-	return Assigner{t, zone, Parser(t, zone)}
+	return Assigner{to: t, zone: zone, Parse: Parser(t, zone)}
 }
 
 // Assign returns the stored form of a value that is not NULL, from an expression that is sqlexpr.Assignable.
@@ -61,12 +63,18 @@ func (a Assigner) Assign(ctx *sql.Context, value any) (stored codec.Value, text 
 	if err == nil && a.to.Kind == schema.Enum && isNumber(value) {
 		stored.Int, err = a.place(field.Text)
 	} else if err == nil {
-		err = a.Parse(&stored, &field)
+		err = a.parse(&stored, &field)
 	}
 	if number, ok := value.(float32); ok && errors.Is(err, ErrTooLong) { // MySQL keeps the digits that fit
 		return a.Assign(ctx, strconv.FormatFloat(float64(number), 'g', -1, 32))
 	}
 	return stored, field.Text, err
+}
+
+// parse is Parse for one of SQL's values, whose text is never a boolean.
+func (a Assigner) parse(v *codec.Value, field *format.Field) error {
+	field.Typed = field.Typed && (a.to.Kind != schema.Enum || a.generates)
+	return a.Parse(v, field)
 }
 
 func isNumber(value any) bool {

@@ -253,7 +253,7 @@ func (f *formula) storeDigits(v *codec.Value, digits int64, negative bool) bool 
 
 func (f *formula) parse(v *codec.Value, text []byte) bool {
 	f.field = format.Field{Text: text, Typed: true, UTF8: !f.hasBytes}
-	err := f.assigner.Parse(v, &f.field)
+	err := f.assigner.parse(v, &f.field)
 	f.field.Text = nil
 	return err == nil
 }

@@ -25,6 +25,7 @@ func CompileGenerated(t *schema.Table, position int, vectors []*codec.Vector) (c
 	if err != nil {
 		return nil, err
 	}
+	f.assigner.generates = true
 	return func(v *codec.Value, row int) error {
 		err := f.evaluate(v, row)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/plan"
@@ -31,7 +32,7 @@ func (c *coordinator) stageDraft(ctx context.Context, p *plan.Plan) (err error) 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if p.Drafted != nil && c.mayBeginAgain() { // its files are not read again, so verification could not tell
+	if p.Drafted != nil && c.mayBeginAgain(compat.Oldest) { // its files are not read again, so verification could not tell
 		return fault.New(fault.Corrupt, "an earlier release may have made its draft")
 	} else if p.Drafted == nil {
 		c.progress.within(0, draftShare)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/plan"
@@ -36,7 +37,7 @@ func (c *coordinator) runOrBeginAgain(ctx context.Context, run func(context.Cont
 	} else if again {
 		return c.beginAgain(ctx, "another job has changed what is in its way")
 	}
-	if !fault.Is(err, fault.Corrupt) || !c.mayBeginAgain() {
+	if !fault.Is(err, fault.Corrupt) || !c.mayBeginAgain(compat.Newest) {
 		return err
 	}
 	return c.beginAgain(ctx, "it began before an upgrade")
@@ -49,8 +50,9 @@ func (c *coordinator) beginAgain(ctx context.Context, because string) error {
 	return fault.New(fault.Fenced, "job %d reads its input again, since %s", c.job.ID, because)
 }
 
-func (c *coordinator) mayBeginAgain() bool {
-	return c.spec.Rules != plan.FollowedRules(c.spec.Rules) && c.job.Abandoned == nil
+// mayBeginAgain reports whether the job has rules from before a version, and has not yet begun again.
+func (c *coordinator) mayBeginAgain(before compat.Version) bool {
+	return c.spec.Rules < plan.Rules.At(before) && c.job.Abandoned == nil
 }
 
 // isAbandoned reports whether the job has begun again since it staged a draft.

@@ -26,12 +26,12 @@ func (r *Recipe) Reading(typed bool) (uint64, error) {
 	} else if !r.GivesKeys(false) {
 		return 0, nil
 	}
-	return r.reading(typed, columns, r.definitionsBehind(namesOf(r.Table, columns)...))
+	return r.reading(FollowedRules(r.Rules), typed, columns, r.definitionsBehind(namesOf(r.Table, columns)...))
 }
 
 // FormerReading is the Reading of 0.6, which knew columns only by their names.
 func (r *Recipe) FormerReading(typed bool) (uint64, error) {
-	return r.reading(typed, r.Table.IdentifyingColumns(), nil)
+	return r.reading(formerRules, typed, r.Table.IdentifyingColumns(), nil)
 }
 
 // FormerReadingHolds reports whether no migration can have changed the keys that a FormerReading gives.
@@ -44,10 +44,10 @@ func (r *Recipe) FormerReadingHolds() bool {
 		len(r.keyAssignments()) == 0 && !slices.ContainsFunc(r.Table.Indexes[0].Columns, mayHaveChanged)
 }
 
-func (r *Recipe) reading(typed bool, columns []int, definitions []any) (uint64, error) {
+func (r *Recipe) reading(rules int, typed bool, columns []int, definitions []any) (uint64, error) {
 	dialect := r.Options.Dialect
 	dialect.IgnoreUnknownColumns = false
-	settings := map[string]any{"rules": FollowedRules(r.Rules), "dialect": dialect, "zero id": r.KeepZeroID}
+	settings := map[string]any{"rules": rules, "dialect": dialect, "zero id": r.KeepZeroID}
 	// A column that is added at the end changes no key. A list of columns may, and so may columns that have moved.
 	if !slices.Equal(r.Columns, r.Table.Writable()) || !slices.IsSorted(r.Columns) {
 		settings["columns"] = r.Columns

@@ -1,10 +1,41 @@
 package plan
 
-import "bulkhead/internal/base/compat"
+import (
+	"slices"
+	"time"
+
+	"bulkhead/internal/base/compat"
+	"bulkhead/internal/bulk/convert"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
+)
 
 // Rules rise with each cluster version that makes other rows of the same files, defaults or condition. A job keeps
-// those that it was submitted under, so that nodes of two releases make the same rows.
-var Rules = compat.Steps[int]{5: 3}
+// those that it was submitted under. If they are not the newest, nodes of an earlier release may make some of its rows.
+var Rules = compat.Steps[int]{5: formerRules, 6: 4}
+
+// formerRules are those of 0.6.
+const formerRules = 3
 
 // FollowedRules returns the rules by which this binary runs a job that names some. It lacks those before compat.Oldest.
 func FollowedRules(named int) int { return max(named, Rules.At(compat.Oldest)) }
+
+// MakesFormerKeys reports whether 0.6 surely made the same primary keys of the same input. No binary repeats its misreadings.
+func (r *Recipe) MakesFormerKeys() bool {
+	hasKeyOf := func(kinds ...schema.Kind) bool {
+		return slices.ContainsFunc(r.Table.IdentifyingColumns(), func(position int) bool {
+			return slices.Contains(kinds, r.Table.Columns[position].Type.Kind)
+		})
+	}
+	assignments, _ := r.Transform.Behind(namesOf(r.Table, r.Table.IdentifyingColumns())...)
+	isComputed := slices.ContainsFunc(assignments, func(a convert.Assignment) bool { return !a.Value.IsInput && len(a.Value.Reads) > 0 })
+	zone, _ := sqltype.Zone(r.TimeZone) // an unknown one is not UTC
+	switch o := r.Options; {
+	case o.Dialect.Kind.IsLake():
+		return !isComputed && !hasKeyOf(schema.Float, schema.DateTime, schema.Timestamp, schema.Enum)
+	case o.Dialect.IsLoadData() && slices.Contains([]string{"ibm866", "iso-8859-8"}, o.Dialect.Encoding) && (isComputed || hasKeyOf(schema.Text)):
+		return false
+	default:
+		return !isComputed || o.DateFormat == "" && o.DecimalSeparator != "," && zone == time.UTC && !hasKeyOf(schema.Binary, schema.Enum, schema.Time)
+	}
+}

@@ -102,3 +102,28 @@ func ExactText(ctx *sql.Context, column sql.Expression, row sql.Row) (string, er
 	}
 	return sqlvalue.StringOf(ctx, value)
 }
+
+// SpellEnclosed spells an expression as MySQL shows one: with names in backticks, and each operation in parentheses.
+func SpellEnclosed(tree ast.Expr) string {
+	var enclosed ast.Expr
+	return Spell(tree, func(out *ast.TrackedBuffer, node ast.SQLNode) bool {
+		switch n := node.(type) {
+		case *ast.ColName:
+			out.WriteString(QuoteName(n.Name.String()))
+			return true
+		case *ast.FuncExpr:
+			lowered := *n
+			lowered.Name = ast.NewColIdent(n.Name.Lowered())
+			lowered.Format(out)
+			return true
+		case *ast.ParenExpr:
+			enclosed = Written(n.Expr)
+		case *ast.AndExpr, *ast.OrExpr, *ast.XorExpr, *ast.NotExpr, *ast.ComparisonExpr, *ast.RangeCond, *ast.IsExpr, *ast.BinaryExpr:
+			if node != enclosed {
+				out.Myprintf("%v", &ast.ParenExpr{Expr: n.(ast.Expr)})
+				return true
+			}
+		}
+		return false
+	})
+}

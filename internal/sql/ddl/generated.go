@@ -69,8 +69,10 @@ func apply(ctx *sql.Context, change schema.Change, t *schema.Table) (*schema.Tab
 		return nil, err
 	}
 	for _, clause := range change.Clauses {
-		if err := keepCollation(ctx, final, clause.Column, false); err != nil {
-			return nil, err
+		if !repeatsExpression(clause, t) {
+			if err := keepCollation(ctx, final, clause.Column, false); err != nil {
+				return nil, err
+			}
 		}
 		for _, hidden := range clause.Expressions {
 			// A plain index may do without a collation that keys lack. It then serves no comparison under that.
@@ -83,6 +85,22 @@ func apply(ctx *sql.Context, change schema.Change, t *schema.Table) (*schema.Tab
 		}
 	}
 	return change.Apply(t)
+}
+
+// repeatsExpression reports whether a MODIFY restates a generated column's, which must then mean what it did.
+func repeatsExpression(clause schema.Clause, t *schema.Table) bool {
+	position, found := t.Column(clause.Name)
+	if clause.Op != schema.ModifyColumn || !found || clause.Column.Generated == nil || t.Columns[position].Generated == nil {
+		return false
+	}
+	spell := func(g *schema.Generated) string {
+		tree, err := sqlexpr.Read(g.Expression)
+		if err != nil {
+			return g.Expression
+		}
+		return sqlexpr.SpellEnclosed(withoutParentheses(tree))
+	}
+	return spell(t.Columns[position].Generated) == spell(clause.Column.Generated)
 }
 
 // rebuildRetypedKeys makes a change drop and add each index with an expression to which it gives another type.

@@ -28,6 +28,12 @@ func typesIn(ctx *sql.Context, t *schema.Table, check schema.Check) (all []query
 	for left := []sql.Expression{bound}; len(left) > 0; left = append(left[1:], left[0].Children()...) {
 		switch typ := left[0].Type(ctx).Type(); {
 		case len(left[0].Children()) == 0:
+		case typ == sqltypes.TypeJSON: // which tells whether an integer is unsigned
+			for _, operand := range left[0].Children() {
+				if sqltypes.IsUnsigned(operand.Type(ctx).Type()) {
+					all = append(all, sqltypes.Uint64)
+				}
+			}
 		case sqltypes.IsIntegral(typ):
 			all = append(all, sqltypes.Int64)
 		case sqltypes.IsFloat(typ) || typ == sqltypes.Decimal:

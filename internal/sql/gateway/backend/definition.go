@@ -129,7 +129,7 @@ func shownText(expression string) string {
 	if err != nil {
 		return expression
 	}
-	return spellEnclosed(tree)
+	return sqlexpr.SpellEnclosed(tree)
 }
 
 // enclose spells an expression in one pair of parentheses.
@@ -137,32 +137,7 @@ func enclose(tree ast.Expr) string {
 	if _, enclosed := sqlexpr.Written(tree).(*ast.ParenExpr); !enclosed {
 		tree = &ast.ParenExpr{Expr: tree}
 	}
-	return spellEnclosed(tree)
-}
-
-// spellEnclosed spells an expression as MySQL shows one: with names in backticks, and each operation in parentheses.
-func spellEnclosed(tree ast.Expr) string {
-	var enclosed ast.Expr
-	return sqlexpr.Spell(tree, func(out *ast.TrackedBuffer, node ast.SQLNode) bool {
-		switch n := node.(type) {
-		case *ast.ColName:
-			out.WriteString(sqlexpr.QuoteName(n.Name.String()))
-			return true
-		case *ast.FuncExpr:
-			lowered := *n
-			lowered.Name = ast.NewColIdent(n.Name.Lowered())
-			lowered.Format(out)
-			return true
-		case *ast.ParenExpr:
-			enclosed = sqlexpr.Written(n.Expr)
-		case *ast.AndExpr, *ast.OrExpr, *ast.XorExpr, *ast.NotExpr, *ast.ComparisonExpr, *ast.RangeCond, *ast.IsExpr, *ast.BinaryExpr:
-			if node != enclosed {
-				out.Myprintf("%v", &ast.ParenExpr{Expr: n.(ast.Expr)})
-				return true
-			}
-		}
-		return false
-	})
+	return sqlexpr.SpellEnclosed(tree)
 }
 
 // listingChecks marks the context in which information_schema asks for CHECKs.
