@@ -232,7 +232,7 @@ func TestAModifyThatRepeatsAGeneratedColumnKeepsItsValues(t *testing.T) {
 		"INSERT INTO w (s) VALUES ('PAID')", "SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci")
 	c.do("ALTER TABLE w MODIFY paid"+paid+" COMMENT 'billed'", "ALTER TABLE w CHANGE paid settled"+paid, "INSERT INTO w (s) VALUES ('Paid')")
 	shown := c.query("SELECT generation_expression FROM information_schema.columns WHERE table_schema = DATABASE() AND column_name = 'settled'")
-	c.do("ALTER TABLE w MODIFY settled INT AS ("+shown+") STORED")
+	c.do("ALTER TABLE w MODIFY settled INT AS (" + shown + ") STORED")
 	c.gives("0", "SELECT SUM(settled) FROM w")
 }
 
