@@ -46,16 +46,16 @@ type checksum struct {
 
 func askForChecksum(header http.Header) { header.Set("X-Amz-Checksum-Mode", "ENABLED") }
 
-// checksumIn passes over a sum of an upload's parts' sums, since the reply does not say where the parts end.
 func checksumIn(header http.Header) checksum {
-	if header.Get("X-Amz-Checksum-Type") == "COMPOSITE" {
-		return checksum{}
-	}
 	for _, a := range algorithms {
 		text := header.Get("X-Amz-Checksum-" + a.name)
 		if text == "" && a.name == "CRC32C" {
 			_, text, _ = strings.Cut(strings.Join(header.Values("X-Goog-Hash"), ","), "crc32c=")
 			text, _, _ = strings.Cut(text, ",")
+		}
+		text, _, hasParts := strings.Cut(text, "-")
+		if hasParts || header.Get("X-Amz-Checksum-Type") == "COMPOSITE" {
+			a.name = composite + a.name
 		}
 		if value, err := base64.StdEncoding.DecodeString(text); err == nil && len(value) > 0 {
 			return checksum{a, value}
@@ -77,21 +77,52 @@ func damaged(url, algorithm string) error {
 type summing struct {
 	checksum
 	hash hash.Hash
-	// left is the part of the span that has not passed yet.
-	left Span
+	// start is that of the span, and left what has not passed yet.
+	start int64
+	left  Span
+	// Under a composite algorithm, hash begins anew at each multiple of partSize, and ended has its sums so far.
+	partSize int64
+	ended    [][]byte
 }
 
 func (s *summing) add(offset int64, p []byte) {
-	from, to := s.left.Start-offset, min(s.left.End-offset, int64(len(p)))
-	if s.hash != nil && 0 <= from && from < to {
+	for s.hash != nil {
+		from, to := s.left.Start-offset, min(s.left.End-offset, int64(len(p)))
+		if s.partSize > 0 {
+			to = min(to, from+s.partSize-s.left.Start%s.partSize)
+		}
+		if from < 0 || from >= to {
+			return
+		}
 		s.hash.Write(p[from:to])
-		s.left.Start += to - from
+		if s.left.Start += to - from; s.partSize > 0 && s.left.Start%s.partSize == 0 {
+			s.ended = append(s.ended, s.hash.Sum(nil))
+			s.hash.Reset()
+		}
 	}
 }
 
 // fails reports whether a whole object has passed, and differs from its checksum.
 func (s *summing) fails() bool {
-	return s.hash != nil && s.left.Start == s.left.End && !bytes.Equal(s.hash.Sum(nil), s.value)
+	if s.hash == nil || s.left.Start != s.left.End {
+		return false
+	} else if s.isComposite() {
+		return !bytes.Equal(s.sumOf(bytes.Join(s.partSums(), nil)), s.value)
+	}
+	return !bytes.Equal(s.hash.Sum(nil), s.value)
+}
+
+func (s *summing) passed() Span { return Span{Start: s.start, End: s.left.Start} }
+
+// share is that of the bytes which have passed.
+func (s *summing) share(objectSize int64) Share {
+	share := Share{Bytes: s.left.Start - s.start}
+	if s.hash != nil && s.isComposite() {
+		share.CRC = s.partsShare(objectSize)
+	} else if s.hash != nil {
+		share.CRC = s.shift(number(s.hash.Sum(nil)), objectSize-s.left.Start)
+	}
+	return share
 }
 
 // Share is one span's part in checking an object that several tasks read. A CRC is linear, so the
@@ -114,7 +145,7 @@ func ShareOf(reader io.Reader, span Span) func(context.Context) (Share, error) {
 }
 
 func (d *download) sumPart(crc algorithm, span Span) *summing {
-	d.part = summing{checksum: checksum{algorithm: crc}, hash: crc.new(), left: span}
+	d.part = summing{checksum: checksum{algorithm: crc}, hash: crc.new(), start: span.Start, left: span}
 	return &d.part
 }
 
@@ -125,7 +156,8 @@ func (o Object) NeedsShares(span Span) bool {
 
 func crcNamed(name string) algorithm {
 	for _, a := range algorithms {
-		if a.name == name {
+		if a.name == strings.TrimPrefix(name, composite) {
+			a.name = name
 			return a
 		}
 	}
@@ -137,8 +169,7 @@ func (d *download) share(ctx context.Context, span Span) (Share, error) {
 	if part.left.Start != part.left.End {
 		return Share{}, nil
 	}
-	share := Share{Bytes: span.End - span.Start, CRC: part.shift(number(part.hash.Sum(nil)), d.object.Size-span.End)}
-	return d.withStored(ctx, span, share)
+	return d.withStored(ctx, span, part.share(d.object.Size))
 }
 
 // withStored adds the store's own value to the share of the span that has the first byte.
@@ -149,6 +180,15 @@ func (d *download) withStored(ctx context.Context, span Span, share Share) (Shar
 	stored, err := d.storedChecksum(ctx)
 	if err != nil || stored.name != d.object.Checksum {
 		return Share{}, err
+	}
+	if stored.isComposite() {
+		size, err := d.firstPartSize(ctx)
+		if err != nil || size == unknownParts {
+			return Share{}, err
+		} else if isEven, err := d.hasEvenParts(ctx, size); err != nil || !isEven {
+			return Share{}, err
+		}
+		share.CRC ^= stored.ofZeros(partsIn(d.object.Size, size))
 	}
 	share.CRC ^= number(stored.value)
 	return share, nil

@@ -2,6 +2,7 @@ package source_test
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -69,5 +70,65 @@ func TestDownloadsAreCheckedAgainstTheStoresChecksum(t *testing.T) {
 		if addsUp {
 			require.Contains(t, readInPieces(t, s, o, 77, 123_456), algorithm+" checksum")
 		}
+	}
+}
+
+func TestAnUploadInPartsIsCheckedToo(t *testing.T) {
+	const part = 5 << 20
+	server, _, s := startS3(t)
+	client, bucket := testcluster.S3Client(server.Addr), aws.String("bucket")
+	require.NoError(t, os.Mkdir(server.Dir+"/bucket", 0o700))
+	content := make([]byte, 3*part+999)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	for _, k := range []struct {
+		key       string
+		algorithm types.ChecksumAlgorithm
+		ends      []int
+	}{
+		{"short-end", "CRC32", []int{part, 2 * part, 2*part + 999}}, {"full-end", "CRC32C", []int{part, 2 * part}}, {"one", "CRC32", []int{part + 999}},
+		{"sha", "SHA256", []int{part, part + 999}}, {"uneven", "CRC32", []int{part + 1, 2*part + 1, 3*part + 3, 3*part + 999}},
+	} {
+		upload, err := client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{
+			Bucket: bucket, Key: &k.key, ChecksumAlgorithm: k.algorithm, ChecksumType: types.ChecksumTypeComposite,
+		})
+		require.NoError(t, err)
+		var parts types.CompletedMultipartUpload
+		start := 0
+		for i, end := range k.ends {
+			number := aws.Int32(int32(i + 1))
+			sent, err := client.UploadPart(t.Context(), &s3.UploadPartInput{
+				Bucket: bucket, Key: &k.key, UploadId: upload.UploadId, PartNumber: number, ChecksumAlgorithm: k.algorithm, Body: bytes.NewReader(content[start:end]),
+			})
+			require.NoError(t, err)
+			start, parts.Parts = end, append(parts.Parts, types.CompletedPart{
+				PartNumber: number, ETag: sent.ETag, ChecksumCRC32: sent.ChecksumCRC32, ChecksumCRC32C: sent.ChecksumCRC32C, ChecksumSHA256: sent.ChecksumSHA256,
+			})
+		}
+		_, err = client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{Bucket: bucket, Key: &k.key, UploadId: upload.UploadId, MultipartUpload: &parts})
+		require.NoError(t, err)
+		objects, err := s.List(t.Context(), "s3://bucket/"+k.key, nil)
+		require.NoError(t, err)
+		o := objects[0]
+
+		// The object is read whole, by one range as Parquet is, and in pieces.
+		judge := func(isDamaged bool) {
+			_, err := read(t, s, o, source.Span{End: o.Size})
+			require.Equal(t, isDamaged, err != nil, "%s: %v", k.key, err)
+			ledger, used := s.NewLedger(o), source.Span{Start: part - 9, End: part + 99}
+			in, err := s.Open(t.Context(), o, used)
+			require.NoError(t, err)
+			ledger.Note(in, used)
+			_, err = io.CopyN(io.Discard, in, 50)
+			require.NoError(t, cmp.Or(err, in.Close()))
+			_, err = ledger.Settle(t.Context(), source.Span{End: o.Size})
+			require.Equal(t, isDamaged, err != nil, "%s: %v", k.key, err)
+			require.Equal(t, isDamaged && !o.IsCheckedWhole(), readInPieces(t, s, o, 77, part, part+5) != "", k.key)
+		}
+		judge(false)
+		file, err := os.OpenFile(server.Dir+"/bucket/"+k.key, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte{content[part+7] ^ 8}, part+7)
+		require.NoError(t, cmp.Or(err, file.Close()))
+		judge(k.key != "uneven")
 	}
 }

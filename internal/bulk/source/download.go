@@ -22,6 +22,8 @@ type download struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	object Object
+	// isWhole is set if it was opened for all of the object.
+	isWhole bool
 	// mu is held while the rest is in use.
 	mu sync.Mutex
 	// offset is the next byte to return, and end is where the current or next request stops.
@@ -31,6 +33,7 @@ type download struct {
 	await func() error
 	// whole sums an object that is read from end to end, and part the span of ShareOf.
 	whole, part summing
+	parts       *partSize
 	// byRange is set if a reply came without its length, so that only a Content-Range can show that it is all there.
 	byRange bool
 }
@@ -41,6 +44,7 @@ func (s *objectStore) open(ctx context.Context, o Object, span Span) *download {
 	return &download{
 		caller: caller{store: s, bucket: bucket},
 		ctx:    ctx, cancel: cancel, object: o, offset: span.Start, end: min(span.End, o.Size),
+		parts: new(partSize), isWhole: span.Start == 0 && span.End >= o.Size,
 	}
 }
 
@@ -69,6 +73,12 @@ func (d *download) Read(p []byte) (n int, err error) {
 			return 0, err
 		}
 	}
+	// This comes outside the lock, so that a store which serves few requests at once can have the open one back.
+	if (d.isWhole || d.part.hash != nil) && crcNamed(d.object.Checksum).isComposite() {
+		if _, err := d.firstPartSize(d.ctx); err != nil {
+			return 0, err
+		}
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.object.Size == 0 && d.body == nil {
@@ -85,6 +95,13 @@ func (d *download) Read(p []byte) (n int, err error) {
 			return err
 		})
 	}
+	if d.whole.fails() && d.whole.isComposite() {
+		if isEven, err := d.hasEvenParts(d.ctx, d.whole.partSize); err != nil {
+			return 0, err
+		} else if !isEven {
+			d.whole.hash = nil
+		}
+	}
 	if d.whole.fails() {
 		// The last bytes are held back, so no reader can miss this.
 		return 0, damaged(d.object.URL, d.whole.name)
@@ -99,6 +116,8 @@ func (d *download) readOnce(p []byte) (int, error) {
 			return 0, err
 		}
 	}
+	d.whole.cutAt(d.parts.Load())
+	d.part.cutAt(d.parts.Load())
 	n, err := d.body.Read(p[:min(int64(len(p)), d.end-d.offset)])
 	d.whole.add(d.offset, p[:n])
 	d.part.add(d.offset, p[:n])

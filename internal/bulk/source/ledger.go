@@ -12,28 +12,21 @@ import (
 // Ledger checks an object that is read by scattered ranges, as Parquet is. It sums each range as it is used, since a
 // second download of the object would say nothing of the first one's bytes. A nil Ledger notes nothing.
 type Ledger struct {
+	parts   *partSize
 	sources *Sources
 	object  Object
 	// crc is the store's algorithm if that is a CRC.
 	crc   algorithm
-	reads []notedRead
+	reads []*summing
 }
-
-type notedRead struct {
-	start int64
-	sum   *summing
-}
-
-func (r notedRead) span() Span  { return Span{Start: r.start, End: r.sum.left.Start} }
-func (r notedRead) crc() uint64 { return number(r.sum.hash.Sum(nil)) }
 
 // NewLedger returns nil if the store has no checksum of the object.
 func (s *Sources) NewLedger(o Object) *Ledger {
 	switch crc := crcNamed(o.Checksum); {
 	case o.IsCheckedWhole():
-		return &Ledger{sources: s, object: o, crc: algorithms[0]}
+		return &Ledger{sources: s, object: o, crc: algorithms[0], parts: new(partSize)}
 	case crc.polynomial != 0:
-		return &Ledger{sources: s, object: o, crc: crc}
+		return &Ledger{sources: s, object: o, crc: crc, parts: new(partSize)}
 	}
 	return nil
 }
@@ -47,29 +40,27 @@ func (o Object) IsCheckedWhole() bool {
 // Note takes a reader of a span from Open or Prefetch, which must not have been read yet.
 func (l *Ledger) Note(reader io.Reader, span Span) {
 	if d, ok := reader.(*download); ok && l != nil {
-		l.reads = append(l.reads, notedRead{span.Start, d.sumPart(l.crc, span)})
+		d.parts, l.reads = l.parts, append(l.reads, d.sumPart(l.crc, span))
 	}
 }
 
 // Settle returns the share of a span, once the noted readers are done. It fetches what they have left out of the span.
 // Any range that is no part of the share it fetches again, and compares.
 func (l *Ledger) Settle(ctx context.Context, own Span) (share Share, _ error) {
-	if l == nil {
+	if l == nil || l.parts.Load() == unknownParts {
 		return share, nil
 	}
 	whole := Span{End: l.object.Size}
-	if slices.ContainsFunc(l.reads, func(r notedRead) bool { return r.span() == whole }) { // that download has checked itself
+	if slices.ContainsFunc(l.reads, func(r *summing) bool { return r.passed() == whole }) { // that download has checked itself
 		return share, nil
 	}
-	add := func(r notedRead) {
-		share.Add(Share{Bytes: r.span().End - r.start, CRC: l.crc.shift(r.crc(), whole.End-r.span().End)})
-	}
-	slices.SortFunc(l.reads, func(a, b notedRead) int { return cmp.Compare(a.start, b.start) })
+	add := func(r *summing) { share.Add(r.share(whole.End)) }
+	slices.SortFunc(l.reads, func(a, b *summing) int { return cmp.Compare(a.start, b.start) })
 	var gaps, again []Span
-	var others []notedRead
+	var others []*summing
 	next := own.Start
 	for _, r := range l.reads {
-		if span := r.span(); span.Start >= next && span.End <= own.End && !l.object.IsCheckedWhole() {
+		if span := r.passed(); span.Start >= next && span.End <= own.End && !l.object.IsCheckedWhole() {
 			gaps, next = append(gaps, Span{Start: next, End: span.Start}), span.End
 			add(r)
 		} else if span.Start < span.End {
@@ -84,7 +75,7 @@ func (l *Ledger) Settle(ctx context.Context, own Span) (share Share, _ error) {
 	for i, r := range fetched {
 		if i >= len(others) {
 			add(r)
-		} else if r.crc() != others[i].crc() {
+		} else if r.share(whole.End) != others[i].share(whole.End) {
 			return Share{}, damaged(l.object.URL, l.object.Checksum)
 		}
 	}
@@ -118,9 +109,9 @@ func (l *Ledger) withStored(ctx context.Context, own Span, share Share) (Share, 
 }
 
 // fetch sums some spans, and asks for several at a time.
-func (l *Ledger) fetch(ctx context.Context, spans []Span) (_ []notedRead, err error) {
+func (l *Ledger) fetch(ctx context.Context, spans []Span) (_ []*summing, err error) {
 	const atOnce = 16
-	fetching := Ledger{crc: l.crc}
+	fetching := Ledger{crc: l.crc, parts: l.parts}
 	for batch := range slices.Chunk(spans, atOnce) {
 		readers := make([]io.ReadCloser, len(batch))
 		for i, span := range batch {

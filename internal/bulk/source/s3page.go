@@ -123,7 +123,9 @@ func pageOf(reply *s3.ListObjectsV2Output) (p page, err error) {
 		if o.LastModified != nil {
 			f.modified = o.LastModified.UnixNano()
 		}
-		if len(o.ChecksumAlgorithm) > 0 && o.ChecksumType != types.ChecksumTypeComposite {
+		if len(o.ChecksumAlgorithm) > 0 && o.ChecksumType == types.ChecksumTypeComposite {
+			f.checksum = composite + string(o.ChecksumAlgorithm[0])
+		} else if len(o.ChecksumAlgorithm) > 0 {
 			f.checksum = string(o.ChecksumAlgorithm[0])
 		}
 		const dateLag = 2 // seconds: servers keep the header's text for a while
