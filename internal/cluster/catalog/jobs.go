@@ -168,7 +168,7 @@ func (c *Catalog) AcquitJobs(ctx context.Context) error {
 	jobs, _ := c.Unsettled()
 	return c.update(ctx, func(tx *kv.Tx) error {
 		for _, job := range jobs {
-			if job.Deaths > 0 && job.Lease() == c.lease() && !c.mirror.state.Load().IsQueued(job.ID) {
+			if job.Deaths > 0 && job.Lease() == c.lease() {
 				fence.Acquit(tx, job.Hold())
 			}
 		}

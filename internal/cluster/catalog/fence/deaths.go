@@ -29,7 +29,7 @@ func AdoptUnlessDeadly(tx *kv.Tx, seen Hold, by placement.NodeID, now time.Time)
 	if tx.Get(topology.NodeKey(before.Coordinator), &last) && before.Lease().LapsedFor(last) {
 		job.Deaths++
 	}
-	if job.Deaths >= maxDeaths && job.onlyWaits(tx) {
+	if job.Deaths > 0 && job.onlyWaits(tx) {
 		job.Deaths = 0
 	}
 	if tx.Put(activeKey(job.ID), job); job.Deaths < maxDeaths {

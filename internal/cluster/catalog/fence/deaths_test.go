@@ -21,6 +21,16 @@ func TestOnlyAJobThatKeepsEndingItsCoordinatorsIsAborted(t *testing.T) {
 			w.must(func(tx *kv.Tx) error { return Report(tx, job.Hold(), Progress{Mark: job.Epoch}, now) })
 		}, Running},
 		"it only waits": {func(w *world, job Job) { w.claim(w.submit(Import)); w.claim(job.Hold()) }, Running},
+		"it waited through all but the last": {func(w *world, job Job) {
+			switch job.Epoch {
+			case 1:
+				w.claim(w.submit(Import))
+				w.claim(job.Hold())
+			case maxDeaths:
+				w.must(func(tx *kv.Tx) error { return Cancel(tx, job.ID+1, now) })
+				w.claim(job.Hold())
+			}
+		}, Running},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
