@@ -249,7 +249,7 @@ func (a *actor) checkTurn(was, is fenceState, claimed, changed bool) {
 		if !slices.Contains(t.Names, theName) {
 			return false
 		}
-		awaitsBuild = awaitsBuild || t.Paused && claimedByLoad
+		awaitsBuild = awaitsBuild || t.Paused && was.jobs[t.Job].Paused && claimedByLoad
 		return (!awaitsBuild || t.PassesBuild) && (builder < 0 || t.GaveWayAt == 0)
 	})
 	if head >= 0 && (claimed || changed) && slices.ContainsFunc(is.queue, func(t *fence.Ticket) bool { return t.ID == was.queue[head].ID }) {
