@@ -180,3 +180,20 @@ func TestAGrantOnANameOpensNoEarlierTableOfThatName(t *testing.T) {
 	c.do("GRANT DROP ON $db.* TO $db")
 	require.Equal(t, []string{"1"}, clerk.lines(read))
 }
+
+func TestThePastAtAJobsEndHasThatJobAndNoLaterOne(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t))
+	c.do("CREATE TABLE t " + parcels)
+	var jobs []map[string]string
+	for i := range 5 {
+		url := c.WriteFile(fmt.Sprint(c.database, i, ".csv"), night(10*i, 10*i+10))
+		load := fmt.Sprintf("IMPORT INTO t FROM '%s' WITH label = 'night %d'", url, i)
+		jobs = append(jobs, c.row(load))
+		require.Equal(t, jobs[i]["finished"], c.row(load)["finished"])
+	}
+	for i, job := range jobs {
+		require.Equal(t, []string{fmt.Sprint(10*i + 10)}, c.lines("SELECT COUNT(*) FROM "+asOf("t", job["finished"])))
+		require.Equal(t, job["finished"], c.row("SHOW IMPORT JOB " + job["job_id"])["finished"])
+	}
+}

@@ -58,12 +58,14 @@ func (c *Catalog) keepAllSeen(ctx context.Context) error {
 	return c.keep(ctx, c.metas.witness.get().Revision)
 }
 
+// showingLimit bounds each wait that comes before jobs are shown.
+const showingLimit = 5 * time.Second
+
 // KeepSuccesses comes before a user is shown some jobs, since a success among them confirms that job. It gives up after
 // a while, so that the jobs can still be seen when no shard has a majority.
 func (c *Catalog) KeepSuccesses(ctx context.Context, jobs ...Job) {
-	const limit = 5 * time.Second
 	if slices.ContainsFunc(jobs, c.mayBeUnnoted) {
-		ctx, cancel := context.WithTimeout(ctx, limit)
+		ctx, cancel := context.WithTimeout(ctx, showingLimit)
 		defer cancel()
 		_ = c.keepAllSeen(ctx)
 	}

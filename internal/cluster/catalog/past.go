@@ -39,6 +39,28 @@ func (c *Catalog) PastView(ctx context.Context, name Name, then time.Time) (mvcc
 	return 0, nil, fault.New(fault.BadInput, "%s is no longer kept: the earliest time is %s", spell(then), spell(earliest))
 }
 
+// TimeEnds moves each job's Finished on to the first time at which AS OF sees what the job did.
+// Where that cannot be learnt, it leaves none.
+func (c *Catalog) TimeEnds(ctx context.Context, jobs []Job) {
+	var ends []fence.End
+	var ended []*Job
+	for i := range jobs {
+		if end, ok := jobs[i].End(); ok {
+			ends, ended = append(ends, end), append(ended, &jobs[i])
+			jobs[i].Finished = time.Time{}
+		}
+	}
+	if len(ends) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, showingLimit)
+	defer cancel()
+	times, _ := call(ctx, c.metas, metarpc.TimeEnds, ends, hedgeAfter) // a success must be told all the same
+	for i, micros := range times {
+		ended[i].Finished = time.UnixMicro(micros)
+	}
+}
+
 // EarliestTime is fence.EarliestTime.
 func (c *Catalog) EarliestTime(ctx context.Context) (time.Time, error) {
 	return result(ctx, c, func(tx *kv.Tx) (time.Time, error) { return fence.EarliestTime(tx, time.Now()), nil })

@@ -211,6 +211,24 @@ func (t *term) momentAt(ctx context.Context, micros int64) (metarpc.Moment, erro
 	})
 }
 
+func (t *term) timeEnds(ctx context.Context, ends []fence.End) ([]int64, error) {
+	// This gives every change so far its moment.
+	if _, err := t.timestamps(ctx, metarpc.StampRequest{}); err != nil {
+		return nil, err
+	}
+	recent, _ := t.oracle.moments.unsaved(false)
+	return result(t, func(tx *kv.Tx) []int64 {
+		times := make([]int64, len(ends))
+		for i, end := range ends {
+			times[i] = end.Finished
+			if at := end.SeenFrom(tx); at != 0 {
+				times[i] = fence.FirstSeeing(tx, recent, at, end.Finished)
+			}
+		}
+		return times
+	})
+}
+
 func momentIn(record fence.Moments, micros int64) metarpc.Moment {
 	if after, until := record.Gap(micros); until != 0 {
 		return metarpc.Moment{UnknownAfter: after, UnknownUntil: until}

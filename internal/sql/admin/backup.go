@@ -68,7 +68,7 @@ func (a *Admin) jobStatement(name string, options map[string]string, submit func
 func (a *Admin) jointStatement(
 	name string, options map[string]string, submit func(*statement.Call, map[string]string) ([]catalog.Job, error),
 ) ast.Statement {
-	return statement.As(session.Apart, jobs.query(name, func(call *statement.Call) ([]catalog.Job, error) {
+	return statement.As(session.Apart, a.jobQuery(name, func(call *statement.Call) ([]catalog.Job, error) {
 		options := maps.Clone(options)
 		detached, err := takeSwitch(options, "detached")
 		if err != nil {

@@ -21,7 +21,7 @@ import (
 )
 
 func (a *Admin) importInto(requests []importRequest) ast.Statement {
-	return jobs.query("IMPORT INTO", func(call *statement.Call) ([]catalog.Job, error) {
+	return a.jobQuery("IMPORT INTO", func(call *statement.Call) ([]catalog.Job, error) {
 		return a.runImport(call, requests)
 	})
 }

@@ -53,6 +53,17 @@ var jobs = result[catalog.Job]{
 	{"joint_id", types.Uint64, func(j catalog.Job) any { return orNull(j.Joint.ID()) }},
 }
 
+// jobQuery is a statement whose result is some jobs.
+func (a *Admin) jobQuery(name string, run func(*statement.Call) ([]catalog.Job, error)) ast.Statement {
+	return jobs.query(name, func(call *statement.Call) ([]catalog.Job, error) {
+		shown, err := run(call)
+		if err == nil {
+			a.Catalog.TimeEnds(call, shown)
+		}
+		return shown, err
+	})
+}
+
 func failure(job catalog.Job) fault.Error {
 	if job.Error == nil {
 		return fault.Error{}
@@ -109,6 +120,7 @@ func (a *Admin) showJobs(wanted filter) ast.Statement {
 			all = slices.DeleteFunc(all, func(job catalog.Job) bool { return !call.Caller().Owns(job) })
 		}
 		a.Catalog.KeepSuccesses(call, all...)
+		a.Catalog.TimeEnds(call, all)
 		caller := call.Caller()
 		for i, job := range all { // before the filter, which could otherwise probe the message
 			all[i] = caller.RedactJob(job)
@@ -118,7 +130,7 @@ func (a *Admin) showJobs(wanted filter) ast.Statement {
 }
 
 func (a *Admin) showJob(id uint64) ast.Statement {
-	return jobs.query("SHOW IMPORT JOB", func(call *statement.Call) ([]catalog.Job, error) {
+	return a.jobQuery("SHOW IMPORT JOB", func(call *statement.Call) ([]catalog.Job, error) {
 		job, err := a.job(call, id, sql.PrivilegeType_Process)
 		return []catalog.Job{job}, err
 	})

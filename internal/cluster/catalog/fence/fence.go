@@ -307,6 +307,7 @@ func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Tim
 	if job.Claimed && job.Heir == 0 {
 		release(tx, job)
 	}
+	logEnd(tx, job)
 	if job.labelled() && state == Succeeded {
 		tx.Put(tableLabels(tx, job.Table)+job.Label, job.summary())
 	}

@@ -1,6 +1,13 @@
 package metarpc
 
-import "bulkhead/internal/data/mvcc"
+import (
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/mvcc"
+)
+
+// TimeEnds gives each of some jobs the first time, from its Finished on, at which AS OF sees what it did.
+// Metas know it from cluster version 6 on.
+var TimeEnds = Method[[]fence.End, []int64]{"meta.time-ends"}
 
 // MomentAt finds the timestamp that goes with a time, in Unix microseconds by the elected meta's clock.
 var MomentAt = Method[int64, Moment]{"meta.moment"}
