@@ -121,7 +121,10 @@ func (c *change) delete(userKey []byte) { c.note(c.batch.Delete(mvcc.Bare(userKe
 
 func (c *change) setHeader(h header) {
 	c.set(stateKey(c.state.id, kindHeader), encode(h.stored()))
-	c.mirror = append(c.mirror, func() { c.state.header = h })
+	c.mirror = append(c.mirror, func() {
+		c.state.header = h
+		c.state.lastHeader.Store(&h)
+	})
 }
 
 func (c *change) commit() error {

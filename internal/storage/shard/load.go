@@ -96,12 +96,9 @@ func (m *Machine) Prepared(shard int) []Load {
 	return loads
 }
 
-// PreparedAs returns one of them, or nil. It must not be modified.
+// PreparedAs returns one of them, or nil, and waits for nothing. It must not be modified.
 func (m *Machine) PreparedAs(shard int, id LoadID) *Load {
-	s := m.shard(shard)
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if p := s.header.preparedAs(id); p != nil {
+	if p := m.shard(shard).lastHeader.Load().preparedAs(id); p != nil {
 		return &p.Load
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -414,4 +415,16 @@ func TestLoadsAreLinkedInTheOrderOfTheirVersions(t *testing.T) {
 	require.True(t, fault.Is(r.do(Command{Prepare: second}).Err, fault.Fenced))
 	r.end(second, true)
 	r.sees(r.snapshot(), "2=x")
+}
+
+// A node whose disk is full still passes jobs' outcomes on to the leaders, and looks at its own replicas first.
+func TestALookAtAPreparedLoadWaitsForNoWrite(t *testing.T) {
+	r := openRig(t, vfs.NewMem(), "")
+	defer func() { require.NoError(t, r.Close()) }()
+	load := r.prepareShared("k")
+	r.reinstall()
+	s := r.shard(testShard)
+	s.mu.Lock() // as a commit does while it waits for room
+	defer s.mu.Unlock()
+	require.Eventually(t, func() bool { return r.PreparedAs(testShard, load.ID()) != nil }, 20*time.Second, time.Millisecond)
 }

@@ -110,6 +110,8 @@ type state struct {
 	header  header
 	locks   *lockTable
 	safe    safePoints
+	// lastHeader is a copy for those who must not wait for mu, which is held for as long as the disk holds up a write.
+	lastHeader atomic.Pointer[header]
 	// lastDecided is no lower than the start of any transaction that has a record, and lastCommits caches some of
 	// the tables' last commits. Only who applies uses them.
 	lastDecided mvcc.Timestamp
@@ -220,6 +222,7 @@ func (m *Machine) eachStored(visit func(shard int) error) error {
 
 // load replaces what s mirrors with what the store holds.
 func (m *Machine) load(s *state) error {
+	defer func() { s.lastHeader.Store(new(s.header)) }()
 	s.locks.discard()
 	s.applied, s.header, s.dead, s.lastCommits = 0, header{}, nil, nil
 	s.placed = nil
@@ -257,6 +260,7 @@ func (m *Machine) shard(id int) *state {
 	s := m.shards[id]
 	if s == nil {
 		s = &state{id: id, locks: newLockTable(), freed: map[Index]uint64{}, queueHeads: map[schema.TableID]queueEntry{}}
+		s.lastHeader.Store(new(header))
 		m.shards[id] = s
 	}
 	return s
