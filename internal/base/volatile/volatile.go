@@ -63,16 +63,32 @@ func open(dataDir string) (*os.File, error) {
 	if err := os.Symlink(filepath.Dir(dataDir), path+ownerSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	return os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	return openLocked(path, syscall.LOCK_SH)
+}
+
+func openLocked(path string, how int) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), how|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // prune removes the files of clusters that were deleted. One that stays costs a page.
 func prune() {
 	links, _ := filepath.Glob(filepath.Join(root, "*"+ownerSuffix))
 	for _, link := range links {
-		if _, err := os.Stat(link); errors.Is(err, fs.ErrNotExist) {
-			_ = os.Remove(strings.TrimSuffix(link, ownerSuffix))
-			_ = os.Remove(link)
+		if _, err := os.Stat(link); !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		// A member in another container has a folder that this one cannot see, but it holds its lock.
+		if file, err := openLocked(strings.TrimSuffix(link, ownerSuffix), syscall.LOCK_EX); err == nil {
+			unused := &File{file}
+			_ = unused.remove()
+			unused.Close()
 		}
 	}
 }

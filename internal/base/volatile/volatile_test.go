@@ -18,9 +18,13 @@ func TestAFileOutlastsItsFolderButNotItsCluster(t *testing.T) {
 	require.Error(t, first.WriteAt([]byte("c"), 1), "a write that is not kept must not pass for one that is")
 
 	require.Empty(t, Open(filepath.Join(other, "node-1")).Read())
-	require.Equal(t, []byte("\x00b"), Open(dir).Read())
+	running := Open(dir)
+	require.Equal(t, []byte("\x00b"), running.Read())
 
 	require.NoError(t, os.RemoveAll(cluster))
+	Open(filepath.Join(other, "node-1"))
+	require.Equal(t, []byte("\x00b"), running.Read(), "its member runs, perhaps where the folder can be seen")
+	running.Close()
 	Open(filepath.Join(other, "node-1"))
 	files, err := os.ReadDir(root)
 	require.NoError(t, err)
