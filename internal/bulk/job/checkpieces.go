@@ -38,7 +38,7 @@ func (s *Service) checkShards(
 		},
 		Run: func(ctx context.Context, node placement.Node, req worker.CheckRequest, _ func()) (worker.Checked, error) {
 			if req.Piece != nil {
-				yieldToImports(ctx, s.Catalog.Unsettled)
+				yieldToImports(ctx, s.Catalog.Unsettled, s.Catalog.Job)
 			}
 			return worker.Check.Call(ctx, s.Client, node.Addr, req)
 		},
@@ -67,10 +67,19 @@ const (
 )
 
 // yieldToImports waits, for a while, until no large import runs.
-func yieldToImports(ctx context.Context, unsettled func() ([]*catalog.Job, <-chan struct{})) {
+// The unsettled jobs come without their progress, so each that has its table is read.
+func yieldToImports(
+	ctx context.Context, unsettled func() ([]*catalog.Job, <-chan struct{}), read func(context.Context, uint64) (catalog.Job, error),
+) {
 	ctx, cancel := context.WithTimeout(ctx, longestYield)
 	defer cancel()
-	isLarge := func(j *catalog.Job) bool { return !j.Ended() && !j.Paused && j.Progress.Bytes >= largeImport }
+	isLarge := func(j *catalog.Job) bool {
+		if j.Ended() || j.Paused || !j.Claimed {
+			return false
+		}
+		job, err := read(ctx, j.ID)
+		return err == nil && job.Progress.Bytes >= largeImport
+	}
 	for jobs, changed := unsettled(); slices.ContainsFunc(jobs, isLarge); jobs, changed = unsettled() {
 		select {
 		case <-changed:

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,7 +21,9 @@ func TestACheckYieldsToALargeImportButNotForEver(t *testing.T) {
 				if time.Since(began) >= lasts {
 					return nil, nil
 				}
-				return []*catalog.Job{{State: fence.Running, Progress: catalog.Progress{Bytes: bytes}}}, ended
+				return []*catalog.Job{{State: fence.Running, Claimed: true}}, ended
+			}, func(context.Context, uint64) (catalog.Job, error) {
+				return catalog.Job{Progress: catalog.Progress{Bytes: bytes}}, nil
 			})
 			return time.Since(began)
 		}
