@@ -83,7 +83,9 @@ groups:
 
       - alert: BulkheadScrubLate
         # Twice the default scrub_interval_seconds. The value is 0 until a node's first pass ends.
-        expr: time() - (bulkhead_scrub_finished_timestamp_seconds > 0) > 14 * 24 * 3600
+        expr: >-
+          time() - (bulkhead_scrub_finished_timestamp_seconds > 0
+          or process_start_time_seconds and bulkhead_scrub_finished_timestamp_seconds) > 14 * 24 * 3600
         labels: {severity: warning}
         annotations:
           summary: The data of {{ $labels.instance }} has not been checked for two weeks.

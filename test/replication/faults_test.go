@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -107,6 +108,17 @@ func TestAllDisksEmptyIsAnErrorNotAnEmptyTable(t *testing.T) {
 		assert.Error(t, err)
 		require.ErrorContains(collect, err, "is lost")
 	}, patience, 200*time.Millisecond)
+}
+
+func TestStatusSaysThatImportsLackRoom(t *testing.T) {
+	c := start(t, testcluster.Options{Hooks: true})
+	c.Hook("disk-full", "node-2")
+	second := c.Hook("disk-full", "node-3")
+	c.awaitStatus(1, func(t *assert.CollectT, r health.Report) { require.Contains(t, fmt.Sprint(r.Problems), "lack of room") })
+	second.Release()
+	c.awaitStatus(1, func(t *assert.CollectT, r health.Report) {
+		require.NotContains(t, fmt.Sprint(r.Problems), "lack of room")
+	})
 }
 
 func TestFullDiskLagsAndThenCatchesUp(t *testing.T) {

@@ -19,6 +19,7 @@ func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.Node
 	r.assessAwaited(m, answers)
 	r.assessMetas(metas)
 	expected, counting := r.assessShards(m, answers)
+	r.assessRoom(m, answers)
 	stalled := r.assessNodes(m, metas, answers, expected, counting)
 	if extra := len(r.Problems) - maxProblems; extra > 0 {
 		r.Problems = append(r.Problems[:maxProblems], fmt.Sprintf("and %d more", extra))
@@ -28,6 +29,16 @@ func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.Node
 	r.SafeToRestart = r.Unsafe == ""
 	r.Healthy = len(r.Problems) == 0
 	return r
+}
+
+func (r *Report) assessRoom(m *placement.Map, answers map[placement.NodeID]Answer) {
+	for _, shard := range m.Shards {
+		full := slices.DeleteFunc(slices.Clone(shard.Replicas), func(id placement.NodeID) bool { return !answers[id].NoRoomForJobs })
+		if len(full) > 0 && 2*len(full) >= len(shard.Replicas) {
+			r.Problems = append(r.Problems, "imports fail for lack of room, as on the disk of "+title("node", m.Nodes[full[0]].Name))
+			return
+		}
+	}
 }
 
 // assessNodes returns the problem of the first store, processor, link or replica that a restart could not rely on, if there is one.

@@ -123,7 +123,9 @@ type Answer struct {
 	Starved  bool
 	Version  string
 	DiskFree uint64
-	Replicas []Replica
+	// NoRoomForJobs says that its disk is down to the reserve that jobs leave.
+	NoRoomForJobs bool
+	Replicas      []Replica
 	// Damage, unless empty, names a damaged file or replica, and what its repair waits for.
 	Damage    string
 	RebuiltAt time.Time

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/liveness"
 	"bulkhead/internal/base/wire"
@@ -98,6 +99,7 @@ func (r *Reporter) Self() Answer {
 		answer.Damage = fmt.Sprintf("%s, and is not rebuilt yet: %s", what, cmp.Or(record.Kept, "the other copies are being read"))
 	}
 	answer.DiskFree, _, _ = headroom.ForLog().Room(r.config.Dir) // a disk that cannot be asked shows as full
+	answer.NoRoomForJobs = fault.Is(headroom.ForFiles().Check(r.config.Dir), fault.NoSpace)
 	for _, shard := range r.config.Host.Status() {
 		answer.Replicas = append(answer.Replicas, Replica{
 			Shard: shard.Shard, Leads: shard.Leader == r.config.Node, Problem: shard.Problem, Stalled: shard.Stalled, Lost: shard.Lost, Behind: shard.Behind,

@@ -96,7 +96,7 @@ func (s *Scrubber) WatchDisputes(ctx context.Context, checkIndexes IndexCheck) e
 	for {
 		began := time.Now()
 		open, err := s.recheckDisputes(ctx, checkIndexes)
-		s.update(func(p *Progress) { p.Disputed = open })
+		s.update(func(p *Progress) { p.noteDisputes(open, err) })
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("the disputed shards could not be compared, which will be tried again", "error", err)
 		}
@@ -112,6 +112,14 @@ func (s *Scrubber) WatchDisputes(ctx context.Context, checkIndexes IndexCheck) e
 			return ctx.Err()
 		}
 	}
+}
+
+// noteDisputes takes the result of a recheck. One that failed has settled nothing.
+func (p *Progress) noteDisputes(open []string, err error) {
+	if err != nil {
+		open = slices.Compact(slices.Sorted(slices.Values(slices.Concat(open, p.Disputed))))
+	}
+	p.Disputed = open
 }
 
 func (s *Scrubber) recheckDisputes(ctx context.Context, checkIndexes IndexCheck) (open []string, _ error) {

@@ -1,6 +1,7 @@
 package scrub
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -18,4 +19,12 @@ func TestADamagedFileDoesNotWaitAWeekToBeReadAgain(t *testing.T) {
 func TestALargeNodeIsScrubbedFaster(t *testing.T) {
 	require.EqualValues(t, bytesPerSecond, paceFor(100e9))
 	require.InDelta(t, 65e6, float64(paceFor(1.4e12)), 1e6)
+}
+
+func TestARecheckThatFailsSettlesNoDispute(t *testing.T) {
+	p := Progress{Disputed: []string{"a"}}
+	p.noteDisputes(nil, context.DeadlineExceeded)
+	require.Equal(t, []string{"a"}, p.Disputed)
+	p.noteDisputes(nil, nil)
+	require.Empty(t, p.Disputed)
 }

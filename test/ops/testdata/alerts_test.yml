@@ -127,3 +127,15 @@ tests:
         expr: count by (alertname, table) (ALERTS{alertstate="firing"})
         exp_samples:
           - {labels: '{alertname="BulkheadScrubLate"}', value: 1}
+
+  - name: a first scrub never ends
+    interval: 5m
+    input_series:
+      - {series: 'bulkhead_scrub_finished_timestamp_seconds{instance="node"}', values: 0x4400}
+      - {series: 'process_start_time_seconds{instance="node"}', values: 1x4400}
+      - {series: 'process_start_time_seconds{instance="meta"}', values: 1x4400}
+    promql_expr_test:
+      - eval_time: 15d
+        expr: count by (alertname, table) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="BulkheadScrubLate"}', value: 1}
