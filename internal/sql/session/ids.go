@@ -32,7 +32,7 @@ func ReserveIDs(ctx *sql.Context, request IDRequest) (uint64, error) {
 	if s.statement.blind && request.Above > 0 {
 		return 0, fault.New(fault.Conflict, "a blind try cannot tell whether the row with the id %d is a duplicate", request.Above)
 	}
-	t, err := Txn(ctx)
+	t, err := open(ctx, request.Count > 0 || request.Above > 0) // a look at the counter reads no row
 	if err != nil {
 		return 0, err
 	}

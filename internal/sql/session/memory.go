@@ -146,12 +146,12 @@ const savepointBytes = 1 << 10
 
 // transactionBytes counts the writes, and those that they have replaced and savepoints keep.
 func (s *Session) transactionBytes() int64 {
-	if s.txn == nil {
-		return 0
+	var bytes, replaced int64
+	if s.txn != nil {
+		bytes, replaced = commitCopies*s.txn.Size(), s.txn.Replaced()
 	}
-	bytes := commitCopies * s.txn.Size()
 	if last := len(s.savepoints) - 1; last >= 0 {
-		bytes += s.savepoints[last].earlier + s.savepoints[last].at.KeptBeside(s.txn.Replaced())
+		bytes += s.savepoints[last].earlier + s.savepoints[last].at.KeptBeside(replaced)
 	}
 	return bytes
 }

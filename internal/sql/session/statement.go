@@ -220,7 +220,7 @@ func (s *Session) Undone() bool { return s.undone }
 
 func (s *Session) dropSnapshot() {
 	s.txn.Rollback()
-	if s.txn = nil; !s.explicit {
+	if s.txn = nil; !s.InTransaction() {
 		s.chosen = Characteristics{}
 	}
 }

@@ -19,6 +19,7 @@ type transaction struct {
 	txn      *txn.Txn
 	explicit bool // opened by BEGIN
 	lasting  bool // not one statement's own
+	marked   bool // by a SAVEPOINT, which opens it but takes no snapshot
 	locked   bool // an earlier statement has called NoteLock
 	// chosen is fixed when the transaction opens.
 	chosen     Characteristics
@@ -135,14 +136,14 @@ func (s *Session) Rollback() {
 
 // end also uses up what SET TRANSACTION chose, if the transaction has used a table.
 func (s *Session) end() {
-	if s.txn != nil {
+	if s.txn != nil || s.marked {
 		s.next = Characteristics{}
 	}
 	s.transaction = transaction{}
 }
 
 // InTransaction reports whether a transaction is open.
-func (s *Session) InTransaction() bool { return s.explicit || s.txn != nil }
+func (s *Session) InTransaction() bool { return s.explicit || s.marked || s.txn != nil }
 
 // Autocommit reports whether a statement that starts now is a transaction of its own.
 func Autocommit(ctx *sql.Context) bool { return !Of(ctx).explicit && AutocommitSetting(ctx) }
@@ -157,11 +158,12 @@ func SetSavepoint(ctx *sql.Context, name string) error {
 	if Of(ctx).statement.alone {
 		return nil
 	}
-	t, err := Txn(ctx)
+	t, err := open(ctx, false)
 	if err != nil {
 		return err
 	}
 	s := Of(ctx)
+	s.marked = true
 	if err := ReserveWrites(ctx); err != nil { // for the savepoints so far
 		return err
 	}
@@ -180,7 +182,9 @@ func (s *Session) RollbackTo(name string) error {
 	if err != nil {
 		return err
 	}
-	s.txn.RollbackTo(s.savepoints[i].at)
+	if s.txn != nil {
+		s.txn.RollbackTo(s.savepoints[i].at)
+	}
 	s.savepoints = slices.Delete(s.savepoints, i+1, len(s.savepoints))
 	return nil
 }

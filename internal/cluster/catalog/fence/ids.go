@@ -68,7 +68,14 @@ func ExtendIDs(tx *kv.Tx, old IDBlock, r IDRequest) (IDBlock, error) {
 const codeIDsUsedUp = 1467
 
 // StartIDs makes first the lowest AUTO_INCREMENT value of a table that the same transition creates.
-func StartIDs(tx *kv.Tx, table schema.TableID, first uint64) { raiseIDs(tx, table, max(first, 1)-1) }
+// The greatest number also stands for a counter that is used up, and so starts one.
+func StartIDs(tx *kv.Tx, table schema.TableID, first uint64) {
+	if first == math.MaxUint64 {
+		raiseIDs(tx, table, first)
+	} else {
+		raiseIDs(tx, table, max(first, 1)-1)
+	}
+}
 
 func raiseIDs(tx *kv.Tx, table schema.TableID, loaded uint64) {
 	var record ids

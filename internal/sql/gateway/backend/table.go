@@ -1,7 +1,9 @@
 package backend
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -102,7 +104,7 @@ func (t *Table) PeekNextAutoIncrementValue(ctx *sql.Context) (uint64, error) {
 	if fault.Is(err, fault.Conflict) { // the snapshot still has the table, but its counter is gone
 		return 1, nil
 	}
-	return next, err
+	return cmp.Or(next, math.MaxUint64), err // a counter that is used up has wrapped round
 }
 
 // GetNextAutoIncrementValue is not called: an insertion numbers its rows in batches.
