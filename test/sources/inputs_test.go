@@ -82,7 +82,8 @@ func TestAWriteDoesNotDropTheZOfATime(t *testing.T) {
 	require.Equal(t, []string{"2027-01-06 01:30:00"}, c.lines("SELECT at FROM u"))
 
 	c.run("CREATE TABLE defined (at DATETIME CHECK (at > "+z+"), day DATE DEFAULT (DATE("+z+")))", "INSERT INTO defined (at) VALUES ('2028-01-01')",
-		"IMPORT INTO defined FROM '"+c.write("a.csv", "at\n2028-01-02\n")+"'", "UPDATE defined SET at = '2028-01-03'", "ALTER TABLE defined FORCE")
+		"IMPORT INTO defined FROM '"+c.write("a.csv", "at\n2028-01-02\n")+"'", "UPDATE defined SET at = '2028-01-03'", "ALTER TABLE defined FORCE",
+		"ALTER TABLE defined ADD CHECK (at <> "+z+")")
 }
 
 func TestAFieldLoadsAlikeWhateverElseReadsIt(t *testing.T) {
@@ -211,6 +212,8 @@ func TestAFieldWithTwoReadingsIsRefusedInAnExpressionToo(t *testing.T) {
 		{"SET n = @v * 1000", "1;1.250", "", "1250"},
 		{"SET n = REPLACE(@v, '.', '')", "1,5;1.250", "", "1250"},
 		{"SET n = CONCAT(@v, '.250')", "1,5;1", "", "1"},
+		{"SET day = CONCAT_WS('-', RIGHT(@v, 2), MID(@v, 4, 2), LEFT(@v, 2))", "1;03/04/27", "", "2027-04-03"},
+		{"SET n = JSON_UNQUOTE(JSON_EXTRACT(@v, '$[0]'))", "1;[1.255]", "", "1"},
 		{"SET day = STR_TO_DATE(@v, '%d/%m/%y')", "1;03/04/27", "", "2027-04-03"},
 	} {
 		c.lines("DELETE FROM t")

@@ -205,6 +205,7 @@ func TestOnDuplicateDoesNotTakeRewrittenRowsForNewOnes(t *testing.T) {
 		"moved":       {table(first, second, moved), "", ""},
 		"merged":      {table(first, second, remove+`{"remove": {"path": "new"}}`+deltaAdd("merged", "")), "", ""},
 		"expired":     {with(table(), checkpoint, head+second+`{"add": {"path": "moved", "modificationTime": 2000}}`), "", ""},
+		"rearranged":  {table(first, second, overwrite+remove+deltaAdd("moved", `, "dataChange": false`)), "", ""},
 		"corrected":   {table(first, second, moved, deltaAdd("newest", "")), "300", ""},
 		"appended":    {table(first, moved, second), "200", "100"},
 		"equal":       {table(first, deltaAdd("again", ""), moved), "100", "100"},

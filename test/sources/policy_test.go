@@ -18,7 +18,7 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 	t.Parallel()
 	server := testcluster.S3(t)
 	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: server.Addr})
-	allowed := regexp.MustCompile(`day=5/|Xq/|exports/|bricks/part-`)
+	allowed := regexp.MustCompile(`day=5/|eu/|exports/|bricks/part-`)
 	policy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if allowed.MatchString(r.URL.Path+r.URL.Query().Get("prefix")) || strings.HasPrefix(r.URL.Path, "/bucket/open/") {
 			forward.ServeHTTP(w, r)
@@ -30,7 +30,7 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 	const part = "part-00000-4d7353f6-51c5-4f41-bfc8-659145292868.c000"
 	for _, name := range []string{
 		"open/_delta_log/_last_checkpoint", "open/day=5/a.parquet", "hidden/day=5/a.parquet", "hidden/" + deltaCommit(0),
-		"mapped/Xq/" + part + ".parquet", "sink/day=5/" + part + ".json", "exports/day=5/" + part + ".parquet", "bricks/part-00000-tid-7-a.csv",
+		"eu/" + part + ".parquet", "sink/day=5/" + part + ".json", "exports/day=5/" + part + ".parquet", "bricks/part-00000-tid-7-a.csv",
 		"ice/data/day=5/00000-0-4d7353f6-51c5-4f41-bfc8-659145292868.parquet",
 	} {
 		server.WriteFile("bucket/"+name, []byte(parquetOf(t, []pricedRow{{1, 5}})))
@@ -40,12 +40,12 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 	c.refused(importOf("s3://bucket/open/day=5/*", ""), "a Delta table")
 	c.refused(importOf("s3://bucket/ice/data/day=5/*", ""), "an Iceberg table")
 	c.refused(importOf("s3://bucket/hidden/day=5/*", ""), "may not list s3://bucket/hidden/_delta_log/")
-	c.refused(importOf("s3://bucket/mapped/Xq/*", ""), "a Delta table")
 	c.refused(importOf("s3://bucket/sink/day=5/*", ""), "a Spark streaming sink")
 	c.refused(importOf("s3://bucket/bricks/part-*.csv", ""), "a Databricks write")
 	require.Empty(t, c.lines("SELECT * FROM t"))
 
 	c.load("s3://bucket/hidden/day=5/a.parquet", "")
+	c.load("s3://bucket/eu/*", "reload")
 	c.load("s3://bucket/exports/day=5/*", "reload")
 	require.Contains(t, strings.Join(c.lines("SHOW WARNINGS"), ""), "may not look for a table's log")
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"bulkhead/internal/base/fault"
@@ -21,19 +22,26 @@ type doubted struct {
 	sql.Expression
 	t *transformer
 	// to is what keeps the number: a column's type or a cast's.
-	to schema.Type
-	// sources are the inputs and columns that the text is made of.
+	to      schema.Type
 	sources []*column
+	// isCut is set if the text is a part of its one source.
+	isCut bool
 }
 
-func (t *transformer) doubt(result, origin sql.Expression, to sql.Type) sql.Expression {
-	d := &doubted{Expression: result, t: t}
+// sourcesOf returns the inputs and columns that a text is made of.
+func (t *transformer) sourcesOf(origin sql.Expression) (sources []*column) {
 	reads := sqltype.FieldsOf(t.session, origin)
 	for _, col := range t.converter.all {
 		if col.field != NoField && col.Type.Kind != schema.JSON && t.holdsText(col.position) && slices.Contains(reads, col.position) {
-			d.sources = append(d.sources, col)
+			sources = append(sources, col)
 		}
 	}
+	return sources
+}
+
+func (t *transformer) doubt(result, origin sql.Expression, to sql.Type) sql.Expression {
+	d := &doubted{Expression: result, t: t, sources: t.sourcesOf(origin)}
+	_, d.isCut = origin.(*expression.GetField)
 	var err error
 	if d.to, err = sqltype.FromEngine(to); err != nil {
 		d.to = schema.Type{Kind: schema.Float}
@@ -57,7 +65,7 @@ func (d *doubted) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	text, _ := sqlvalue.Scalar(value).(string)
 	for _, col := range d.sources {
 		written := d.t.writtenIn(col)
-		if !bytes.ContainsAny(written, ".,") { // any point is the expression's own
+		if !bytes.ContainsAny(written, ".,") || !d.isCut && !bytes.Contains([]byte(text), bytes.TrimSpace(written)) { // any point is SQL's or JSON's
 			continue
 		}
 		from := &d.t.batch.Columns[col.field]

@@ -29,7 +29,8 @@ type respelt struct {
 	t  *transformer
 	as sqlexpr.Reading
 	// field is the one whose spelling the text has, or NoField if it may have that or SQL's.
-	field int
+	field   int
+	sources []*column
 }
 
 // respell leaves a result as it is unless its origin may have a file's own spelling.
@@ -49,7 +50,7 @@ func (t *transformer) respell(result, origin sql.Expression, as sqlexpr.Reading,
 	if sqlexpr.ReadingFor(origin.Type(t.session)) != sqlexpr.AsText { // SQL has printed it
 		return result
 	}
-	r := &respelt{Expression: result, t: t, as: as, field: NoField}
+	r := &respelt{Expression: result, t: t, as: as, field: NoField, sources: t.sourcesOf(origin)}
 	if read, ok := origin.(*expression.GetField); ok {
 		r.field = t.fieldAt(read.Index())
 	}
@@ -96,7 +97,7 @@ func (r *respelt) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	switch {
 	case r.as == sqlexpr.AsTime && (err != nil || !strings.Contains(text, ":")):
 		return value, nil
-	case r.as != sqlexpr.AsNumber && r.t.spelling.order == "" && !r.t.loadData && hasTwoDates(text):
+	case r.as != sqlexpr.AsNumber && r.t.spelling.order == "" && !r.t.loadData && hasTwoDates(text) && r.hasFilesOrder(text):
 		return nil, fault.New(fault.BadInput, "%s %v", quote([]byte(text)), errTwoDates)
 	case !differs && !strings.HasSuffix(spelt, "+00:00"):
 		return value, nil
@@ -112,6 +113,14 @@ func (r *respelt) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		}
 	}
 	return spelt, nil
+}
+
+// hasFilesOrder is false for a date whose parts the expression has put in an order of its own.
+func (r *respelt) hasFilesOrder(text string) bool {
+	return r.field != NoField || slices.ContainsFunc(r.sources, func(col *column) bool {
+		written := string(bytes.TrimSpace(r.t.writtenIn(col)))
+		return strings.Contains(text, written) && hasTwoDates(written)
+	})
 }
 
 func hasTwoDates(text string) bool {

@@ -24,7 +24,7 @@ type Breach struct {
 
 // NewBreach binds a constraint to the table.
 func NewBreach(ctx context.Context, table *codec.Table, constraint schema.Constraint) (*Breach, error) {
-	t, where := table.Schema, constraint.BrokenBy
+	t, where := table.Schema, constraint.Breaking()
 	selection, err := NewSelection(ctx, table, where)
 	if err != nil || constraint.NotNull {
 		return &Breach{Selection: selection}, err

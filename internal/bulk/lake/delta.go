@@ -27,6 +27,8 @@ type fileAction struct {
 	ModificationTime int64
 	PartitionValues  map[string]*string
 	DeletionVector   *deletionVector
+	// DataChange is false if the commit only moves rows.
+	DataChange *bool
 }
 
 // checkpointMembers are the parts of a checkpoint that fill an action. Its removals are only for VACUUM.

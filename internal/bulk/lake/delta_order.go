@@ -28,7 +28,7 @@ func (b *birth) commit() int64 {
 
 // dateBy reads a commit. A file that it both removes and adds has only got another deletion vector.
 func (p *replay) dateBy(ctx context.Context, commit source.Object, version int64, take func(action) error) error {
-	removed, added, overwrites := map[string]bool{}, map[string]bool{}, false
+	removed, added, overwrites, onlyMoves := map[string]bool{}, map[string]bool{}, false, false
 	err := p.readLines(ctx, commit, func(a action) error {
 		err := take(a)
 		overwrites = overwrites || isOverwrite(a.CommitInfo)
@@ -36,6 +36,7 @@ func (p *replay) dateBy(ctx context.Context, commit source.Object, version int64
 			added[p.urlOf(a.Add.Path)] = true
 		}
 		if file := cmp.Or(a.Remove, a.Add); file != nil {
+			onlyMoves = onlyMoves || file.DataChange != nil && !*file.DataChange
 			switch b := p.added[p.urlOf(file.Path)]; {
 			case a.Remove != nil:
 				removed[p.urlOf(file.Path)] = true
@@ -48,7 +49,7 @@ func (p *replay) dateBy(ctx context.Context, commit source.Object, version int64
 		return err
 	})
 	for url := range removed {
-		if !added[url] && !overwrites {
+		if !added[url] && (onlyMoves || !overwrites) {
 			p.rewrites[version] = true
 		}
 		if b := p.added[url]; b != nil && b.version == version {

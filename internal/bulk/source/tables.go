@@ -43,8 +43,8 @@ const partitionFolders, uuidInName = `([^/=]+=[^/]*/)*`, `[^/]*[-\da-f]{36}[^/]*
 var tableFormats = []tableFormat{
 	{
 		name: "a Delta table", log: "_delta_log", option: "delta", landmarks: []string{"00000000000000000000.json", "_last_checkpoint"}, keepsLandmark: true,
-		// A converted table keeps any names, Trino's have no ending, and column mapping puts two random characters for the partitions.
-		dataFile: regexp.MustCompile(`^(` + partitionFolders + `([^/]+\.parquet|\d{8}_\d{6}_[^/.]+)|\w\w/` + uuidInName + `\.parquet)$`),
+		// A converted table keeps any names, and Trino's have no ending.
+		dataFile: regexp.MustCompile(`^` + partitionFolders + `([^/]+\.parquet|\d{8}_\d{6}_[^/.]+)$`),
 	},
 	{
 		name: "a Hudi table", log: ".hoodie", landmarks: []string{"hoodie.properties"}, keepsLandmark: true,

@@ -22,7 +22,7 @@ func (c *checker) countViolations() error {
 			continue
 		}
 		name := ViolationName(constraint)
-		breaking, err := encode.NewSelection(c.ctx, free, constraint.BrokenBy)
+		breaking, err := encode.NewSelection(c.ctx, free, constraint.Breaking())
 		if err != nil {
 			c.Unjudged = append(c.Unjudged, name)
 			continue

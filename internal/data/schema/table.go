@@ -120,6 +120,14 @@ type Condition struct {
 	Variables  []Variable  `json:"variables,omitempty"`
 	// Shown is Expression with the values of its variables, if it has any. It is for people and labels.
 	Shown string `json:"shown,omitempty"`
+	// InDefinition is set by Constraint.Breaking, and is never stored.
+	InDefinition bool `json:"-"`
+}
+
+// Breaking is BrokenBy, to be evaluated as the table's CHECKs are.
+func (c Constraint) Breaking() Condition {
+	c.BrokenBy.InDefinition = true
+	return c.BrokenBy
 }
 
 // NoRow is the condition of a job whose rows are listed. It holds up no writer, but keeps out other jobs that remove rows.

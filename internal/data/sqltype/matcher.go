@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqlvalue"
 	"bulkhead/internal/data/timezone"
 )
 
@@ -35,6 +36,9 @@ func NewMatcher(t *schema.Table, c schema.Condition) (_ *Matcher, err error) {
 	}
 	if m.ctx, err = NewSession(c.TimeZone, time.UnixMicro(c.Now), c.Connection); err != nil {
 		return nil, err
+	}
+	if c.InDefinition {
+		m.ctx = sqlvalue.InDefinition(m.ctx)
 	}
 	if err := SetVariables(m.ctx, c.Variables); err != nil {
 		return nil, err

@@ -49,7 +49,7 @@ func bindUnproven(t *schema.Table) (*unproven, error) {
 	constrained := t.AsConstrained()
 	u := &unproven{table: t, codec: codec.New(constrained), row: make([]codec.Value, len(t.Columns))}
 	for _, constraint := range t.Unproven.Constraints {
-		breaking, err := sqltype.NewMatcher(constrained, constraint.BrokenBy)
+		breaking, err := sqltype.NewMatcher(constrained, constraint.Breaking())
 		if err != nil {
 			return nil, err
 		}
