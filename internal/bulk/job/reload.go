@@ -338,13 +338,13 @@ func (g *reloadGuard) settleReading() error {
 	switch _, keyless := p.Table.RowIDColumn(); {
 	case err != nil:
 	case compat.Active() < 6:
-		if p.Repeats(false) == plan.RepeatsCollide && p.MakesFormerKeys() {
+		if p.Repeats(false) == plan.RepeatsCollide && p.MakesFormerKeys(typed) {
 			g.input.Reading = former
 		}
 	case keyless:
 		g.stageReading, err = p.Reading(typed)
 	default:
-		if g.input.Reading, err = p.Reading(typed); p.FormerReadingHolds() && p.MakesFormerKeys() || p.Options.Reload {
+		if g.input.Reading, err = p.Reading(typed); p.FormerReadingHolds() && p.MakesFormerKeys(typed) || p.Options.Reload {
 			g.history.Equals[former] = g.input.Reading
 		}
 	}

@@ -21,18 +21,23 @@ const formerRules = 3
 func FollowedRules(named int) int { return max(named, Rules.At(compat.Oldest)) }
 
 // MakesFormerKeys reports whether 0.6 surely made the same primary keys of the same input. No binary repeats its misreadings.
-func (r *Recipe) MakesFormerKeys() bool {
+// Typed files may be Avro's, whose decimals it could take for text.
+func (r *Recipe) MakesFormerKeys(typed bool) bool {
+	key := namesOf(r.Table, r.Table.IdentifyingColumns())
+	assignments, reads := r.Transform.Behind(key...)
 	hasKeyOf := func(kinds ...schema.Kind) bool {
-		return slices.ContainsFunc(r.Table.IdentifyingColumns(), func(position int) bool {
-			return slices.Contains(kinds, r.Table.Columns[position].Type.Kind)
+		return slices.ContainsFunc(slices.Concat(key, reads), func(name string) bool {
+			position, isColumn := r.Table.Column(name)
+			return isColumn && slices.Contains(kinds, r.Table.Columns[position].Type.Kind)
 		})
 	}
-	assignments, _ := r.Transform.Behind(namesOf(r.Table, r.Table.IdentifyingColumns())...)
 	isComputed := slices.ContainsFunc(assignments, func(a convert.Assignment) bool { return !a.Value.IsInput && len(a.Value.Reads) > 0 })
 	zone, _ := sqltype.Zone(r.TimeZone) // an unknown one is not UTC
 	switch o := r.Options; {
 	case o.Dialect.Kind.IsLake():
 		return !isComputed && !hasKeyOf(schema.Float, schema.DateTime, schema.Timestamp, schema.Enum)
+	case typed && r.Source() == nil && hasKeyOf(schema.Decimal, schema.Float):
+		return false
 	case o.Dialect.IsLoadData() && slices.Contains([]string{"ibm866", "iso-8859-8"}, o.Dialect.Encoding) && (isComputed || hasKeyOf(schema.Text)):
 		return false
 	default:

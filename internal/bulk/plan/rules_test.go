@@ -28,12 +28,15 @@ func TestKeysThatTheLastReleaseMayHaveMisreadAreNotTakenForTheSame(t *testing.T)
 		{schema.Int, nil, options{"format": "delta"}, "+02:00", true},
 		{schema.Int, trimmed, options{"decimal_separator": ","}, "SYSTEM", false},
 		{schema.Date, trimmed, options{"date_format": "dmy"}, "SYSTEM", false},
+		{schema.Decimal, nil, nil, "SYSTEM", false},
+		{schema.Text, set(convert.Expression{Text: "md5(b)", Reads: []string{"b"}}), nil, "SYSTEM", false},
 		{schema.Date, trimmed, nil, "+02:00", false},
 		{schema.Timestamp, nil, options{"format": "delta"}, "+02:00", false},
 	} {
-		table := &schema.Table{Columns: []schema.Column{{Name: "k", Type: schema.Type{Kind: k.kind}}}, Visible: []int{0}, Indexes: []schema.Index{{Columns: []int{0}}}}
+		columns := []schema.Column{{Name: "k", Type: schema.Type{Kind: k.kind}}, {Name: "b", Type: schema.Type{Kind: schema.Binary}}}
+		table := &schema.Table{Columns: columns, Visible: []int{0, 1}, Indexes: []schema.Index{{Columns: []int{0}}}}
 		parsed, err := ParseOptions(k.options)
 		require.NoError(t, err)
-		require.Equal(t, k.same, (&Recipe{Table: table, Transform: k.transform, Options: parsed, TimeZone: k.zone}).MakesFormerKeys(), i)
+		require.Equal(t, k.same, (&Recipe{Table: table, Transform: k.transform, Options: parsed, TimeZone: k.zone}).MakesFormerKeys(true), i)
 	}
 }
