@@ -41,11 +41,11 @@ Suspicions that had no script, and what testers (models) found when they tried t
 | A backup that fails at its last listing stays listed, and a restored table forgets a loss | Each seen once. |
 | A 409 of the store counts as success | Fixed. |
 | `AcceptLoss` aborts a job twice, `ForgetPast` has no guard, two DROP BACKUPS or skewed clocks cut a chain | Fixed or harmless, by reading alone. |
-| CHECK TABLE never yields, `status` passes over full disks, two alerts stay quiet, members delete others' marks | Real by a developer's reading (a model), and fixed. |
+| CHECK TABLE never yields, `status` passes over full disks, two alerts stay quiet, members delete others' marks, a late copy of a GET_LOCK takes the lock | Real by a developer's reading (a model), and fixed. |
 
 Each that is real has its file in [bugs](bugs/).
 
 These have no verdict.
 
 - Tried, but the case was not reached: the recheck of an `on_duplicate` draft that has waited, a postponed DELETE under READ COMMITTED, an UNDO behind a rewrite or under a newer generated column, AS OF in a repeated hour, and `accept-loss` that gives no answer.
-- Not tried: AS OF between `accept-loss` and its drop of a NOT NULL, a late copy of a GET_LOCK that was told 0, a weak ETag that 0.5.0 recorded, a group's token that is never given back, and what a node that is cut from its peers holds up (a RENAME swap, an ended job).
+- Not tried: AS OF between `accept-loss` and its drop of a NOT NULL, a weak ETag that 0.5.0 recorded, a group's token that is never given back, and what a node that is cut from its peers holds up (a RENAME swap, an ended job).

@@ -49,10 +49,15 @@ func (c *Catalog) TakeLock(ctx context.Context, r LockRequest, connection uint32
 		return releaseLock(r.Name, r.Token)(tx) // after an error, only the reply may have been lost
 	}
 	var last fence.LockAttempt
-	var queued bool
+	// A write that has lost may still arrive again, and then win.
+	wrote := r.Waits && len(r.Holding) > 0
 	for started, moved := time.Now(), time.Now(); ; {
-		turn, err := result(ctx, c, func(tx *kv.Tx) (fence.LockAttempt, error) { return fence.AwaitLock(tx, r, me, time.Now()) })
-		if queued = queued || turn.Queued; turn != last {
+		turn, err := result(ctx, c, func(tx *kv.Tx) (fence.LockAttempt, error) {
+			attempt, err := fence.AwaitLock(tx, r, me, time.Now())
+			wrote = wrote || attempt.Taken || attempt.Queued
+			return attempt, err
+		})
+		if turn != last {
 			last, moved = turn, time.Now()
 		}
 		if err == nil && !turn.Taken && r.Waits && (seconds < 0 || time.Since(started).Seconds() < seconds) {
@@ -65,7 +70,7 @@ func (c *Catalog) TakeLock(ctx context.Context, r LockRequest, connection uint32
 			}
 			err = ctx.Err()
 		}
-		if err != nil || !turn.Taken && r.Waits && (queued || len(r.Holding) > 0) {
+		if err != nil || !turn.Taken && wrote {
 			c.withdraw(err, withdraw)
 		}
 		return turn.Taken, err
