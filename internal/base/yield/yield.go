@@ -39,6 +39,7 @@ const (
 // Gate is one node's bucket.
 type Gate struct {
 	bucket *rate.Limiter // of microseconds
+	meter  meter
 	duty   duty
 	born   time.Time
 	// busyUntil, like all times here, counts from born, so that setting the clock changes nothing.
@@ -49,6 +50,7 @@ type Gate struct {
 // NewGate returns a gate for one core, which is open until there is a statement.
 func NewGate() *Gate {
 	g := &Gate{born: time.Now(), bucket: rate.NewLimiter(0, int(mostCharge.Microseconds()))}
+	g.meter.used = processorTime
 	g.SetCores(1, 2)
 	return g
 }
@@ -57,6 +59,7 @@ func NewGate() *Gate {
 func (g *Gate) SetCores(cores, threads int) {
 	running := min(share*float64(max(cores, 1))+extra, float64(threads)/2)
 	g.bucket.SetLimit(rate.Limit(running * float64(time.Second.Microseconds())))
+	g.meter.setThreads(threads)
 }
 
 // Statement notes that the node is serving one.
@@ -147,7 +150,8 @@ func (t *stretch) pay(ctx context.Context) {
 		t.gate.noteJob(ran)
 	}
 	if busy {
-		if debt := t.gate.bucket.ReserveN(time.Now(), int(min(ran, mostCharge).Microseconds())).Delay(); debt > 0 {
+		due := t.gate.meter.charge(ran)
+		if debt := t.gate.bucket.ReserveN(time.Now(), int(due.Microseconds())).Delay(); debt > 0 {
 			giveWay(ctx, debt)
 		}
 	}

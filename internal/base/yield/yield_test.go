@@ -11,7 +11,15 @@ import (
 )
 
 // busyCores runs 40 goroutines for ten seconds of a fake clock, and returns how many ran at once on average.
-func busyCores(t *testing.T, threads int, enter func(*Gate, context.Context) context.Context, statements bool) (cores float64) {
+func busyCores(t *testing.T, threads int, enter func(*Gate, context.Context) context.Context, statements bool) float64 {
+	t.Helper()
+	return underWay(t, threads, enter, statements, 1)
+}
+
+// underWay is busyCores for goroutines that need a processor for only a part of each step.
+func underWay(
+	t *testing.T, threads int, enter func(*Gate, context.Context) context.Context, statements bool, working float64,
+) (cores float64) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		const step, length = time.Millisecond, 10 * time.Second
@@ -23,6 +31,11 @@ func busyCores(t *testing.T, threads int, enter func(*Gate, context.Context) con
 			workers sync.WaitGroup
 			mu      sync.Mutex
 		)
+		gate.meter.used = func() time.Duration {
+			mu.Lock()
+			defer mu.Unlock()
+			return time.Duration(working * cores * float64(length))
+		}
 		for range 40 {
 			workers.Go(func() {
 				for ctx := enter(gate, ctx); Pause(ctx) == nil; {
@@ -57,4 +70,9 @@ func TestBulkWorkAloneNeverWaits(t *testing.T) {
 
 func TestOtherWorkNeverWaits(t *testing.T) {
 	assert.InDelta(t, 40, busyCores(t, 30, func(_ *Gate, ctx context.Context) context.Context { return Fork(ctx) }, true), 0.1)
+}
+
+func TestWaitingIsNotChargedAsWork(t *testing.T) {
+	assert.InDelta(t, 40, underWay(t, 2, (*Gate).Enter, true, 0.01), 0.1, "together they need under half a core")
+	assert.InDelta(t, 10, underWay(t, 2, (*Gate).Enter, true, 0.1), 0.1, "ten fill the one core that they may have")
 }
