@@ -9,13 +9,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAReplicaThatHasTheLogServesOnlyOnceItHasAppliedIt(t *testing.T) {
+func TestAReplicaThatHasTheLogServesOnlyOnceItHasAppliedIt(t *testing.T) { returnAfter(t, 300, true) }
+
+func TestANodeThatMissedFewEntriesIsCatchingUpUntilItHasAppliedThem(t *testing.T) {
+	returnAfter(t, 10, false)
+}
+
+func returnAfter(t *testing.T, writes int, refusesReads bool) {
 	t.Parallel()
 	c := newCluster(t, options{})
 	c.converge()
 	c.kill(1) // which is meant to lead
 	var missed []string
-	for i := range 300 {
+	for i := range writes {
 		missed = append(missed, fmt.Sprint(i))
 		c.mustWrite(0, missed[i])
 	}
@@ -30,7 +36,7 @@ func TestAReplicaThatHasTheLogServesOnlyOnceItHasAppliedIt(t *testing.T) {
 	})
 	c.sever()
 	c.eventually(func(t *assert.CollectT) { require.True(t, c.node(1).Status()[0].Trusted) })
-	require.True(t, c.node(1).Status()[0].Stalled)
+	require.Equal(t, refusesReads, c.node(1).Status()[0].Stalled)
 	require.True(t, c.node(1).CatchingUp())
 
 	release()
