@@ -16,7 +16,7 @@ The third was seed 6, which throttles [the elected meta](bugs/throttled-meta-sta
 
 ## What stays late
 
-Each has a test that is marked as expected to fail.
+Only the second of these stays. The others were first left for the reasons below, and have since been fixed: [several nodes](bugs/several-slow-nodes-excuse-each-other.md), [the fourth coordinator](bugs/job-stays-with-its-fourth-slow-coordinator.md) and [the meta](bugs/slow-meta-stays-elected-while-another-is-away.md).
 
 | Case | Weighed | Why not |
 |---|---|---|

@@ -1,7 +1,13 @@
 # Several slow nodes excuse each other
 
-**Found by** a model.
+**Found by** a model, by reading.
 
-**Open.** It is what remains of a wider bug, whose [account](../slow-nodes.md#what-stays-late) has the cause and what was tried.
+**Showed.** In a unit test. With two starved nodes of four, or three of six, none was called slow, so they kept their jobs and their work.
 
-**Test.** `TestSlowNodesAreFoundHoweverMany`, expected to fail.
+**Cause.** A node had to lag four times as much as the second or third slowest.
+
+**Fix.** It is also slow if it lags 300 ms, and 16 times as much as half of the nodes do. That margin spares the busy nodes of a crowded machine. If most nodes are slow, that is the cluster's pace, and its shards need them anyway.
+
+**Cost.** Up to half of the nodes can be left without work.
+
+**Test.** `TestHalfOfTheNodesCanBeSlow`.

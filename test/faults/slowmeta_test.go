@@ -15,12 +15,21 @@ import (
 	"bulkhead/internal/storage/health"
 )
 
-func TestElectedMetaOnAFullLinkLosesItsPlace(t *testing.T) {
+func TestElectedMetaOnAFullLinkLosesItsPlace(t *testing.T) { fillElectedMetasLink(t, false) }
+
+func TestElectedMetaOnAFullLinkLosesItsPlaceWhileAnotherIsAway(t *testing.T) {
+	fillElectedMetasLink(t, true)
+}
+
+func fillElectedMetasLink(t *testing.T, anotherIsAway bool) {
 	needNamespaces(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	metas := c.awaitHealth(t).Metas
 	victim := metas[slices.IndexFunc(metas, func(m health.Meta) bool { return m.Elected })].Name
+	if anotherIsAway {
+		c.Kill(metas[slices.IndexFunc(metas, func(m health.Meta) bool { return !m.Elected })].Name)
+	}
 	_, err := c.hosts[victim].Throttle("1mbit")
 	require.NoError(t, err)
 

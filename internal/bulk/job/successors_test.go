@@ -1,7 +1,6 @@
 package job
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
-	"bulkhead/test/knownbug"
 )
 
 // restarts follows a job of node 1 through restarts of a cluster's nodes.
@@ -104,18 +102,6 @@ func TestAJobThatSlowsEachCoordinatorDownComesToRest(t *testing.T) {
 		}
 	}
 	require.Len(t, r.job.Former, maxSlowCoordinators)
-}
-
-func TestAJobIsTakenFromItsFourthSlowCoordinator(t *testing.T) {
-	r := newRestarts(5)
-	r.job.SlowCoordinators = 3
-	r.layout.Nodes[1] = placement.Node{ID: 1, Live: true, Slow: true}
-	knownbug.Open(t, "job-stays-with-its-fourth-slow-coordinator", func() error {
-		if !orphaned(r.job, &r.layout) {
-			return errors.New("no other node takes the job")
-		}
-		return nil
-	})
 }
 
 func TestASlowNodeIsTheLastSuccessor(t *testing.T) {

@@ -28,6 +28,7 @@ func (c *Catalog) Introduce(server *wire.Server) {
 		return metarpc.Testimony{From: c.member.Load().Name, Seen: c.metas.witness.get()}, nil
 	})
 	metarpc.AnswerSightings(server, c.metas.client)
+	metarpc.AnswerEchoes(server, c.metas.client)
 	metarpc.Note.Handle(server, c.note)
 	c.tasks.Go(c.suspectLostZones)
 	me := c.member.Load()

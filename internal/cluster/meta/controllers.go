@@ -36,6 +36,7 @@ func (t *term) startControllers(running *sync.WaitGroup) {
 		"room":         (&roomKeeper{t, map[placement.NodeID]diskReadings{}}).shareOut,
 		"growth":       (&grower{term: t}).grow,
 		"stalled jobs": (&stallWatch{term: t}).abortStalled,
+		"slow jobs":    (&slownessWatch{term: t}).clearJobs,
 		"housekeeping": (&housekeeper{term: t}).collectGarbage,
 	} {
 		running.Go(func() {

@@ -17,6 +17,9 @@ const (
 	lagContrast = 4
 	// The others leave out the slowest node and one in outlierShare, so that slow nodes cannot hide each other.
 	outlierShare = 100
+	// More nodes than that are slow only if they lag manyLag, and manyContrast times as much as half of all do.
+	// On a crowded machine, those that have work lag a few times as much as those that have none.
+	manyLag, manyContrast = 2 * leastLag, lagContrast * lagContrast
 	// zoneSilence is two polls of a zone's sentries. A lag that stands out is added to it.
 	zoneSilence = 500 * time.Millisecond
 )
@@ -73,7 +76,7 @@ func barAbove(lags []time.Duration) time.Duration {
 		return 0
 	}
 	slices.SortFunc(lags, func(a, b time.Duration) int { return cmp.Compare(b, a) })
-	return max(leastLag, lagContrast*lags[outliers])
+	return min(max(leastLag, lagContrast*lags[outliers]), max(manyLag, manyContrast*lags[len(lags)/2]))
 }
 
 // lostZones names the zones of several nodes that have all gone silent, if those are a minority. One node may well

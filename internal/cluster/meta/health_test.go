@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"errors"
 	"testing"
 	"time"
 	"unicode"
@@ -11,7 +10,6 @@ import (
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
-	"bulkhead/test/knownbug"
 )
 
 const ms = time.Millisecond
@@ -65,20 +63,13 @@ func TestASlowNodeDoesNotExcuseAnother(t *testing.T) {
 	require.Empty(t, new(polls).round(9, 200*ms, 700*ms, 100*ms, 700*ms, 50*ms), "a crowded machine")
 }
 
-func TestSlowNodesAreFoundHoweverMany(t *testing.T) {
-	for name, lags := range map[string][]time.Duration{
-		"two of four":  {ms, ms, time.Second, time.Second},
-		"three of six": {ms, ms, ms, time.Second, time.Second, time.Second},
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Open(t, "several-slow-nodes-excuse-each-other", func() error {
-				if len(new(polls).round(9, lags...)) == 0 {
-					return errors.New("none is called slow")
-				}
-				return nil
-			})
-		})
-	}
+func TestHalfOfTheNodesCanBeSlow(t *testing.T) {
+	const s = time.Second
+	require.ElementsMatch(t, []placement.NodeID{3, 4}, new(polls).round(9, ms, ms, s, s))
+	require.ElementsMatch(t, []placement.NodeID{4, 5, 6}, new(polls).round(9, ms, ms, ms, s, s, s))
+	require.Empty(t, new(polls).round(9, 20*ms, 50*ms, 90*ms, s, s, s), "a crowded machine")
+	require.Empty(t, new(polls).round(9, ms, ms, ms, 200*ms, 200*ms, 200*ms), "half have work")
+	require.Empty(t, new(polls).round(9, ms, ms, s, s, s, s), "the meta's own zone may be behind the slow link")
 }
 
 func TestAVerdictOfSlownessDoesNotFlutter(t *testing.T) {

@@ -178,7 +178,7 @@ func newServer(config Config) (*server, *wire.Server, error) {
 	s.confirmed = confirmed.Open(cmp.Or(config.Home, config.Dir) + shardMarks)
 	calls := wire.NewServer(tls)
 	s.handle(calls)
-	echo.Handle(calls, s.answerEcho)
+	metarpc.Echo.Handle(calls, s.answerEcho)
 	metarpc.RelayHealth.Handle(calls, s.relayHealth)
 	return s, calls, nil
 }

@@ -2,31 +2,26 @@ package meta
 
 import (
 	"context"
-	"errors"
 	"log/slog"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/placement"
 )
 
 // Heartbeats get through a link that is far too slow for the nodes' calls, so Raft keeps such a leader.
 // The followers therefore time an echo from it and from each other, and one takes the lead if it alone is slow.
+// Where so many metas are away that the others cannot be a majority without the leader, some nodes stand in for one.
 
-// echo sends its bytes back.
-const echo = wire.Method[[]byte, echoed]("meta.echo")
-
-type echoed struct {
-	Bytes []byte
-	// Accused is the address of the leader, if this meta finds it slow.
-	Accused string
-}
-
-func (s *server) answerEcho(_ context.Context, bytes []byte) (echoed, error) {
+func (s *server) answerEcho(_ context.Context, bytes []byte) (metarpc.Echoed, error) {
 	accused, _ := s.accused.Load().(string)
-	return echoed{bytes, accused}, nil
+	return metarpc.Echoed{Bytes: bytes, Accused: accused}, nil
 }
 
 const (
@@ -38,6 +33,8 @@ const (
 	frameBytes, frameEvery = 10 << 10, 6
 	// A leader is accused after so many slow echoes in a row.
 	slowEchoes = 5
+	// So many nodes together stand in for a meta.
+	standInNodes = 3
 	// The work may be what slows a leader, and the next one too. So the rests between takeovers grow.
 	firstTakeoverRest, lastTakeoverRest = 10 * time.Second, 10 * time.Minute
 )
@@ -85,13 +82,14 @@ func (s *suspicion) judge(leader string, round []timing, voters int) bool {
 	if s.slow++; !slow {
 		s.slow = 0
 	}
-	accusers := []string{s.self}
+	accusers, first := 1, true
 	for _, other := range quick {
 		if other.accused == leader {
-			accusers = append(accusers, other.addr)
+			accusers++
+			first = first && (other.addr == "" || s.self < other.addr)
 		}
 	}
-	return s.accused() != "" && 2*len(accusers) > voters && slices.Min(accusers) == s.self
+	return s.accused() != "" && 2*accusers > voters && first
 }
 
 // replaceSlowLeader asks for the lead when the leader is far slower than the other metas.
@@ -109,7 +107,7 @@ func (s *session) replaceSlowLeader(ctx context.Context) {
 		}
 		var round []timing
 		if leader != "" && s.session.Load() == s && !s.stalled.Load() && (held.slow > 0 || s.hesitates(ctx, client, leader, rounds)) {
-			round = s.timeEchoes(ctx, client, echoBytes)
+			round = s.timeRound(ctx, client, leader, echoBytes, held.least)
 		}
 		due := held.judge(leader, round, len(s.voters()))
 		s.accused.Store(held.accused())
@@ -130,41 +128,105 @@ func (s *session) replaceSlowLeader(ctx context.Context) {
 }
 
 func (s *session) hesitates(ctx context.Context, client *wire.Client, leader string, round int) bool {
-	size := 0
+	var size uint16
 	if round%frameEvery == 0 {
 		size = frameBytes
 	}
-	_, slow := outpace(leader, s.timeEchoes(ctx, client, size), len(s.voters()), promptEcho)
+	_, slow := outpace(leader, s.timeRound(ctx, client, leader, size, promptEcho), len(s.voters()), promptEcho)
 	return slow
 }
 
-// timeEchoes times the other voters at once, so that a pause of this meta counts against all alike.
-func (s *session) timeEchoes(ctx context.Context, client *wire.Client, size int) (round []timing) {
+// timeRound troubles the nodes only if the leader's echo takes the least that can count as slow.
+func (s *session) timeRound(ctx context.Context, client *wire.Client, leader string, size uint16, least time.Duration) []timing {
+	probe := metarpc.EchoProbe{Addr: leader, Size: size, Limit: 2 * s.silence()}
+	voters := s.voters()
+	var others []string
+	for _, name := range voters {
+		if name != s.Name && name != emptySeat {
+			others = append(others, s.peers()[name])
+		}
+	}
+	round := timeAll(others, func(addr string) (timing, error) { return timeEcho(ctx, client, addr, probe) })
+	if !needsStandIn(leader, round, len(voters), least, probe.Limit) {
+		return round
+	}
+	nodes := s.somePromptNodes()
+	heard := timeAll(nodes, func(addr string) (timing, error) { return askNode(ctx, client, addr, probe, least) })
+	if len(heard) == 0 || len(heard) < len(nodes) {
+		return round
+	}
+	return append(round, standIn(heard))
+}
+
+// needsStandIn reports whether the leader's echo is late, and too few followers answer to say whose fault that is.
+func needsStandIn(leader string, round []timing, voters int, least, lost time.Duration) bool {
+	late, followers := false, 1
+	for _, t := range round {
+		if t.addr == leader {
+			late = t.took >= least
+		} else if t.took < lost {
+			followers++
+		}
+	}
+	return late && 2*followers <= voters
+}
+
+// standIn has no address. It is as slow as the slowest of the nodes, and accuses the leader only if all of them do.
+func standIn(nodes []timing) timing {
+	all := timing{accused: nodes[0].accused}
+	for _, node := range nodes {
+		if all.took = max(all.took, node.took); node.accused != all.accused {
+			all.accused = ""
+		}
+	}
+	return all
+}
+
+// somePromptNodes draws anew for each round, so that a row of rounds hears from every zone.
+func (s *session) somePromptNodes() []string {
+	state, err := s.feed.state()
+	if err != nil {
+		return nil
+	}
+	addrs := slices.Collect(maps.Values(state.Map.Addrs(placement.Node.Prompt)))
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return addrs[:min(len(addrs), standInNodes)]
+}
+
+// askNode times a node's echo. The node accuses the leader if its own echo from there is far slower.
+func askNode(ctx context.Context, client *wire.Client, addr string, toLeader metarpc.EchoProbe, least time.Duration) (timing, error) {
+	t, err := timeEcho(ctx, client, addr, toLeader)
+	if err != nil {
+		return t, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*toLeader.Limit)
+	defer cancel()
+	took, err := metarpc.TimeEcho.Call(ctx, client, addr, toLeader)
+	if took >= max(least, lagContrast*t.took) {
+		t.accused = toLeader.Addr
+	}
+	return t, err
+}
+
+func timeEcho(ctx context.Context, client *wire.Client, addr string, like metarpc.EchoProbe) (timing, error) {
+	like.Addr = addr
+	took, accused, err := like.Time(ctx, client)
+	return timing{addr, took, accused}, err
+}
+
+// timeAll times the members at once, so that a pause of this meta counts against all alike.
+func timeAll(addrs []string, timeOne func(addr string) (timing, error)) (round []timing) {
 	var mu sync.Mutex
 	var calls sync.WaitGroup
-	for _, name := range s.voters() {
-		if name != s.Name && name != emptySeat {
-			calls.Go(func() {
-				if t, ok := s.timeEcho(ctx, client, s.peers()[name], size); ok {
-					mu.Lock()
-					defer mu.Unlock()
-					round = append(round, t)
-				}
-			})
-		}
+	for _, addr := range addrs {
+		calls.Go(func() {
+			if t, err := timeOne(addr); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				round = append(round, t)
+			}
+		})
 	}
 	calls.Wait()
 	return round
-}
-
-// timeEcho counts an echo that is overdue or lost as having taken all the time that it had.
-func (s *session) timeEcho(ctx context.Context, client *wire.Client, addr string, size int) (_ timing, ok bool) {
-	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, 2*s.silence())
-	defer cancel()
-	reply, err := echo.Call(ctx, client, addr, make([]byte, size))
-	if errors.Is(err, wire.ErrUnreachable) {
-		return timing{addr: addr, took: 2 * s.silence()}, true
-	}
-	return timing{addr, time.Since(began), reply.Accused}, err == nil || ctx.Err() != nil
 }

@@ -1,13 +1,10 @@
 package meta
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"bulkhead/test/knownbug"
 )
 
 func TestTheLeadIsTakenOnlyFromALeaderThatAloneIsSlow(t *testing.T) {
@@ -38,15 +35,33 @@ func TestTheLeadIsTakenOnlyFromALeaderThatAloneIsSlow(t *testing.T) {
 }
 
 func TestTheLeadIsTakenFromASlowLeaderWhileTheThirdMetaIsAway(t *testing.T) {
-	knownbug.Open(t, "slow-meta-stays-elected-while-another-is-away", func() error {
-		s := suspicion{self: "b", least: 250 * ms}
-		for range 100 * slowEchoes {
-			if s.judge("leader", []timing{{"leader", time.Second, ""}}, 3) {
-				return nil
+	slow, lost, agrees := timing{"leader", 600 * ms, ""}, timing{"a", time.Second, ""}, timing{"node", ms, "leader"}
+	needs := func(voters int, round ...timing) bool {
+		return needsStandIn("leader", round, voters, 250*ms, time.Second)
+	}
+	require.True(t, needs(3, slow, lost))
+	require.True(t, needs(2, slow), "the third has lost its vote")
+	require.True(t, needs(5, slow, lost, lost, timing{"c", ms, ""}))
+	require.False(t, needs(3, slow, timing{"c", 500 * ms, ""}), "nodes outvote no meta")
+	require.False(t, needs(2, timing{"leader", ms, ""}))
+
+	for name, c := range map[string]struct {
+		node  timing
+		takes bool
+	}{
+		"its link is full":           {agrees, true},
+		"this meta's link is full":   {timing{"other", 500 * ms, "leader"}, false},
+		"only the link between them": {timing{"other", ms, ""}, false},
+	} {
+		for _, voters := range []int{2, 3} {
+			s := suspicion{self: "b", least: 250 * ms}
+			round := []timing{slow, standIn([]timing{agrees, c.node, agrees})}
+			for range slowEchoes - 1 {
+				require.False(t, s.judge("leader", round, voters), name)
 			}
+			require.Equal(t, c.takes, s.judge("leader", round, voters), name)
 		}
-		return errors.New("the follower has nobody to compare it with")
-	})
+	}
 }
 
 func TestAnAccusationEndsWithOneQuickEchoOrANewLeader(t *testing.T) {
