@@ -212,8 +212,8 @@ func TestAFieldWithTwoReadingsIsRefusedInAnExpressionToo(t *testing.T) {
 		{"SET n = @v * 1000", "1;1.250", "", "1250"},
 		{"SET n = REPLACE(@v, '.', '')", "1,5;1.250", "", "1250"},
 		{"SET n = CONCAT(@v, '.250')", "1,5;1", "", "1"},
-		{"SET day = CONCAT_WS('-', RIGHT(@v, 2), MID(@v, 4, 2), LEFT(@v, 2))", "1;03/04/27", "", "2027-04-03"},
-		{"SET n = JSON_UNQUOTE(JSON_EXTRACT(@v, '$[0]'))", "1;[1.255]", "", "1"},
+		{"SET day = JSON_UNQUOTE(JSON_EXTRACT(@v, '$[0]'))", `1;["03/04/27"]`, twoReadings, ""},
+		{"SET n = CONCAT('-', TRIM(TRAILING '-' FROM @v))", "1;1.250-", twoReadings, ""},
 		{"SET day = STR_TO_DATE(@v, '%d/%m/%y')", "1;03/04/27", "", "2027-04-03"},
 	} {
 		c.lines("DELETE FROM t")

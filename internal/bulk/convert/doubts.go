@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"bulkhead/internal/base/fault"
@@ -24,8 +23,6 @@ type doubted struct {
 	// to is what keeps the number: a column's type or a cast's.
 	to      schema.Type
 	sources []*column
-	// isCut is set if the text is a part of its one source.
-	isCut bool
 }
 
 // sourcesOf returns the inputs and columns that a text is made of.
@@ -41,7 +38,6 @@ func (t *transformer) sourcesOf(origin sql.Expression) (sources []*column) {
 
 func (t *transformer) doubt(result, origin sql.Expression, to sql.Type) sql.Expression {
 	d := &doubted{Expression: result, t: t, sources: t.sourcesOf(origin)}
-	_, d.isCut = origin.(*expression.GetField)
 	var err error
 	if d.to, err = sqltype.FromEngine(to); err != nil {
 		d.to = schema.Type{Kind: schema.Float}
@@ -65,7 +61,7 @@ func (d *doubted) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	text, _ := sqlvalue.Scalar(value).(string)
 	for _, col := range d.sources {
 		written := d.t.writtenIn(col)
-		if !bytes.ContainsAny(written, ".,") || !d.isCut && !bytes.Contains([]byte(text), bytes.TrimSpace(written)) { // any point is SQL's or JSON's
+		if !bytes.ContainsAny(written, ".,") { // any point is the expression's own
 			continue
 		}
 		from := &d.t.batch.Columns[col.field]

@@ -29,8 +29,7 @@ type respelt struct {
 	t  *transformer
 	as sqlexpr.Reading
 	// field is the one whose spelling the text has, or NoField if it may have that or SQL's.
-	field   int
-	sources []*column
+	field int
 }
 
 // respell leaves a result as it is unless its origin may have a file's own spelling.
@@ -50,7 +49,7 @@ func (t *transformer) respell(result, origin sql.Expression, as sqlexpr.Reading,
 	if sqlexpr.ReadingFor(origin.Type(t.session)) != sqlexpr.AsText { // SQL has printed it
 		return result
 	}
-	r := &respelt{Expression: result, t: t, as: as, field: NoField, sources: t.sourcesOf(origin)}
+	r := &respelt{Expression: result, t: t, as: as, field: NoField}
 	if read, ok := origin.(*expression.GetField); ok {
 		r.field = t.fieldAt(read.Index())
 	}
@@ -97,7 +96,7 @@ func (r *respelt) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	switch {
 	case r.as == sqlexpr.AsTime && (err != nil || !strings.Contains(text, ":")):
 		return value, nil
-	case r.as != sqlexpr.AsNumber && r.t.spelling.order == "" && !r.t.loadData && hasTwoDates(text) && r.hasFilesOrder(text):
+	case r.as != sqlexpr.AsNumber && r.t.spelling.order == "" && !r.t.loadData && hasTwoDates(text):
 		return nil, fault.New(fault.BadInput, "%s %v", quote([]byte(text)), errTwoDates)
 	case !differs && !strings.HasSuffix(spelt, "+00:00"):
 		return value, nil
@@ -113,14 +112,6 @@ func (r *respelt) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		}
 	}
 	return spelt, nil
-}
-
-// hasFilesOrder is false for a date whose parts the expression has put in an order of its own.
-func (r *respelt) hasFilesOrder(text string) bool {
-	return r.field != NoField || slices.ContainsFunc(r.sources, func(col *column) bool {
-		written := string(bytes.TrimSpace(r.t.writtenIn(col)))
-		return strings.Contains(text, written) && hasTwoDates(written)
-	})
 }
 
 func hasTwoDates(text string) bool {
