@@ -105,6 +105,13 @@ func TestExportsAndBackupsLeaveTheDisksReserve(t *testing.T) {
 	require.Contains(t, c.await(backup)["error"], "is full")
 }
 
+func TestABackupGoesOnBesideOneShortDisk(t *testing.T) {
+	c := withHooks(t)
+	c.Hook("disk-full", "node-1")
+	c.do("BACKUP TABLE keyed TO 'file://b'", "RESTORE TABLE keyed AS back FROM 'file://b'")
+	require.Equal(t, c.rowsOf("keyed"), c.rowsOf("back"))
+}
+
 func TestAnExportNamesARowWhoseLineWouldBeTooLong(t *testing.T) {
 	t.Parallel()
 	c := connect(t, shared.Get(t))

@@ -71,6 +71,9 @@ type backingUp struct {
 	writer *backup.Writer
 }
 
+// recordInMemory lets a node whose disk is short coordinate a backup. Only the shards can be left to other nodes.
+const recordInMemory = 8 << 20
+
 // runBackup pins one snapshot, has each shard of each table written from it, and writes the manifest last.
 func (c *coordinator) runBackup(ctx context.Context) error {
 	place, err := c.Sources.Place(c.spec.URL)
@@ -87,6 +90,7 @@ func (c *coordinator) runBackup(ctx context.Context) error {
 		return err
 	}
 	defer spool.Close()
+	spool.InMemory = recordInMemory
 	b.writer = backup.NewWriter(place, b.state.Token, spool)
 	mayExist := resumed && len(b.state.Pending) == 0
 	if !resumed {

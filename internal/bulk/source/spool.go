@@ -13,6 +13,10 @@ import (
 // Spool gathers one file after another on the node's own disk. A store wants a file's length and sum
 // before its bytes, and again at each retry. It serves one goroutine.
 type Spool struct {
+	// InMemory is how much of each file stays off the disk. It may be set before the first Write.
+	InMemory int
+
+	head   []byte
 	dir    string
 	file   *os.File
 	buffer *bufio.Writer
@@ -37,13 +41,19 @@ func NewSpool(dir string, moved func(bytes uint64)) (*Spool, error) {
 
 func (s *Spool) Write(p []byte) (int, error) {
 	s.size += int64(len(p))
-	return s.buffer.Write(p)
+	kept := min(len(p), s.InMemory-len(s.head))
+	s.head = append(s.head, p[:kept]...)
+	n, err := s.buffer.Write(p[kept:])
+	return kept + n, err
 }
 
 // ReadAt is how Put reads the file.
 func (s *Spool) ReadAt(p []byte, offset int64) (int, error) {
 	s.moved(uint64(len(p)))
-	return s.file.ReadAt(p, offset)
+	head := int64(len(s.head))
+	kept := copy(p, s.head[min(offset, head):])
+	n, err := s.file.ReadAt(p[kept:], max(offset-head, 0))
+	return kept + n, err
 }
 
 // Size is how much has been written since the last Put.
@@ -61,7 +71,7 @@ func (s *Spool) Put(ctx context.Context, place Place, name string) error {
 // Reset drops what has been written.
 func (s *Spool) Reset() {
 	s.buffer.Reset(headroom.ForFiles().Writer(io.NewOffsetWriter(s.file, 0), s.dir))
-	s.size = 0
+	s.size, s.head = 0, nil
 }
 
 // Close frees the spool's room on the disk.
