@@ -10,4 +10,4 @@
 
 **Cost.** One small key for each job while the past is kept, and one call for each reply that shows a success. `finished` is NULL if the metas cannot be reached, and moves back by some milliseconds once its time is no longer kept.
 
-**Test.** `TestThePastAtAJobsEndHasThatJobAndNoLaterOne`.
+**Test.** `TestThePastAtAJobsEndHasThatJobAndNoLaterOne`. A tester (a model) found that the first fix missed CREATE TABLE … SELECT: `TestThePastAtItsJobsEndHasATableFromAQuery`.

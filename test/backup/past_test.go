@@ -197,3 +197,11 @@ func TestThePastAtAJobsEndHasThatJobAndNoLaterOne(t *testing.T) {
 		require.Equal(t, job["finished"], c.row("SHOW IMPORT JOB " + job["job_id"])["finished"])
 	}
 }
+
+func TestThePastAtItsJobsEndHasATableFromAQuery(t *testing.T) {
+	c := withHooks(t)
+	c.Hook("write-as-job")
+	c.do("CREATE TABLE made SELECT * FROM keyed")
+	job := c.row("SHOW IMPORT JOBS WHERE table_name = 'made'")
+	require.Equal(t, []string{"5000"}, c.lines("SELECT COUNT(*) FROM "+asOf("made", job["finished"])))
+}

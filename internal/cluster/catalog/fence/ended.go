@@ -25,7 +25,7 @@ func (j Job) End() (End, bool) {
 func (e End) key() string { return pastPrefix + "ended/" + kv.Number(e.Table) + "/" + kv.Number(e.Job) }
 
 func logEnd(tx *kv.Tx, job Job) {
-	if end, ok := job.End(); ok && (job.Claimed || job.Kind == Restore) {
+	if end, ok := job.End(); ok && (job.Claimed || job.Kind == Restore || job.Kind == Create) {
 		tx.Put(end.key(), true)
 		stampSchema(tx) // only such a write is sure of a Moment
 	}
