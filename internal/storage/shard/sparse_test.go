@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"testing"
@@ -23,6 +24,9 @@ func (r *rig) fileBytes() (total int64) {
 	sizes := map[string]int64{}
 	for _, table := range slices.Concat(levels...) {
 		file, err := r.fs.Stat(r.pathOf(table))
+		if errors.Is(err, fs.ErrNotExist) { // a compaction has replaced it since the listing
+			return r.fileBytes()
+		}
 		require.NoError(r.t, err)
 		sizes[r.pathOf(table)] = file.Size()
 	}
