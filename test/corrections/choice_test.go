@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/test/knownbug"
+	"bulkhead/test/testcluster"
 )
 
 // This file tests when a write is a job, and when a transaction.
@@ -194,4 +196,40 @@ func TestASerializableCopyThatIsTooLargeIsToldWhy(t *testing.T) {
 		try("INSERT INTO t (id, night, long_note) SELECT id + 1000, 2, REPEAT('x', 70000) FROM t")
 	require.ErrorContains(t, err, "SERIALIZABLE")
 	require.Empty(t, f.jobs("insert"))
+}
+
+func TestKillQueryStopsACostlyLoadInATransaction(t *testing.T) {
+	f := newFixture(t, "id INT, digest TEXT")
+	writer := f.session(1, "BEGIN")
+	id := writer.lines("SELECT CONNECTION_ID()")[0]
+	lines := strings.Fields(strings.Repeat("1,12345678 ", 100_000)) // an hour's work
+	done := writer.begin(f.loading("IGNORE", lines...) + " (id, @k) SET digest = SHA2(REPEAT(@k, 2000000), 512)")
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(f.query("SHOW PROCESSLIST").Records(""), func(p map[string]string) bool {
+			return p["Id"] == id && p["Command"] == "Query" && p["Time"] != "0"
+		})
+	}, time.Minute, 10*time.Millisecond)
+	f.exec("KILL QUERY " + id)
+	select {
+	case err := <-done:
+		require.EqualValues(t, 1317, testcluster.ErrorCode(err), err)
+	case <-time.After(30 * time.Second):
+		t.Fatal("the load goes on")
+	}
+}
+
+func TestAWriteIsSampledWhicheverNodeIsDown(t *testing.T) {
+	t.Parallel()
+	f := fixtureOn(t, testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 1, Memory: "400MiB"}), "id INT PRIMARY KEY, night INT, code TEXT, note TEXT")
+	f.load("", night(1, 0, 20_000, "old"))
+	f.exec("CREATE TABLE archive (id INT, note TEXT)")
+	holders := f.query("SHOW SHARDS").Records("")[0]["replicas"]
+	t.Log(holders)
+	for node := 1; node <= 4; node++ {
+		if !strings.Contains(holders, fmt.Sprint("node-", node)) {
+			f = f.through(node)
+		}
+	}
+	f.Kill(holders[:len("node-1")])
+	require.EqualValues(t, 20_000, f.exec("INSERT INTO archive SELECT id, REPEAT(note, 900) FROM t"))
 }

@@ -348,6 +348,28 @@ func TestATriedDeletionThatHasHeldItsRowsIsNotRunAgain(t *testing.T) {
 	require.ErrorContains(t, err, "which is paused")
 }
 
+func TestAnUpdateThatGivesWayLeavesImportedRowsAlone(t *testing.T) {
+	b := startBuild(t, 1, addIndex, "UPDATE t SET ref = 'twice' WHERE id >= 1998")
+	b.Hook("job-is-quicker")
+	b.background("UPDATE t SET zone = -1 WHERE id >= 1998")
+	b.awaitJob("3", func(job map[string]string) bool { return job["waiting_for"] == b.id })
+	b.exec(b.batch(row{id: 5000, code: "new", ref: "new", zone: 1}))
+	b.finish()
+	job := b.awaitJob("3", hasEnded)
+	require.Equal(t, "succeeded 2", job["state"]+" "+job["rows"], job["error"])
+}
+
+func TestATriedDeletionThatGivesWayKeepsToLockWaitTimeout(t *testing.T) {
+	b := startBuild(t, 1, addIndex, "UPDATE t SET ref = 'twice' WHERE id >= 1998")
+	b.Hook("job-is-quicker")
+	db := b.Open(1, testcluster.Database)
+	db.SetMaxOpenConns(1)
+	_, err := db.ExecContext(t.Context(), "SET lock_wait_timeout = 1, innodb_lock_wait_timeout = 1")
+	require.NoError(t, err)
+	go func() { _, _ = db.ExecContext(t.Context(), "DELETE FROM t WHERE id >= 1998") }()
+	require.Equal(t, "failed", b.awaitJob("3", hasEnded)["state"])
+}
+
 func TestAnUnfinishedIndexIsNotTrustedToNoticeANightThatComesTwice(t *testing.T) {
 	f := start(t, testcluster.Options{}, 100)
 	f.exec("CREATE TABLE keyless (id BIGINT, code TEXT, ref VARCHAR(64) NOT NULL, zone INT)")

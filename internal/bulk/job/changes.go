@@ -3,7 +3,6 @@ package job
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
@@ -26,7 +25,7 @@ type Changes struct {
 	Kind     fence.Kind
 	Target   *schema.Table
 	Access   catalog.Access
-	LockWait time.Duration
+	Patience Patience
 }
 
 // Apply starts a job as Import does. Like a commit, that is fault.Conflict if one of the removed rows, or the table's
@@ -36,7 +35,7 @@ func (s *Service) Apply(ctx context.Context, c Changes) (catalog.Job, error) {
 	if compat.Active() < 6 {
 		c.Reads = nil
 	}
-	spec := plan.Spec{Changes: &c.Changes, Sent: []source.Object{c.File}, LockWait: c.LockWait, Rules: rules()}
+	spec := c.Patience.addTo(plan.Spec{Changes: &c.Changes, Sent: []source.Object{c.File}, Rules: rules()})
 	if c.Kind != fence.Insert {
 		spec.Removes = schema.NoRow()
 	}

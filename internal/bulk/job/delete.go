@@ -3,7 +3,7 @@ package job
 import (
 	"context"
 	"slices"
-	"time"
+	"sync/atomic"
 
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worker"
@@ -20,7 +20,7 @@ type Deletion struct {
 	Table    *schema.Table
 	Where    schema.Condition
 	Access   catalog.Access
-	LockWait time.Duration
+	Patience Patience
 }
 
 // Delete starts a job as Import does. The rows go all at once when that publishes, and none if it fails.
@@ -29,7 +29,7 @@ func (s *Service) Delete(ctx context.Context, d Deletion) (catalog.Job, error) {
 		return catalog.Job{}, beyondWorkers(err)
 	}
 	job := catalog.Job{Kind: catalog.Delete, Access: d.Access, Source: "WHERE " + d.Where.Text(), Shared: true}
-	return s.submit(ctx, job, d.Table, plan.Spec{Removes: &d.Where, LockWait: d.LockWait, Rules: rules()})
+	return s.submit(ctx, job, d.Table, d.Patience.addTo(plan.Spec{Removes: &d.Where, Rules: rules()}))
 }
 
 // rowsForJob returns how many of a DELETE's rows one shard must have for a job to be the better way.
@@ -79,11 +79,17 @@ func (s *Service) sample(
 	layout, _ := s.Catalog.Map()
 	req := worker.SampleRequest{Table: table, At: now, Where: where}
 	setEnough(&req)
-	node := s.Node
-	if req.Shard = slices.IndexFunc(layout.Shards[:table.Shards], func(shard placement.Shard) bool { return slices.Contains(shard.Holders(), s.Node) }); req.Shard < 0 {
-		req.Shard, node = 0, layout.Shards[0].Holders()[0]
-	}
-	return worker.Sample.Call(ctx, s.Client, layout.Nodes[node].Addr, req)
+	isHere := func(shard placement.Shard) bool { return slices.Contains(shard.Holders(), s.Node) }
+	req.Shard = max(slices.IndexFunc(layout.Shards[:table.Shards], isHere), 0)
+	var enough atomic.Bool
+	err = s.txns.OnShards(ctx, []int{req.Shard}, func(ctx context.Context, addr string, _ []int) error {
+		has, err := worker.Sample.Call(ctx, s.Client, addr, req)
+		if err == nil {
+			enough.Store(has)
+		}
+		return err
+	})
+	return enough.Load(), err
 }
 
 // runDelete is an import that reads no files. Its tasks find the rows that go.

@@ -4,8 +4,9 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 
+	"bulkhead/internal/base/compat"
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
@@ -24,7 +25,7 @@ type Selection struct {
 	// Set reads the columns of an UPDATE by their names, and those of From as inputs.
 	Set      []convert.Assignment
 	Access   catalog.Access
-	LockWait time.Duration
+	Patience Patience
 	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
 	KeepZeroID bool
 	// Serializable keeps out the imports whose rows an UPDATE would miss.
@@ -33,10 +34,10 @@ type Selection struct {
 
 // Select starts a job as Import does. All of its rows are written when that publishes, and none if it fails.
 func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) {
-	spec := plan.Spec{
+	spec := w.Patience.addTo(plan.Spec{
 		Selects: &w.Where, Transform: &convert.Transform{Set: w.Set}, TimeZone: w.Where.TimeZone, Connection: w.Where.Connection,
-		KeepZeroID: w.KeepZeroID, LockWait: w.LockWait, Rules: rules(),
-	}
+		KeepZeroID: w.KeepZeroID, Rules: rules(),
+	})
 	job, source := catalog.Job{Kind: fence.Insert, Access: w.Access}, w.From
 	if source == nil {
 		job.Kind, job.Source, source = fence.Update, w.String(), w.Table
@@ -77,7 +78,7 @@ func (c *coordinator) runSelection(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.readSourceAt(ctx, p, c.job.Version); err != nil {
+	if err := c.readSelected(ctx, p); err != nil {
 		return err
 	}
 	l, err := c.stageWrite(ctx, p.Correcting())
@@ -98,6 +99,27 @@ func (c *coordinator) runSelection(ctx context.Context) error {
 		c.countUpdated(int64(written), found.Changed)
 	}
 	return l.publishWrite(ctx, catalog.Publication{MaxID: l.totals.MaxID, Provenance: fence.Provenance{NoChange: written == 0}})
+}
+
+// readSelected has an UPDATE that begins again read at its first version, so that it leaves alone the rows that have
+// been imported beside it. Its own are unchanged, since it has held them all along.
+func (c *coordinator) readSelected(ctx context.Context, p *plan.Plan) error {
+	first := c.job.FirstVersion()
+	if c.job.Kind != fence.Update || first == c.job.Version {
+		return c.readSourceAt(ctx, p, c.job.Version)
+	}
+	if table, err := c.table(ctx); err != nil {
+		return err
+	} else if table.LastLoad < first {
+		return c.readSourceAt(ctx, p, c.job.Version)
+	}
+	if err := c.readSourceAt(ctx, p, first); err != nil {
+		return err
+	} else if compat.Active() < 6 || p.Source().Table.ID != c.job.Table { // it has let go of its rows
+		return fault.New(fault.Conflict, "rows were imported into table %s while the job waited", c.name)
+	}
+	p.Snapshot = p.Source().Table.Snapshot(first)
+	return nil
 }
 
 func (c *coordinator) countUpdated(picked, changed int64) {

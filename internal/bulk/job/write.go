@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/loaded"
@@ -32,12 +33,22 @@ func (s *Service) submitWrite(ctx context.Context, job catalog.Job, t *schema.Ta
 // TriedWait is the LockWait of a job that is only tried, and ends it if its table proves busy. No session's is so short.
 const TriedWait = 500 * time.Millisecond
 
+// Patience is how long the job of a write waits: for its table, and for anything once it has claimed that.
+type Patience struct{ ForTable, OnceClaimed time.Duration }
+
+func (p Patience) addTo(spec plan.Spec) plan.Spec {
+	if spec.LockWait = p.ForTable; p.ForTable == TriedWait && compat.Active() >= 6 {
+		spec.ClaimedWait = p.OnceClaimed
+	}
+	return spec
+}
+
 // lockWait is 0 for no limit. Once a tried job that changes stored rows has claimed its table, others count on its
 // coming first, so it must not leave its place to a later transaction.
 func (c *coordinator) lockWait() time.Duration {
 	hasClaimed, changesRows := c.job.Claimed || c.job.Abandoned != nil, c.spec.Removes != nil || c.job.Corrects
 	if c.spec.LockWait == TriedWait && hasClaimed && changesRows {
-		return 0
+		return c.spec.ClaimedWait
 	}
 	return c.spec.LockWait
 }

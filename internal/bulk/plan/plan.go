@@ -67,7 +67,7 @@ type Recipe struct {
 	// Removes picks the stored rows that go.
 	Removes *schema.Condition `cbor:",omitempty"`
 	Pass    Pass              `cbor:",omitempty"`
-	// Snapshot is what a dry run that corrects rows takes for the table.
+	// Snapshot is what a dry run that corrects rows, or an UPDATE that has begun again, takes for the table.
 	Snapshot mvcc.Snapshot
 }
 

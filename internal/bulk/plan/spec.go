@@ -30,6 +30,8 @@ const MaxDuplicates = 1000
 // Spec is a statement as it was submitted: all that a coordinator needs to plan it.
 type Spec struct {
 	LockWait time.Duration
+	// ClaimedWait takes the place of a tried job's LockWait once that has claimed its table.
+	ClaimedWait time.Duration `cbor:",omitempty" since:"6"`
 	// Rules are those of the cluster when it took the statement.
 	Rules int `cbor:",omitempty"`
 

@@ -61,16 +61,19 @@ func (s *session) readChanges(
 	return result, err
 }
 
-// checkUnwritten fails if a load of changes removes a row that was written between their statement's snapshot and the
+// checkUnwritten fails if a load removes a row that was written between its statement's snapshot and the
 // job's version. The shard itself looks for later writes.
 func (s *session) checkUnwritten(ctx context.Context, req StageRequest, load *store.Load) error {
-	kind, applies := req.Recipe.Input.Kind.(plan.ApplyChanges)
-	if !applies || req.Recipe.Removes == nil {
+	read := req.Recipe.Snapshot
+	if kind, ok := req.Recipe.Input.Kind.(plan.ApplyChanges); ok {
+		read = kind.Snapshot
+	}
+	if read.At == 0 || req.Recipe.Removes == nil || req.Recipe.Options.DryRun {
 		return nil
 	}
 	table, err := s.claimedTable(ctx)
 	if err != nil {
 		return err
 	}
-	return s.Store.CheckUnwritten(ctx, s.wholeShard(ctx, table.Schema, req.Version, req.Shard), kind.Snapshot, load)
+	return s.Store.CheckUnwritten(ctx, s.wholeShard(ctx, table.Schema, req.Version, req.Shard), read, load)
 }

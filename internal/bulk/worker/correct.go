@@ -72,7 +72,7 @@ func (t *task) correct(ctx context.Context, rest func(*corrector) error) (_ plan
 		if c.table, err = s.claimedTable(ctx); err != nil {
 			return c.result, err
 		}
-		c.snapshot = c.table.Schema.Snapshot(req.Version)
+		c.snapshot = cmp.Or(c.snapshot, c.table.Schema.Snapshot(req.Version))
 	}
 	removed, deletions := s.takePartitioner(), laterStreams{out, len(s.shuffled)}
 	defer s.putPartitioner(removed)

@@ -17,7 +17,6 @@ import (
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/gateway/backend"
-	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
 
@@ -98,11 +97,6 @@ func letsDeletesPass(job catalog.Job) bool {
 	return onlyAdds || job.Kind == fence.Group || job.AdmitsLoads || job.Kind == fence.Backup || job.Kind == fence.Export
 }
 
-// FinalError is that of a DELETE whose job had held its rows. Run again, it would remove the imports that waited for it.
-type FinalError struct{ error }
-
-func (e FinalError) Unwrap() error { return e.error }
-
 // Statement runs the job, and gives its count.
 func (j *DeleteJob) Statement() ast.Statement {
 	return statement.Query("DELETE", types.OkResultSchema, func(call *statement.Call) ([]sql.Row, error) {
@@ -113,12 +107,9 @@ func (j *DeleteJob) Statement() ast.Statement {
 		if err != nil {
 			return nil, err
 		}
-		record, err := j.admin.Bulk.Delete(call, job.Deletion{Table: t, Where: j.where, Access: call.Access(), LockWait: session.LockWait(call.Context)})
+		record, err := j.admin.Bulk.Delete(call, job.Deletion{Table: t, Where: j.where, Access: call.Access(), Patience: patienceOf(call)})
 		if err == nil {
 			record, err = j.admin.awaitWrite(call, record)
-		}
-		if err != nil && (record.Claimed || record.Abandoned != nil) {
-			err = FinalError{err}
 		}
 		return []sql.Row{{types.OkResult{RowsAffected: uint64(record.Progress.DeletedRows)}}}, err
 	})

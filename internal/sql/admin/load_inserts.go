@@ -94,6 +94,7 @@ type rowSink struct {
 	converter    *convert.Converter
 	take         func([]codec.Value) error
 	warn         func(string)
+	stopped      func() error
 	vectors      []codec.Vector
 	records, bad int64
 }
@@ -103,6 +104,9 @@ func (s *rowSink) read(ctx context.Context, sources *source.Sources, file source
 	if s.converter, err = s.recipe.Converter(); err != nil {
 		return err
 	}
+	defer s.converter.Close()
+	s.converter.StopWith(ctx)
+	s.stopped = ctx.Err
 	s.converter.Begin(0, file.URL)
 	target := s.recipe.Target()
 	target.DefaultBytes = s.converter.DefaultBytes()
@@ -120,6 +124,9 @@ func (s *rowSink) Rows(batch *format.Batch) error {
 			}
 		}
 		return nil
+	}
+	if err := s.stopped(); err != nil { // the rows that were cut short are not bad
+		return err
 	}
 	for i, line := range batch.Lines {
 		var err error

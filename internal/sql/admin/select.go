@@ -200,7 +200,7 @@ func (j *SelectJob) Statement() ast.Statement {
 		if err != nil {
 			return nil, err
 		}
-		selection.Where, selection.Access, selection.LockWait = j.where, call.Access(), session.LockWait(call.Context)
+		selection.Where, selection.Access, selection.Patience = j.where, call.Access(), patienceOf(call)
 		selection.Serializable = j.serializable
 		selection.KeepZeroID = sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero)
 		record, err := j.admin.Bulk.Select(call, selection)

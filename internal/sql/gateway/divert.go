@@ -20,7 +20,9 @@ import (
 	"bulkhead/internal/bulk/upload"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/session"
@@ -54,23 +56,33 @@ func kindOfDiverted(stmt sqlparser.Statement) (fence.Kind, error) {
 // divert runs an autocommit write whose rows the workers of a job could not find by themselves. The statement runs
 // here, but leaves its changes in a file, and a job commits that. Like a transaction, it runs again if it has lost.
 // creates is the zero value, unless the statement fills a new table.
-func (g *Gateway) divert(ctx *sql.Context, stmt Statement, creates ddl.Definition) (sql.Schema, sql.RowIter, error) {
+// Unless since is 0, it may change no row that has been loaded since then: see admin.OvertakenError.
+func (g *Gateway) divert(ctx *sql.Context, stmt Statement, creates ddl.Definition, since mvcc.Timestamp) (sql.Schema, sql.RowIter, error) {
 	kind, err := kindOfDiverted(stmt.Parsed)
 	if err != nil {
 		return nil, nil, err
 	}
 	deadline := time.Now().Add(session.RetryWait(ctx))
 	for try := 1; ; try++ {
-		schema, rows, err := g.tryDiverted(ctx, stmt, kind, creates)
+		schema, rows, err := g.tryDiverted(ctx, stmt, kind, creates, since)
+		since = cmp.Or(since, overtakenSince(err))
 		again := lost(err) && codeOf(err) != fault.CodeUnknownOutcome || mayWait(stmt, err) || errors.Is(err, memory.ErrEvicted)
-		if !again || try >= leastDivertedTries && time.Now().After(deadline) || !wait.Sleep(ctx, longestPause) {
-			return schema, rows, unlessInterrupted(ctx, err)
+		givesUp := errors.Is(err, errImportedMeanwhile) || try >= leastDivertedTries && time.Now().After(deadline)
+		if again && !givesUp && wait.Sleep(ctx, longestPause) {
+			continue
 		}
+		if err = unlessInterrupted(ctx, err); err != nil && since != 0 {
+			err = admin.OvertakenError{Cause: err, Since: since}
+		}
+		return schema, rows, err
 	}
 }
 
-func (g *Gateway) tryDiverted(ctx *sql.Context, stmt Statement, kind fence.Kind, creates ddl.Definition,
+func (g *Gateway) tryDiverted(ctx *sql.Context, stmt Statement, kind fence.Kind, creates ddl.Definition, since mvcc.Timestamp,
 ) (sql.Schema, sql.RowIter, error) {
+	if since != 0 { // no transaction can take the job's place any more
+		ctx = session.WaitingFor(ctx, session.LockWaitTimeout(ctx))
+	}
 	// The job looks for writes since the statement's snapshot, so their versions must outlast its transaction.
 	keeper, err := g.config.Txns.Begin(ctx)
 	if err != nil {
@@ -98,6 +110,9 @@ func (g *Gateway) tryDiverted(ctx *sql.Context, stmt Statement, kind fence.Kind,
 		return nil, nil, err
 	}
 	defer g.admin.Uploads.Release(file)
+	if err := g.checkSparesLoads(ctx, d, file, since); err != nil {
+		return nil, nil, err
+	}
 	testhook.Wait(ctx, "after-diversion")
 	insertID := ctx.GetLastQueryInfo().LastInsertId.Load()
 	diverted := job.Changes{Changes: d.Changes, File: file, Kind: kind, Target: d.Target}
@@ -114,34 +129,58 @@ func (g *Gateway) tryDiverted(ctx *sql.Context, stmt Statement, kind fence.Kind,
 // checkKeysUnwritten is fault.Conflict if another has written one of a diverted statement's new keys since its snapshot.
 // Its transaction would then run again, and might leave that key out.
 func (g *Gateway) checkKeysUnwritten(ctx *sql.Context, d *backend.Diversion, file source.Object) error {
-	const keysAtOnce = 4096
 	if err := g.config.Txns.Reread(ctx, d.Reads.Of(d.Target.ID)); !fault.Is(err, fault.Conflict) {
 		return err
 	}
+	return g.checkChangedKeys(ctx, d, file, changes.Add, func(keys [][]byte) error {
+		return g.config.Txns.Reread(ctx, txn.WatchedKeys(keys, d.Snapshot))
+	})
+}
+
+var errImportedMeanwhile = fault.New(fault.Conflict,
+	"the statement's job lost to another write, and to run it again would change rows that have been imported since")
+
+// checkSparesLoads is errImportedMeanwhile if a diverted statement changes a row that was loaded after since, unless that is 0.
+func (g *Gateway) checkSparesLoads(ctx *sql.Context, d *backend.Diversion, file source.Object, since mvcc.Timestamp) error {
+	if since == 0 || d.Snapshot.LastLoad < since {
+		return nil
+	}
+	without := mvcc.Snapshot{At: d.Snapshot.At, LastLoad: since}
+	err := g.checkChangedKeys(ctx, d, file, changes.Remove, func(keys [][]byte) error {
+		return g.config.Txns.Compare(ctx, txn.WatchedKeys(keys, without), d.Snapshot)
+	})
+	if fault.Is(err, fault.Conflict) {
+		return errImportedMeanwhile
+	}
+	return err
+}
+
+// checkChangedKeys gives check the primary and unique keys of the rows that a statement adds or removes, some at a time.
+func (g *Gateway) checkChangedKeys(ctx *sql.Context, d *backend.Diversion, file source.Object, of changes.Op,
+	check func(keys [][]byte) error,
+) error {
+	const keysAtOnce = 4096
 	stored, err := g.admin.Bulk.Sources.Open(ctx, file, source.Span{End: file.Size})
 	if err != nil {
 		return err
 	}
 	defer stored.Close()
 	var keys [][]byte
-	check := func() error {
-		defer func() { keys = nil }()
-		return g.config.Txns.Reread(ctx, txn.WatchedKeys(keys, d.Snapshot))
-	}
 	writer, row := table.NewWriter(table.Table{Codec: codec.New(d.Target)}), make([]codec.Value, len(d.Target.Columns))
 	prefix := codec.AppendPrefix(nil, 0, d.Target.ID, schema.PrimaryID)
 	err = changes.Read(stored, file.Size, func(op changes.Op, key, payload []byte) error {
-		if op != changes.Add {
+		if op != of {
 			return nil
 		} else if err := writer.Codec.DecodeRow(row, slices.Concat(prefix, key), payload, nil); err != nil {
 			return err
 		} else if keys = writer.AppendUniqueKeys(keys, row); len(keys) < keysAtOnce {
 			return nil
 		}
-		return check()
+		defer func() { keys = nil }()
+		return check(keys)
 	})
 	if err != nil {
 		return err
 	}
-	return check()
+	return check(keys)
 }

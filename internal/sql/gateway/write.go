@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	bulk "bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/ddl"
@@ -204,22 +205,31 @@ func (l *losses) starve(err error) bool {
 
 // asJob leaves a write to the workers, and diverts it if job is nil or they cannot run it, or lose.
 func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.Schema, sql.RowIter, error) {
-	if job != nil {
-		heading, rows, err := g.runAsJob(ctx, stmt, job.Statement())
-		// The workers' job goes by all of its source. A diverted statement knows what it has read, and runs again if it loses.
-		if lost := mayRunAgain(ctx, err) && fault.Is(err, fault.Conflict); !lost && !fault.Is(err, fault.Unsupported) {
-			return heading, rows, err
-		}
+	if job == nil {
+		return g.divert(ctx, stmt, ddl.Definition{}, 0)
 	}
-	return g.divert(ctx, stmt, ddl.Definition{})
+	heading, rows, err := g.runAsJob(ctx, stmt, job.Statement())
+	// The workers' job goes by all of its source. A diverted statement knows what it has read, and runs again if it loses.
+	if !hasFailed(ctx, err) || !fault.Is(err, fault.Conflict, fault.Unsupported) {
+		return heading, rows, err
+	}
+	return g.divert(ctx, stmt, ddl.Definition{}, overtakenSince(err))
 }
 
-// mayRunAgain reports whether a transaction or a job has surely failed, and its client still waits.
-func mayRunAgain(ctx *sql.Context, err error) bool {
-	if _, final := errors.AsType[admin.FinalError](err); final {
-		return false
-	}
+// hasFailed reports whether a transaction or a job has surely failed, and its client still waits.
+func hasFailed(ctx *sql.Context, err error) bool {
 	return err != nil && !errors.Is(err, txn.ErrUnknown) && codeOf(err) != fault.CodeUnknownOutcome && ctx.Err() == nil
+}
+
+// mayRunAgain reports whether a statement that hasFailed may begin anew.
+func mayRunAgain(ctx *sql.Context, err error) bool {
+	return hasFailed(ctx, err) && overtakenSince(err) == 0
+}
+
+// overtakenSince is 0 unless err is an admin.OvertakenError.
+func overtakenSince(err error) mvcc.Timestamp {
+	overtaken, _ := errors.AsType[admin.OvertakenError](err)
+	return overtaken.Since
 }
 
 func (g *Gateway) runAsJob(ctx *sql.Context, stmt Statement, job sqlparser.Statement) (sql.Schema, sql.RowIter, error) {

@@ -130,6 +130,11 @@ func LockWait(ctx *sql.Context) time.Duration {
 	if limit, ok := ctx.Value(lockWaitKey{}).(time.Duration); ok {
 		return limit
 	}
+	return LockWaitTimeout(ctx)
+}
+
+// LockWaitTimeout is the session's own LockWait.
+func LockWaitTimeout(ctx *sql.Context) time.Duration {
 	return time.Duration(variable[int64](ctx, "lock_wait_timeout")) * time.Second
 }
 

@@ -91,6 +91,15 @@ func (c *Client) Reread(ctx context.Context, w *Watched) error {
 	return c.shards.Validate(ctx, v)
 }
 
+// Compare is fault.Conflict if some reads of one table would give other rows in a snapshot that sees more.
+func (c *Client) Compare(ctx context.Context, w *Watched, with mvcc.Snapshot) error {
+	v := remote.Validation{Owner: with.At, Reads: slices.Clone(w.Reads)}
+	for i := range v.Reads {
+		v.Reads[i].Now = with
+	}
+	return c.shards.Validate(ctx, v)
+}
+
 // checkOpen fails if a job has looked for the locks on one of the tables, and is about to publish without knowing of these.
 func (r *reads) checkOpen(tables Tables) error {
 	r.mu.Lock()

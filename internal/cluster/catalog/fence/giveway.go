@@ -61,6 +61,10 @@ func (j Job) keepPlace(tx *kv.Tx) {
 	if table, found := getTable(tx, j.Table); found && j.isRemovingFrom(table) {
 		ticket.Removes = true
 	}
+	// One that has had to let go of its rows cannot keep a sharer off them.
+	if ticket.Removes && tx.Get(rewritingKey(j.Table), nil) {
+		ticket.Shares = false
+	}
 	ticket.wait(tx)
 }
 

@@ -127,6 +127,15 @@ func TestADeleteThatEndsWhileItGivesWayFreesItsRows(t *testing.T) {
 	require.Nil(t, w.table().Removing)
 }
 
+func TestNoBatchPassesADeleteThatHasLetGoOfItsRowsForARewrite(t *testing.T) {
+	w := newWorld(t)
+	w.rewrite()
+	job := w.arrive(deletion)
+	require.True(t, job.Claimed)
+	w.giveWay(job)
+	require.False(t, w.arrive(batch).Claimed)
+}
+
 func TestABuildThatIsPausedBeforeItsClaimHoldsUpOnlyMigrations(t *testing.T) {
 	w := newWorld(t)
 	build := w.submit(IndexBuild)
