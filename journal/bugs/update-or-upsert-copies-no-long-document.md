@@ -6,6 +6,8 @@
 
 **Cause.** `passesOver` lets a document stay text in neither statement, and parsed documents now count against `--memory`.
 
-**Open.** No fix was tried. It must also follow the copy, which a later assignment may look into. The statement changes nothing.
+**Fix.** It stays text if an UPDATE copies it to a column that no assignment reads, or if all of an upsert's assignments are copies.
 
-**Test.** `TestALongDocumentIsCopiedByUpdateAndUpsert`, expected to fail.
+**Cost.** An upsert from a query that also computes a value still parses the query's documents.
+
+**Test.** `TestALongDocumentIsCopiedByUpdateAndUpsert`.

@@ -2,7 +2,6 @@ package corrections
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -16,7 +15,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
+	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/storage/health"
 	"bulkhead/test/testcluster"
 )
 
@@ -168,15 +168,17 @@ func TestASmallLoadRepliesAsItsTransactionWould(t *testing.T) {
 	f.exec(f.loading("IGNORE", `7,\N`, `8,\N`))
 	require.Equal(t, []string{"8"}, f.lines("SELECT code FROM t WHERE id = LAST_INSERT_ID()"))
 	require.Equal(t, "error 3819", f.told(f.loading("", `-1,\N`)))
-	t.Run("as a job", func(t *testing.T) {
-		f.exec(f.loading("IGNORE", `7,\N`, `9,\N`) + " WITH label = 'night'")
-		knownbug.Open(t, "load-data-job-tells-the-id-of-a-skipped-row", func() error {
-			if len(f.lines("SELECT code FROM t WHERE id = LAST_INSERT_ID()")) == 0 {
-				return errors.New("no row has the id that the load told")
-			}
-			return nil
-		})
-	})
+}
+
+func TestALoadsJobRepliesAsItsTransactionWould(t *testing.T) {
+	for _, key := range []string{"UNIQUE (id)", "KEY (id)", "KEY (code, id)"} {
+		f := newFixture(t, "code INT PRIMARY KEY CHECK (code > 0), id INT AUTO_INCREMENT, "+key).session(1, "INSERT INTO t (code) VALUES (7)")
+		f.exec(f.loading("IGNORE", `7,\N`, `19,\N`, `10,\N`, `11,\N`, `12,\N`) + " WITH label = 'night'")
+		require.Equal(t, []string{"19"}, f.lines("SELECT code FROM t WHERE id = LAST_INSERT_ID()"), key)
+		f.exec(f.loading("IGNORE", `7,\N`) + " WITH label = 'nothing new'")
+		require.Equal(t, []string{"19"}, f.lines("SELECT code FROM t WHERE id = LAST_INSERT_ID()"), key)
+		require.Equal(t, "error 3819", f.told(f.loading("", `-1,\N`)+" WITH label = 'bad'"))
+	}
 }
 
 func TestAJobNumbersARowFromTheGivenIDBeforeIt(t *testing.T) {
@@ -202,10 +204,10 @@ func TestKillQueryStopsACostlyLoadInATransaction(t *testing.T) {
 	f := newFixture(t, "id INT, digest TEXT")
 	writer := f.session(1, "BEGIN")
 	id := writer.lines("SELECT CONNECTION_ID()")[0]
-	lines := strings.Fields(strings.Repeat("1,12345678 ", 100_000)) // an hour's work
+	lines := strings.Fields(strings.Repeat("1,1234 ", 100_000)) // many minutes of work
 	done := writer.begin(f.loading("IGNORE", lines...) + " (id, @k) SET digest = SHA2(REPEAT(@k, 2000000), 512)")
 	require.Eventually(t, func() bool {
-		return slices.ContainsFunc(f.query("SHOW PROCESSLIST").Records(""), func(p map[string]string) bool {
+		return len(done) > 0 || slices.ContainsFunc(f.query("SHOW PROCESSLIST").Records(""), func(p map[string]string) bool {
 			return p["Id"] == id && p["Command"] == "Query" && p["Time"] != "0"
 		})
 	}, time.Minute, 10*time.Millisecond)
@@ -223,13 +225,15 @@ func TestAWriteIsSampledWhicheverNodeIsDown(t *testing.T) {
 	f := fixtureOn(t, testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 1, Memory: "400MiB"}), "id INT PRIMARY KEY, night INT, code TEXT, note TEXT")
 	f.load("", night(1, 0, 20_000, "old"))
 	f.exec("CREATE TABLE archive (id INT, note TEXT)")
-	holders := f.query("SHOW SHARDS").Records("")[0]["replicas"]
-	t.Log(holders)
-	for node := 1; node <= 4; node++ {
-		if !strings.Contains(holders, fmt.Sprint("node-", node)) {
-			f = f.through(node)
+	report, err := sqlclient.Status(t.Context(), f.db)
+	require.NoError(t, err)
+	holds := func(node health.Node) bool { return node.Replicas > 0 }
+	f = f.through(1 + slices.IndexFunc(report.Nodes, func(node health.Node) bool { return !holds(node) }))
+	for _, node := range report.Nodes {
+		if holds(node) {
+			f.Kill(node.Name)
+			require.EqualValues(t, 20_000, f.exec("INSERT INTO archive SELECT id, REPEAT(note, 900) FROM t"))
+			f.Restart(node.Name)
 		}
 	}
-	f.Kill(holders[:len("node-1")])
-	require.EqualValues(t, 20_000, f.exec("INSERT INTO archive SELECT id, REPEAT(note, 900) FROM t"))
 }

@@ -310,10 +310,8 @@ func (r *rows) BadRow(piece int, line int64, column, cause string) error {
 }
 
 func (r *rows) refuseRow(piece int, line int64, value convert.BadValue) error {
-	bad := format.Error{Piece: piece, Line: line, Column: value.Column, Cause: value.Cause}
-	if r.reader == nil { // only the rows of a table can be a statement's
-		bad.Code = value.Code
-	} else {
+	bad := format.Error{Piece: piece, Line: line, Column: value.Column, Cause: value.Cause, Code: value.Code}
+	if r.reader != nil {
 		if refusal := r.reader.CheckSkip(line, bad.Column, bad.Cause); refusal != nil && !r.recipe.Options.DryRun {
 			return refusal
 		} else if refusal != nil {

@@ -11,6 +11,8 @@ import (
 	"bulkhead/internal/cluster/catalog"
 )
 
+const erCheckViolated = 3819
+
 func (l *load) inputIsBad(t plan.Totals) bool {
 	return len(t.Failures) > 0 || len(t.BadRows) > l.plan.Options.Tolerance()
 }
@@ -32,7 +34,7 @@ func (l *load) refuseInput(ctx context.Context, t plan.Totals) error {
 		return fault.New(fault.BadInput, "%s; the dry run stopped after %d bad rows: see SHOW IMPORT ERRORS %d", listSome(found), len(found), l.job.ID)
 	case tooMany && options.MaxBadRows > 0:
 		return fault.New(fault.BadInput, "%s; that is one more bad row than max_bad_rows = %d allows: see SHOW IMPORT ERRORS %d", last, options.MaxBadRows, l.job.ID)
-	case l.spec.Selects != nil || l.spec.RewritePass != nil: // MySQL has these statements too
+	case l.spec.Selects != nil || l.spec.RewritePass != nil, l.spec.IsLoadData && last.Code == erCheckViolated: // MySQL has these statements too
 		return fault.New(fault.BadInput, "%s", last).WithCode(last.Code)
 	}
 	return fault.New(fault.BadInput, "%s", last)

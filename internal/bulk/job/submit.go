@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/convert"
@@ -44,6 +45,7 @@ type Import struct {
 	LockWait   time.Duration
 	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
 	KeepZeroID bool
+	IsLoadData bool
 }
 
 // Migration is a schema change that adds indexes or constraints.
@@ -102,6 +104,7 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	if err != nil {
 		return catalog.Job{}, plan.Spec{}, err
 	}
+	spec.IsLoadData = i.IsLoadData && compat.Active() >= 6
 	spec.TimeZone, spec.LockWait, spec.KeepZeroID = i.TimeZone, i.LockWait, i.KeepZeroID
 	spec.Removes, spec.Connection, spec.Rules = i.Removes, i.Connection, rules()
 	spec.Sent = i.Sent

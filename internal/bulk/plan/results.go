@@ -236,7 +236,7 @@ type Place struct {
 	Line   int64 // 0 for the whole file
 	Column string
 	Cause  string
-	// Code is as in format.Error, for a row of a table.
+	// Code is as in format.Error.
 	Code int `cbor:",omitempty"`
 }
 
@@ -331,7 +331,7 @@ func (l *Results) place(task int, linesBefore int64, at format.Error) Place {
 	if at.Line > 0 {
 		at.Line += linesBefore
 	}
-	return Place{File: l.tasks[task].Pieces[at.Piece].Object.URL, Line: at.Line, Column: at.Column, Cause: at.Cause}
+	return Place{File: l.tasks[task].Pieces[at.Piece].Object.URL, Line: at.Line, Column: at.Column, Cause: at.Cause, Code: at.Code}
 }
 
 // AssignIDs deals a block of ids to the tasks in file order. Every task must have a result.

@@ -136,14 +136,14 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 		return none, err
 	}
 	session.Of(call.Context).Account().SetIdle(true)
-	prepared.Sent = []source.Object{file}
+	prepared.Sent, prepared.IsLoadData = []source.Object{file}, true
 	cancels := func() bool { return call.Killed() && !l.admin.Bulk.Stopping() }
 	submitted, err := l.admin.submitImport(call, []job.Import{prepared}, cancels)
 	if len(submitted) == 0 {
 		return none, err
 	}
 	ended := submitted[0]
-	// A job settles only the primary key, and has no code for a broken CHECK.
+	// A job settles only the primary key, and before cluster version 6 has no code for a broken CHECK.
 	unsettled := onlyTried && fault.Is(err, fault.Duplicate) && (l.ignores || l.replaces)
 	if ended.State == catalog.Failed && (unsettled || fits && fault.Is(err, fault.BadInput) && len(prepared.Table.Checks) > 0) {
 		err = fault.New(fault.Unsupported, "%v", err)
@@ -178,8 +178,15 @@ func (l *Load) outcomeOf(call *statement.Call, job catalog.Job) (types.OkResult,
 	if job.Kind == catalog.DryRun {
 		return types.OkResult{Info: info}, nil
 	}
-	session.Of(call.Context).NoteInsertID(job.FirstID)
-	return info.outcome(job.FirstID), nil
+	id := job.FirstID
+	if l.ignores {
+		var err error
+		if id, err = l.admin.Bulk.FirstStoredID(call, job); err != nil { // the load has succeeded all the same
+			call.Warn(mysql.ERUnknownError, "the first generated id is not known: %v", err)
+		}
+	}
+	session.Of(call.Context).NoteInsertID(id)
+	return info.outcome(id), nil
 }
 
 func describeBadRow(line int64, column, cause string) string {

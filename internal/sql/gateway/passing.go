@@ -31,10 +31,14 @@ func passesOver(stmt sqlparser.Statement, column string) bool {
 		}
 	case *sqlparser.Insert:
 		query, selects := s.Rows.(*sqlparser.Select)
-		return selects && s.With == nil && len(s.OnDup) == 0 && passesOver(query, column)
+		return selects && s.With == nil && onlyCopies(sqlparser.AssignmentExprs(s.OnDup)) && passesOver(query, column)
 	case *sqlparser.Update:
 		for _, set := range s.Exprs {
 			unread = append(unread, set.Name)
+			isRead := func(other *sqlparser.AssignmentExpr) bool { return names(other.Expr, set.Name.Name.String()) }
+			if isA[*sqlparser.ColName](set.Expr) && !slices.ContainsFunc(s.Exprs, isRead) {
+				unread = append(unread, set.Expr)
+			}
 		}
 	case *sqlparser.Delete:
 	default:
@@ -48,6 +52,12 @@ func passesOver(stmt sqlparser.Statement, column string) bool {
 			return node != stmt
 		}
 		return isA[*sqlparser.JoinTableExpr](node) || isA[*sqlparser.Subquery](node)
+	})
+}
+
+func onlyCopies(all sqlparser.AssignmentExprs) bool {
+	return !slices.ContainsFunc(all, func(set *sqlparser.AssignmentExpr) bool {
+		return !isA[*sqlparser.ColName](set.Expr) && !isA[*sqlparser.ValuesFuncExpr](set.Expr)
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -18,16 +17,14 @@ func TestALongDocumentIsCopiedByUpdateAndUpsert(t *testing.T) {
 	for id, numbers := range []int{625_000, 1_200_000} {
 		c.do(fmt.Sprintf("INSERT INTO t VALUES (%d, '[%s1]', NULL)", id, strings.Repeat("1, ", numbers)))
 	}
-	for name, statement := range map[string]string{
-		"update": "UPDATE t SET k = j WHERE id = 0",
-		"upsert": "INSERT INTO u SELECT id, j FROM t WHERE id = 1 ON DUPLICATE KEY UPDATE j = VALUES(j)",
-	} {
-		t.Run(name, func(t *testing.T) {
-			_, err := c.ExecContext(t.Context(), statement)
-			if err != nil {
-				require.EqualValues(t, 1038, testcluster.ErrorCode(err), err)
-			}
-			knownbug.Open(t, "update-or-upsert-copies-no-long-document", func() error { return err })
-		})
+	c.do("UPDATE t SET k = j WHERE id = 0")
+	for range 2 { // the second meets its duplicate
+		c.do("INSERT INTO u SELECT 0, k FROM t WHERE id = 0 ON DUPLICATE KEY UPDATE j = VALUES(j)")
+		c.do("INSERT INTO u SELECT id, j FROM t WHERE id = 1 ON DUPLICATE KEY UPDATE j = VALUES(j)")
+	}
+	for id, numbers := range []int{625_000, 1_200_000} {
+		var document string
+		require.NoError(t, c.QueryRowContext(t.Context(), fmt.Sprint("SELECT j FROM u WHERE id = ", id)).Scan(&document))
+		require.Equal(t, numbers, strings.Count(document, "1, "))
 	}
 }
