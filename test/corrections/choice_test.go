@@ -204,20 +204,15 @@ func TestKillQueryStopsACostlyLoadInATransaction(t *testing.T) {
 	f := newFixture(t, "id INT, digest TEXT")
 	writer := f.session(1, "BEGIN")
 	id := writer.lines("SELECT CONNECTION_ID()")[0]
-	lines := strings.Fields(strings.Repeat("1,1234 ", 100_000)) // many minutes of work
-	done := writer.begin(f.loading("IGNORE", lines...) + " (id, @k) SET digest = SHA2(REPEAT(@k, 2000000), 512)")
-	require.Eventually(t, func() bool {
-		return len(done) > 0 || slices.ContainsFunc(f.query("SHOW PROCESSLIST").Records(""), func(p map[string]string) bool {
-			return p["Id"] == id && p["Command"] == "Query" && p["Time"] != "0"
-		})
-	}, time.Minute, 10*time.Millisecond)
-	f.exec("KILL QUERY " + id)
-	select {
-	case err := <-done:
-		require.EqualValues(t, 1317, testcluster.ErrorCode(err), err)
-	case <-time.After(30 * time.Second):
-		t.Fatal("the load goes on")
+	var lines []string
+	for id := range 100_000 { // many minutes of work
+		lines = append(lines, fmt.Sprint(id, ",", id))
 	}
+	done := writer.begin(f.loading("", lines...) + " (id, @k) SET digest = SHA2(REPEAT(@k, 2000000), 512)")
+	time.Sleep(2 * time.Second) // so that the file has been sent
+	require.Eventually(t, func() bool { return len(done) > 0 || f.try("KILL QUERY "+id) != nil }, 30*time.Second, 100*time.Millisecond)
+	err := <-done
+	require.EqualValues(t, 1317, testcluster.ErrorCode(err), err)
 }
 
 func TestAWriteIsSampledWhicheverNodeIsDown(t *testing.T) {
