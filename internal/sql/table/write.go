@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/memory"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/storage/txn"
 )
@@ -231,6 +232,8 @@ func (w *Writer) learn(ctx context.Context, keys [][]byte) error {
 	})
 	if len(keys) == 0 {
 		return nil
+	} else if len(keys) == 1 {
+		testhook.Wait(ctx, "before-read-of-one-key")
 	}
 	items, err := w.Txn.BatchGet(ctx, keys)
 	for i, item := range items {

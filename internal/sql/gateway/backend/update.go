@@ -313,7 +313,7 @@ func (u *updated) flush(ctx *sql.Context) error {
 
 // readAhead reads some of the batch's rows at once, and then the unique keys that they will move to.
 func (u *updated) readAhead(ctx *sql.Context, from, to int) error {
-	if err := u.writer.ExpectKeys(ctx, u.keys[from:to]); err != nil || !u.assignsUniqueColumn() {
+	if err := u.writer.ExpectKeys(ctx, u.keys[from:to]); err != nil || !u.mayChangeUniqueColumn() {
 		return err
 	}
 	var rows [][]codec.Value
@@ -322,7 +322,7 @@ func (u *updated) readAhead(ctx *sql.Context, from, to int) error {
 		if row != nil && err == nil {
 			row, err = u.assigned(ctx, row, u.assignments, u.values[i])
 		}
-		if row == nil || err != nil {
+		if row == nil || err != nil || u.stampUpdate(ctx, row, u.assignments) != nil || u.writer.Codec.Generate(row) != nil {
 			break // flush meets it in its turn
 		}
 		rows = append(rows, row)
@@ -330,10 +330,13 @@ func (u *updated) readAhead(ctx *sql.Context, from, to int) error {
 	return u.writer.ExpectToo(ctx, rows)
 }
 
-func (u *updated) assignsUniqueColumn() bool {
+func (u *updated) mayChangeUniqueColumn() bool {
+	mayChange := func(position int) bool {
+		column := &u.stored.Columns[position]
+		return column.Generated != nil || column.OnUpdate != "" ||
+			slices.ContainsFunc(u.assignments, func(a assignment) bool { return u.stored.Visible[a.ordinal] == position })
+	}
 	return slices.ContainsFunc(u.stored.Indexes, func(index schema.Index) bool {
-		return index.Unique && slices.ContainsFunc(u.assignments, func(a assignment) bool {
-			return slices.Contains(index.Columns, u.stored.Visible[a.ordinal])
-		})
+		return index.Unique && slices.ContainsFunc(index.Columns, mayChange)
 	})
 }
