@@ -8,8 +8,8 @@
 
 We first suspected the rate limit, and the order of migrations. Stacks, taken every two seconds, showed the workers asleep in `yield.giveWay` more often than anywhere else.
 
-**Fix.** All charges together cannot pass the processor time that the process has used.
+**Fix.** All charges together cannot pass the processor time that the process has used. That alone was not enough, since the logs of many shards can fill a core. So a worker also leaves out its waits for memory, the rate limit, a shard and the catalog.
 
-**Cost.** A system call for each stretch of 2 ms or more, beside statements. Jobs that often wait now get the share of the cores that they were meant to have, and so leave less to statements. That was not timed. Waits are still charged where other work alone fills that share.
+**Cost.** A system call for each stretch of 2 ms or more, beside statements. Jobs that often wait now get the share of the cores that they were meant to have, and so leave less to statements. That was not timed. Other waits are still charged where other work alone fills that share.
 
-**Test.** `TestWaitingIsNotChargedAsWork`.
+**Test.** `TestWaitingIsNotChargedAsWork` and `TestAKnownWaitIsFreeHoweverBusyTheProcessIs`.

@@ -98,6 +98,17 @@ func Fork(ctx context.Context) context.Context {
 // statements would only get slower meanwhile.
 func Exempt(ctx context.Context) context.Context { return context.WithValue(ctx, stretchKey{}, nil) }
 
+// Waiting keeps the time until ended is called from being charged as work.
+func Waiting(ctx context.Context) (ended func()) {
+	t, ok := ctx.Value(stretchKey{}).(*stretch)
+	if !ok {
+		return func() {}
+	}
+	began := t.began.Load()
+	ran := int64(t.gate.now()) - began
+	return func() { t.began.CompareAndSwap(began, int64(t.gate.now())-ran) } // unless it has paid meanwhile
+}
+
 type progressKey struct{}
 
 // WithProgress returns a context whose every Pause calls moved, from any goroutine.

@@ -76,3 +76,18 @@ func TestWaitingIsNotChargedAsWork(t *testing.T) {
 	assert.InDelta(t, 40, underWay(t, 2, (*Gate).Enter, true, 0.01), 0.1, "together they need under half a core")
 	assert.InDelta(t, 10, underWay(t, 2, (*Gate).Enter, true, 0.1), 0.1, "ten fill the one core that they may have")
 }
+
+func TestAKnownWaitIsFreeHoweverBusyTheProcessIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate()
+		gate.meter.used = func() time.Duration { return 2 * gate.now() }
+		ctx := gate.Enter(t.Context())
+		time.Sleep(leastCharge)
+		ended := Waiting(ctx)
+		time.Sleep(time.Second)
+		ended()
+		gate.Statement()
+		assert.NoError(t, Pause(ctx))
+		assert.InDelta(t, (mostCharge - leastCharge).Microseconds(), gate.bucket.Tokens(), 1)
+	})
+}

@@ -10,6 +10,7 @@ import (
 
 	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/plan"
 )
 
@@ -57,6 +58,7 @@ func (s *share) begin(ctx context.Context, memory int64) (end func(), _ error) {
 		return func() {}, nil
 	}
 	defer delay.Begin(ctx, delay.RateLimit)()
+	defer yield.Waiting(ctx)()
 	memory = min(memory, s.memory)
 	return func() { s.held.Release(memory) }, s.held.Acquire(ctx, memory)
 }
@@ -78,6 +80,7 @@ func bytesIn(turn time.Duration, limit int64) int { return max(int(turn.Seconds(
 
 func (s *share) takeTurn(ctx context.Context, bytes int, limit int64) error {
 	defer delay.Begin(ctx, delay.RateLimit)()
+	defer yield.Waiting(ctx)()
 	if err := s.taken.Acquire(ctx, 1); err != nil {
 		return err
 	}

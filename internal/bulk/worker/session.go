@@ -157,6 +157,7 @@ func (s *session) runningJob(ctx context.Context) (catalog.Job, error) {
 // claimedTable returns the table as the catalog holds it under the claim. The verifier uses it, so that it notices
 // an index which the plan doesn't know. It reads the table and then the job: if that still runs, so does its claim.
 func (s *session) claimedTable(ctx context.Context) (*codec.Table, error) {
+	defer yield.Waiting(ctx)()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.claimed != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"bulkhead/internal/base/delay"
+	"bulkhead/internal/base/yield"
 )
 
 // A sort needs so many bytes for each that its tasks have made. An index's entries are short.
@@ -22,6 +23,7 @@ func (s *session) awaitRoomToSort(ctx context.Context, req BuildRequest) (sorted
 	}
 	s.makeLargeSorts.Do(func() { s.largeSorts = make(chan struct{}, limit) })
 	defer delay.Begin(ctx, delay.Memory)()
+	defer yield.Waiting(ctx)()
 	select {
 	case s.largeSorts <- struct{}{}:
 		return func() { <-s.largeSorts }, nil

@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
@@ -274,6 +275,7 @@ func (s *session) checkLoad(ctx context.Context, req StageRequest, load *store.L
 
 // withShard bounds a short step that needs the shard's majority.
 func withShard[T any](ctx context.Context, patience time.Duration, step func(context.Context) (T, error)) (T, error) {
+	defer yield.Waiting(ctx)()
 	bounded, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	result, err := step(bounded)

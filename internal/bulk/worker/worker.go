@@ -17,6 +17,7 @@ import (
 	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/exchange"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
@@ -107,6 +108,7 @@ func New(config Config) (*Worker, error) {
 func (s *session) reserve(ctx context.Context, bytes int64) (release func(), err error) {
 	bytes = min(bytes, s.Memory/2)
 	defer delay.Begin(ctx, delay.Memory)()
+	defer yield.Waiting(ctx)()
 	if err := s.working.Acquire(ctx, bytes); err != nil {
 		return nil, err
 	}
