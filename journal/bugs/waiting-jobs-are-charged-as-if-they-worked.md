@@ -13,3 +13,5 @@ We first suspected the rate limit, and the order of migrations. Stacks, taken ev
 **Cost.** A system call for each stretch of 2 ms or more, beside statements. Jobs that often wait now get the share of the cores that they were meant to have, and so leave less to statements. That was not timed. Other waits are still charged where other work alone fills that share.
 
 **Test.** `TestWaitingIsNotChargedAsWork` and `TestAKnownWaitIsFreeHoweverBusyTheProcessIs`.
+
+**Still open.** This and [the UPDATE's reads](update-reads-each-generated-unique-key-alone.md) do not make the seed pass every time. With some or all of these fixes it passed two runs of five, on 21 cores at load averages of 45 to 280. In the others, migrations of one table were still late behind each other.
