@@ -6,8 +6,6 @@
 
 **Cause.** A node said that it was catching up only if one of its logs was 256 entries behind.
 
-**Fix.** It also says so while a restarted replica has yet to apply what it missed, if that lasts a second.
+**Open.** We had it say so while any restarted replica had yet to apply what it missed, and undid that. On a crowded machine the nodes of a new cluster were then called slow, and lost their jobs.
 
-**Cost.** Such a node gets work and leads a little later.
-
-**Test.** `TestANodeThatMissedFewEntriesIsCatchingUpUntilItHasAppliedThem`.
+**Test.** `TestANodeThatMissedFewEntriesIsCatchingUpUntilItHasAppliedThem`, expected to fail.

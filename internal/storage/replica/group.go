@@ -80,7 +80,6 @@ type group struct {
 	lacksSince  int
 	fetching    bool
 	catchUpTo   uint64
-	missedUpTo  uint64
 	snapshotted membership.Config // of the snapshot that is being stepped
 
 	// Applying. machineAt may be ahead of applied, after a restart or a snapshot.
@@ -155,7 +154,7 @@ func (raftLogger) Infof(string, ...any) {}
 // withdraw stops taking part, until another survey allows it.
 func (g *group) withdraw() {
 	g.raft, g.verdict, g.trusted, g.leader, g.role = nil, membership.Verdict{}, false, 0, raft.StateFollower
-	g.earlier, g.catchUpTo, g.missedUpTo = membership.Verdict{}, 0, 0
+	g.earlier, g.catchUpTo = membership.Verdict{}, 0
 	g.failProposals()
 	g.reads.fail(fault.New(fault.NotLeader, "this replica of shard %d has stopped", g.shard))
 	g.announce()
