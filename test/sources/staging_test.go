@@ -1,11 +1,8 @@
 package sources_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
-
-	"bulkhead/test/knownbug"
 )
 
 const fromStaging = "IMPORT INTO t FROM TABLE staging"
@@ -51,11 +48,31 @@ func TestAnUndoneNightDoesNotPassForLoadedWithTheNextOne(t *testing.T) {
 }
 
 func TestASecondCopyOfARenumberedTableIsRefused(t *testing.T) {
-	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging LIKE t", "INSERT INTO staging (id) VALUES (1)", fromStaging, "UPDATE staging SET id = 2")
-	knownbug.Open(t, "copy-loads-twice-after-its-source-is-renumbered", func() error {
-		if _, refusal := c.query(fromStaging); refusal == nil {
-			return errors.New("the row is stored under both of its keys")
+	const standing = fromStaging + " WITH on_duplicate = 'replace'"
+	for _, columns := range []string{"id INT PRIMARY KEY, note TEXT", "id INT, note TEXT", "id INT, note CHAR(1) PRIMARY KEY"} {
+		c := connect(t, shared.Get(t), notes, "CREATE TABLE staging ("+columns+")", "INSERT INTO staging VALUES (1, 'a')", fromStaging, standing)
+		c.run("UPDATE staging SET id = 2")
+		c.refused(standing, "already copied", "reload")
+		place := "'" + c.url("backup") + "'"
+		c.run("BACKUP TABLE staging TO "+place, "DROP TABLE staging", "RESTORE TABLE "+c.name+".staging FROM "+place)
+		c.refused(fromStaging, "already copied", "reload")
+		c.run("DELETE FROM t", fromStaging)
+	}
+}
+
+func TestARenumberedTableDoesNotComeAgainThroughAStagingTable(t *testing.T) {
+	const stage = "IMPORT INTO staging FROM TABLE source"
+	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging LIKE t", "CREATE TABLE source LIKE t", "INSERT INTO source (id) VALUES (1)")
+	c.run(stage, fromStaging, "UPDATE source SET id = 2", "TRUNCATE staging", stage)
+	c.refused(fromStaging, "reload")
+}
+
+func TestAStandingCopyGoesOnWhileItsSourceKeepsItsKeys(t *testing.T) {
+	for key, change := range map[string]string{"PRIMARY KEY": "UPDATE staging SET note = 'x'", "": "DELETE FROM staging"} {
+		c := connect(t, shared.Get(t), notes, "CREATE TABLE staging (id INT "+key+", note TEXT)")
+		for night := range 3 {
+			c.run(fmt.Sprintf("INSERT INTO staging (id) SELECT %d", night), fromStaging+" WITH on_duplicate = 'replace'", change)
 		}
-		return nil
-	})
+		c.requireCount(3)
+	}
 }

@@ -2,7 +2,6 @@ package sources_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/data/mvcc"
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -193,12 +191,7 @@ func TestAFileDoesNotReplaceRenumberedRowsUnderAGeneratedKey(t *testing.T) {
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, note TEXT)")
 	url := c.write("a.csv", numbered(3, 5))
 	c.run(importOf(url, ""), "INSERT INTO t (id) VALUES (1), (2)", "UPDATE t SET id = id + 2 ORDER BY id DESC")
-	knownbug.Open(t, "file-replaces-renumbered-rows-under-a-generated-key", func() error {
-		if _, refusal := c.query(importOf(url, "on_duplicate = 'replace'")); refusal == nil {
-			return errors.New("its rows are there twice, in place of two others")
-		}
-		return nil
-	})
+	c.refused(importOf(url, "on_duplicate = 'replace'"), "already loaded", "reload")
 }
 
 func TestAWhereIsAnotherOnceItsColumnsHaveChanged(t *testing.T) {

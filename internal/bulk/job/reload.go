@@ -172,7 +172,8 @@ func (g *reloadGuard) findOverlap(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	g.overlap, err = g.history.FindOverlap(ctx, g.input, from.At, copiesKeys)
+	_, keyless := from.Table.RowIDColumn()
+	g.overlap, err = g.history.FindOverlap(ctx, g.input, from.At, copiesKeys, !copiesKeys && !keyless)
 	if compat.Active() >= 6 {
 		p.Overlap = g.overlap
 	}

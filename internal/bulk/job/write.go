@@ -85,7 +85,7 @@ func (c *coordinator) leaveNote(ctx context.Context, note loaded.Note) error {
 		return c.keysHaveChanged()
 	}
 	table, err := c.table(ctx)
-	if err != nil || table.LastLoad == 0 {
+	if err != nil || table.LastLoad == 0 && c.job.Kind != fence.Update {
 		return err
 	}
 	return c.historyOf(table.ID).Note(ctx, note)

@@ -23,6 +23,8 @@ type Found struct {
 	touched map[string]uint64
 	// bringsFiles is set for a copy whose source has loaded some.
 	bringsFiles bool
+	// renumbered is set if that source's rows may get other keys than an earlier copy gave them.
+	renumbered bool
 	// ofLake has those of the input's Lake.
 	ofLake []mark
 	// Rivals are the sharers that have marked a part of the input too.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -46,6 +47,8 @@ type Summary struct {
 	Gap
 	// Converted is set if some entries are from a release before 0.6.
 	Converted bool `cbor:",omitempty"`
+	// Renumbered is set if two copies of the table may have given one row different keys.
+	Renumbered bool `cbor:",omitempty"`
 }
 
 // copiedInPart is the Filter of what a copy with a WHERE inherits. No import is known to keep the same rows.
@@ -108,16 +111,18 @@ type Overlap []byte
 type overlap struct {
 	Marks       []mark
 	BringsFiles bool
+	Renumbered  bool `cbor:",omitempty"`
 }
 
 // FindOverlap reads the source's history at a timestamp. CopiesKeys says that the copy gives rows the primary keys that
-// they have in its source.
-func (h History) FindOverlap(ctx context.Context, in Input, at mvcc.Timestamp, copiesKeys bool) (Overlap, error) {
+// they have in its source, and unnoted that it makes them of values whose changes leave no Note.
+func (h History) FindOverlap(ctx context.Context, in Input, at mvcc.Timestamp, copiesKeys, unnoted bool) (Overlap, error) {
 	earlier, err := h.Find(ctx, in)
 	if err != nil {
 		return nil, err
 	}
 	var met overlap
+	var source Summary
 	seen := map[mark]bool{}
 	meet := func(e Entry, m mark) {
 		// An earlier copy of this very source speaks for the rows that it brought, while the source has them as it did.
@@ -132,7 +137,7 @@ func (h History) FindOverlap(ctx context.Context, in Input, at mvcc.Timestamp, c
 			seen[m], met.Marks = true, append(met.Marks, m)
 		}
 	}
-	err = h.PersistMoving(ctx, func(quiet History, step func()) error {
+	err = h.PersistMoving(ctx, func(quiet History, step func()) (err error) {
 		var batch []Entry
 		flush := func() error {
 			marks, err := quiet.lookUp(ctx, len(batch), func(i int) []Digest { return []Digest{batch[i].Digest} })
@@ -144,7 +149,7 @@ func (h History) FindOverlap(ctx context.Context, in Input, at mvcc.Timestamp, c
 			batch = nil
 			return err
 		}
-		_, err := quiet.of(in.From.ID).Export(ctx, at, func(e Entry) error {
+		source, err = quiet.of(in.From.ID).Export(ctx, at, func(e Entry) error {
 			step()
 			isFile := !bytes.HasSuffix(e.Digest[:], namelessEnding)
 			met.BringsFiles = met.BringsFiles || isFile
@@ -164,14 +169,33 @@ func (h History) FindOverlap(ctx context.Context, in Input, at mvcc.Timestamp, c
 	if err != nil {
 		return nil, err
 	}
+	met.Renumbered = source.Renumbered && len(met.Marks) > 0
+	if !met.Renumbered && (source.Renumbered || unnoted) && len(earlier.marks[0]) > 0 {
+		if met.Renumbered, err = h.changedSinceCopy(ctx, in.From.ID); err != nil {
+			return nil, err
+		}
+	}
 	return wire.Marshal(met)
+}
+
+// changedSinceCopy reports whether a source may have changed since the first copy of which the table may have rows.
+func (h History) changedSinceCopy(ctx context.Context, source schema.TableID) (changed bool, _ error) {
+	err := h.view(ctx, func(r *reader) (err error) {
+		sources := r.table.Lineage.Sources
+		i := slices.IndexFunc(sources, func(s schema.Source) bool { return s.ID == source })
+		if changed = i < 0; !changed {
+			changed, err = h.Txns.ChangedSince(ctx, source, sources[i].Snapshot)
+		}
+		return err
+	})
+	return changed, err
 }
 
 // Add completes what Find gave for a copy.
 func (f *Found) Add(o Overlap) error {
 	var met overlap
 	err := wire.Unmarshal(o, &met)
-	f.marks[0], f.bringsFiles = append(f.marks[0], met.Marks...), met.BringsFiles
+	f.marks[0], f.bringsFiles, f.renumbered = append(f.marks[0], met.Marks...), met.BringsFiles, met.Renumbered
 	return err
 }
 
@@ -242,8 +266,12 @@ func (h History) summarize(ctx context.Context, r *reader) (Summary, []formerRec
 	if err != nil {
 		return Summary{}, nil, err
 	}
+	renumbered, err := r.hasAnyNote(ctx, 0, Moved, Edited)
+	if err != nil {
+		return Summary{}, nil, err
+	}
 	gap, err := r.gap(ctx)
-	return Summary{Gap: gap, Converted: converted || len(former) > 0}, former, err
+	return Summary{Gap: gap, Converted: converted || len(former) > 0, Renumbered: renumbered && compat.Active() >= 6}, former, err
 }
 
 // entriesOf returns a function that visits the entries of one digest's marks.
@@ -262,7 +290,7 @@ func (r *reader) entriesOf(ctx context.Context, visit func(Entry) error) func(di
 				continue
 			}
 			if _, known := moved[m.Job]; !known {
-				changed, err := r.hasNote(ctx, Moved, r.records[m.Job].Version)
+				changed, err := r.hasAnyNote(ctx, r.records[m.Job].Version, Moved, Copied)
 				if err != nil {
 					return err
 				}
@@ -304,6 +332,11 @@ func (h History) Adopt(ctx context.Context, job uint64, export func(add func(Ent
 		return err
 	}
 	return h.update(ctx, func(r *reader) error {
+		if summary.Renumbered && compat.Active() >= 6 {
+			if err := r.addNote(ctx, Edited, 0); err != nil {
+				return err
+			}
+		}
 		if summary.Converted {
 			if err := r.put(r.key(0, kindConverted), true); err != nil {
 				return err

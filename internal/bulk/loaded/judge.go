@@ -190,10 +190,13 @@ func (j *judge) lookalikeAtRisk(ctx context.Context, i int) (job uint64, err err
 
 // collides reports whether each row that is left of a load has the primary key that the input would give it again.
 func (j *judge) collides(ctx context.Context, m mark) (bool, error) {
-	if j.OnlyReplaces && j.table.MayGenerateKey() { // there any INSERT … SELECT leaves the note, which must not stop a repair
-		return true, nil
-	}
 	moved, err := j.hasMoved(ctx, m)
+	if err != nil || j.renumbered {
+		return false, err
+	}
+	if moved && j.OnlyReplaces { // that rows were Copied must not stop a repair
+		moved, err = j.hasNote(ctx, Moved, j.records[m.Job].Version)
+	}
 	return !moved && (j.OnlyReplaces || j.GivesKeys && j.readingOf(m) != 0 && j.readingOf(m) == j.Reading), err
 }
 
@@ -205,7 +208,7 @@ func (j *judge) hasMoved(ctx context.Context, m mark) (moved bool, err error) {
 	if err := j.readRecords(ctx, []mark{m}); err != nil {
 		return true, err
 	}
-	j.moved[m.Job], err = j.hasNote(ctx, Moved, j.records[m.Job].Version)
+	j.moved[m.Job], err = j.hasAnyNote(ctx, j.records[m.Job].Version, Moved, Copied)
 	return j.moved[m.Job], err
 }
 

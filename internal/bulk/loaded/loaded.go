@@ -38,6 +38,8 @@ const (
 	kindJob       = 'j' // + job: its record
 	kindMoved     = 'n' // + the version of the last load that it covers + its writer's snapshot: see notes.go
 	kindRekeyed   = 'u' // likewise
+	kindCopied    = 'q' // likewise
+	kindEdited    = 'e' // likewise
 	kindConverted = 'v' // the history has digests that a release before 0.6 made
 	kindDeclared  = 'w' // + a job under mark_loaded: see touched.go
 	kindUndo      = 'x' // + a job that another set out to undo

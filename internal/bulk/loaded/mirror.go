@@ -88,7 +88,7 @@ func (h History) NoteRewrite(ctx context.Context, source, hidden *schema.Table, 
 	if !schema.KeepsKeys(source, hidden) {
 		note = Moved
 	}
-	if note == Unchanged || source.LastLoad == 0 {
+	if note == Unchanged {
 		return nil
 	}
 	return h.update(ctx, func(r *reader) error { return r.addNote(ctx, note, source.LastLoad) })

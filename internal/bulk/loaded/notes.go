@@ -26,7 +26,19 @@ const (
 	Moved Note = kindMoved
 	// Rekeyed rows have another value in some other unique key. Only a node of 0.6 asks for that, during an upgrade.
 	Rekeyed Note = kindRekeyed
+	// Copied rows may have been stored again under a generated key.
+	Copied Note = kindCopied
+	// Edited rows are where they were, but a copy of the table may give them other keys than before.
+	Edited Note = kindEdited
 )
+
+// noteForCopies is for new rows that may be the table's own under other keys.
+func noteForCopies(t *schema.Table) Note {
+	if compat.Active() >= 6 && t.MayGenerateKey() {
+		return Copied
+	}
+	return Moved
+}
 
 // NoteFor returns the note that a statement's change of one row calls for. Before is nil for a new row, and after for
 // a deleted one. FromQuery says that a new row comes from a query, and so may be a loaded row under a new number.
@@ -37,12 +49,16 @@ func NoteFor(t *schema.Table, before, after []codec.Value, fromQuery bool) Note 
 			return a.Null != b.Null || a.Int != b.Int || !bytes.Equal(a.Bytes, b.Bytes)
 		})
 	}
-	switch {
-	case t.LastLoad == 0 || after == nil:
+	switch _, keyless := t.RowIDColumn(); {
+	case before == nil && fromQuery && t.MayGenerateKey() && t.LastLoad != 0:
+		return noteForCopies(t)
+	case before == nil || after == nil:
 		return Unchanged
-	case before == nil && fromQuery && t.MayGenerateKey(), before != nil && changes(t.Indexes[0].Columns):
+	case changes(t.Indexes[0].Columns): // even with no load, since the table may have been copied
 		return Moved
-	case before != nil && compat.Active() < 6 && changes(t.IdentifyingColumns()):
+	case compat.Active() >= 6 && keyless:
+		return Edited
+	case compat.Active() < 6 && t.LastLoad != 0 && changes(t.IdentifyingColumns()):
 		return Rekeyed
 	}
 	return Unchanged
@@ -93,6 +109,15 @@ func (r *reader) addNote(ctx context.Context, n Note, upTo mvcc.Timestamp) error
 
 func (r *reader) hasNote(ctx context.Context, n Note, load mvcc.Timestamp) (bool, error) {
 	return r.hasKey(ctx, r.rangeOf(0, byte(n), appendVersion(nil, load)))
+}
+
+func (r *reader) hasAnyNote(ctx context.Context, load mvcc.Timestamp, notes ...Note) (bool, error) {
+	for _, n := range notes {
+		if found, err := r.hasNote(ctx, n, load); found || err != nil {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // AsLoaded returns the table for the notes of a job, which may find a load where its statement found none.

@@ -308,7 +308,7 @@ func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 	own.Version, own.ChangedKeys, own.StageReading = job.Version, outcome.ChangedKeys, outcome.StageReading
 	// The source's rows may have come from this very table.
 	if outcome.ChangedKeys && r.table.LastLoad != 0 {
-		if err := r.addNote(ctx, Moved, r.table.LastLoad); err != nil {
+		if err := r.addNote(ctx, noteForCopies(r.table), r.table.LastLoad); err != nil {
 			return err
 		}
 	}

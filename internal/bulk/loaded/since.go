@@ -20,7 +20,7 @@ import (
 func (h History) LastNote(ctx context.Context, at mvcc.Timestamp) (last mvcc.Timestamp, _ error) {
 	err := persist(ctx, func() error {
 		return h.viewAt(ctx, at, func(r *reader) error {
-			for _, note := range []Note{Moved, Rekeyed} {
+			for _, note := range []Note{Moved, Rekeyed, Copied} {
 				notes := r.rangeOf(0, byte(note), nil)
 				notes.Reverse = true
 				key, _, err := r.tx.Scan(notes).Next(ctx)
