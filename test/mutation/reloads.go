@@ -4,6 +4,9 @@ package mutation
 var reloads = []Mutation{
 	{"no-types-in-a-reading", "bulk/plan/reading.go", "if definitions != nil {", "if definitions != nil && !MUTATED {"},
 	{"no-overlap-of-a-copy", "bulk/loaded/inherit.go", "if !seen[m] {", "if !seen[m] && !MUTATED {"},
+	{"no-doubt-of-a-renumbered-source", "bulk/loaded/judge.go", "|| j.renumbered {", "|| j.renumbered && !MUTATED {"},
+	{"no-repeat-in-the-way-of-an-undo", "bulk/loaded/repeat.go", "again.First < version {", "again.First < version && !MUTATED {"},
+	{"no-files-behind-a-label", "bulk/job/attach.go", "len(other) > 0 {", "len(other) > 0 && !MUTATED {"},
 	{"no-record-of-generated-keys", "bulk/loaded/reader.go", "load.Generated ||", "load.Generated && !MUTATED ||"},
 	{"no-filter-of-a-copy", "bulk/loaded/inherit.go", "if in.Filter != 0 {", "if in.Filter != 0 && !MUTATED {"},
 	{"no-doubt-after-an-undo", "bulk/loaded/reader.go", "own.Keys != nil ||", "own.Keys != nil || MUTATED ||"},

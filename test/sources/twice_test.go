@@ -353,3 +353,58 @@ func TestATableThatIsNoLongerKeptMayHaveChanged(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, changed)
 }
+
+func TestARemovalIsNotUndoneOnceItsRowsHaveBeenLoadedAgain(t *testing.T) {
+	for _, option := range []string{"", "reload", "replace_where = 'id < 2'"} {
+		c := connect(t, shared.Get(t), generatedKey)
+		url := c.write("a.csv", numbered(0, 2))
+		c.load(url, "")
+		undoRemoval := "UNDO IMPORT JOB " + c.load(c.write("wrong.csv", numbered(5, 6)), "replace_where = 'id < 9'")["job_id"]
+		c.load(c.write("next.csv", numbered(10, 11)), "replace_where = 'id > 9'")
+		again := c.load(url, option)["job_id"]
+		c.refused(undoRemoval, "job "+again+" may have loaded")
+		c.run("UNDO IMPORT JOB "+again, undoRemoval)
+		require.Equal(t, []string{"0", "1", "10"}, c.lines("SELECT id FROM t ORDER BY id"))
+	}
+}
+
+func TestALabelDoesNotVouchForRowsThatWentWithAStatementsJob(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE source (id INT PRIMARY KEY, note TEXT)", "CREATE TABLE t (id INT PRIMARY KEY, note MEDIUMTEXT)")
+	c.run("IMPORT INTO source FROM '"+c.write("source.csv", numbered(1, 700))+"'", "INSERT INTO t SELECT id, REPEAT('x', 100000) FROM source")
+	url := c.write("a.csv", numbered(0, 2))
+	first := c.job("SHOW IMPORT JOBS WHERE table_name = 't' AND database_name = '%s'", c.name)["job_id"]
+	nightly := importOf(url, "on_duplicate = 'skip', label = 'n'")
+	c.run(nightly, "UNDO IMPORT JOB "+first)
+	c.refused(nightly, "undone", "another label")
+	c.refused(importOf(url, "skip_loaded, on_duplicate = 'skip'"), "undone", "reload")
+}
+
+func TestALabelDoesNotVouchForAFileThatWasOverwrittenOrCameLate(t *testing.T) {
+	c := connect(t, shared.Get(t), notes)
+	nightly := importOf(c.url("*.csv"), "label = 'n'")
+	for _, attached := range []string{"0", "1"} {
+		c.write("a.csv", numbered(0, 2))
+		require.Equal(t, attached, c.job("%s", nightly)["attached"])
+	}
+	c.write("a.csv", numbered(2, 4))
+	c.refused(nightly, "a.csv as it is now", "another label")
+	c.write("a.csv", numbered(0, 2))
+	c.write("b.csv", numbered(4, 5))
+	c.refused(nightly, "b.csv as it is now", "skip_loaded")
+	c.requireCount(2)
+}
+
+func TestAPartitionsFileIsKnownElsewhereAfterAMigration(t *testing.T) {
+	for columns, migration := range map[string]string{"": "ADD day INT", ", hub INT": "ADD day INT", ", day INT": "DROP day"} {
+		c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, note TEXT"+columns+")")
+		c.run(importOf(c.write("in/hub=1/day=5/a.csv", numbered(0, 2)), ""), "ALTER TABLE t "+migration)
+		c.refused(importOf(c.write("kept/hub=1/day=5/a.csv", numbered(0, 2)), ""), "already loaded", "reload")
+	}
+}
+
+func TestAFileWithNoHeaderIsRefusedOnceItsKeyComesFromAnotherField(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE t (legacy INT, id INT PRIMARY KEY, grams INT)")
+	statement := importOf(c.write("a.csv", "1,101,500\n"), "header = false")
+	c.run(statement, "ALTER TABLE t DROP legacy, ADD cents INT")
+	c.refused(statement, "already loaded", "reload")
+}

@@ -19,7 +19,7 @@ func (s *Service) ImportAll(ctx context.Context, parts []Import) ([]catalog.Job,
 	jobs, err := s.submitAll(ctx, parts)
 	for i := 0; i < len(jobs) && err == nil; i++ {
 		if jobs[i].Attached {
-			err = s.historyOf(parts[i].Table.ID).CheckAttach(ctx, jobs[i])
+			err = s.checkAttach(ctx, parts[i], jobs[i])
 		}
 	}
 	return jobs, err

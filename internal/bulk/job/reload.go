@@ -159,7 +159,7 @@ func (g *reloadGuard) isJudged() bool {
 // findOverlap is for a copy, since a night may come again by way of another table.
 func (g *reloadGuard) findOverlap(ctx context.Context) (err error) {
 	p, from := g.plan, g.plan.Source()
-	if from == nil || from.Table.ID == p.Table.ID || !g.isJudged() {
+	if from == nil || from.Table.ID == p.Table.ID || !g.isJudged() && compat.Active() < 6 {
 		return nil
 	}
 	if p.Drafted != nil {
@@ -195,10 +195,27 @@ func (g *reloadGuard) find(ctx context.Context, history loaded.History, sharers 
 	if !g.isJudged() {
 		return nil
 	}
-	if g.found, err = history.Find(ctx, g.input, sharers...); err != nil || g.overlap == nil {
-		return err
+	g.found, err = g.lookUp(ctx, history, sharers)
+	return err
+}
+
+func (g *reloadGuard) lookUp(ctx context.Context, history loaded.History, sharers []uint64) (loaded.Found, error) {
+	found, err := history.Find(ctx, g.input, sharers...)
+	if err == nil && g.overlap != nil {
+		err = found.Add(g.overlap)
 	}
-	return g.found.Add(g.overlap)
+	return found, err
+}
+
+// noteRepeat is also for a job that is not judged, since reload is how a deleted night often comes back.
+func (g *reloadGuard) noteRepeat(ctx context.Context, attempt loaded.Attempt) (err error) {
+	found := g.found
+	if !g.isJudged() {
+		if found, err = g.lookUp(ctx, g.history, nil); err != nil {
+			return err
+		}
+	}
+	return g.history.NoteRepeat(ctx, g.job.ID, found, attempt)
 }
 
 // findBesideSharers comes after the job's own marks are saved. Any job that claims the table later will find those.
@@ -389,6 +406,11 @@ func (g *reloadGuard) finish(ctx context.Context, l *load) error {
 	p, generatedIDs := g.plan, l.totals.NeedIDs > 0
 	if rows := int64(l.totals.Rows.Count); rows > 0 || p.Options.SkipLoaded {
 		if err := g.judge(ctx, generatedIDs, rows <= l.totals.Corrected.Replaced && !p.Options.SkipLoaded); err != nil {
+			return err
+		}
+	}
+	if g.records() && l.totals.Rows.Count > 0 {
+		if err := g.noteRepeat(ctx, loaded.Attempt{GivesKeys: p.GivesKeys(generatedIDs)}); err != nil {
 			return err
 		}
 	}

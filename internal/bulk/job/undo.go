@@ -147,6 +147,12 @@ func (c *coordinator) takeBack(ctx context.Context, undone fence.PastLoad) error
 	if err != nil {
 		return err
 	}
+	history := c.historyOf(c.job.Table)
+	if isUpdate := !undone.Sealed && undone.Added == undone.Removed; undone.Removed > 0 && !isUpdate {
+		if err := history.CheckBringingBack(ctx, undone.Job, undone.Version); err != nil {
+			return err
+		}
+	}
 	l, err := c.stageAndVerify(ctx, p)
 	if err != nil {
 		return err
@@ -158,9 +164,9 @@ func (c *coordinator) takeBack(ctx context.Context, undone fence.PastLoad) error
 			undone.Job, undone.Added, undone.Removed, removed, restored))
 	}
 	publication := catalog.Publication{Undoes: &undone}
-	if undone.Sealed {
-		history := c.historyOf(c.job.Table)
-		if err := history.Seal(ctx, c.job, loaded.Outcome{Undoes: undone.Job}); err != nil {
+	// A later import may have skipped rows for those of a statement's job too.
+	if undone.Sealed || undone.Added > undone.Removed && p.Table.LastImport != 0 {
+		if err := history.Seal(ctx, c.job, loaded.Outcome{Undoes: undone.Job, UndoneVersion: undone.Version}); err != nil {
 			return err
 		}
 		publication.Provenance = fence.Provenance{Sealed: true, Keys: schema.KeySpan{NoRows: true}}

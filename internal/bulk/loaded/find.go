@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
+	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/mvcc"
 )
@@ -108,6 +109,30 @@ func (h History) Loaded(ctx context.Context, in Input) (map[string]bool, error) 
 	return urls, err
 }
 
+// NeverLoaded returns the files of which no load under their names and with their bytes counts.
+// It returns none for a job from before 0.4, which recorded no single file.
+func (h History) NeverLoaded(ctx context.Context, job uint64, files []source.Object) (never []source.Object, _ error) {
+	converted, err := h.convertFormer(ctx)
+	var load record
+	if err == nil && converted {
+		err = h.view(ctx, func(r *reader) error {
+			err := r.readRecords(ctx, []mark{{Job: job}})
+			load = r.records[job]
+			return err
+		})
+	}
+	if err != nil || load.Published && load.Version == 0 {
+		return nil, err
+	}
+	marks, err := h.lookUp(ctx, len(files), func(i int) []Digest { return append(byName(files[i]), formerDigests(files[i], "")...) })
+	for i, file := range files {
+		if len(marks[i]) == 0 {
+			never = append(never, file)
+		}
+	}
+	return never, err
+}
+
 // CheckLabel refuses a label whose rows have come into the table by a copy. The catalog knows the table's own labels.
 func (h History) CheckLabel(ctx context.Context, label string) error {
 	marks, err := h.lookUp(ctx, 1, func(int) []Digest { return []Digest{byLabel(label)} })
@@ -120,7 +145,7 @@ func (h History) CheckLabel(ctx context.Context, label string) error {
 
 // CheckAttach refuses the label of a job that has left out files or rows for the sake of a load that may be undone.
 func (h History) CheckAttach(ctx context.Context, job catalog.Job) error {
-	if job.State != catalog.Succeeded || job.Progress.SkippedFiles+job.Progress.DuplicateRows == 0 {
+	if job.Progress.SkippedFiles+job.Progress.DuplicateRows == 0 {
 		return nil
 	}
 	return h.view(ctx, func(r *reader) error {

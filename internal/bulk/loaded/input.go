@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -66,7 +67,20 @@ func content(o source.Object) string {
 
 // byBytes recognizes a file's bytes under any name and time. In another partition's folder they are other rows.
 func (in Input) byBytes(o source.Object) Digest {
-	return namelessDigest("bytes "+content(o)+" "+in.FolderValues(o.URL), o.Size)
+	return byBytesWith(o, in.FolderValues(o.URL))
+}
+
+func byBytesWith(o source.Object, values string) Digest {
+	return namelessDigest("bytes "+content(o)+" "+values, o.Size)
+}
+
+// byPartition is byBytes with all the folders that could fill a column, whichever columns the table has.
+func byPartition(o source.Object) []Digest {
+	folders := slices.DeleteFunc(strings.Split(path.Dir(o.URL), "/"), func(f string) bool { return !strings.Contains(f, "=") })
+	if slices.Sort(folders); len(folders) == 0 {
+		return nil
+	}
+	return []Digest{byBytesWith(o, "in "+strings.Join(folders, "/"))}
 }
 
 // byHead recognizes a file by its size and first bytes, among the files that were summed or among those that were not.
@@ -116,14 +130,21 @@ func byName(o source.Object) (digests []Digest) {
 // identities returns the digests by which Find recognizes a file.
 func (in Input) identities(o source.Object) []Digest {
 	if strings.Contains(o.URL, "=") { // a migration may have changed which folders fill a column
-		return append([]Digest{in.byBytes(o)}, byName(o)...)
+		return slices.Concat([]Digest{in.byBytes(o), byBytesWith(o, "")}, byPartition(o), byName(o))
 	}
 	return []Digest{in.byBytes(o)}
 }
 
 func (in Input) digestsOf(o source.Object) []Digest {
-	return append(append(byName(o), in.byHead(o, o.NeedsSum())...), in.byBytes(o))
+	digests := slices.Concat(byName(o), in.byHead(o, o.NeedsSum()), byPartition(o), []Digest{in.byBytes(o)})
+	if lacksSum(o) {
+		digests = append(digests, formerDigests(o, "")...)
+	}
+	return digests
 }
+
+// lacksSum is true of a local file in a plan that a release before 0.6 made. It is recorded as that release would have.
+func lacksSum(o source.Object) bool { return o.NeedsSum() && !o.IsSummed() }
 
 // digests returns all that a job marks, in order.
 func (in Input) digests() []Digest {

@@ -49,7 +49,7 @@ func (h History) Judge(ctx context.Context, found Found, attempt Attempt) error 
 		return nil
 	}
 	return h.view(ctx, func(r *reader) error {
-		j := &judge{reader: r, Found: found, Attempt: attempt, verdicts: map[mark]bool{}, rowless: map[Digest]bool{}, moved: map[uint64]bool{}}
+		j := newJudge(r, found, attempt)
 		if found.From != nil {
 			return j.judgeCopy(ctx)
 		}
@@ -71,6 +71,10 @@ type judge struct {
 	moved map[uint64]bool
 	// occupied is nil until the table has been asked for a row.
 	occupied *bool
+}
+
+func newJudge(r *reader, found Found, attempt Attempt) *judge {
+	return &judge{reader: r, Found: found, Attempt: attempt, verdicts: map[mark]bool{}, rowless: map[Digest]bool{}, moved: map[uint64]bool{}}
 }
 
 func (j *judge) judgeCopy(ctx context.Context) error {

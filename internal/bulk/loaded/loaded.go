@@ -42,6 +42,7 @@ const (
 	kindEdited    = 'e' // likewise
 	kindConverted = 'v' // the history has digests that a release before 0.6 made
 	kindDeclared  = 'w' // + a job under mark_loaded: see touched.go
+	kindRepeat    = 'r' // + a job that has loaded an input again: see repeat.go
 	kindUndo      = 'x' // + a job that another set out to undo
 )
 
@@ -130,8 +131,10 @@ func (k keyspace) digestKey(d Digest) []byte {
 	return append(k.key(int(d[0]>>(8-shardBits)), kindDigest), d[:]...)
 }
 
-func (k keyspace) jobKey(job uint64) []byte {
-	return binary.BigEndian.AppendUint64(k.key(0, kindJob), job)
+func (k keyspace) jobKey(job uint64) []byte { return k.listKey(kindJob, job) }
+
+func (k keyspace) listKey(kind byte, job uint64) []byte {
+	return binary.BigEndian.AppendUint64(k.key(0, kind), job)
 }
 
 func (h History) progressed() {

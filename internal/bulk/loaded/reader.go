@@ -3,7 +3,6 @@ package loaded
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
@@ -128,7 +127,7 @@ func (r *reader) listJob(kind byte, job uint64) error {
 	if compat.Active() < 6 {
 		return nil
 	}
-	return r.put(binary.BigEndian.AppendUint64(r.key(0, kind), job), job)
+	return r.put(r.listKey(kind, job), job)
 }
 
 // jobsListed also reads their records. Its result is not nil.

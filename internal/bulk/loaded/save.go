@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/mvcc"
 )
 
 // maxMarks bounds the marks that count under one digest, however often the same bytes are loaded.
@@ -19,6 +20,11 @@ const maxMarks = 8
 // Save marks the input with a job. It may be repeated. The History that it returns is for the Find that follows at
 // once, which need not read the digests that were vacant until now: whoever marks one later will find this job.
 func (h History) Save(ctx context.Context, job uint64, in Input) (History, error) {
+	if slices.ContainsFunc(in.Files, lacksSum) {
+		if err := h.Adopt(ctx, job, func(func(Entry) error) (Summary, error) { return Summary{Converted: true}, nil }); err != nil {
+			return h, err
+		}
+	}
 	h.vacant = new(vacancies)
 	return h, h.write(ctx, job, func(add func(Digest, mark) error) error {
 		ofRows := in.ofRows()
@@ -236,6 +242,8 @@ type Outcome struct {
 	ChangedKeys bool
 	// Undoes is the job whose marks no longer count once this one is published, or 0.
 	Undoes uint64
+	// UndoneVersion is that job's. One that read no input has no record of it.
+	UndoneVersion mvcc.Timestamp
 	// StageReading is as in the job's record.
 	StageReading uint64
 	// Declares is set by mark_loaded.
@@ -300,7 +308,7 @@ func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 		}
 	}
 	if outcome.Undoes != 0 {
-		if err := r.markUndone(ctx, outcome.Undoes, job.ID); err != nil {
+		if err := r.markUndone(ctx, outcome.Undoes, outcome.UndoneVersion, job.ID); err != nil {
 			return err
 		}
 	}
@@ -326,11 +334,11 @@ func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 	return r.put(r.jobKey(job.ID), own)
 }
 
-func (r *reader) markUndone(ctx context.Context, job, by uint64) error {
+func (r *reader) markUndone(ctx context.Context, job uint64, version mvcc.Timestamp, by uint64) error {
 	if err := r.readRecords(ctx, []mark{{Job: job}}); err != nil {
 		return err
 	}
 	undone := r.records[job]
-	undone.UndoneBy = by
+	undone.Version, undone.UndoneBy = cmp.Or(undone.Version, version), by
 	return cmp.Or(r.put(r.jobKey(job), undone), r.listJob(kindUndo, job))
 }

@@ -38,7 +38,9 @@ func (r *Recipe) FormerReading(typed bool) (uint64, error) {
 func (r *Recipe) FormerReadingHolds() bool {
 	mayHaveChanged := func(position int) bool {
 		c := r.Table.Columns[position]
-		return c.Type.Kind != schema.Int && c.Type.Kind != schema.Date || c.Default != ""
+		shifted := r.Options.Dialect.NoHeader && (r.Table.FirstID() != r.Table.ID ||
+			slices.ContainsFunc(r.Table.Columns[:position], func(c schema.Column) bool { return c.Dropped }))
+		return shifted || c.Type.Kind != schema.Int && c.Type.Kind != schema.Date || c.Default != ""
 	}
 	return r.Table.Generation == 1 && r.Table.FirstID() == r.Table.ID ||
 		len(r.keyAssignments()) == 0 && !slices.ContainsFunc(r.Table.Indexes[0].Columns, mayHaveChanged)
@@ -94,6 +96,9 @@ func (r *Recipe) definitionsBehind(names ...string) (definitions []any) {
 			c.Type = schema.Type{Kind: schema.Int}
 		}
 		definitions = append(definitions, c)
+		if r.Options.Dialect.NoHeader { // the column takes another field once an earlier one is dropped
+			definitions = append(definitions, slices.Index(r.Columns, position))
+		}
 	}
 	return definitions
 }
