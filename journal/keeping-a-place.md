@@ -10,7 +10,7 @@ A load that collides with an unfinished index frees its table, because no build 
 
 The condition stays on the table, so writers and imports keep off those rows by the checks that they make anyway. An import that meets it cannot wait as a sharer, or the build, the DELETE and the import would wait in a circle. So it frees the table too, and remembers its rivals.
 
-An UNDO or a `replace_where` needs its table alone, so batches still wait behind it for the whole build, as a tester showed. To let them pass is not enough: one with `skip_loaded` could skip files whose rows were about to go.
+An UNDO or a `replace_where` needs its table alone, and at first all batches waited behind it for the whole build. To let them pass is not enough: one could be refused for rows that were about to go, or skip their files. So a batch that has passed one falls behind it in those cases.
 
 Kept tickets stand behind those of admitted joint loads. The other way round, a joint load that had passed one could hold a table while it waited for it at another.
 

@@ -38,12 +38,16 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T, nodes int) *cluster {
-	c := &cluster{hosts: map[string]*netns.Host{}, store: startObjectStore(t)}
-	disks := t.TempDir()
 	shards := 12
 	if nodes == foreignNodes {
 		shards = foreignShards
 	}
+	return startSharded(t, nodes, shards)
+}
+
+func startSharded(t *testing.T, nodes, shards int) *cluster {
+	c := &cluster{hosts: map[string]*netns.Host{}, store: startObjectStore(t)}
+	disks := t.TempDir()
 	c.Cluster = testcluster.Start(t, testcluster.Options{
 		StagesFiles: true,
 		Nodes:       nodes, Metas: 3, Shards: shards, Memory: "200MiB", Hooks: true, FindsSlowNodes: true,

@@ -175,3 +175,34 @@ func TestADeleteThatGivesWayStaysAheadOfTheImportThatWaitsForIt(t *testing.T) {
 	succeeds(t, newKey)
 	f.requireLoaded()
 }
+
+func TestOnlyBatchesThatItAffectsWaitBehindACorrectionThatGaveWay(t *testing.T) {
+	for _, undoes := range []bool{false, true} {
+		t.Run(fmt.Sprint("undo ", undoes), func(t *testing.T) {
+			f := start(t, testcluster.Options{}, 0)
+			wrong := []row{{1, "a", "twice", 5}, {2, "b", "twice", 5}}
+			night := f.batch(wrong...)
+			f.exec(night)
+			building := f.Hook("before-first-slice")
+			f.on(3).background("CREATE UNIQUE INDEX by_ref ON t (ref)")
+			building.Reached()
+			f.rows = []row{newRow(10), {3, "c", "c", 5}, {4, "d", "d", 5}, {5, "a", "e", 6}}
+			statements := []string{f.batch(f.rows[1]) + " WITH replace_where = 'zone = 5'", f.batch(f.rows[2]), f.batch(f.rows[3])}
+			if undoes {
+				f.rows, statements = append(wrong, f.rows[0]), []string{"UNDO IMPORT JOB 1", night + " WITH skip_loaded"}
+			}
+			var waiting []awaited
+			for i, statement := range statements {
+				waiting = append(waiting, f.background(statement))
+				f.awaitWait(fmt.Sprint(3+i), fmt.Sprint(2+min(i, 1)))
+			}
+			require.NoError(t, f.impatient(f.batch(newRow(10))))
+
+			building.Release()
+			for _, job := range waiting {
+				succeeds(t, job)
+			}
+			f.requireLoaded()
+		})
+	}
+}

@@ -72,6 +72,7 @@ func (l *load) build(ctx context.Context) error {
 	orders := &buildOrders{load: l, sources: sources, manifest: manifest, round: l.rounds}
 	orders.shunsSlow = len(l.slowRounds) < maxSlowRounds && !isTiedToKeepers
 	l.rounds++
+	l.stagedOnDisk = l.job.Kind != catalog.IndexBuild && !l.plan.Options.DryRun && !orders.request().IsInline()
 	if orders.request().IsInline() && !l.rechecking {
 		todo = l.byLeader(todo)
 	}

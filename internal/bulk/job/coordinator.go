@@ -54,6 +54,8 @@ type coordinator struct {
 	keepers map[int]placement.NodeID
 	// withFiles are the shards on which its latest load has staged any.
 	withFiles placement.ShardSet
+	// stagedOnDisk is set if those files have rows, and did not travel inside the log.
+	stagedOnDisk bool
 	// rounds counts those of all its builds, since workers keep a manifest under that number.
 	rounds int
 	// slowRounds has those in which a slow node's outputs were given up.

@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worker"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
 )
 
@@ -39,4 +40,15 @@ func (c *coordinator) giveWay(ctx context.Context) error {
 		return err
 	}
 	return fault.New(fault.Fenced, "job %d collides with an index that is being built, and waits for that build to end", c.job.ID)
+}
+
+// fallBehind gives fault.Fenced if the import has passed a job of one of the kinds, and now waits for it after all.
+func (c *coordinator) fallBehind(ctx context.Context, kinds ...fence.Kind) error {
+	if !c.job.WasLetBy {
+		return nil
+	}
+	if fell, err := c.Catalog.FallBehind(ctx, c.hold, kinds...); !fell || err != nil {
+		return err
+	}
+	return fault.New(fault.Fenced, "job %d waits for an earlier job that may remove what is in its way", c.job.ID)
 }

@@ -5,6 +5,7 @@ import (
 
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
 )
 
@@ -47,6 +48,11 @@ func (c *coordinator) runImport(ctx context.Context) error {
 	guard, err := c.guardReload(ctx, p)
 	if err != nil {
 		return err
+	}
+	if p.SkippedFiles > 0 {
+		if err := c.fallBehind(ctx, fence.Undo); err != nil {
+			return err
+		}
 	}
 	if err := c.stageDraft(ctx, p); err != nil {
 		return err

@@ -19,7 +19,10 @@ func (s *Service) link(ctx context.Context, id uint64) {
 		return
 	}
 	testhook.Wait(ctx, "before-link")
-	s.logOutcome(ctx, job, job.StagedVersion(), func() error { return s.Catalog.Settle(ctx, id) })
+	s.logOutcome(ctx, job, job.StagedVersion(), func() error {
+		testhook.Wait(ctx, "before-settling")
+		return s.Catalog.Settle(ctx, id)
+	})
 }
 
 // logOutcome has every shard log that of one of a job's loads, and then finishes. It tries until all that is done, or reports that ctx has ended.

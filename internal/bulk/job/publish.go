@@ -2,9 +2,12 @@ package job
 
 import (
 	"context"
+	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog"
 )
 
@@ -14,9 +17,36 @@ func (c *coordinator) publish(ctx context.Context, p catalog.Publication) error 
 	testhook.Wait(ctx, "before-publish")
 	p = c.completed(p)
 	if c.job.IsJoint() {
-		return c.Catalog.PublishJointly(ctx, c.hold, p)
+		return c.Catalog.PublishJointly(ctx, c.hold, p, c.checkStaged)
+	}
+	if err := c.checkStaged(ctx); err != nil {
+		return err
 	}
 	return c.Catalog.Publish(ctx, c.job.Hold(), p)
+}
+
+// checkStaged looks for damage to the files since they were verified, which may have been hours ago.
+// The job can still fail cleanly, whereas a published load that cannot be linked stops its table.
+func (c *coordinator) checkStaged(ctx context.Context) error {
+	if !c.stagedOnDisk || compat.Active() < 6 { // 0.6.0 lacks the call
+		return nil
+	}
+	layout, _ := c.Catalog.Map()
+	var shards []int
+	for shard := range layout.Shards {
+		if c.withFiles.Has(shard) {
+			shards = append(shards, shard)
+		}
+	}
+	for {
+		err := c.Store.CheckStaged(ctx, shards, c.job.Table, c.job.Version, c.progress.beat)
+		if fault.Is(err, fault.Corrupt) {
+			return notVerified(err)
+		} else if !fault.Is(err, fault.Unavailable) || ctx.Err() != nil {
+			return err
+		}
+		wait.Sleep(ctx, time.Second) // an outage that lasts ends the job
+	}
 }
 
 // completed adds what every publication has.

@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
 )
 
@@ -110,6 +111,9 @@ const maxRestarts = 4
 func (c *coordinator) outlastsRefusal(ctx context.Context, refusal error) (bool, error) {
 	if !c.job.SharesTable() || c.guard == nil || !fault.Is(refusal, fault.Duplicate) && !c.guard.refused {
 		return false, nil
+	}
+	if err := c.fallBehind(ctx, fence.Undo, fence.Import); err != nil {
+		return false, err
 	}
 	if c.spec.Options.SkipLoaded {
 		if skipped, err := c.guard.history.Loaded(ctx, c.guard.input); err != nil || len(skipped) > 0 {

@@ -255,6 +255,11 @@ func (c *Catalog) Batches(table schema.TableID) (ids []uint64) {
 	return ids
 }
 
+// FallBehind is fence.FallBehind.
+func (c *Catalog) FallBehind(ctx context.Context, hold Hold, kinds ...fence.Kind) (bool, error) {
+	return result(ctx, c, func(tx *kv.Tx) (bool, error) { return fence.FallBehind(tx, hold, kinds...) })
+}
+
 // Restart is fence.Restart. The job's coordinator then finds it as it would one that is handed over.
 func (c *Catalog) Restart(ctx context.Context, hold Hold) error {
 	_, err := c.commit(ctx, func(tx *kv.Tx) error { return fence.Restart(tx, hold) })

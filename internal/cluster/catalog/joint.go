@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"bulkhead/internal/base/compat"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/mvcc"
@@ -19,17 +21,35 @@ func (c *Catalog) SubmitJoint(ctx context.Context, jobs []Job) (stored []Job, er
 	return stored, err
 }
 
-// PublishJointly is Publish for a job that has partners. It waits until they are ready too.
-func (c *Catalog) PublishJointly(ctx context.Context, hold Hold, p Publication) error {
-	var got fence.Offered
-	err := c.takeTurn(ctx, func() time.Time { return time.Time{} }, nil, func() (_ *fence.Blocker, err error) {
-		got, err = result(ctx, c, func(tx *kv.Tx) (fence.Offered, error) { return fence.Offer(tx, hold, p, time.Now()) })
-		return got.Blocker, cmp.Or(err, got.Refusal)
-	})
-	if err == nil {
-		_ = c.keepAllSeen(ctx) // it is published either way, and Await tries again
+// PublishJointly is Publish for a job that has partners. It waits until they are ready too, and then makes a last check.
+func (c *Catalog) PublishJointly(ctx context.Context, hold Hold, p Publication, check func(context.Context) error) error {
+	for got := (fence.Offered{Early: true}); got.Early; {
+		if err := c.awaitPartners(ctx, hold); err != nil {
+			return err
+		}
+		testhook.Wait(ctx, "after-awaiting-partners")
+		if err := check(ctx); err != nil {
+			return err
+		}
+		err := c.takeTurn(ctx, noDeadline, nil, func() (_ *fence.Blocker, err error) {
+			got, err = result(ctx, c, func(tx *kv.Tx) (fence.Offered, error) { return fence.Offer(tx, hold, p, time.Now()) })
+			return got.Blocker, cmp.Or(err, got.Refusal)
+		})
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	_ = c.keepAllSeen(ctx) // it is published either way, and Await tries again
+	return nil
+}
+
+func (c *Catalog) awaitPartners(ctx context.Context, hold Hold) error {
+	if compat.Active() < 6 {
+		return nil
+	}
+	return c.takeTurn(ctx, noDeadline, nil, func() (*fence.Blocker, error) {
+		return result(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) { return fence.Ready(tx, hold) })
+	})
 }
 
 // SourceTime waits for fence.SourceTime.

@@ -266,3 +266,8 @@ func (h *Host) CreateFile(ctx context.Context, shard int) *FileWriter {
 func (h *Host) RepairFiles(ctx context.Context, shard int, files []File) error {
 	return h.files.Secure(ctx, shard, files)
 }
+
+// RecheckFile is staging.Store.Recheck.
+func (h *Host) RecheckFile(ctx context.Context, shard int, file File) error {
+	return h.files.Recheck(ctx, shard, file)
+}

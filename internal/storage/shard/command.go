@@ -192,6 +192,8 @@ type End struct {
 	Published bool
 	// Version is the one under which a Shared load was published.
 	Version mvcc.Timestamp `cbor:",omitempty"`
+	// DeadBy gives up a load, whatever its outcome, whose table was dropped before that safe point.
+	DeadBy mvcc.Timestamp `cbor:",omitempty" since:"6"`
 }
 
 // EndOf returns the entry for a load that has ended.

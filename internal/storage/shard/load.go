@@ -159,6 +159,9 @@ func (c *change) end(e *End) error {
 		}
 		h.Prepared = h.preparedExcept(p)
 	}
+	if e.DeadBy != 0 { // or a reader whose pin has lapsed would miss the rows
+		c.setSafePoints(c.state.safe.raised(0, map[schema.TableID]mvcc.Timestamp{e.Load.Table: e.DeadBy}))
+	}
 	if last := (LoadID{e.Load.Table, cmp.Or(e.Version, e.Load.Version)}); !h.hasEnded(last) {
 		others := slices.DeleteFunc(slices.Clone(h.Ended), func(ended LoadID) bool { return ended.series() == last.series() })
 		h.Ended = append(others, last)

@@ -91,18 +91,23 @@ func (c *change) raiseSafePoints(h *header, command *Collect) safePoints {
 	if next.base < h.Safe {
 		h.Kept = next.base
 	}
+	c.setSafePoints(next)
+	return next
+}
+
+func (c *change) setSafePoints(next safePoints) {
+	s := c.state
 	for _, table := range slices.Sorted(maps.Keys(s.safe.ahead)) {
 		if next.ahead[table] == 0 {
 			c.delete(stateKey(s.id, kindSafePoint, uint64(table)))
 		}
 	}
-	for _, table := range slices.Sorted(maps.Keys(reached)) {
+	for _, table := range slices.Sorted(maps.Keys(next.ahead)) {
 		if safe := next.ahead[table]; safe > s.safe.ahead[table] {
 			c.set(stateKey(s.id, kindSafePoint, uint64(table)), binary.BigEndian.AppendUint64(nil, uint64(safe)))
 		}
 	}
 	c.mirror = append(c.mirror, func() { s.safe = next })
-	return next
 }
 
 // clean returns a table's safe point or, if that is older, the first commit whose garbage is still there.

@@ -25,6 +25,7 @@ func (s *Store) serve(server *wire.Server) {
 	handle(s, server, remote.StatCall, s.stat)
 	handle(s, server, remote.SizeCall, s.size)
 	handle(s, server, endCall, s.endAll)
+	handle(s, server, checkStagedCall, s.checkStaged)
 	handle(s, server, remote.SweepCall, s.sweep)
 	handle(s, server, remote.ProposeCall, func(ctx context.Context, p remote.Proposal) (remote.Led[shard.Result], error) {
 		defer memory.TakeTurnToPropose(proposalCopies * p.Command.ValueBytes())()

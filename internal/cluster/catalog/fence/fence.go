@@ -109,6 +109,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 	}
 
 	job.Claimed, job.Table, job.Generation = true, table.ID, claim.Generation
+	job.WasLetBy = job.Shared && letsImportsBy(tx, job.Name())
 	job.Confirms = leftToConfirm(tx, table)
 	if claim.During != nil {
 		table = nextGeneration(tx, table, claim.During)

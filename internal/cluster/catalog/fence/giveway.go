@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"slices"
 	"time"
 
 	"bulkhead/internal/base/compat"
@@ -58,8 +59,9 @@ func (j Job) keepPlace(tx *kv.Tx) {
 	readQueue(tx) // so that no other gives way at the same revision
 	ticket := j.ticket(time.Time{})
 	ticket.Place, ticket.GaveWayAt, ticket.WaitsElsewhere = keptPlace, tx.Revision(), j.IsJoint()
+	ticket.LetsImportsBy = j.Kind == Undo
 	if table, found := getTable(tx, j.Table); found && j.isRemovingFrom(table) {
-		ticket.Removes = true
+		ticket.Removes, ticket.LetsImportsBy = true, j.Kind == Import
 	}
 	// One that has had to let go of its rows cannot keep a sharer off them.
 	if ticket.Removes && tx.Get(rewritingKey(j.Table), nil) {
@@ -73,7 +75,26 @@ func (j Job) keepPlace(tx *kv.Tx) {
 func (t Ticket) mayOvertake(kept Ticket) bool {
 	changesRows := func(t Ticket) bool { return t.Removes || t.Corrects }
 	sideBySide := t.Shares && kept.Shares && (!t.Removes || !changesRows(kept)) && (!kept.Removes || !changesRows(t))
-	return t.PassesBuild && t.GaveWayAt == 0 && (sideBySide || !changesRows(t) && !changesRows(kept))
+	isLetBy := kept.LetsImportsBy && t.Shares && t.What == string(Import)
+	return t.PassesBuild && t.GaveWayAt == 0 && (sideBySide || !changesRows(t) && (isLetBy || !changesRows(kept)))
+}
+
+// FallBehind is for an import whose outcome may depend on a load that has let it by, if that is of one of the kinds.
+// It reports whether there is such a load. The import then frees the table, and begins again behind it.
+func FallBehind(tx *kv.Tx, hold Hold, kinds ...Kind) (bool, error) {
+	job, err := held(tx, hold)
+	if err != nil || !slices.ContainsFunc(readQueue(tx), func(kept *Ticket) bool {
+		return kept.LetsImportsBy && job.Name().overlaps(kept.Names...) && slices.Contains(kinds, Kind(kept.What))
+	}) {
+		return false, err
+	}
+	queueAgain(tx, job)
+	return true, nil
+}
+
+// letsImportsBy reports whether a waiter for the name does.
+func letsImportsBy(tx *kv.Tx, name Name) bool {
+	return slices.ContainsFunc(peekQueue(tx), func(kept *Ticket) bool { return kept.LetsImportsBy && name.overlaps(kept.Names...) })
 }
 
 // hasKeptPlace reports whether a former sharer has given way, and is yet to claim its table again.

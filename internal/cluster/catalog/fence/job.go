@@ -84,6 +84,8 @@ type Job struct {
 	Abandoned []mvcc.Timestamp `cbor:",omitempty"`
 	// GaveWay marks a load that waits for index builds, as a schema change does.
 	GaveWay bool `cbor:",omitempty"`
+	// WasLetBy marks an import that has passed an undo or a replacement which gave way: see FallBehind.
+	WasLetBy bool `cbor:",omitempty" since:"6"`
 	// AdmitsLoads marks an index build whose claim only reserves the table: that keeps schema changes out, and lets loads in.
 	AdmitsLoads bool `cbor:",omitempty"`
 	// Shared marks a load that shares its table with others of its kind: see sharing.go. Once it is published, StagedAs

@@ -34,6 +34,8 @@ type Joint struct {
 	// Jobs are all the partners, with this one, in the statement's order.
 	Jobs              []uint64
 	Planned, Admitted bool `cbor:",omitempty"`
+	// ReadyIn is the epoch that has verified its files: see Ready.
+	ReadyIn uint64 `cbor:",omitempty" since:"6"`
 	// OfferedIn is the epoch that has made an Offer. A later one may stage its files again, and so must make its own.
 	OfferedIn uint64 `cbor:",omitempty"`
 	// EndedBy is the partner whose failure or cancellation has ended this job.
@@ -47,6 +49,8 @@ func (j Joint) ID() uint64 { return cmp.Or(j.Jobs...) }
 func (j Job) IsJoint() bool { return len(j.Joint.Jobs) > 0 }
 
 func (j Job) hasOffered() bool { return j.Joint.OfferedIn == j.Epoch }
+
+func (j Job) isReady() bool { return j.Joint.ReadyIn == j.Epoch || j.hasOffered() }
 
 func offerKey(job uint64) string { return "offer/" + kv.Number(job) }
 
@@ -193,12 +197,37 @@ func SourceTime(tx *kv.Tx, hold Hold) (at mvcc.Timestamp, _ *Blocker, _ error) {
 	return at, nil, nil
 }
 
+// Ready notes that a job could make its offer, and returns a partner that could not yet. That wait may take hours,
+// so the job looks for damage to its files only after it. The caller repeats it while there is a Blocker.
+func Ready(tx *kv.Tx, hold Hold) (*Blocker, error) {
+	job, err := held(tx, hold)
+	if err != nil {
+		return nil, err
+	}
+	if job.Joint.ReadyIn != job.Epoch {
+		job.Joint.ReadyIn = job.Epoch
+		tx.Put(activeKey(job.ID), job)
+	}
+	return job.unreadyPartner(tx), nil
+}
+
+func (j Job) unreadyPartner(tx *kv.Tx) *Blocker {
+	for _, partner := range j.partners(tx) {
+		if !partner.isReady() {
+			return &Blocker{Job: partner.ID}
+		}
+	}
+	return nil
+}
+
 // Offered is the answer to an offer. All the partners are published unless one of its fields is set.
 type Offered struct {
 	// Blocker is a partner that is not ready.
 	Blocker *Blocker
 	// Refusal is the Conflict that Publish would give. It is no error, since the write must withdraw the offer.
 	Refusal error
+	// Early says that a partner has gone back to work since Ready. The offer is withdrawn, and Ready comes again.
+	Early bool
 }
 
 // Offer is Publish for a job that has partners. It keeps the publication until all of them have offered theirs, and then
@@ -209,11 +238,16 @@ func Offer(tx *kv.Tx, hold Hold, p Publication, now time.Time) (Offered, error) 
 		return Offered{}, Publish(tx, hold, p, now)
 	}
 	if refusal := job.refusalOf(tx, p); refusal != nil {
-		if job.hasOffered() {
-			job.Joint.OfferedIn = 0
+		if job.isReady() {
+			job.Joint.ReadyIn, job.Joint.OfferedIn = 0, 0
 			tx.Put(activeKey(job.ID), job)
 		}
 		return Offered{Refusal: refusal}, nil
+	}
+	if job.Joint.ReadyIn == job.Epoch && job.unreadyPartner(tx) != nil {
+		job.Joint.OfferedIn = 0
+		tx.Put(activeKey(job.ID), job)
+		return Offered{Early: true}, nil
 	}
 	if !job.hasOffered() {
 		job.Joint.OfferedIn = job.Epoch
@@ -275,7 +309,7 @@ func (s *State) partnerBlocker(id uint64) *Blocker {
 		}
 		delaysAdmission := !job.Joint.Admitted && (!partner.Joint.Planned || s.tableBlocker(partner.ID) != nil)
 		delaysCopy := job.Claimed && job.copies() && partner.copies() && !partner.Claimed
-		if delaysAdmission || delaysCopy || job.hasOffered() && !partner.hasOffered() {
+		if delaysAdmission || delaysCopy || job.isReady() && !partner.isReady() || job.hasOffered() && !partner.hasOffered() {
 			return &Blocker{Job: partner.ID}
 		}
 	}

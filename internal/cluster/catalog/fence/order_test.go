@@ -3,7 +3,6 @@
 package fence
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +11,6 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/schema"
-	"bulkhead/test/knownbug"
 	"bulkhead/test/mutation"
 )
 
@@ -58,6 +56,13 @@ func TestWhatTheGuardsOfTheOrderStop(t *testing.T) {
 			first, second := w.arrive(deletion), w.arrive(correction)
 			w.giveWay(first)
 			return w.step(second).Claimed
+		},
+		"no-falling-behind": func(w *world) bool {
+			w.build()
+			w.giveWay(w.arrive(Job{Kind: Undo, Database: "db", TableName: "t"}))
+			load := w.share()
+			w.mustOnce(func(tx *kv.Tx) error { _, err := FallBehind(tx, load, Undo); return err })
+			return w.publish(load, Publication{}) == nil
 		},
 		"no-kept-removal": func(w *world) bool {
 			w.build()
@@ -182,17 +187,37 @@ func TestBatchesPassAJointLoadOnlyWhileItWaitsElsewhere(t *testing.T) {
 	require.True(t, w.step(joint[1]).Claimed)
 }
 
-func TestAReplacementThatGaveWayHoldsUpEveryBatch(t *testing.T) {
+func TestBatchesPassAReplacementThatGaveWay(t *testing.T) {
 	w := newWorld(t)
-	w.build()
+	build, _ := w.build()
 	job := w.submitAlone(loadOf("t", false))
 	_, err := w.tryClaim(job.Hold(), Claim{Table: w.id, Generation: w.table().Generation, Removes: &schema.Condition{Expression: "id = 1"}})
 	require.NoError(t, err)
 	w.giveWay(job)
-	knownbug.Open(t, "correction-that-gives-way-stops-all-batches-until-the-build-ends", func() error {
-		if !w.arrive(batch).Claimed {
-			return errors.New("a batch of other rows waits for the whole build")
-		}
-		return nil
-	})
+
+	spared, refused := w.share(), w.share()
+	require.Error(t, w.publish(spared, Publication{}), "it has not held its rows against the condition")
+	require.NoError(t, w.publish(spared, Publication{Spares: job.ID}))
+	w.mustOnce(func(tx *kv.Tx) error { _, err := FallBehind(tx, refused, Import); return err })
+	require.False(t, w.step(w.job(refused)).Claimed)
+	require.NoError(t, w.publish(w.share(), Publication{Spares: job.ID}), "a batch passes both")
+	require.False(t, w.arrive(correction).Claimed)
+
+	require.NoError(t, w.abort(build))
+	require.False(t, w.step(w.job(refused)).Claimed)
+	require.True(t, w.step(job).Claimed)
+}
+
+func TestCopiesThatGoTogetherBeginAgainTogether(t *testing.T) {
+	w := newWorld(t)
+	w.create("u")
+	first, second := loadOf("t", false), loadOf("u", false)
+	first.Source, second.Source = CopySource+"a", CopySource+"b"
+	joint := w.submitJoint(first, second)
+	w.step(joint[0])
+	second, first = w.step(joint[1]), w.step(joint[0])
+	require.True(t, first.Claimed && second.Claimed)
+
+	w.mustOnce(func(tx *kv.Tx) error { return Restart(tx, first.Hold()) })
+	require.Contains(t, w.job(second.Hold()).Abandoned, second.Version, "it keeps what it copied at the earlier moment")
 }

@@ -42,6 +42,8 @@ type Ticket struct {
 	Behind  []uint64 `cbor:",omitempty"`
 	// GaveWayAt is the revision at which a load freed its table and kept its place. It orders those at keptPlace.
 	GaveWayAt int64 `cbor:",omitempty" since:"6"`
+	// LetsImportsBy marks such a load that needs the table alone, and that plain imports may pass: see FallBehind.
+	LetsImportsBy bool `cbor:",omitempty" since:"6"`
 	// WaitsElsewhere marks a job of a joint load that is held up at another table. Brief loads pass it.
 	WaitsElsewhere bool `cbor:",omitempty" since:"6"`
 	// Paused marks a build that was paused before its claim. Loads pass it as if it had begun.

@@ -9,9 +9,14 @@ import (
 
 // Restart has a claimed job begin again, under the next epoch and at a later version. It keeps its table and its plan.
 // What it has prepared so far counts as aborted. As in ClaimTable, the version is the revision of the commit.
+// Tables that are copied together must be of one moment, so all those partners claim their tables again.
 func Restart(tx *kv.Tx, hold Hold) error {
 	job, err := held(tx, hold)
-	if err == nil && job.Claimed {
+	switch {
+	case err != nil || !job.Claimed:
+	case job.IsJoint() && job.copies():
+		queueAgain(tx, job)
+	default:
 		beginAgain(tx, job)
 	}
 	return err

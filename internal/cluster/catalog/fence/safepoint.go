@@ -114,7 +114,10 @@ func AdvanceSafePoint(tx *kv.Tx, limits Limits, members *placement.Map) mvcc.Tim
 	pins := livePins(tx, limits.Floor, members, jobs)
 	for _, job := range jobs {
 		wanted.Floor = min(wanted.Floor, job.Version-1)
-		wanted.hold(job.Version-1, job.Table)
+		// A load that cannot be linked is given up once the safe point has passed the drop of its table.
+		if !job.Ended() || !tx.Get(droppedKey(job.Table), nil) {
+			wanted.hold(job.Version-1, job.Table)
+		}
 		sourceKnown := slices.ContainsFunc(pins, func(pin Pin) bool { return pin.isSourceOf(job) })
 		if strings.HasPrefix(job.Source, CopySource) && !sourceKnown {
 			wanted.hold(job.Version - 1)

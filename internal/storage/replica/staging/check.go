@@ -2,6 +2,7 @@ package staging
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"time"
@@ -39,6 +40,20 @@ func (s *Store) Distrust(shard int, files []File) {
 	for _, f := range files {
 		s.mark(key{shard, f}, unchecked)
 	}
+}
+
+// Recheck hashes a file whatever is known of it, and fetches it again if it is damaged. If that fails though
+// a peer may have a good copy, it is fault.Unavailable.
+func (s *Store) Recheck(ctx context.Context, shard int, f File) error {
+	if s.compare(key{shard, f}) == nil {
+		return nil
+	}
+	s.Distrust(shard, []File{f})
+	err := s.Secure(ctx, shard, []File{f})
+	if _, lost := errors.AsType[*LostError](err); err == nil || lost {
+		return err
+	}
+	return fault.New(fault.Unavailable, "a staged file of shard %d cannot be replaced: %v", shard, err)
 }
 
 // Secure makes files whole and durable here, fetching the missing and the damaged from peers.
@@ -152,6 +167,18 @@ func (s *Store) raise(ctx context.Context, k key, want condition) error {
 // check hashes the local copy.
 func (s *Store) check(k key) error {
 	s.mark(k, unchecked)
+	if err := s.compare(k); err != nil {
+		return err
+	}
+	if err := seal(s.path(k)); err != nil {
+		return err
+	}
+	s.mark(k, hashed)
+	return nil
+}
+
+// compare is check, and records nothing.
+func (s *Store) compare(k key) error {
 	file, err := os.Open(s.path(k))
 	if err != nil {
 		return err
@@ -165,9 +192,5 @@ func (s *Store) check(k key) error {
 	if (File{hash.Sum128().Bytes(), size}) != k.File {
 		return fault.New(fault.Corrupt, "%s does not match its hash", s.path(k))
 	}
-	if err := seal(s.path(k)); err != nil {
-		return err
-	}
-	s.mark(k, hashed)
 	return nil
 }

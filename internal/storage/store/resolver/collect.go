@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -18,6 +19,9 @@ const mostListed = 4096
 // Collect removes what the shard holds below the safe points, and the indexes that were dead by then.
 // It is not done if a lock or a load has held the shard back.
 func (r Replica) Collect(ctx context.Context, safe fence.Oldest) (done bool, err error) {
+	if err := r.dropDeadLoads(ctx, safe); err != nil {
+		return false, err
+	}
 	for {
 		if err := r.Sweep(ctx, safe.Floor); err != nil {
 			return false, err
@@ -43,6 +47,19 @@ func (r Replica) Collect(ctx context.Context, safe fence.Oldest) (done bool, err
 			return false, err
 		}
 	}
+}
+
+// dropDeadLoads ends those of tables that are gone for good. One whose files are damaged could never be linked,
+// and its job would hold the floor back for ever.
+func (r Replica) dropDeadLoads(ctx context.Context, safe fence.Oldest) error {
+	for _, load := range r.Machine.Prepared(r.Shard) {
+		if compat.Active() >= 6 && safe.Dead(load.Table, schema.PrimaryID) {
+			if err := r.log(ctx, shard.Command{End: &shard.End{Load: load.ID(), DeadBy: safe.Of(load.Table)}}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func commandFor(v fence.Oldest, garbage shard.Garbage) shard.Collect {
