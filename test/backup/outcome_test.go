@@ -62,3 +62,19 @@ func TestAnExportWithAFileCutShortDoesNotImport(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobReadsNoTableThatGotItsNameAfterARevoke(t *testing.T) {
+	c := withHooks(t)
+	c.do("CREATE USER clerk IDENTIFIED BY 'secret'", "GRANT FILE ON *.* TO clerk", "GRANT INSERT ON $db.* TO clerk", "CREATE TABLE other LIKE keyed")
+	clerk := c.as("clerk", "secret")
+	for _, statement := range []string{"EXPORT INTO 'file://out' FROM TABLE other", "BACKUP TABLE other TO 'file://out'"} {
+		c.do("GRANT SELECT ON $db.other TO clerk")
+		held := c.Hook("before-snapshot")
+		job := clerk.row(statement + " WITH detached")
+		held.Reached()
+		c.do("REVOKE SELECT ON $db.other FROM clerk", "RENAME TABLE other TO aside, keyed TO other, aside TO keyed")
+		held.Release()
+		require.Equal(t, "failed", c.await(job)["state"])
+		require.Empty(t, c.files("out"))
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"bulkhead/internal/app/sqlclient"
-	"bulkhead/internal/base/fault"
 )
 
 const jobHelp = "It shows the progress, and Ctrl-C cancels the job. The exit codes are those of `bulkhead import`."
@@ -75,7 +74,7 @@ func undoCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}, func(args []string) (string, error) {
 		if _, err := strconv.ParseUint(args[0], 10, 64); err != nil {
-			return "", fault.New(fault.BadInput, "%q is not a job's id", args[0])
+			return "", usagef("%q is not a job's id", args[0])
 		}
 		return "UNDO IMPORT JOB " + args[0], nil
 	})

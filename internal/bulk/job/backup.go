@@ -113,6 +113,7 @@ func (c *coordinator) runBackup(ctx context.Context) error {
 // takeSnapshot also writes what the catalog knows of the snapshot, since a durable pin keeps only rows and definitions.
 func (b *backingUp) takeSnapshot(ctx context.Context) error {
 	b.progress.enter(phasePlan)
+	testhook.Wait(ctx, "before-snapshot")
 	// Both come before the snapshot. No load that is unpublished by then has a version as low as the Floor is now.
 	settled := b.Catalog.SafePoints().Floor
 	base, err := b.pinBase(ctx)
@@ -134,6 +135,9 @@ func (b *backingUp) takeSnapshot(ctx context.Context) error {
 		return err
 	}
 	defer release()
+	if err := b.permitAt(ctx, at); err != nil {
+		return err
+	}
 	if err := b.pinSnapshot(ctx, at, tables); err != nil {
 		return err
 	}
@@ -150,7 +154,7 @@ func (b *backingUp) takeSnapshot(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		pending.LostAt = view.Losses.RecordsLostAt(table.ID)
+		pending.LostAt = view.Losses.RowsLostAt(table.ID)
 		if pending.Since != nil {
 			contents.Chain = base.Next
 		}

@@ -89,12 +89,16 @@ func (c *coordinator) runExport(ctx context.Context) error {
 
 func (e *exporting) begin(ctx context.Context, place source.Place) error {
 	e.progress.enter(phasePlan)
+	testhook.Wait(ctx, "before-snapshot")
 	at, view, err := e.Catalog.Now(ctx)
 	if err != nil {
 		return err
 	}
 	_, tables, err := resolve(view, e.name)
 	if err != nil {
+		return err
+	}
+	if err := e.permitAt(ctx, at); err != nil {
 		return err
 	}
 	if err := e.pinSnapshot(ctx, at, tables); err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
@@ -158,10 +159,12 @@ func (c *coordinator) runRestore(ctx context.Context) error {
 
 	c.progress.enter(phaseRestore)
 	restored := fence.Restored{Settings: chosen.Settings, Replicas: chosen.Replicas, Permit: fence.Granted(c.permit)}
+	restored.LostAt = map[catalog.Name]time.Time{}
 	filling, fillCtx := goroutines.NewGroup(ctx)
 	filling.SetLimit(tablesAtOnce)
 	for i, entry := range chosen.Tables {
 		restored.Tables = append(restored.Tables, entry.Name)
+		restored.LostAt[entry.Name] = entry.LostAt
 		filling.Go(func() error { return r.fillTable(fillCtx, i, entry) })
 	}
 	if err := filling.Wait(); err != nil {

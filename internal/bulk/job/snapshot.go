@@ -59,6 +59,15 @@ func resolve(view *catalog.View, name catalog.Name) (databases []catalog.Databas
 	return databases, tables, nil
 }
 
+// permitAt checks the job's privileges again at its snapshot, where its name may stand for other tables than at its statement.
+func (c *coordinator) permitAt(ctx context.Context, at mvcc.Timestamp) error {
+	accounts, err := c.Catalog.UsersAt(ctx, at)
+	if err != nil {
+		return err
+	}
+	return c.permit(catalog.Users{Data: accounts})
+}
+
 // pinSnapshot keeps some tables readable at a timestamp until the job ends, whoever coordinates it and whatever becomes of them.
 func (c *coordinator) pinSnapshot(ctx context.Context, at mvcc.Timestamp, tables []*schema.Table) error {
 	return c.Catalog.PinDurably(ctx, c.hold.SnapshotPin(), at, idsOf(tables))

@@ -21,6 +21,8 @@ const lossesKey = Schemas + "losses"
 type Losses struct {
 	Shards map[int]placement.Acceptance `cbor:",omitempty"`
 	Tables map[schema.TableID]TableLoss `cbor:",omitempty"`
+	// Inherited has the tables that were restored from a backup taken after a loss, each with the time of that loss.
+	Inherited map[schema.TableID]time.Time `cbor:",omitempty" since:"6"`
 }
 
 // TableLoss is one table's part of the Losses.
@@ -57,6 +59,25 @@ func (l Losses) LostJob(table schema.TableID, job uint64) bool {
 // RecordsLostAt is when a table last lost data, or zero. Records of its loaded files may have gone with that.
 func (l Losses) RecordsLostAt(table schema.TableID) time.Time { return l.Tables[table].AcceptedAt }
 
+// RowsLostAt is when a table, or one that it was restored from, last lost data, or zero.
+func (l Losses) RowsLostAt(table schema.TableID) time.Time {
+	if at := l.RecordsLostAt(table); !at.IsZero() {
+		return at
+	}
+	return l.Inherited[table]
+}
+
+// inheritLosses adds to the Inherited.
+func inheritLosses(tx *kv.Tx, lostAt map[schema.TableID]time.Time) {
+	if len(lostAt) == 0 || compat.Active() < 6 {
+		return
+	}
+	l := ReadLosses(tx)
+	maps.Copy(lostAt, l.Inherited)
+	l.Inherited = lostAt
+	l.store(tx)
+}
+
 // ReadLosses returns the record, which the caller may modify.
 func ReadLosses(tx *kv.Tx) Losses {
 	l := Losses{Shards: map[int]placement.Acceptance{}, Tables: map[schema.TableID]TableLoss{}}
@@ -71,7 +92,9 @@ func (l Losses) store(tx *kv.Tx) {
 		exists[entry.Key] = true
 	}
 	kept := droppedAt(tx)
-	maps.DeleteFunc(l.Tables, func(id schema.TableID, _ TableLoss) bool { return !exists[tableKey(id)] && kept[id] == 0 })
+	gone := func(id schema.TableID) bool { return !exists[tableKey(id)] && kept[id] == 0 }
+	maps.DeleteFunc(l.Tables, func(id schema.TableID, _ TableLoss) bool { return gone(id) })
+	maps.DeleteFunc(l.Inherited, func(id schema.TableID, _ time.Time) bool { return gone(id) })
 	tx.Put(lossesKey, l)
 	stampSchema(tx)
 }

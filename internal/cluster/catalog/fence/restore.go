@@ -97,6 +97,8 @@ type Restored struct {
 	// Databases are created unless they exist.
 	Databases []Database
 	Tables    []Name
+	// LostAt is when each had last lost rows before its backup, or zero.
+	LostAt map[Name]time.Time
 	// Accounts, unless nil, returns the record of accounts that replaces the given one. It must do no I/O.
 	Accounts func(current []byte) ([]byte, error)
 	Settings *Settings
@@ -115,6 +117,7 @@ func NameRestored(tx *kv.Tx, restore uint64, r Restored) error {
 			return err
 		}
 	}
+	lostAt := map[schema.TableID]time.Time{}
 	for _, target := range r.Tables {
 		staged, err := tableNamed(tx, stagingName(restore, target))
 		if err != nil || staged.LastLoad == 0 {
@@ -126,7 +129,11 @@ func NameRestored(tx *kv.Tx, restore uint64, r Restored) error {
 		if err := takeName(tx, nextGeneration(tx, staged, named)); err != nil {
 			return err
 		}
+		if at := r.LostAt[target]; !at.IsZero() {
+			lostAt[staged.ID] = at
+		}
 	}
+	inheritLosses(tx, lostAt)
 	if r.Settings != nil {
 		tx.Put(settingsKey, r.Settings)
 	}

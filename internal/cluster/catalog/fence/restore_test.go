@@ -98,3 +98,33 @@ func TestTheClustersLatestBackupIsNeverSurplus(t *testing.T) {
 	require.Len(t, surplus, 1)
 	require.EqualValues(t, 1, surplus[0].ID)
 }
+
+func TestARestoredTableKeepsTheLossOfItsBackup(t *testing.T) {
+	w := newWorld(t)
+	restore, definition, lostAt := w.submitUnclaimed(Restore), w.table(), time.Unix(1000, 0)
+	definition.Name = "back"
+	var part Job
+	w.must(func(tx *kv.Tx) error {
+		_, err := StageTable(tx, restore, definition, 0)
+		return err
+	})
+	name := NameOf(definition)
+	staged := stagingName(restore.Job, name)
+	w.must(func(tx *kv.Tx) (err error) {
+		part, _, err = SubmitPart(tx, restore, "part", Job{Kind: Import, Database: staged.Database, TableName: staged.Table}, time.Time{})
+		return err
+	})
+	w.must(func(tx *kv.Tx) error {
+		_, err := ClaimTable(tx, part.Hold(), Claim{Table: part.Table, Generation: part.Generation}, time.Time{})
+		return err
+	})
+	require.NoError(t, w.publish(part.Hold(), Publication{}))
+	w.must(func(tx *kv.Tx) error {
+		return Succeed(tx, restore, Progress{}, time.Time{}, func(tx *kv.Tx) error {
+			return NameRestored(tx, restore.Job, Restored{Tables: []Name{name}, LostAt: map[Name]time.Time{name: lostAt}})
+		})
+	})
+	losses := get(w, ReadLosses)
+	require.True(t, lostAt.Equal(losses.RowsLostAt(part.Table)))
+	require.Empty(t, losses.Tables, "this cluster has lost nothing")
+}
