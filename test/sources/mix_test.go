@@ -19,6 +19,38 @@ type mixedNight struct {
 	lastLoad string
 	// deleted is set from a DELETE on, since skip_loaded must not bring those rows back.
 	deleted bool
+	// givesKeys is set if the file has the rows' ids.
+	givesKeys bool
+	*doubts
+}
+
+// doubts are the grounds that a table has had, since its last TRUNCATE, to refuse a load that would do no harm.
+type doubts struct{ moved, undone, copied bool }
+
+func (d *doubts) note(statement string) {
+	switch begins := func(text string) bool { return strings.HasPrefix(statement, text) }; {
+	case statement == "TRUNCATE t":
+		*d = doubts{}
+	case begins("UPDATE t SET id"), begins("REPLACE"):
+		d.moved = true
+	case begins("UNDO"):
+		d.undone = true
+	case begins("RESTORE"), begins("DROP TABLE old"):
+		d.copied = true
+	}
+}
+
+// mayRefuse reports whether a load of the night into a table with rows may fail.
+func (n *mixedNight) mayRefuse(load string, isStored bool) bool {
+	switch {
+	case strings.HasSuffix(load, "skip_loaded"):
+		return n.undone
+	case strings.Contains(load, "replace_where"):
+		return false
+	case isStored:
+		return n.moved || !n.givesKeys || !strings.Contains(load, "on_duplicate") || n.copied
+	}
+	return n.moved || n.copied
 }
 
 func TestNoMixOfOperationsDoublesOrOmitsANight(t *testing.T) {
@@ -29,13 +61,13 @@ func TestNoMixOfOperationsDoublesOrOmitsANight(t *testing.T) {
 			random := rand.New(rand.NewPCG(uint64(seed), 52))
 			c := connect(t, shared.Get(t), "CREATE TABLE staging (id BIGINT, code BIGINT, night INT)",
 				"CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY, code BIGINT NOT NULL UNIQUE, night INT)")
-			nights := make([]mixedNight, 2)
+			nights, doubted := make([]mixedNight, 2), new(doubts)
 			for i := range nights {
 				content := "id,code,night\n"
 				for _, code := range []int{i + 1, i + 11} {
 					content += strings.ReplaceAll(id+",CODE,", "CODE", fmt.Sprint(code)) + fmt.Sprintln(i)
 				}
-				nights[i] = mixedNight{client: c, number: i, url: c.write(fmt.Sprint(i, ".csv"), content)}
+				nights[i] = mixedNight{client: c, number: i, url: c.write(fmt.Sprint(i, ".csv"), content), givesKeys: id != "", doubts: doubted}
 				nights[i].lastLoad = c.load(nights[i].url, "")["job_id"]
 			}
 			for step := range steps {
@@ -78,7 +110,7 @@ func (n *mixedNight) changes(step int) [][]string {
 	}
 }
 
-// try allows the last statement to be refused, unless it loads an empty table.
+// try allows only an UNDO to be refused, or a load that has grounds for it. That must name a duplicate or the option reload.
 func (n *mixedNight) try(statements []string) {
 	last := statements[len(statements)-1]
 	n.run(statements[:len(statements)-1]...)
@@ -89,9 +121,17 @@ func (n *mixedNight) try(statements []string) {
 	stored, skips := n.lines("SELECT DISTINCT night FROM t"), strings.HasSuffix(last, "skip_loaded")
 	switch {
 	case !strings.HasPrefix(last, "IMPORT"):
+		if err == nil {
+			n.note(last)
+		} else {
+			require.Contains(n.t, last, "UNDO", err)
+		}
 	case err != nil:
 		require.True(n.t, len(stored) > 0 || skips, err)
+		require.True(n.t, n.mayRefuse(last, slices.Contains(stored, fmt.Sprint(n.number))), err)
+		require.Regexp(n.t, "^Error 1062|option reload|or reload", err.Error())
 	default:
+		n.copied = n.copied || last == fromStaging
 		require.True(n.t, slices.Contains(stored, fmt.Sprint(n.number)) || skips && n.deleted, "the night is missing")
 		if job := result.Records(null)[0]; job["rows"] != "0" {
 			n.lastLoad = job["job_id"]

@@ -1,8 +1,11 @@
 package sources_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+
+	"bulkhead/test/knownbug"
 )
 
 const fromStaging = "IMPORT INTO t FROM TABLE staging"
@@ -75,4 +78,16 @@ func TestAStandingCopyGoesOnWhileItsSourceKeepsItsKeys(t *testing.T) {
 		}
 		c.requireCount(3)
 	}
+}
+
+func TestANightThatWasNeverCopiedDoesNotPassForLoaded(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging LIKE t")
+	url := c.write("a.csv", numbered(1, 2))
+	c.run(intoStaging(url), "DELETE FROM staging", intoStaging(c.write("b.csv", numbered(2, 3))), fromStaging)
+	knownbug.Open(t, "night-that-was-never-copied-counts-as-loaded", func() error {
+		if _, refusal := c.query(importOf(url, "skip_loaded")); refusal == nil && len(c.lines("SELECT id FROM t")) < 2 {
+			return errors.New("skip_loaded left out a night that the table never had")
+		}
+		return nil
+	})
 }
