@@ -64,11 +64,13 @@ type options struct {
 	tick          time.Duration
 	memory        int64
 	copyLimit     func() int64
+	// lag is how long all that is sent now takes to arrive.
+	lag func() time.Duration
 }
 
 // newCluster starts nodes 1 to n. Every shard begins on the first three, and node 1 leads shard 0.
 func newCluster(t testing.TB, o options) *cluster {
-	o = options{cmp.Or(o.nodes, 3), cmp.Or(o.shards, 1), cmp.Or(o.tick, tick), cmp.Or(o.memory, 200<<20), o.copyLimit}
+	o = options{cmp.Or(o.nodes, 3), cmp.Or(o.shards, 1), cmp.Or(o.tick, tick), cmp.Or(o.memory, 200<<20), o.copyLimit, o.lag}
 	c := &cluster{
 		TB: t, options: o, root: t.TempDir(), tls: wiretest.TLS(t), changed: make(chan struct{}),
 		addrs: map[link]string{}, cut: map[link]bool{}, carried: map[link]int{}, nodes: map[nodeID]*node{},
@@ -365,6 +367,9 @@ type cuttable struct {
 
 func (l cuttable) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
+	if lag := l.cluster.options.lag; err == nil && lag != nil {
+		conn = lagging(conn, lag)
+	}
 	ctx, closed := context.WithCancel(context.Background())
 	return cuttableConn{conn, l, ctx, closed}, err
 }

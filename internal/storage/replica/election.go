@@ -72,14 +72,27 @@ func (h *Host) unreachable(node placement.NodeID) {
 	}
 }
 
-// noteCandidacy spreads the timeouts wider after each election that has failed. Raft's own spread is lost in the time that
-// a slow disk takes, so that two replicas could split the vote again and again.
+// noteCandidacy allows more time after each election that has failed, or a voter that is always a timeout late would never
+// count. It spreads the timeouts wider too. Raft's own spread is lost in the time that a slow disk takes, so that two
+// replicas could split the vote again and again.
 func (g *group) noteCandidacy() {
 	const mostTimeouts = 3
+	g.stoodAt, g.rest = g.now, (1<<min(g.candidacies, mostTimeouts)-1)*electionTicks
 	if spread := min(g.candidacies, mostTimeouts) * electionTicks; spread > 0 && !g.successor(g.host.layout.Load(), 0) {
-		g.rest = rand.N(2 * spread)
+		g.rest += rand.N(2 * spread)
 	}
 	g.candidacies++
+}
+
+// tickLead ticks a leader's Raft, which steps down after one timeout without answers. The first of those take as long
+// as the votes did, so until then it only sends the heartbeats.
+func (g *group) tickLead() {
+	if g.rest == 0 {
+		g.raft.Tick()
+		return
+	}
+	g.rest--
+	_ = g.raft.Step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)}) // a local message, which cannot fail
 }
 
 // campaignEagerly skips the election timeout, when it is known that there is no leader.

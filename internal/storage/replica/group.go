@@ -57,6 +57,7 @@ type group struct {
 	busyAt     int // the last request
 	ledAt      int // the last sign of a leader
 	leadingAt  int // the last tick as the leader
+	stoodAt    int // the start of its last candidacy
 	writtenAt  int // the last time that the log moved, or had nothing to write
 	unsyncedAt int // the last tick as a leader whose entries were not all on its disk
 	roomAt     int // the last time that the disk had room for rows
@@ -331,6 +332,7 @@ func (g *group) advance() {
 }
 
 func (g *group) changeLeader(state *raft.SoftState) {
+	stood := g.role == raft.StateCandidate
 	g.leader, g.role = membership.ID(state.Lead), state.RaftState
 	clear(g.followers)
 	clear(g.lagsSince)
@@ -343,6 +345,9 @@ func (g *group) changeLeader(state *raft.SoftState) {
 	if g.leads() {
 		slog.Debug("leading", "shard", g.shard)
 		g.leadingAt = g.now
+		if stood {
+			g.rest = g.now - g.stoodAt
+		}
 	}
 	g.wake()
 	g.announce()

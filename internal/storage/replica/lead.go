@@ -76,7 +76,7 @@ func (g *group) tickLeader() {
 		g.setAwake(false) // this tick's heartbeats tell the followers
 	}
 	heir := g.raft.BasicStatus().LeadTransferee
-	g.raft.Tick()
+	g.tickLead()
 	g.prolongTransfer(heir)
 }
 
