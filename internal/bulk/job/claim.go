@@ -19,7 +19,7 @@ import (
 func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*schema.Table) error) error {
 	testhook.Wait(ctx, "before-claim")
 	c.progress.enter(phaseClaim)
-	for !c.job.Claimed {
+	for replanned := false; !c.job.Claimed; replanned = true {
 		if !p.WritesRows() && p.Table.ID != c.job.Table && !c.spec.Change.OnlyIndexes() {
 			return fault.New(fault.SchemaChanged, "another table has taken the name %s, so the statement must be read again", c.job.Name())
 		}
@@ -28,7 +28,7 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 			return err
 		}
 		claim := catalog.Claim{Table: p.Table.ID, Generation: p.Generation, Removes: p.Removes, Permit: fence.Granted(c.permit), Wait: c.lockWait()}
-		claim.Bytes, claim.Throttled = p.Bytes, c.isThrottled(p)
+		claim.Bytes, claim.Throttled, claim.Replanned = p.Bytes, c.isThrottled(p), replanned
 		if !p.WritesRows() {
 			claim.During, claim.Ranges = p.Table, p.Ranges()
 		}

@@ -60,24 +60,27 @@ func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(
 		}
 		return got.Since.Add(claim.Wait + testhook.Duration("archived-queue"))
 	}
-	ask := func() error {
-		revision, err := c.commitRehearsed(ctx, func(tx *kv.Tx) (err error) {
-			if err := first(tx); err != nil {
-				return err
-			}
-			got, err = fence.ClaimTable(tx, hold, claim, time.Now())
+	transition := func(tx *kv.Tx) (err error) {
+		if err := first(tx); err != nil {
 			return err
-		})
+		}
+		got, err = fence.ClaimTable(tx, hold, claim, time.Now())
+		return err
+	}
+	ask := func() error {
+		revision, err := c.commitRehearsed(ctx, transition)
 		got.Job.FillVersion(revision)
 		return err
 	}
 	err := c.takeTurnAs(ctx, hold.Ticket(), deadline, nil, func() (_ *fence.Blocker, err error) {
-		if got.Blocker == nil { // of those that join the queue at once, only one would win
+		state := c.mirror.state.Load()
+		place, isNext := state.AmongNextBatches(hold)
+		if got.Blocker == nil && !isNext { // all behind one that is next would wait for this line too
 			err = c.inLine(ctx, c.joining, ask)
-		} else if blocker := c.mirror.state.Load().SureBlocker(hold); blocker != nil {
-			return blocker, nil
-		} else {
+		} else if blocker := state.SureBlocker(hold); blocker == nil || isNext && state.Outdates(claim) {
 			err = ask()
+		} else if got.Blocker = blocker; isNext {
+			got.Since = place.Since
 		}
 		return got.Blocker, err
 	})

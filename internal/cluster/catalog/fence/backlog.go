@@ -5,6 +5,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
 )
 
 // JobKey is the key that changes whenever an unsettled job does.
@@ -35,6 +36,42 @@ func (s *State) Pacemaker(ticket string) (nearest string, found bool) {
 		}
 	}
 	return nearest, found
+}
+
+// AmongNextBatches returns the ticket of a batch that only a few others are ahead of, all of them batches.
+func (s *State) AmongNextBatches(hold Hold) (_ *Ticket, is bool) {
+	i := slices.IndexFunc(s.Queue, func(t *Ticket) bool { return t.Job == hold.Job })
+	if i < 0 || s.Queue[i].Since.IsZero() || !s.Queue[i].followsFewBatches(s.Queue) {
+		return nil, false
+	}
+	return s.Queue[i], true
+}
+
+func (t *Ticket) followsFewBatches(queue []*Ticket) bool {
+	ahead := t.ahead(queue, func(*Ticket) bool { return false })
+	return t.isBatch() && len(ahead) < FarBack && !slices.ContainsFunc(ahead, func(other *Ticket) bool { return !other.isBatch() })
+}
+
+// Outdates reports whether some job has claimed a later definition of the table than the one planned on.
+func (s *State) Outdates(claim Claim) bool {
+	return slices.ContainsFunc(s.claimed, func(job *Job) bool { return job.Table == claim.Table && job.Generation > claim.Generation })
+}
+
+// changedBeforeTurn returns the table if a waiting batch should plan for it now, or else a backlog would do so one by one.
+// No migration is ahead of such a batch, so it is never refused for a definition that would be gone by its turn.
+func (j Job) changedBeforeTurn(tx *kv.Tx, claim Claim) *schema.Table {
+	var place Ticket
+	if j.IsJoint() || !tx.Get(ticketPrefix+jobTicket(j.ID), &place) || !place.followsFewBatches(peekQueue(tx)) {
+		return nil
+	}
+	table, err := tableNamed(tx, j.Name())
+	if err != nil || table.ID != claim.Table || table.Generation == claim.Generation {
+		return nil
+	}
+	if place.occupancy(tx).holder != 0 || tx.Get(rewritingKey(table.ID), nil) || claim.Permit.check(tx) != nil {
+		return nil
+	}
+	return table
 }
 
 func (t *Ticket) asksLike(other *Ticket) bool {

@@ -153,13 +153,20 @@ func TestABacklogPlansAgainAllAtOnce(t *testing.T) {
 		last = job.Hold()
 		require.NotNil(t, w.claim(last).Blocker)
 	}
+	_, isNext := w.state().AmongNextBatches(last)
+	require.False(t, isNext, "a migration is ahead")
 	require.NoError(t, w.cancel(holder))
 	require.Nil(t, w.migrate("alter", w.comment("changed")))
+	before := w.state()
+	_, isNext = before.AmongNextBatches(last)
+	require.True(t, isNext)
 	got, err := w.tryClaim(last, planned)
 	require.NoError(t, err)
+	require.True(t, got.Stale)
+	require.Equal(t, before.Revision, w.state().Revision, "a write would lose to each claim ahead")
 	knownbug.Open(t, "a backlog of batches on a fleet clears one claim at a time", func() error {
-		if !got.Stale {
-			return errors.New("a batch learns of a new definition only once all ahead of it have claimed the table")
+		if !w.claim(last).Job.Claimed {
+			return errors.New("a batch waits for each claim ahead of it, though there are seats for all")
 		}
 		return nil
 	})

@@ -27,6 +27,8 @@ type Claim struct {
 	// Table and Generation are what the job planned on.
 	Table      schema.TableID
 	Generation uint64
+	// Replanned says that an earlier claim was Stale.
+	Replanned bool
 	// During, for an index build, is the table with the new indexes write-only.
 	During *schema.Table
 	// Ranges, for an index build, is as in Build. The claim begins a slice of the first.
@@ -83,6 +85,9 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 	ticket.Removes = ticket.Removes || claim.Removes != nil
 	ticket.Brief = claim.IsBrief() && ticket.Shares && job.Kind != Insert && !ticket.Removes
 	if blocker := ticket.blocker(tx); blocker != nil {
+		if table := job.changedBeforeTurn(tx, claim); table != nil { // a write would lose to each claim ahead
+			return Claimed{Job: job, Table: table, Stale: true}, nil
+		}
 		return Claimed{Job: job, Blocker: blocker, Since: ticket.wait(tx)}, job.mayWaitFor(tx, blocker)
 	}
 	if err := claim.Permit.check(tx); err != nil {
@@ -108,6 +113,9 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 		return Claimed{Job: job, Table: table, Stale: true}, nil
 	}
 
+	if claim.Replanned && job.Refused != table.Generation { // before its turn
+		job.Replans++
+	}
 	job.Claimed, job.Table, job.Generation = true, table.ID, claim.Generation
 	job.WasLetBy = job.Shared && letsImportsBy(tx, job.Name())
 	job.Confirms = leftToConfirm(tx, table)
