@@ -38,7 +38,7 @@ Suspicions that had no script, and what testers (models) found when they tried t
 | A transaction draws ids from an old block | No loss: COMMIT got 1213. |
 | LOAD DATA stores a byte order mark, or outlasts KILL QUERY in a transaction | Real, both. |
 | LOAD DATA's ids, `@doc`, a mapping's two names, no `partition-spec-id` | Fixed, or held. |
-| A backup that fails at its last listing stays listed, and a restored table forgets a loss | Each seen once, and left. By reading, the manifest is withdrawn a second after the failure. The restore had been told by `backup =` to take the loss. |
+| A backup that fails at its last listing stays listed, and a restored table forgets a loss | Each seen once. The [second](bugs/restored-table-forgets-its-loss.md) is fixed. The first is left: by reading, the manifest is withdrawn a second after the failure. |
 | A 409 of the store counts as success | Fixed. |
 | `AcceptLoss` aborts a job twice, `ForgetPast` has no guard, two DROP BACKUPS or skewed clocks cut a chain | Fixed or harmless, by reading alone. |
 | CHECK TABLE never yields, `status` passes over full disks, two alerts stay quiet, members delete others' marks, a late copy of a GET_LOCK takes the lock | Real by a developer's reading (a model), and fixed. |
