@@ -47,6 +47,8 @@ func (n *mixedNight) mayRefuse(load string, isStored bool) bool {
 		return n.undone
 	case strings.Contains(load, "replace_where"):
 		return false
+	case load == fromStaging && n.givesKeys: // the nights' ranges overlap, and the staging table lacks the key
+		return true
 	case isStored:
 		return n.moved || !n.givesKeys || !strings.Contains(load, "on_duplicate") || n.copied
 	}

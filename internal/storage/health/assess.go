@@ -35,7 +35,7 @@ func (r *Report) assessRoom(m *placement.Map, answers map[placement.NodeID]Answe
 	for _, shard := range m.Shards {
 		full := slices.DeleteFunc(slices.Clone(shard.Replicas), func(id placement.NodeID) bool { return !answers[id].NoRoomForJobs })
 		if len(full) > 0 && 2*len(full) >= len(shard.Replicas) {
-			r.Problems = append(r.Problems, "imports fail for lack of room, as on the disk of "+title("node", m.Nodes[full[0]].Name))
+			r.Problems = append(r.Problems, "large imports fail for lack of room, as on the disk of "+title("node", m.Nodes[full[0]].Name))
 			return
 		}
 	}
