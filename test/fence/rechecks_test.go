@@ -186,7 +186,7 @@ func TestOnlyBatchesThatItAffectsWaitBehindACorrectionThatGaveWay(t *testing.T) 
 			building := f.Hook("before-first-slice")
 			f.on(3).background("CREATE UNIQUE INDEX by_ref ON t (ref)")
 			building.Reached()
-			f.rows = []row{newRow(10), {3, "c", "c", 5}, {4, "d", "d", 5}, {5, "a", "e", 6}}
+			f.rows = []row{newRow(10), {3, "c", "c", 5}, {4, "d", "d", 5}, {5, "b", "e", 6}}
 			statements := []string{f.batch(f.rows[1]) + " WITH replace_where = 'zone = 5'", f.batch(f.rows[2]), f.batch(f.rows[3])}
 			if undoes {
 				f.rows, statements = append(wrong, f.rows[0]), []string{"UNDO IMPORT JOB 1", night + " WITH skip_loaded"}

@@ -45,7 +45,7 @@ func TestFilesAreCheckedAfterTheWaitForAPartner(t *testing.T) {
 }
 
 func TestALoadThatCannotBeLinkedGoesWithItsTable(t *testing.T) {
-	c := start(t, testcluster.Options{Nodes: 1, Shards: 1, Hooks: true})
+	c := start(t, testcluster.Options{Nodes: 1, Shards: 1, Mutable: true})
 	c.Hook("no-last-check-of-files") // as if the damage came just after it
 	held := c.Hook("before-publish")
 	c.exec(1, c.source()+" WITH detached")

@@ -58,7 +58,7 @@ func TestAScrubThatFindsAllWholeEndsDamageThatHasPassed(t *testing.T) {
 }
 
 func TestALoadWhoseOnlyFilesAreDamagedBeforeTheLinkStopsNoOtherTable(t *testing.T) {
-	c := start(t, testcluster.Options{Nodes: 1, Shards: 1, Hooks: true})
+	c := start(t, testcluster.Options{Nodes: 1, Shards: 1, Mutable: true})
 	c.exec(1, "CREATE TABLE other (id INT PRIMARY KEY)")
 	c.Hook("no-last-check-of-files") // as if the damage came just after it
 	held := c.Hook("before-publish")
