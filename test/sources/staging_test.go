@@ -87,6 +87,21 @@ func TestAStandingCopyGoesOnWhileItsSourceKeepsItsKeys(t *testing.T) {
 	})
 }
 
+func TestANightlyUpsertFromACleanedStagingTableNeedsNoOption(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging (id INT, note TEXT)")
+	stage := func(night int) {
+		url := shared.Get(t).WriteFile(fmt.Sprintf("cleaned-%d.csv", night), fmt.Appendf(nil, "id,note\n%d,a\n%d,a\n", night, night+1))
+		c.run("DELETE FROM staging", "IMPORT INTO staging FROM '"+url+"'", "UPDATE staging SET note = 'b'")
+	}
+	stage(1)
+	c.run(fromStaging + " WITH on_duplicate = 'replace'")
+	stage(2)
+	knownbug.Open(t, "nightly-upsert-from-a-cleaned-staging-table-is-refused", func() error {
+		_, err := c.query(fromStaging + " WITH on_duplicate = 'replace'")
+		return err
+	})
+}
+
 func TestANightThatWasNeverCopiedDoesNotPassForLoaded(t *testing.T) {
 	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging LIKE t")
 	url := c.write("a.csv", numbered(1, 2))
