@@ -102,6 +102,21 @@ func TestANightlyUpsertFromACleanedStagingTableNeedsNoOption(t *testing.T) {
 	})
 }
 
+func TestARemovalIsNotUndoneOnceItsRowsHaveComeBackAndMoved(t *testing.T) {
+	c := connect(t, shared.Get(t), notes)
+	url := c.write("a.csv", numbered(1, 2))
+	c.load(url, "")
+	removal := c.load(c.write("wrong.csv", numbered(5, 6)), "replace_where = 'id < 9'")["job_id"]
+	c.load(url, "")
+	c.run("UPDATE t SET id = 11 WHERE id = 1")
+	knownbug.Open(t, "undo-of-a-removal-still-doubles-a-night", func() error {
+		if _, err := c.query("UNDO IMPORT JOB " + removal); err == nil {
+			return fmt.Errorf("one row became %v", c.lines("SELECT id FROM t"))
+		}
+		return nil
+	})
+}
+
 func TestANightThatWasNeverCopiedDoesNotPassForLoaded(t *testing.T) {
 	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging LIKE t")
 	url := c.write("a.csv", numbered(1, 2))
