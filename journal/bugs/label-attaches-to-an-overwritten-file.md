@@ -11,3 +11,5 @@
 **Cost** To attach takes a listing, and reads local files that were touched.
 
 **Test** `TestALabelDoesNotVouchForAFileThatWasOverwrittenOrCameLate` and `TestALabelDoesNotVouchForRowsThatWentWithAStatementsJob`.
+
+The first fix refused every label after `accept-loss`, which may take the records of files. `TestALostNightIsNamedAndNoLongerVouchedFor` showed that. There the file's time now decides.

@@ -177,7 +177,7 @@ func rowWise(t *testing.T, recipe *plan.Recipe, into *transcript) func(Place, []
 	table, row := codec.New(recipe.Table.WithShards(8)), make([]codec.Value, len(recipe.Table.Columns))
 	return func(place Place, fields []format.Field) {
 		if bad := converter.Row(row, fields); bad != nil {
-			into.bad = append(into.bad, format.Error{Piece: place.Piece, Line: place.Line, Column: bad.Column, Cause: bad.Cause})
+			into.bad = append(into.bad, format.Error{Piece: place.Piece, Line: place.Line, Column: bad.Column, Cause: bad.Cause, Code: bad.Code})
 			return
 		}
 		if position, ok := recipe.Table.RowIDColumn(); ok {

@@ -22,14 +22,14 @@ func (s *Service) checkAttach(ctx context.Context, statement Import, earlier cat
 	if err != nil || len(files) == 0 {
 		return err
 	}
-	if files, err = history.NeverLoaded(ctx, earlier.ID, files); err != nil {
+	if files, err = history.NeverLoaded(ctx, earlier.ID, earlier.Created, files); err != nil {
 		return err
 	}
 	for _, file := range files {
 		if file, err = s.withSum(ctx, file); err != nil { // it may only have been touched
 			return err
 		}
-		if other, err := history.NeverLoaded(ctx, earlier.ID, []source.Object{file}); err != nil {
+		if other, err := history.NeverLoaded(ctx, earlier.ID, earlier.Created, []source.Object{file}); err != nil {
 			return err
 		} else if len(other) > 0 {
 			return fault.New(fault.BadInput, "job %d loaded label '%s', but the table has not had %s as it is now: "+

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
@@ -110,23 +111,27 @@ func (h History) Loaded(ctx context.Context, in Input) (map[string]bool, error) 
 }
 
 // NeverLoaded returns the files of which no load under their names and with their bytes counts.
-// It returns none for a job from before 0.4, which recorded no single file.
-func (h History) NeverLoaded(ctx context.Context, job uint64, files []source.Object) (never []source.Object, _ error) {
+// It returns none for a job from before 0.4, which recorded no single file. Where the history has a Gap, a file that has not
+// been written since the job was sent is the one that it read.
+func (h History) NeverLoaded(ctx context.Context, job uint64, sent time.Time, files []source.Object) (never []source.Object, _ error) {
 	converted, err := h.convertFormer(ctx)
 	var load record
-	if err == nil && converted {
-		err = h.view(ctx, func(r *reader) error {
-			err := r.readRecords(ctx, []mark{{Job: job}})
-			load = r.records[job]
+	var gap Gap
+	if err == nil {
+		err = h.view(ctx, func(r *reader) (err error) {
+			if err = r.readRecords(ctx, []mark{{Job: job}}); err == nil {
+				load = r.records[job]
+				gap, err = r.gap(ctx)
+			}
 			return err
 		})
 	}
-	if err != nil || load.Published && load.Version == 0 {
+	if err != nil || converted && load.Published && load.Version == 0 {
 		return nil, err
 	}
 	marks, err := h.lookUp(ctx, len(files), func(i int) []Digest { return append(byName(files[i]), formerDigests(files[i], "")...) })
 	for i, file := range files {
-		if len(marks[i]) == 0 {
+		if len(marks[i]) == 0 && (file.Modified == 0 || file.Modified > min(gap.UnknownUntil, sent.UnixNano())) {
 			never = append(never, file)
 		}
 	}
