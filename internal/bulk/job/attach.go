@@ -5,8 +5,11 @@ import (
 	"slices"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 )
 
 // checkAttach keeps the label of a job that has succeeded from vouching for rows that the table never got, or has lost by an undo.
@@ -14,7 +17,26 @@ func (s *Service) checkAttach(ctx context.Context, statement Import, earlier cat
 	if earlier.State != catalog.Succeeded {
 		return nil
 	}
-	history := s.historyOf(statement.Table.ID)
+	testhook.Wait(ctx, "before-checking-label")
+	// No claim keeps a rewrite from putting another table in this one's place, with its labels and its history.
+	for table := statement.Table; ; {
+		verdict := s.checkAttachIn(ctx, s.historyOf(table.ID), statement, earlier)
+		if verdict == nil {
+			return nil
+		}
+		_, view, err := s.Catalog.Now(ctx)
+		if err != nil {
+			return err
+		}
+		heir, err := view.Find(fence.NameOf(table))
+		if err != nil || heir.ID == table.ID {
+			return verdict
+		}
+		table = heir
+	}
+}
+
+func (s *Service) checkAttachIn(ctx context.Context, history loaded.History, statement Import, earlier catalog.Job) error {
 	if err := history.CheckAttach(ctx, earlier); err != nil {
 		return err
 	}
