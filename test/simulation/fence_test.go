@@ -241,6 +241,7 @@ func (a *actor) checkTurn(was, is fenceState, claimed, changed bool) {
 		return job.Claimed && !was.jobs[job.ID].Claimed && job.Kind != fence.IndexBuild && job.Kind != fence.Rewrite
 	})
 	awaitsBuild := builder >= 0 // or, from some ticket on, one that was paused before its claim
+	awaitsRival := false        // a load that gave way behind one that waits for the build must wait with it
 	head := slices.IndexFunc(was.queue, func(t *fence.Ticket) bool {
 		if claimedByBrief && was.mayPass(*t) && is.queuedAt[t.ID] != 0 {
 			a.count("load passed a waiter that the sharers kept waiting")
@@ -250,7 +251,8 @@ func (a *actor) checkTurn(was, is fenceState, claimed, changed bool) {
 			return false
 		}
 		awaitsBuild = awaitsBuild || t.Paused && was.jobs[t.Job].Paused && claimedByLoad
-		return (!awaitsBuild || t.PassesBuild) && (builder < 0 || t.GaveWayAt == 0)
+		awaitsRival = t.GaveWayAt != 0 && (awaitsRival || builder >= 0 && !t.PassesBuild)
+		return (!awaitsBuild || t.PassesBuild) && !awaitsRival
 	})
 	if head >= 0 && (claimed || changed) && slices.ContainsFunc(is.queue, func(t *fence.Ticket) bool { return t.ID == was.queue[head].ID }) {
 		a.fail("one fence: %s was first in the queue, and was passed over", was.queue[head].ID)
