@@ -33,3 +33,41 @@ func TestAStatementThatRunsAgainSparesTheRowsImportedBesideItsJob(t *testing.T) 
 	require.NoError(t, err)
 	f.holds("9,2,c9,new")
 }
+
+func TestAStatementThatRunsAgainSparesAnImportedRowThatWasRewritten(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Hooks: true, Mutable: true, Shards: 4})
+	c.Hook("divert-writes", "node-1")
+	// The job loses to the scan of row 0. Between its tries a line is imported, and its row rewritten.
+	run := func(imported, rewrite string) (code int, left []string) {
+		f := fixtureOn(t, c, parcels)
+		f.load("", append(night(1, 0, 2, "old"), "5,2,c5,old"))
+		held, between := f.Hook("after-claim", "node-1"), f.Hook("between-diversions")
+		done := f.begin("DELETE FROM t WHERE night = 1")
+		held.Reached()
+		f.through(2).exec("UPDATE t SET note = 'scanned', code = 'other' WHERE id = 0")
+		f.through(2).load("", []string{"7,2,c7,beside"})
+		held.Release()
+		between.Reached()
+		f.through(2).load("on_duplicate = 'replace'", []string{imported})
+		f.through(2).exec(rewrite)
+		between.Release()
+		return testcluster.ErrorCode(<-done), f.lines("SELECT note FROM t WHERE note = 'new'")
+	}
+	for _, test := range []struct{ imported, rewrite, guard string }{
+		{"9,1,c9,new", "UPDATE t SET code = 'x' WHERE id = 9", "no-sparing-of-loads"},
+		{"9,1,c9,new", "UPDATE t SET id = 10, code = 'x' WHERE id = 9", "no-sparing-of-loads"},
+		{"1,1,c1,new", "UPDATE t SET code = 'x' WHERE id = 1", "no-search-for-loaded-versions"},
+	} {
+		code, left := run(test.imported, test.rewrite)
+		require.Equal(t, []string{"new"}, left, test)
+		require.Equal(t, 1213, code, test)
+		without := c.Hook(test.guard)
+		_, left = run(test.imported, test.rewrite)
+		require.Empty(t, left, test)
+		without.Release()
+	}
+	code, left := run("9,2,c9,new", "UPDATE t SET code = 'x' WHERE id = 9")
+	require.Zero(t, code)
+	require.Equal(t, []string{"new"}, left)
+}

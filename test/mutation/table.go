@@ -2,7 +2,7 @@ package mutation
 
 import "slices"
 
-var table = slices.Concat(backups, load, fence, builds, constraints, rewrites, reloads, scripted, sharing, groups, coordination, storage, visibility, replica, reads, answers)
+var table = slices.Concat(backups, load, fence, builds, constraints, rewrites, reloads, scripted, sharing, groups, coordination, storage, visibility, replica, reads, answers, statements)
 
 // The simulation finds a schedule that fails for each of the fence's.
 var fence = []Mutation{

@@ -63,12 +63,16 @@ func (g *Gateway) divert(ctx *sql.Context, stmt Statement, creates ddl.Definitio
 		return nil, nil, err
 	}
 	deadline := time.Now().Add(session.RetryWait(ctx))
+	if release, err := g.keepVersions(ctx); err == nil { // without them a later try may give errImportedMeanwhile
+		defer release()
+	}
 	for try := 1; ; try++ {
 		schema, rows, err := g.tryDiverted(ctx, stmt, kind, creates, since)
 		since = cmp.Or(since, overtakenSince(err))
 		again := lost(err) && codeOf(err) != fault.CodeUnknownOutcome || mayWait(stmt, err) || errors.Is(err, memory.ErrEvicted)
 		givesUp := errors.Is(err, errImportedMeanwhile) || try >= leastDivertedTries && time.Now().After(deadline)
 		if again && !givesUp && wait.Sleep(ctx, longestPause) {
+			testhook.Wait(ctx, "between-diversions")
 			continue
 		}
 		if err = unlessInterrupted(ctx, err); err != nil && since != 0 {
@@ -78,18 +82,27 @@ func (g *Gateway) divert(ctx *sql.Context, stmt Statement, creates ddl.Definitio
 	}
 }
 
+// keepVersions holds every table's versions from now on, for up to txn.MaxAge.
+func (g *Gateway) keepVersions(ctx *sql.Context) (release func(), _ error) {
+	keeper, err := g.config.Txns.Begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keeper.KeepWhileScanning()
+	return keeper.Rollback, nil
+}
+
 func (g *Gateway) tryDiverted(ctx *sql.Context, stmt Statement, kind fence.Kind, creates ddl.Definition, since mvcc.Timestamp,
 ) (sql.Schema, sql.RowIter, error) {
 	if since != 0 { // no transaction can take the job's place any more
 		ctx = session.WaitingFor(ctx, session.LockWaitTimeout(ctx))
 	}
 	// The job looks for writes since the statement's snapshot, so their versions must outlast its transaction.
-	keeper, err := g.config.Txns.Begin(ctx)
+	release, err := g.keepVersions(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	defer keeper.Rollback()
-	keeper.KeepWhileScanning()
+	defer release()
 
 	d := &backend.Diversion{Creates: creates.Table}
 	d.MaxID = max(creates.FirstID, 1) - 1
@@ -138,18 +151,18 @@ func (g *Gateway) checkKeysUnwritten(ctx *sql.Context, d *backend.Diversion, fil
 }
 
 var errImportedMeanwhile = fault.New(fault.Conflict,
-	"the statement's job lost to another write, and to run it again would change rows that have been imported since")
+	"the statement's job lost to another write, and to run it again could change rows that have been imported since")
 
-// checkSparesLoads is errImportedMeanwhile if a diverted statement changes a row that was loaded after since, unless that is 0.
+// checkSparesLoads is errImportedMeanwhile if a diverted statement may change a row that was loaded after since, unless that is 0.
 func (g *Gateway) checkSparesLoads(ctx *sql.Context, d *backend.Diversion, file source.Object, since mvcc.Timestamp) error {
 	if since == 0 || d.Snapshot.LastLoad < since {
 		return nil
 	}
-	without := mvcc.Snapshot{At: d.Snapshot.At, LastLoad: since}
 	err := g.checkChangedKeys(ctx, d, file, changes.Remove, func(keys [][]byte) error {
-		return g.config.Txns.Compare(ctx, txn.WatchedKeys(keys, without), d.Snapshot)
+		keys = slices.DeleteFunc(keys, func(key []byte) bool { return codec.IndexOf(key) != schema.PrimaryID })
+		return g.config.Txns.CheckUnloaded(ctx, keys, since, d.Snapshot)
 	})
-	if fault.Is(err, fault.Conflict) {
+	if fault.Is(err, fault.Conflict, fault.TooOld) {
 		return errImportedMeanwhile
 	}
 	return err

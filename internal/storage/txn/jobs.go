@@ -91,11 +91,14 @@ func (c *Client) Reread(ctx context.Context, w *Watched) error {
 	return c.shards.Validate(ctx, v)
 }
 
-// Compare is fault.Conflict if some reads of one table would give other rows in a snapshot that sees more.
-func (c *Client) Compare(ctx context.Context, w *Watched, with mvcc.Snapshot) error {
-	v := remote.Validation{Owner: with.At, Reads: slices.Clone(w.Reads)}
-	for i := range v.Reads {
-		v.Reads[i].Now = with
+// CheckUnloaded is fault.Conflict if one of the rows that a snapshot has under some keys may stem from a load after since.
+// So may any that has been added, since a transaction can give a loaded row another key.
+func (c *Client) CheckUnloaded(ctx context.Context, keys [][]byte, since mvcc.Timestamp, now mvcc.Snapshot) error {
+	read := remote.Reread{Was: mvcc.Snapshot{At: since, LastLoad: since}, Now: now, OnlyUpdated: true}
+	v := remote.Validation{Owner: now.At}
+	for _, key := range keys {
+		read.Range = keyRange(key)
+		v.Reads = append(v.Reads, read)
 	}
 	return c.shards.Validate(ctx, v)
 }
