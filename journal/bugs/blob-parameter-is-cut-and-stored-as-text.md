@@ -4,5 +4,5 @@
 - **Showed:** SUBSTRING, LEFT and JSON_OBJECT stored other bytes.
 - **Cause:** Every BLOB became a constant of text.
 - **Fix:** One that is no UTF-8 is binary.
-- **Cost:** A BLOB that is valid UTF-8 still counts as text, since some drivers send long text so. A function then counts its characters, where MySQL counts bytes.
+- **Cost:** None. A BLOB that is valid UTF-8 needed [another fix](blob-parameter-that-spells-text-is-cut-as-text.md).
 - **Test:** `TestABlobParameterThatIsNoTextStaysBytes` in internal/data/sqlexpr.

@@ -8,6 +8,6 @@
 
 **Fix.** Arithmetic then reads it as a number.
 
-**Cost.** None. MySQL cuts the decimals off such a parameter in a sum, and Bulkhead still keeps them.
+**Cost.** None. Sums had [a bug of their own](date-plus-a-text-parameter-keeps-its-fraction.md).
 
 **Test.** `TestADateDividedByATextParameterIsADecimal`.

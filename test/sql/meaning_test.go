@@ -213,6 +213,21 @@ func TestADateDividedByATextParameterIsADecimal(t *testing.T) {
 	require.Equal(t, "2895728.7143", got)
 }
 
+// The answers are those of MySQL 8.4.
+func TestADateTakesTheWholePartOfATextParameter(t *testing.T) {
+	w := connect(t, "CREATE TABLE w (d DATE, at DATETIME, n DECIMAL(20, 1))", "INSERT INTO w VALUES ('2027-01-01', '2027-01-01', 0)").wire()
+	for expression, want := range map[string]string{
+		"d + ?": "20270108", "? - d": "-20270094", "d * ?": "141890707", "d % ?": "5", "d + -?": "20270094",
+		"d / ?": "2702680.1333", "d DIV ?": "2702680", "at + ? = 20270101000007.5": "1",
+	} {
+		w.is(want, w.execute(w.prepare("SELECT CONCAT("+expression+") FROM w"), text("7.5")))
+	}
+	w.is("1", w.execute(w.prepare("SELECT COUNT(*) FROM w WHERE d + ? = 20270108"), text("7.5")))
+	update := w.prepare("UPDATE w SET n = d + ?")
+	w.is("error 1292", w.execute(update, text("7.5")))
+	require.Zero(t, w.execute(update, text("7")).code)
+}
+
 func TestEveryConnectionDefinesExpressionsThatWork(t *testing.T) {
 	for _, names := range []string{"utf8", "latin1", "utf8mb4 COLLATE utf8mb4_0900_ai_ci", "utf8mb4 COLLATE utf8mb4_unicode_520_ci"} {
 		t.Run(names, func(t *testing.T) {

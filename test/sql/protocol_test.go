@@ -280,6 +280,28 @@ func TestBlobParameterHasNoCharacterSet(t *testing.T) {
 	w.is("FF80", w.execute(w.prepare("SELECT HEX(b) FROM t WHERE b = ?"), blob))
 }
 
+// The answers are those of MySQL 8.4.
+func TestABlobParameterThatSpellsTextIsCutAsBytes(t *testing.T) {
+	w := connect(t, "CREATE TABLE t (s VARCHAR(9) COLLATE utf8mb4_0900_ai_ci)", "INSERT INTO t VALUES ('ÉA')").wire()
+	blob := parameter{kind: blobType, bytes: counted("éa")}
+	for expression, want := range map[string]string{
+		"LEFT(?, 1)": "C3", "RIGHT(?, 2)": "A961", "SUBSTRING(?, 2, 1)": "A9", "MID(?, 2, 1)": "A9", "REVERSE(?)": "61A9C3",
+		"LPAD(?, 4, 'x')": "78C3A961", "RPAD(?, 4, 'x')": "C3A96178", "INSERT(?, 2, 1, 'x')": "C37861", "ORD(?)": "C3",
+		"CHAR_LENGTH((?))": "3", "CHAR_LENGTH(TRIM(?))": "3", "CHAR_LENGTH(COALESCE(NULL, ?))": "3", "CHAR_LENGTH(REPEAT(?, 2))": "6",
+		"CHAR_LENGTH(CONCAT(?))": "2", "UPPER(?)": "C38941", "s = ?": "1", "LPAD(s, 4, ?)": "C3A961C38941",
+	} {
+		w.is(want, w.execute(w.prepare("SELECT HEX("+expression+") FROM t"), blob))
+	}
+	left := w.prepare("SELECT HEX(LEFT(?, 1))")
+	for range 2 {
+		w.is("C3A9", w.execute(left, text("éa")))
+		w.is("C3", w.execute(left, blob))
+	}
+	require.Zero(t, w.execute(w.prepare("CREATE TABLE made SELECT CHAR_LENGTH(?) AS n"), blob).code)
+	require.Zero(t, w.execute(w.prepare("SET @n = CHAR_LENGTH(?)"), blob).code)
+	w.is("6", w.query("SELECT n + @n FROM made"))
+}
+
 func TestConnectionsAreLimitedByMemory(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Memory: "200MiB"})

@@ -295,6 +295,15 @@ func numberLiteral(_ *sql.Context, text string) sql.Expression {
 	return expression.NewLiteral(number, Fixed(int(-number.Exponent)))
 }
 
+// wholePart reads a text as CAST AS SIGNED does, with a warning that fails a write if there is more.
+func wholePart(ctx *sql.Context, text string) sql.Expression {
+	if !strings.ContainsAny(text, ".eE") {
+		return numberLiteral(ctx, text)
+	}
+	cast := func(a *arguments) any { return castToInteger(a.ctx, a.values[0], false) }
+	return operator("convert(%s, signed)", types.Int64, cast, expression.NewLiteral(text, types.LongText))
+}
+
 // shortYear names the hidden call around a parameter under 100 that has been read as a YEAR.
 // In a UNION with other types, MySQL takes it as it was written.
 const shortYear = "short year"

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 	"weak"
@@ -175,6 +176,9 @@ func fill(text string, value func(n int) string) (_ string, count int) {
 
 // bind gives a prepared statement its values.
 func (g *Gateway) bind(ctx *sql.Context, p *session.Prepared, values []sqltypes.Value) (stmt Statement, err error) {
+	if slices.ContainsFunc(values, sqlexpr.IsAmbiguousBlob) {
+		g.typeBlobs(ctx, p, values)
+	}
 	if p.Spelled {
 		text, _ := fill(p.Text, func(n int) string { return spell(values[n-1]) })
 		stmt, err = g.parsePrepared(ctx, p, text)
@@ -187,6 +191,16 @@ func (g *Gateway) bind(ctx *sql.Context, p *session.Prepared, values []sqltypes.
 		stmt.Bindings["v"+strconv.Itoa(i+1)] = sqlexpr.Untyped(sqlexpr.Parameter(value))
 	}
 	return stmt, err
+}
+
+// typeBlobs leaves them text in a statement that can be read only once its values are spelled.
+func (g *Gateway) typeBlobs(ctx *sql.Context, p *session.Prepared, values []sqltypes.Value) {
+	stmt, err := g.parsePrepared(ctx, p, p.Text)
+	if create, ok := stmt.Parsed.(*ddl.CreateSelect); ok {
+		sqlexpr.TypeBlobs(create.Query(), values)
+	} else if err == nil {
+		sqlexpr.TypeBlobs(stmt.Parsed, values)
+	}
 }
 
 // treeOf reuses the tree of a statement's last run, unless the engine plans it, which changes the tree.
