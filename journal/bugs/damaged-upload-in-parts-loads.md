@@ -6,7 +6,7 @@
 
 **Cause.** The reply does not say where the parts end, so such a checksum was passed over.
 
-**Fix.** Readers ask for the size of the first part, and sum each part. A CRC of CRCs is still linear, so tasks go on sharing a file. Every part's size is confirmed before an object counts as damaged, and one with uneven parts stays unchecked. GetObjectAttributes would list the parts, but needs another permission.
+**Fix.** Readers ask for the size of the first part, and sum each part. A CRC of CRCs is still linear, so tasks go on sharing a file. Every part's size is confirmed before an object counts as damaged. Uneven parts have [a check of their own](damaged-object-with-only-an-etag-loads.md). GetObjectAttributes would list the parts, but needs another permission.
 
 **Cost.** A request for each task, and one for each part. Such Parquet files are fetched whole, and a file with a composite SHA sum is read by one node.
 

@@ -2,6 +2,7 @@ package source
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha1" //nolint:gosec // the uploader chose it, to notice accidents
 	"crypto/sha256"
@@ -10,8 +11,10 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
+	"math"
 	"math/bits"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -42,6 +45,8 @@ var algorithms = []algorithm{
 type checksum struct {
 	algorithm
 	value []byte
+	// isETag is set if the value only looks like a sum.
+	isETag bool
 }
 
 func askForChecksum(header http.Header) { header.Set("X-Amz-Checksum-Mode", "ENABLED") }
@@ -58,11 +63,13 @@ func checksumIn(header http.Header) checksum {
 			a.name = composite + a.name
 		}
 		if value, err := base64.StdEncoding.DecodeString(text); err == nil && len(value) > 0 {
-			return checksum{a, value}
+			return checksum{algorithm: a, value: value}
 		}
 	}
-	return checksum{}
+	return checksumInETag(header)
 }
+
+func (o Object) checksumName() string { return cmp.Or(o.Checksum, "MD5") }
 
 func mismatch(algorithm string) string {
 	return "its bytes do not match the store's " + algorithm + " checksum, so they were damaged in the store or on the way"
@@ -80,36 +87,38 @@ type summing struct {
 	// start is that of the span, and left what has not passed yet.
 	start int64
 	left  Span
-	// Under a composite algorithm, hash begins anew at each multiple of partSize, and ended has its sums so far.
-	partSize int64
+	// Under a composite algorithm, hash begins anew at each of partEnds, and ended has its sums so far.
+	partEnds []int64
 	ended    [][]byte
 }
 
 func (s *summing) add(offset int64, p []byte) {
 	for s.hash != nil {
 		from, to := s.left.Start-offset, min(s.left.End-offset, int64(len(p)))
-		if s.partSize > 0 {
-			to = min(to, from+s.partSize-s.left.Start%s.partSize)
-		}
 		if from < 0 || from >= to {
 			return
 		}
+		partEnd := int64(math.MaxInt64)
+		if s.isComposite() {
+			partEnd = s.partEnds[s.partAt(s.left.Start)]
+		}
+		to = min(to, partEnd-offset)
 		s.hash.Write(p[from:to])
-		if s.left.Start += to - from; s.partSize > 0 && s.left.Start%s.partSize == 0 {
+		if s.left.Start += to - from; s.left.Start == partEnd {
 			s.ended = append(s.ended, s.hash.Sum(nil))
 			s.hash.Reset()
 		}
 	}
 }
 
-// fails reports whether a whole object has passed, and differs from its checksum.
-func (s *summing) fails() bool {
-	if s.hash == nil || s.left.Start != s.left.End {
-		return false
-	} else if s.isComposite() {
-		return !bytes.Equal(s.sumOf(bytes.Join(s.partSums(), nil)), s.value)
+// isDone reports whether all of the span has been summed.
+func (s *summing) isDone() bool { return s.hash != nil && s.left.Start == s.left.End }
+
+func (s *summing) sum() []byte {
+	if s.isComposite() {
+		return s.sumOf(bytes.Join(s.partSums(), nil))
 	}
-	return !bytes.Equal(s.hash.Sum(nil), s.value)
+	return s.hash.Sum(nil)
 }
 
 func (s *summing) passed() Span { return Span{Start: s.start, End: s.left.Start} }
@@ -118,7 +127,7 @@ func (s *summing) passed() Span { return Span{Start: s.start, End: s.left.Start}
 func (s *summing) share(objectSize int64) Share {
 	share := Share{Bytes: s.left.Start - s.start}
 	if s.hash != nil && s.isComposite() {
-		share.CRC = s.partsShare(objectSize)
+		share.CRC = s.partsShare()
 	} else if s.hash != nil {
 		share.CRC = s.shift(number(s.hash.Sum(nil)), objectSize-s.left.Start)
 	}
@@ -140,7 +149,7 @@ func ShareOf(reader io.Reader, span Span) func(context.Context) (Share, error) {
 	if !ok || !d.object.NeedsShares(span) {
 		return func(context.Context) (Share, error) { return Share{}, nil }
 	}
-	d.sumPart(crcNamed(d.object.Checksum), span)
+	d.sumPart(d.object.sharedCRC(), span)
 	return func(ctx context.Context) (Share, error) { return d.share(ctx, span) }
 }
 
@@ -151,7 +160,15 @@ func (d *download) sumPart(crc algorithm, span Span) *summing {
 
 // NeedsShares reports whether a reader of this span should sum it. A download checks a whole object by itself.
 func (o Object) NeedsShares(span Span) bool {
-	return span.End-span.Start < o.Size && crcNamed(o.Checksum).polynomial != 0
+	return span.End-span.Start < o.Size && o.sharedCRC().polynomial != 0
+}
+
+// sharedCRC is the algorithm of the object's shares. Any CRC will do for one that has only an ETag: see withWhole.
+func (o Object) sharedCRC() algorithm {
+	if o.Checksum == "" && o.Remote() && md5ETag.MatchString(o.Version) {
+		return algorithms[0]
+	}
+	return crcNamed(o.Checksum)
 }
 
 func crcNamed(name string) algorithm {
@@ -176,21 +193,42 @@ func (d *download) share(ctx context.Context, span Span) (Share, error) {
 func (d *download) withStored(ctx context.Context, span Span, share Share) (Share, error) {
 	if span.Start > 0 || span.End == 0 {
 		return share, nil
+	} else if d.object.Checksum == "" {
+		return d.withWhole(ctx, share)
 	}
 	stored, err := d.storedChecksum(ctx)
 	if err != nil || stored.name != d.object.Checksum {
 		return Share{}, err
 	}
 	if stored.isComposite() {
-		size, err := d.firstPartSize(ctx)
-		if err != nil || size == unknownParts {
+		assumed, err := d.assumeParts(ctx)
+		if err != nil || len(assumed) == 0 {
 			return Share{}, err
-		} else if isEven, err := d.hasEvenParts(ctx, size); err != nil || !isEven {
+		} else if ends, err := d.askPartEnds(ctx); err != nil || len(ends) == 0 {
 			return Share{}, err
+		} else if !slices.Equal(ends, assumed) {
+			return d.withWhole(ctx, share)
 		}
-		share.CRC ^= stored.ofZeros(partsIn(d.object.Size, size))
+		share.CRC ^= stored.ofZeros(len(assumed))
 	}
 	share.CRC ^= number(stored.value)
+	return share, nil
+}
+
+// withWhole is withStored where the shares cannot add up to the store's value. A download of the whole object, which
+// checks itself, shows what they must add up to.
+func (d *download) withWhole(ctx context.Context, share Share) (Share, error) {
+	size := d.object.Size
+	whole := d.store.open(ctx, d.object, Span{End: size})
+	defer whole.Close()
+	whole.parts, whole.partEnds = d.parts, d.partEnds
+	summed := whole.sumPart(d.object.sharedCRC(), Span{End: size})
+	if err := discard(ctx, whole, 1); err != nil || whole.whole.hash == nil { // only the reply says whether there is a checksum
+		return Share{}, err
+	} else if err := discard(ctx, whole, size-1); err != nil {
+		return Share{}, err
+	}
+	share.CRC ^= summed.share(size).CRC
 	return share, nil
 }
 
@@ -221,7 +259,7 @@ func (s Share) Mismatch(o Object) string {
 	if s.Bytes != o.Size || s.CRC == 0 {
 		return ""
 	}
-	return mismatch(o.Checksum)
+	return mismatch(o.checksumName())
 }
 
 func number(bigEndian []byte) (n uint64) {

@@ -29,12 +29,27 @@ func readInPieces(t *testing.T, s *source.Sources, o source.Object, ends ...int6
 		_, err = io.Copy(io.Discard, io.LimitReader(in, end-start+9))
 		require.NoError(t, err)
 		share, err := summed(t.Context())
-		require.NoError(t, err)
 		require.NoError(t, in.Close())
+		if err != nil {
+			require.ErrorContains(t, err, "checksum")
+			return err.Error()
+		}
 		all.Add(share)
 		start = end
 	}
 	return all.Mismatch(o)
+}
+
+// readRange reads the start of one span, as of Parquet, and returns the ledger's verdict.
+func readRange(t *testing.T, s *source.Sources, o source.Object, used source.Span) error {
+	ledger := s.NewLedger(o)
+	in, err := s.Open(t.Context(), o, used)
+	require.NoError(t, err)
+	ledger.Note(in, used)
+	_, err = io.CopyN(io.Discard, in, 50)
+	require.NoError(t, cmp.Or(err, in.Close()))
+	_, err = ledger.Settle(t.Context(), source.Span{End: o.Size})
+	return err
 }
 
 func TestDownloadsAreCheckedAgainstTheStoresChecksum(t *testing.T) {
@@ -87,6 +102,7 @@ func TestAnUploadInPartsIsCheckedToo(t *testing.T) {
 	}{
 		{"short-end", "CRC32", []int{part, 2 * part, 2*part + 999}}, {"full-end", "CRC32C", []int{part, 2 * part}}, {"one", "CRC32", []int{part + 999}},
 		{"sha", "SHA256", []int{part, part + 999}}, {"uneven", "CRC32", []int{part + 1, 2*part + 1, 3*part + 3, 3*part + 999}},
+		{"growing", "CRC32", []int{part, 3*part + 999}}, {"uneven-sha", "SHA256", []int{part, 3 * part}},
 	} {
 		upload, err := client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{
 			Bucket: bucket, Key: &k.key, ChecksumAlgorithm: k.algorithm, ChecksumType: types.ChecksumTypeComposite,
@@ -114,13 +130,7 @@ func TestAnUploadInPartsIsCheckedToo(t *testing.T) {
 		judge := func(isDamaged bool) {
 			_, err := read(t, s, o, source.Span{End: o.Size})
 			require.Equal(t, isDamaged, err != nil, "%s: %v", k.key, err)
-			ledger, used := s.NewLedger(o), source.Span{Start: part - 9, End: part + 99}
-			in, err := s.Open(t.Context(), o, used)
-			require.NoError(t, err)
-			ledger.Note(in, used)
-			_, err = io.CopyN(io.Discard, in, 50)
-			require.NoError(t, cmp.Or(err, in.Close()))
-			_, err = ledger.Settle(t.Context(), source.Span{End: o.Size})
+			err = readRange(t, s, o, source.Span{Start: part - 9, End: part + 99})
 			require.Equal(t, isDamaged, err != nil, "%s: %v", k.key, err)
 			require.Equal(t, isDamaged && !o.IsCheckedWhole(), readInPieces(t, s, o, 77, part, part+5) != "", k.key)
 		}
@@ -129,6 +139,6 @@ func TestAnUploadInPartsIsCheckedToo(t *testing.T) {
 		require.NoError(t, err)
 		_, err = file.WriteAt([]byte{content[part+7] ^ 8}, part+7)
 		require.NoError(t, cmp.Or(err, file.Close()))
-		judge(k.key != "uneven")
+		judge(true)
 	}
 }

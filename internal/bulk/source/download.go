@@ -33,7 +33,11 @@ type download struct {
 	await func() error
 	// whole sums an object that is read from end to end, and part the span of ShareOf.
 	whole, part summing
-	parts       *partSize
+	parts       *assumedParts
+	// partEnds is what askPartEnds has found, or nil.
+	partEnds []int64
+	// isRepeated is set if the ETag is no sum, as far as two downloads can tell, and in the second of those.
+	isRepeated bool
 	// byRange is set if a reply came without its length, so that only a Content-Range can show that it is all there.
 	byRange bool
 }
@@ -44,7 +48,7 @@ func (s *objectStore) open(ctx context.Context, o Object, span Span) *download {
 	return &download{
 		caller: caller{store: s, bucket: bucket},
 		ctx:    ctx, cancel: cancel, object: o, offset: span.Start, end: min(span.End, o.Size),
-		parts: new(partSize), isWhole: span.Start == 0 && span.End >= o.Size,
+		parts: new(assumedParts), isWhole: span.Start == 0 && span.End >= o.Size,
 	}
 }
 
@@ -74,10 +78,8 @@ func (d *download) Read(p []byte) (n int, err error) {
 		}
 	}
 	// This comes outside the lock, so that a store which serves few requests at once can have the open one back.
-	if (d.isWhole || d.part.hash != nil) && crcNamed(d.object.Checksum).isComposite() {
-		if _, err := d.firstPartSize(d.ctx); err != nil {
-			return 0, err
-		}
+	if err := d.learnParts(); err != nil {
+		return 0, err
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -95,16 +97,8 @@ func (d *download) Read(p []byte) (n int, err error) {
 			return err
 		})
 	}
-	if d.whole.fails() && d.whole.isComposite() {
-		if isEven, err := d.hasEvenParts(d.ctx, d.whole.partSize); err != nil {
-			return 0, err
-		} else if !isEven {
-			d.whole.hash = nil
-		}
-	}
-	if d.whole.fails() {
-		// The last bytes are held back, so no reader can miss this.
-		return 0, damaged(d.object.URL, d.whole.name)
+	if err := d.checkWhole(); err != nil {
+		return 0, err // the last bytes are held back, so no reader can miss this
 	}
 	return n, err
 }
@@ -116,8 +110,7 @@ func (d *download) readOnce(p []byte) (int, error) {
 			return 0, err
 		}
 	}
-	d.whole.cutAt(d.parts.Load())
-	d.part.cutAt(d.parts.Load())
+	d.whole.cutAt(d.partEnds)
 	n, err := d.body.Read(p[:min(int64(len(p)), d.end-d.offset)])
 	d.whole.add(d.offset, p[:n])
 	d.part.add(d.offset, p[:n])
@@ -174,8 +167,11 @@ func (d *download) send(acceptGzip bool) error {
 	d.store.reads.open.Store(d, nil)
 	if whole {
 		d.whole = summing{checksum: checksumIn(reply.Header), left: Span{End: o.Size}}
-		if d.whole.value != nil {
+		if d.whole.value != nil && (o.Size > 0 || !d.whole.isComposite() && !d.whole.isETag) {
 			d.whole.hash = d.whole.new()
+		}
+		if d.whole.isETag && promisesMD5(d.bucket, reply.Header) {
+			d.store.summingETags.LoadOrStore(d.etagKind(), nil)
 		}
 	}
 	// Not every server honours If-Match or Range, so the reply is checked too.

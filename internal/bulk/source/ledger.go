@@ -12,7 +12,7 @@ import (
 // Ledger checks an object that is read by scattered ranges, as Parquet is. It sums each range as it is used, since a
 // second download of the object would say nothing of the first one's bytes. A nil Ledger notes nothing.
 type Ledger struct {
-	parts   *partSize
+	parts   *assumedParts
 	sources *Sources
 	object  Object
 	// crc is the store's algorithm if that is a CRC.
@@ -22,11 +22,11 @@ type Ledger struct {
 
 // NewLedger returns nil if the store has no checksum of the object.
 func (s *Sources) NewLedger(o Object) *Ledger {
-	switch crc := crcNamed(o.Checksum); {
+	switch crc := o.sharedCRC(); {
 	case o.IsCheckedWhole():
-		return &Ledger{sources: s, object: o, crc: algorithms[0], parts: new(partSize)}
+		return &Ledger{sources: s, object: o, crc: algorithms[0], parts: new(assumedParts)}
 	case crc.polynomial != 0:
-		return &Ledger{sources: s, object: o, crc: crc, parts: new(partSize)}
+		return &Ledger{sources: s, object: o, crc: crc, parts: new(assumedParts)}
 	}
 	return nil
 }
@@ -47,7 +47,7 @@ func (l *Ledger) Note(reader io.Reader, span Span) {
 // Settle returns the share of a span, once the noted readers are done. It fetches what they have left out of the span.
 // Any range that is no part of the share it fetches again, and compares.
 func (l *Ledger) Settle(ctx context.Context, own Span) (share Share, _ error) {
-	if l == nil || l.parts.Load() == unknownParts {
+	if l == nil || l.parts.areUnknown() {
 		return share, nil
 	}
 	whole := Span{End: l.object.Size}
@@ -76,14 +76,14 @@ func (l *Ledger) Settle(ctx context.Context, own Span) (share Share, _ error) {
 		if i >= len(others) {
 			add(r)
 		} else if r.share(whole.End) != others[i].share(whole.End) {
-			return Share{}, damaged(l.object.URL, l.object.Checksum)
+			return Share{}, damaged(l.object.URL, l.object.checksumName())
 		}
 	}
 	if l.object.IsCheckedWhole() { // its one gap was all of it
 		return Share{}, nil
 	}
 	if share, err = l.withStored(ctx, own, share); err == nil && share.Mismatch(l.object) != "" {
-		err = damaged(l.object.URL, l.object.Checksum)
+		err = damaged(l.object.URL, l.object.checksumName())
 	}
 	return share, err
 }

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -15,46 +16,72 @@ import (
 	"bulkhead/internal/base/yield"
 )
 
-// A composite checksum is the sum of the sums of an upload's parts. Readers take all parts but the last to be as long
-// as the first, as the SDKs make them. That is confirmed part by part before an object is called damaged.
+// A composite checksum is the sum of the sums of an upload's parts, and it takes a request to learn each part's size. A
+// reader of a whole object asks for all. Readers of spans take them to be as long as the first, as most SDKs make them.
 
 // composite comes before the name of such an algorithm.
 const composite = "composite "
 
 func (a algorithm) isComposite() bool { return strings.HasPrefix(a.name, composite) }
 
-// partSize is 0 until it has been asked for, and unknownParts if the store does not say. The readers of one object may share it.
-type partSize struct{ atomic.Int64 }
+// assumedParts has the ends of such even parts. It is nil until the store has been asked, and empty if that does not
+// say. The readers of one object may share it.
+type assumedParts struct{ atomic.Pointer[[]int64] }
 
-const unknownParts = -1
+func (p *assumedParts) areUnknown() bool { return p.Load() != nil && len(*p.Load()) == 0 }
 
 // mostParts is S3's limit.
 const mostParts = 10_000
 
+// mayBeComposite reports whether a download of the whole object may need its parts.
+func (o Object) mayBeComposite() bool {
+	return crcNamed(o.Checksum).isComposite() || o.Checksum == "" && strings.Contains(o.Version, "-") && md5ETag.MatchString(o.Version)
+}
+
 // cutAt comes before a summing gets bytes. It ends one that cannot be checked.
-func (s *summing) cutAt(partSize int64) {
-	if s.isComposite() && partSize > 0 {
-		s.partSize = partSize
-	} else if s.isComposite() {
+func (s *summing) cutAt(partEnds []int64) {
+	if s.partEnds = partEnds; s.isComposite() && len(partEnds) == 0 {
 		s.hash = nil
 	}
 }
 
-func (d *download) firstPartSize(ctx context.Context) (int64, error) {
-	if known := d.parts.Load(); known != 0 {
-		return known, nil
-	}
-	size, count, err := d.askPart(ctx, 1)
-	if err != nil {
-		return 0, err
-	} else if size <= 0 || count > mostParts || count != partsIn(d.object.Size, size) {
-		size = unknownParts
-	}
-	d.parts.CompareAndSwap(0, size)
-	return d.parts.Load(), nil
+// partAt returns the number, from 0, of the part that has a byte.
+func (s *summing) partAt(offset int64) int {
+	part, _ := slices.BinarySearch(s.partEnds, offset+1)
+	return part
 }
 
-func partsIn(bytes, partSize int64) int64 { return (bytes + partSize - 1) / partSize }
+// learnParts asks for what the download's sums need.
+func (d *download) learnParts() error {
+	if d.isWhole && d.partEnds == nil && d.object.mayBeComposite() {
+		if _, err := d.askPartEnds(d.ctx); err != nil {
+			return err
+		}
+	}
+	if d.part.hash != nil && d.part.isComposite() {
+		ends, err := d.assumeParts(d.ctx)
+		if err != nil {
+			return err
+		}
+		d.part.cutAt(ends)
+	}
+	return nil
+}
+
+func (d *download) assumeParts(ctx context.Context) ([]int64, error) {
+	if d.parts.Load() == nil {
+		size, count, err := d.askPart(ctx, 1)
+		if err != nil {
+			return nil, err
+		}
+		var ends []int64
+		for end := int64(0); size > 0 && count > 0 && end < d.object.Size; ends = append(ends, end) {
+			end = min(end+max(size, d.object.Size/mostParts), d.object.Size)
+		}
+		d.parts.CompareAndSwap(nil, &ends)
+	}
+	return *d.parts.Load(), nil
+}
 
 // askPart returns zeros if the store refuses. A changed object is left to its readers.
 func (d *download) askPart(ctx context.Context, number int32) (size, count int64, err error) {
@@ -76,50 +103,70 @@ func (d *download) askPart(ctx context.Context, number int32) (size, count int64
 	return size, count, err
 }
 
-// hasEvenParts reports whether all parts but the last have the given size.
-func (d *download) hasEvenParts(ctx context.Context, size int64) (bool, error) {
+// askPartEnds returns where each part ends, or nothing if the store's answers do not add up to the object.
+func (d *download) askPartEnds(ctx context.Context) ([]int64, error) {
+	if d.partEnds != nil {
+		return d.partEnds, nil
+	}
+	sizes, err := d.askPartSizes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var end int64
+	for _, size := range sizes {
+		end += size
+		d.partEnds = append(d.partEnds, end)
+	}
+	if len(sizes) == 0 || slices.Min(sizes) <= 0 || end != d.object.Size {
+		d.partEnds = []int64{}
+	}
+	return d.partEnds, nil
+}
+
+func (d *download) askPartSizes(ctx context.Context) ([]int64, error) {
 	const atOnce = 16
-	var differs atomic.Bool
+	first, count, err := d.askPart(ctx, 1)
+	if err != nil || count < 1 || count > mostParts {
+		return nil, err
+	}
+	sizes := make([]int64, count)
+	sizes[0] = first
 	group, asking := goroutines.NewGroup(ctx)
 	group.SetLimit(atOnce)
 	var paused error
-	for number := int64(2); number < partsIn(d.object.Size, size) && !differs.Load() && paused == nil; number++ {
-		group.Go(func() error {
-			own, _, err := d.askPart(asking, int32(number))
-			differs.CompareAndSwap(false, own != size)
+	for i := 1; i < len(sizes) && paused == nil; i++ {
+		group.Go(func() (err error) {
+			sizes[i], _, err = d.askPart(asking, int32(i+1))
 			return err
 		})
 		paused = yield.Pause(ctx) // which shows that the task makes progress
 	}
-	if err := group.Wait(); err != nil {
-		return false, err
-	}
-	return !differs.Load(), paused
+	return sizes, cmp.Or(group.Wait(), paused)
 }
 
 // partsShare is summing.share for a composite CRC, which is as linear in each part's CRC as that is in the part's spans.
-func (s *summing) partsShare(objectSize int64) (share uint64) {
-	width, count := int64(s.hash.Size()), partsIn(objectSize, s.partSize)
+func (s *summing) partsShare() (share uint64) {
+	width := s.hash.Size()
 	for i, sum := range s.partSums() {
-		part := s.start/s.partSize + int64(i)
-		end := min((part+1)*s.partSize, objectSize)
+		part := s.partAt(s.start) + i
+		end := s.partEnds[part]
 		inPart := binary.BigEndian.AppendUint64(nil, s.shift(number(sum), end-min(end, s.left.Start)))[8-width:]
-		share ^= s.shift(number(s.sumOf(inPart))^s.ofZeros(1), width*(count-1-part))
+		share ^= s.shift(number(s.sumOf(inPart))^s.ofZeros(1), int64(width*(len(s.partEnds)-1-part)))
 	}
 	return share
 }
 
 // partSums has a sum for each part of which some bytes have passed.
 func (s *summing) partSums() [][]byte {
-	if s.left.Start > s.start && s.left.Start%s.partSize != 0 {
+	if s.left.Start > s.start && !slices.Contains(s.partEnds, s.left.Start) {
 		return append(slices.Clip(s.ended), s.hash.Sum(nil))
 	}
 	return s.ended
 }
 
 // ofZeros is what a composite CRC would be if those of so many parts were 0. The shares leave that out.
-func (a algorithm) ofZeros(parts int64) uint64 {
-	return number(a.sumOf(make([]byte, parts*int64(a.new().Size()))))
+func (a algorithm) ofZeros(parts int) uint64 {
+	return number(a.sumOf(make([]byte, parts*a.new().Size())))
 }
 
 func (a algorithm) sumOf(text []byte) []byte {
