@@ -2,14 +2,11 @@ package sources_test
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"bulkhead/test/knownbug"
 )
 
 func deltaCommit(version int) string { return fmt.Sprintf("_delta_log/%020d.json", version) }
@@ -229,14 +226,14 @@ func TestARewriteThatHasExpiredIsNotTakenForNew(t *testing.T) {
 	const checkpoint = "_delta_log/00000000000000000002.checkpoint.00000000-0000-0000-0000-000000000000.json"
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, price INT)")
 	// Version 0 added the price 100, 1 added 200, and 2 moved the first. An empty version 0 and two appends leave the same log.
-	url := c.place("lake", files{
-		"moved": parquetOf(t, []pricedRow{{1, 100}}), "new": parquetOf(t, []pricedRow{{1, 200}}),
+	table := files{
+		"moved": parquetOf(t, []pricedRow{{1, 100}}), "new": parquetOf(t, []pricedRow{{1, 200}}), "newest": parquetOf(t, []pricedRow{{1, 300}}),
 		checkpoint: deltaHead(t, "price", "long", "") + deltaAdd("new", "") + `{"add": {"path": "moved", "modificationTime": 2000}}`,
-	})
-	knownbug.Open(t, "expired-rewrite-counts-as-new-under-on-duplicate", func() error {
-		if _, err := c.query(importOf(url, "format = 'delta', on_duplicate = 'replace'")); err == nil && c.lines("SELECT price FROM t")[0] != "200" {
-			return errors.New("the stale price was kept")
-		}
-		return nil
-	})
+	}
+	const options = "format = 'delta', on_duplicate = 'replace'"
+	c.refused(importOf(c.place("lake", table), options), "its commit has expired")
+	c.load(c.place("corrected", with(table, deltaCommit(3), deltaAdd("newest", ""))), options)
+	require.Equal(t, []string{"300"}, c.lines("SELECT price FROM t"))
+	c.load(c.place("distinct", with(table, "new", parquetOf(t, []pricedRow{{2, 200}}))), options)
+	require.Equal(t, []string{"100", "200"}, c.lines("SELECT price FROM t ORDER BY id"))
 }

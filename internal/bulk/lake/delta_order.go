@@ -89,8 +89,8 @@ func (p *replay) dateByOlderCommits(ctx context.Context, log logFiles) error {
 	return nil
 }
 
-// doubtExpired judges the files whose commits are not known. Two of one time may be of one commit, or of two. And each
-// append leaves a time of its own, so if there are fewer than expired commits after the first, others were among them.
+// doubtExpired judges the files whose commits are not known. Two of one time may be of one commit, or of two.
+// And any commit after the first may have been a compaction, which leaves no trace in a checkpoint.
 func doubtExpired(files []liveFile, commits int64) {
 	times := map[int64]int{}
 	for _, file := range files {
@@ -101,8 +101,8 @@ func doubtExpired(files []liveFile, commits int64) {
 	for i, file := range files {
 		if file.age == unknownVersion && times[file.written] > 1 {
 			files[i].doubt = "and another file have the same time, and their commits have expired"
-		} else if file.age == unknownVersion && int64(len(times)) < commits-1 {
-			files[i].doubt = doubtOfRewrite(true)
+		} else if file.age == unknownVersion && commits > 1 {
+			files[i].doubt = doubtOfExpired()
 		}
 	}
 }

@@ -12,6 +12,9 @@ import (
 // mostLists bounds the lists of positions that may be for one data file, since its reader reads them all.
 const mostLists = 100
 
+// firstSequence is the number of a table's first commit.
+const firstSequence = 1
+
 // The values of an entry's status and of a file's content.
 const (
 	statusDeleted                      = 2
@@ -63,7 +66,7 @@ type scan struct {
 	// ancestors has how many commits back each known snapshot lies. Files came from the expired ones too.
 	ancestors map[int64]int64
 	expired   map[int64]bool
-	// rewrites has the snapshots that may have moved rows to new files.
+	// rewrites says of each known snapshot whether it may have moved rows to new files.
 	rewrites map[int64]bool
 }
 
@@ -203,7 +206,10 @@ func (s *scan) readManifest(ctx context.Context, manifest source.Object, listed 
 			return s.unsupported("a file in the format %s", file.Format)
 		case content == contentData:
 			live := liveFile{Named: source.Named{URL: s.urlOf(file.Path), Size: &file.Size}, age: age}
-			live.doubt = doubtOfRewrite(s.rewrites[orZero(cmp.Or(entry.Snapshot, listed.Snapshot))] || orZero(entry.FileSequence) > max(age, 0))
+			rewrites, isKnown := s.rewrites[orZero(cmp.Or(entry.Snapshot, listed.Snapshot))]
+			if live.doubt = doubtOfRewrite(rewrites || orZero(entry.FileSequence) > max(age, 0)); !isKnown && age != firstSequence {
+				live.doubt = doubtOfExpired()
+			}
 			if live.Partition, err = spec.identityValues(file.Partition); err != nil {
 				return err
 			}

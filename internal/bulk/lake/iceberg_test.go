@@ -73,11 +73,12 @@ func icebergOf(t testing.TB, expired int, commits ...icebergFile) map[string]str
 }
 
 func TestIcebergFilesWithNoSequenceNumbersGoByTheirSnapshots(t *testing.T) {
+	compat.Reach(compat.Newest)
 	commits := []icebergFile{{name: "c"}, {name: "d"}, {name: "a"}, {name: "b"}}
 	for expired := range 3 {
 		table, err := open(t, Iceberg, icebergOf(t, expired, commits...))
 		require.NoError(t, err)
-		require.Empty(t, table.Unordered)
+		require.Equal(t, []string{".", "c", "d"}[expired], path.Base(table.LastUnordered), "an expired commit may have been a compaction")
 		for i, commit := range commits {
 			require.Equal(t, commit.name, path.Base(table.Files[i].URL))
 		}

@@ -62,6 +62,14 @@ func doubtOfRewrite(mayBeRewritten bool) string {
 	return "may hold older rows, which a compaction or a change has rewritten"
 }
 
+// doubtOfExpired is that of a file whose commit is no longer known, and was not the table's first.
+func doubtOfExpired() string {
+	if doubtOfRewrite(true) == "" {
+		return ""
+	}
+	return "may hold older rows, since its commit has expired and may have been a compaction"
+}
+
 // reader reads one table's log.
 type reader struct {
 	sources *source.Sources
