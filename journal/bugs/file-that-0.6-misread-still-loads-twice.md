@@ -6,7 +6,7 @@
 
 **Cause.** Only the key's own columns were looked at, and Avro not at all.
 
-**Fix.** The columns behind the key count too, and so does a DECIMAL or float key from a typed file. Such an Avro field in an integer or text key is still trusted, since doubting it would refuse everyday reloads.
+**Fix.** The columns behind the key count too, and so does a DECIMAL or float key from a typed file. Such an Avro field in an integer or text key needs [a look at the file](avro-decimal-in-an-integer-or-text-key-loads-twice.md).
 
 **Cost.** Such a file needs `reload` once.
 

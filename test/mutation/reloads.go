@@ -11,6 +11,8 @@ var reloads = []Mutation{
 	{"no-filter-of-a-copy", "bulk/loaded/inherit.go", "if in.Filter != 0 {", "if in.Filter != 0 && !MUTATED {"},
 	{"no-doubt-after-an-undo", "bulk/loaded/reader.go", "own.Keys != nil ||", "own.Keys != nil || MUTATED ||"},
 	{"no-doubt-of-an-undone-copy", fenceDir + "lineage.go", "if undone == nil {", "if undone == nil || MUTATED {"},
+	{"no-doubt-of-an-expired-commit", "bulk/lake/delta_order.go", "commits > 1", "commits > 1 && !MUTATED"},
+	{"no-doubt-of-a-misread-file", "bulk/job/misread.go", "misread.Load()", "misread.Load() && !MUTATED"},
 	{"no-doubt-of-a-lakes-order", "bulk/build/draft.go", "other != r.kept", "other != r.kept && !MUTATED"},
 	{"no-doubt-of-a-compaction", "bulk/lake/lake.go", "!mayBeRewritten", "!mayBeRewritten || MUTATED"},
 	{"no-doubt-of-a-number-in-set", "bulk/convert/doubts.go", "errors.Is(err, errTwoNumbers)", "errors.Is(err, errTwoNumbers) && !MUTATED"},

@@ -34,6 +34,13 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 			table := files{"b": parquetOf(t, []pricedRow{{1, 6}, {1, 5}}), deltaCommit(0): log}
 			return importOf(c.place("lake", table), "format = 'delta', on_duplicate = 'skip'")
 		},
+		"no-doubt-of-an-expired-commit": func(c *client) string {
+			c.run("CREATE TABLE t (id INT PRIMARY KEY, price INT)")
+			const checkpoint = "_delta_log/00000000000000000001.checkpoint.00000000-0000-0000-0000-000000000000.json"
+			table := files{"b": parquetOf(t, []pricedRow{{1, 6}, {1, 5}}), checkpoint: deltaHead(t, "price", "long", "") + deltaAdd("b", "")}
+			return importOf(c.place("lake", table), "format = 'delta', on_duplicate = 'skip'")
+		},
+		"no-doubt-of-a-misread-file": func(c *client) string { return secondLoadOfAvro(t, c, markedField) },
 		"no-doubt-of-a-number-in-set": func(c *client) string {
 			c.run("CREATE TABLE t (n INT)")
 			return "IMPORT INTO t SET n = TRIM(@v) FROM '" + c.write("a.csv", "v\n1.250\n") + "'"

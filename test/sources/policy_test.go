@@ -18,7 +18,7 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 	t.Parallel()
 	server := testcluster.S3(t)
 	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: server.Addr})
-	allowed := regexp.MustCompile(`day=5/|eu/|exports/|bricks/part-`)
+	allowed := regexp.MustCompile(`day=5/|eu/|exports/|bricks/part-|athena/data/|random/x7/`)
 	policy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if allowed.MatchString(r.URL.Path+r.URL.Query().Get("prefix")) || strings.HasPrefix(r.URL.Path, "/bucket/open/") {
 			forward.ServeHTTP(w, r)
@@ -31,10 +31,16 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 	for _, name := range []string{
 		"open/_delta_log/_last_checkpoint", "open/day=5/a.parquet", "hidden/day=5/a.parquet", "hidden/" + deltaCommit(0),
 		"eu/" + part + ".parquet", "sink/day=5/" + part + ".json", "exports/day=5/" + part + ".parquet", "bricks/part-00000-tid-7-a.csv",
-		"ice/data/day=5/00000-0-4d7353f6-51c5-4f41-bfc8-659145292868.parquet",
+		"ice/data/day=5/00000-0-4d7353f6-51c5-4f41-bfc8-659145292868.parquet", "random/x7/" + part + ".parquet",
+		"athena/data/plain.parquet",
 	} {
 		server.WriteFile("bucket/"+name, []byte(parquetOf(t, []pricedRow{{1, 5}})))
 	}
+	server.WriteFile("bucket/athena/data/qT3vYw/20270105_010203_00042_k2x9p.parquet", []byte(parquetOf(t, []struct {
+		ID    int64 `parquet:"id,id(1)"`
+		Price int64 `parquet:"price,id(2)"`
+	}{{1, 5}})))
+	server.WriteFile("bucket/athena/data/rows.avro", []byte(avroWith(t, `{"name": "id", "type": "int", "field-id": 1}`, map[string]any{"id": 1})))
 	c := connect(t, testcluster.Start(t, testcluster.Options{Nodes: 1, Metas: 1, Env: testcluster.S3Env(policy.URL)}), "CREATE TABLE t (id INT, price INT)")
 	c.db.SetMaxOpenConns(1)
 	c.refused(importOf("s3://bucket/open/day=5/*", ""), "a Delta table")
@@ -42,6 +48,9 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 	c.refused(importOf("s3://bucket/hidden/day=5/*", ""), "may not list s3://bucket/hidden/_delta_log/")
 	c.refused(importOf("s3://bucket/sink/day=5/*", ""), "a Spark streaming sink")
 	c.refused(importOf("s3://bucket/bricks/part-*.csv", ""), "a Databricks write")
+	c.refused(importOf("s3://bucket/random/x7/*", ""), "may not list s3://bucket/random/_delta_log/")
+	c.refused(importOf("s3://bucket/athena/data/**.parquet", ""), "k2x9p.parquet has its columns marked")
+	c.refused("IMPORT INTO t FROM 's3://bucket/eu/*', 's3://bucket/athena/data/*.avro'", "rows.avro has its columns marked")
 	require.Empty(t, c.lines("SELECT * FROM t"))
 
 	c.load("s3://bucket/hidden/day=5/a.parquet", "")

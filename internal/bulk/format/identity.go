@@ -1,17 +1,40 @@
 package format
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 
+	"bulkhead/internal/bulk/format/avro"
 	"bulkhead/internal/bulk/source"
 )
 
 // IsTyped reports whether a file's values have types of their own, and are not only text.
 func (d Dialect) IsTyped(o source.Object) bool {
-	kind, _, _ := d.fileType(o.URL) // Cut refuses an unknown type
+	kind := d.KindOf(o)
 	return kind == Parquet || kind == Avro
+}
+
+// KindOf is empty for an unknown type, which Cut refuses.
+func (d Dialect) KindOf(o source.Object) Kind {
+	kind, _, _ := d.fileType(o.URL)
+	return kind
+}
+
+// HasMovedDecimal reports whether an Avro file may have a decimal that is marked on its field.
+func HasMovedDecimal(ctx context.Context, sources *source.Sources, o source.Object) (bool, error) {
+	file, err := sources.Open(ctx, o, source.Span{End: avro.HeaderSpan})
+	if err != nil {
+		return false, err
+	}
+	defer closeInput(file)
+	header, isSound, err := avro.HeaderOf(file)
+	if !isSound { // then it gives no rows
+		return false, err
+	}
+	schema, unreadable := header.Schema()
+	return unreadable != nil || schema.HasMovedDecimal, nil
 }
 
 // FolderValues spells the values that a file's folders give to the target's columns. Tables store its hash.

@@ -68,6 +68,23 @@ func (c *coordinator) readLake(ctx context.Context, url string, found func(sourc
 	return lake.Iceberg(ctx, c.Sources, url, found)
 }
 
+func (c *coordinator) refuseLakeFiles(ctx context.Context, files []source.Object) error {
+	_, err := askSource(ctx, c, func(ctx context.Context, step func(func())) (any, error) {
+		return nil, lake.RefuseMarked(ctx, files, func(ctx context.Context, o source.Object) (bool, error) {
+			defer step(c.progress.beat)
+			switch c.spec.Options.Dialect.KindOf(o) {
+			case format.Parquet:
+				return lake.IsMarkedParquet(ctx, c.Sources, o)
+			case format.Avro:
+				return lake.IsMarkedAvro(ctx, c.Sources, o)
+			default:
+				return false, nil
+			}
+		})
+	})
+	return err
+}
+
 // list also applies expect_files. It gives the recipe the columns of a table in a lake.
 func (c *coordinator) list(ctx context.Context, recipe *plan.Recipe, found func(source.Batch)) ([]source.Object, error) {
 	list := c.Sources.ListAll
@@ -82,9 +99,11 @@ func (c *coordinator) list(ctx context.Context, recipe *plan.Recipe, found func(
 	} else if c.spec.Options.Manifest {
 		list = c.Sources.ListManifests
 	}
+	var belowHidden []source.Object
 	objects, err := askSource(ctx, c, func(ctx context.Context, step func(func())) ([]source.Object, error) {
 		return list(ctx, c.spec.Patterns(), func(batch source.Batch) {
 			step(func() {
+				belowHidden = append(belowHidden, batch.BelowHiddenLog...)
 				c.progress.update(func(p *catalog.Progress) {
 					p.Files, p.IgnoredFiles = int64(batch.Files), int64(batch.Ignored)
 					if compat.Active() >= 6 {
@@ -95,6 +114,9 @@ func (c *coordinator) list(ctx context.Context, recipe *plan.Recipe, found func(
 			})
 		})
 	})
+	if err == nil && belowHidden != nil {
+		err = c.refuseLakeFiles(ctx, belowHidden)
+	}
 	if err == nil {
 		err = recipe.TakeLake(table)
 	}

@@ -213,6 +213,8 @@ func (g *reloadGuard) noteRepeat(ctx context.Context, attempt loaded.Attempt) (e
 	if !g.isJudged() {
 		if found, err = g.lookUp(ctx, g.history, nil); err != nil {
 			return err
+		} else if err := g.doubtMisread(ctx, &found); err != nil {
+			return err
 		}
 	}
 	return g.history.NoteRepeat(ctx, g.job.ID, found, attempt)
@@ -390,6 +392,9 @@ func (g *reloadGuard) leastSizeWithRows(ctx context.Context) int64 {
 }
 
 func (g *reloadGuard) judge(ctx context.Context, generatedIDs, onlyReplaces bool) error {
+	if err := g.doubtMisread(ctx, &g.found); err != nil {
+		return err
+	}
 	err := g.history.Judge(ctx, g.found, loaded.Attempt{
 		GivesKeys: g.plan.GivesKeys(generatedIDs), KeysNotice: g.plan.Repeats(generatedIDs) == plan.RepeatsCollide,
 		SkipsLoaded: g.plan.Options.SkipLoaded, ResolvesDuplicates: g.plan.NeedsDraft(), HasRows: g.addsRows, OnlyReplaces: onlyReplaces,

@@ -17,19 +17,23 @@ const (
 	logRows, logBytes                         = 1024, 1 << 20
 )
 
+func openParquet(ctx context.Context, sources *source.Sources, lease *source.Lease, o source.Object) (*parquet.File, error) {
+	tail, err := sources.Open(ctx, o, parquet.Tail(o))
+	if err != nil {
+		return nil, err
+	}
+	defer tail.Close()
+	return parquet.Open(ctx, parquet.Config{
+		Sources: sources, Object: o, Lease: lease,
+		MaxColumns: maxLogColumns, MaxNesting: maxLogNesting, MaxValueSize: maxLogValue, MaxRows: math.MaxInt32,
+	}, tail)
+}
+
 // readParquet gives take the batches of those columns that a file has, in the file's order. Of a struct it reads the listed members, or else all.
 func readParquet(ctx context.Context, sources *source.Sources, lease *source.Lease, o source.Object, members map[string][]string,
 	take func(names []string, values []parquet.Values, rows int) error,
 ) error {
-	tail, err := sources.Open(ctx, o, parquet.Tail(o))
-	if err != nil {
-		return err
-	}
-	defer tail.Close()
-	file, err := parquet.Open(ctx, parquet.Config{
-		Sources: sources, Object: o, Lease: lease,
-		MaxColumns: maxLogColumns, MaxNesting: maxLogNesting, MaxValueSize: maxLogValue, MaxRows: math.MaxInt32,
-	}, tail)
+	file, err := openParquet(ctx, sources, lease, o)
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,16 @@ func (f Found) IsNew() bool {
 	return !some(f.ofLake) && !slices.ContainsFunc(f.marks, some) && !slices.ContainsFunc(f.alike, some)
 }
 
+// Repeated returns the files that a published job has read, or may have.
+func (f Found) Repeated() (files []source.Object) {
+	for i, file := range f.Files {
+		if len(f.marks[i]) > 0 || f.alike != nil && len(f.alike[i]) > 0 {
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
 // Find looks up an input's bytes, under any name. Sharers are the other jobs that may publish before this one does.
 func (h History) Find(ctx context.Context, in Input, sharers ...uint64) (Found, error) {
 	h.rivals = &rivals{among: sharers}

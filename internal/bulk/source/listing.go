@@ -30,6 +30,8 @@ type Batch struct {
 	Bytes          int64
 	// Doubt, in a last batch, names a check of the files that the store has not allowed.
 	Doubt string
+	// BelowHiddenLog, in one batch for each pattern, has its files if the store would not say whether they are a table's.
+	BelowHiddenLog []Object
 }
 
 // List returns the objects that match pattern, sorted by URL. No match is an error, and so are more than Config.Memory has room for.
@@ -101,6 +103,8 @@ type listing struct {
 	objects []Object
 	bytes   int64
 	doubt   string
+	// belowHidden is for the next batch.
+	belowHidden []Object
 	// room is the memory that is left for more.
 	room int64
 	// The objects from announced on have been in no batch yet. They stay out of them while holding is set.
@@ -127,16 +131,17 @@ func (l *listing) hold(holding bool) {
 	l.holding = holding
 }
 
-func (l *listing) noteDoubt(doubt string) {
+func (l *listing) noteDoubt(doubt string, belowHidden []Object) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.doubt = cmp.Or(l.doubt, doubt)
+	l.doubt, l.belowHidden = cmp.Or(l.doubt, doubt), append(l.belowHidden, belowHidden...)
 }
 
 func (l *listing) add(objects []Object, ignored []string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	batch := Batch{Bytes: l.bytes, Doubt: l.doubt}
+	batch := Batch{Bytes: l.bytes, Doubt: l.doubt, BelowHiddenLog: l.belowHidden}
+	l.belowHidden = nil
 	for _, o := range objects {
 		if !l.seen[o.URL] {
 			l.seen[o.URL] = true

@@ -53,7 +53,7 @@ func (s *Sources) ListAll(ctx context.Context, patterns []string, found func(Bat
 			matches[i], err = s.List(ctx, pattern, func(batch Batch) {
 				ignored.Add(int64(batch.Ignored - counted))
 				counted = batch.Ignored
-				all.noteDoubt(batch.Doubt)
+				all.noteDoubt(batch.Doubt, batch.BelowHiddenLog)
 				if err := all.add(batch.Objects, nil); err != nil { // the limits hold for all patterns together
 					stop(err)
 				}

@@ -43,8 +43,9 @@ const partitionFolders, uuidInName = `([^/=]+=[^/]*/)*`, `[^/]*[-\da-f]{36}[^/]*
 var tableFormats = []tableFormat{
 	{
 		name: "a Delta table", log: "_delta_log", option: "delta", landmarks: []string{"00000000000000000000.json", "_last_checkpoint"}, keepsLandmark: true,
-		// A converted table keeps any names, and Trino's have no ending.
-		dataFile: regexp.MustCompile(`^` + partitionFolders + `([^/]+\.parquet|\d{8}_\d{6}_[^/.]+)$`),
+		// A converted table keeps any names, and Trino's have no ending. Two random characters may stand for the partitions.
+		dataFile: regexp.MustCompile(`^` + partitionFolders + `([^/]+\.parquet|\d{8}_\d{6}_[^/.]+)$|` +
+			`^[[:alnum:]]{2}/part-` + uuidInName + `\.parquet$`),
 	},
 	{
 		name: "a Hudi table", log: ".hoodie", landmarks: []string{"hoodie.properties"}, keepsLandmark: true,
@@ -104,7 +105,7 @@ func (l *listing) refuseTables() error {
 }
 
 // judgeUnlisted goes by the paths of the matched files, where the store hides whether they have a log. One that lies
-// where a writer would have put it is refused. Others only raise a doubt, or no policy could keep a node to one folder.
+// where a writer would have put it is refused. Others are left to be judged by what they hold, or no policy could keep a node to one folder.
 func (l *listing) judgeUnlisted() error {
 	logs := map[string]tableFormat{}
 	for log, format := range l.unlisted.Range {
@@ -115,21 +116,29 @@ func (l *listing) judgeUnlisted() error {
 		format := logs[log]
 		root := strings.TrimSuffix(log, format.log)
 		for _, o := range l.objects {
-			if name, isBelow := strings.CutPrefix(o.URL, root); isBelow && format.dataFile.MatchString(name) {
+			if name, isBelow := strings.CutPrefix(o.URL, root); isBelow && format.dataFile.MatchString(name) && !isInTopWord(root, name) {
 				return fault.New(fault.BadInput, "%s may belong to %s, and the nodes may not list %s/, which would say whether it "+
 					"still counts: allow that, or name the files in full or in a manifest", o.URL, format.name, log)
 			}
 		}
 	}
-	at := slices.IndexFunc(l.objects, func(o Object) bool {
-		return len(logs) > 0 && (strings.HasSuffix(o.URL, ".parquet") || strings.Contains(o.URL, "/part-"))
-	})
-	if at < 0 {
+	if len(logs) == 0 {
 		return nil
 	}
-	l.noteDoubt("the nodes may not look for a table's log above " + l.objects[at].URL +
-		": if it has one, the wildcard has also matched deleted and uncommitted files")
+	doubt := ""
+	if at := slices.IndexFunc(l.objects, func(o Object) bool { return strings.HasSuffix(o.URL, ".parquet") || strings.Contains(o.URL, "/part-") }); at >= 0 {
+		doubt = "the nodes may not look for a table's log above " + l.objects[at].URL +
+			": if it has one, the wildcard has also matched deleted and uncommitted files"
+	}
+	l.noteDoubt(doubt, l.objects)
 	return l.add(nil, nil)
+}
+
+var shortWord = regexp.MustCompile(`^[a-z]{2}/`)
+
+// isInTopWord reports whether a file lies in a folder such as in/ or eu/ at the top of a bucket, which is no random prefix.
+func isInTopWord(root, name string) bool {
+	return strings.Count(root, "/") == strings.Count(s3Scheme, "/")+1 && shortWord.MatchString(name)
 }
 
 func (f tableFormat) remedy() string {

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 
@@ -51,6 +52,21 @@ func ReadHeader(data []byte) (h Header, _ error) {
 	_, isLegacy := metadata["org.apache.spark.legacyDateTime"]
 	h.isJulian = isLegacy || err == nil && major < 3 || metadata["writer.proleptic"] == "false"
 	return h, in.err
+}
+
+// HeaderSpan is where most headers end, and longestHeader as much as any reader takes.
+const HeaderSpan, longestHeader = 16 << 10, 16 << 20
+
+// HeaderOf reads little more of a file than its header. It reports false if there is no sound one.
+func HeaderOf(file io.Reader) (_ Header, isSound bool, _ error) {
+	for data := new(bytes.Buffer); ; {
+		n, err := data.ReadFrom(io.LimitReader(file, int64(max(HeaderSpan, data.Len()))))
+		if err != nil {
+			return Header{}, false, err
+		} else if h, err := ReadHeader(data.Bytes()); !errors.Is(err, ErrShort) || n == 0 || data.Len() >= longestHeader {
+			return h, err == nil, nil
+		}
+	}
 }
 
 // Block is some records, as they are stored.

@@ -17,6 +17,8 @@ type Schema struct {
 	// Top is the type of its values.
 	Top   *avro.SchemaNode
 	named map[string]*avro.SchemaNode
+	// HasMovedDecimal is set if a field had the marks of a decimal, which 0.6 passed over.
+	HasMovedDecimal bool
 	// definitions has the type that each use of a name stands for.
 	definitions map[*avro.SchemaNode]*avro.SchemaNode
 }
@@ -27,7 +29,7 @@ func (h *Header) Schema() (*Schema, error) {
 	err := json.Unmarshal([]byte(h.Metadata["avro.schema"]), &tree)
 	s := &Schema{named: map[string]*avro.SchemaNode{}, definitions: map[*avro.SchemaNode]*avro.SchemaNode{}}
 	if err == nil {
-		prune(tree)
+		s.prune(tree)
 		text, _ := json.Marshal(tree) // it was read from JSON
 		s.Schema, err = avro.Parse(string(text), avro.WithLaxNames(nil))
 	}
@@ -41,11 +43,11 @@ func (h *Header) Schema() (*Schema, error) {
 
 // prune drops defaults, which some writers get wrong, and which can take the library exponential time to work out.
 // It also names a record that has no name, as those of Polars.
-func prune(tree any) {
+func (s *Schema) prune(tree any) {
 	switch node := tree.(type) {
 	case []any:
 		for _, member := range node {
-			prune(member)
+			s.prune(member)
 		}
 	case map[string]any:
 		delete(node, "default")
@@ -54,17 +56,17 @@ func prune(tree any) {
 		}
 		fields, _ := node["fields"].([]any)
 		for _, field := range fields {
-			moveDecimal(field)
+			s.moveDecimal(field)
 		}
 		for _, member := range node {
-			prune(member)
+			s.prune(member)
 		}
 	}
 }
 
 // moveDecimal gives a field's type the marks of a decimal that a schema written by hand has put on the field itself.
 // Its bytes could otherwise pass for the text of another number.
-func moveDecimal(tree any) {
+func (s *Schema) moveDecimal(tree any) {
 	field, _ := tree.(map[string]any)
 	if field["logicalType"] != "decimal" {
 		return
@@ -72,9 +74,9 @@ func moveDecimal(tree any) {
 	marked := map[string]any{"type": "bytes", "logicalType": "decimal", "precision": field["precision"], "scale": cmp.Or(field["scale"], 0)}
 	branches, _ := field["type"].([]any)
 	if at := slices.Index(branches, "bytes"); at >= 0 {
-		branches[at] = marked
+		branches[at], s.HasMovedDecimal = marked, true
 	} else if field["type"] == "bytes" {
-		field["type"] = marked
+		field["type"], s.HasMovedDecimal = marked, true
 	}
 }
 
