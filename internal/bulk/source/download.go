@@ -38,6 +38,8 @@ type download struct {
 	partEnds []int64
 	// isRepeated is set if the ETag is no sum, as far as two downloads can tell, and in the second of those.
 	isRepeated bool
+	// ignoresETag is for a backup's files. Their own sums tell a damaged chain from a store that is down.
+	ignoresETag bool
 	// byRange is set if a reply came without its length, so that only a Content-Range can show that it is all there.
 	byRange bool
 }
@@ -167,7 +169,7 @@ func (d *download) send(acceptGzip bool) error {
 	d.store.reads.open.Store(d, nil)
 	if whole {
 		d.whole = summing{checksum: checksumIn(reply.Header), left: Span{End: o.Size}}
-		if d.whole.value != nil && (o.Size > 0 || !d.whole.isComposite() && !d.whole.isETag) {
+		if d.whole.value != nil && o.Size > 0 && (!d.whole.isETag || !d.ignoresETag) {
 			d.whole.hash = d.whole.new()
 		}
 		if d.whole.isETag && promisesMD5(d.bucket, reply.Header) {

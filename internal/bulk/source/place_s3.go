@@ -78,7 +78,9 @@ func (p *remotePlace) Open(ctx context.Context, name string) (io.ReadCloser, int
 	if err != nil {
 		return nil, 0, err
 	}
-	return p.store.open(ctx, o, Span{End: o.Size}), o.Size, nil
+	d := p.store.open(ctx, o, Span{End: o.Size})
+	d.ignoresETag = true
+	return d, o.Size, nil
 }
 
 func (p *remotePlace) Put(ctx context.Context, name string, content *io.SectionReader) error {
