@@ -73,6 +73,9 @@ type Machine struct {
 	memoryFS     vfs.FS
 	// sweepFailedAt is in Unix seconds.
 	sweepFailedAt atomic.Int64
+	// pools is read by flushes, which must wait for no lock that a writer may hold.
+	pools     atomic.Pointer[pools]
+	poolsPath string
 
 	unions  unions
 	tending tending
@@ -148,18 +151,21 @@ func Open(c Config) (*Machine, error) {
 	if c.Now == nil {
 		c.Now, c.EraseAfter = func() time.Time { return time.Time{} }, func() time.Duration { return math.MaxInt64 }
 	}
-	dataDir := c.Options.FS.PathJoin(c.Dir, "data")
-	db, err := damage.OpenPebble(dataDir, c.Options)
+	fs := c.Options.FS
+	m := &Machine{
+		node: c.Node, options: c.Options, fs: fs, filePath: c.FilePath, repair: c.Repair, room: c.Room,
+		now: c.Now, eraseAfter: c.EraseAfter, leastMasked: smallLoad, memoryFS: vfs.NewMem(),
+		jobsAtWork: yield.JobsAtWork, keyChecks: semaphore.NewWeighted(keyChecksFor(c.Options.CacheSize)),
+		dataDir: fs.PathJoin(c.Dir, "data"), scratch: fs.PathJoin(c.Dir, "scratch"), poolsPath: fs.PathJoin(c.Dir, "pools"),
+		shards: map[int]*state{},
+	}
+	m.poolFiles()
+	db, err := damage.OpenPebble(m.dataDir, c.Options)
 	if err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", c.Dir, err)
 	}
-	fs := c.Options.FS
-	m := &Machine{
-		node: c.Node, db: db, options: c.Options, fs: fs, filePath: c.FilePath, repair: c.Repair, room: c.Room,
-		now: c.Now, eraseAfter: c.EraseAfter, leastMasked: smallLoad, memoryFS: vfs.NewMem(),
-		jobsAtWork: yield.JobsAtWork, keyChecks: semaphore.NewWeighted(keyChecksFor(c.Options.CacheSize)),
-		dataDir: dataDir, scratch: fs.PathJoin(c.Dir, "scratch"), shards: map[int]*state{},
-	}
+	fs = c.Options.FS // which now has checks around it
+	m.db, m.fs = db, fs
 	m.flusher.db, m.links.Serve = m.db, m.ingestLinks
 	if err := m.checkFormat(); err != nil {
 		return nil, errors.Join(err, m.db.Close())

@@ -21,7 +21,8 @@ const (
 // Reclaim gives back the disk space of what was collected, which Pebble would
 // do only under further writes. It changes no replicated state.
 func (m *Machine) Reclaim(ctx context.Context) error {
-	return errors.Join(m.exciseDead(ctx), m.compactSparse(ctx), m.compactFreed(ctx), m.compactRewritten(ctx), m.flatten(ctx), m.sweep(ctx))
+	return errors.Join(m.planPools(), m.exciseDead(ctx), m.compactPools(ctx), m.compactSparse(ctx), m.compactFreed(ctx),
+		m.compactRewritten(ctx), m.flatten(ctx), m.sweep(ctx))
 }
 
 // busyReclaimEvery is how long disk space may wait while batches keep coming.
@@ -41,13 +42,14 @@ type inflow struct {
 func (m *Machine) ReclaimUnlessBusy(ctx context.Context) error {
 	busy := m.inflow.seen.Swap(false)
 	if busy && !m.hasPassed(m.inflow.reclaimedAt, busyReclaimEvery) {
-		return nil
+		return m.planPools()
 	}
 	defer func() { m.inflow.reclaimedAt = m.now().Unix() }()
 	if !busy {
 		return m.Reclaim(ctx)
 	}
-	return errors.Join(m.exciseDead(ctx), m.compactSparse(ctx), m.compactFreed(ctx), m.flatten(ctx), m.sweep(ctx))
+	return errors.Join(m.planPools(), m.exciseDead(ctx), m.compactPools(ctx), m.compactSparse(ctx), m.compactFreed(ctx),
+		m.flatten(ctx), m.sweep(ctx))
 }
 
 // exciseDead cuts dropped indexes and rewritten runs out of the store, which rewrites nothing.

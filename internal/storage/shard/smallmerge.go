@@ -75,14 +75,18 @@ func pickSmall(stack Stack, inUse []*packed.Run) []*packed.Run {
 
 // isSmall reports whether it merges recent runs that are small enough to go through the memtable.
 func (r *rewrite) isSmall() bool {
-	const keyOverhead = 32
-	var size int64
-	for _, run := range r.due {
-		size += (run.Entries - run.Erased) * int64(keyOverhead+run.Longest)
-	}
 	into, merges := r.into.(*merging)
 	most := min(fullSlice, int64(r.m.options.MemTableSize)/2)
-	return merges && into.keepsVersions && len(r.due) > 1 && size <= most
+	return merges && into.keepsVersions && len(r.due) > 1 && estimatedBytes(r.due) <= most
+}
+
+// estimatedBytes judges runs by their heads alone.
+func estimatedBytes(runs []*packed.Run) (size int64) {
+	const keyOverhead = 32
+	for _, run := range runs {
+		size += (run.Entries - run.Erased) * int64(keyOverhead+run.Longest)
+	}
+	return size
 }
 
 // storeSmall copies a file's records into the store. Unlike an ingest, that is durable only after all earlier writes.

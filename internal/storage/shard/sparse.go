@@ -104,12 +104,17 @@ func beginsWithMarker(table pebble.SSTableInfo) bool {
 	return table.Smallest.Kind() == pebble.InternalKeyKindRangeKeyDelete
 }
 
-// markAndCompact compacts a span. Pebble would only move a file that nothing overlaps, so this first writes a marker,
-// which deletes the span's range keys: the store has none, and they are apart from its entries.
-func (m *Machine) markAndCompact(ctx context.Context, span Span) error {
-	bounds := span.stored()
-	if err := m.db.RangeKeyDelete(bounds.Start, bounds.End, pebble.NoSync); err != nil {
-		return err
+// markAndCompact compacts spans. Pebble would only move a file that nothing overlaps, so this first writes markers,
+// which delete each span's range keys: the store has none, and they are apart from its entries. One flush takes them all.
+func (m *Machine) markAndCompact(ctx context.Context, spans ...Span) (err error) {
+	for _, span := range spans {
+		bounds := span.stored()
+		if err := m.db.RangeKeyDelete(bounds.Start, bounds.End, pebble.NoSync); err != nil {
+			return err
+		}
 	}
-	return m.compact(ctx, span)
+	for _, span := range spans {
+		err = errors.Join(err, m.compact(ctx, span))
+	}
+	return err
 }
