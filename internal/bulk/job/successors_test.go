@@ -102,6 +102,17 @@ func TestAJobThatSlowsEachCoordinatorDownComesToRest(t *testing.T) {
 		}
 	}
 	require.Len(t, r.job.Former, maxSlowCoordinators)
+
+	// The first turns out to be slow without the job, which then may leave the fourth.
+	fourth := r.job.Coordinator
+	r.layout.Nodes[1] = placement.Node{ID: 1, Live: true, Slow: true, Incarnation: r.layout.Nodes[1].Incarnation}
+	apply(func(tx *kv.Tx) (err error) {
+		fence.LowerSlowCoordinators(tx, r.job.Hold(), r.job.MayHaveSlowed(&r.layout))
+		r.job, err = fence.FindJob(tx, r.job.ID)
+		return err
+	})
+	require.True(t, orphaned(r.job, &r.layout))
+	require.NotContains(t, []placement.NodeID{1, fourth}, successorsOf(r.job, &r.layout)[0])
 }
 
 func TestASlowNodeIsTheLastSuccessor(t *testing.T) {
