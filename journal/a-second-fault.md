@@ -51,7 +51,7 @@ The marks carry the catalog's era, so they are dropped when all members are rest
 
 ## Still open
 
-Two nodes of a shard that crash at one moment still wait for each other: only leaders mark, so the marks can refute a disk but not prove it.
+Two nodes of a shard that crashed at one moment waited for each other, until [every replica marked its log](bugs/two-crashes-at-once-stop-shards-whose-commits-the-metas-know.md).
 After a power cut no mark is left on the nodes, so [the metas keep some too](last-moments.md).
 
 ## Catching up, and pacing

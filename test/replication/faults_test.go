@@ -78,6 +78,24 @@ func TestOldDiskWaitsForTheNodeThatRemembers(t *testing.T) {
 	c.verify(2)
 }
 
+// As above, but node 2 comes back on its current disk. The hook leaves it no time to cut node 1 off.
+func TestOneOfTwoNodesThatCrashedTogetherIsEnough(t *testing.T) {
+	c := start(t, testcluster.Options{Hooks: true})
+	c.Hook("before-cutoff", "node-2")
+	c.awaitRest(1)
+	c.Pause("node-3")
+	c.insertRows(1)
+	c.Kill("node-1", "node-2")
+	c.Resume("node-3")
+	c.Restart("node-2")
+	c.insertRows(3)
+	c.verify(3)
+
+	c.Restart("node-1")
+	c.awaitRest(3)
+	c.verify(1)
+}
+
 func TestLastNodeCarriesOnOnceTheOthersAreGivenUp(t *testing.T) {
 	c := start(t, testcluster.Options{})
 	c.exec(1, c.source())

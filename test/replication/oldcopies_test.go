@@ -206,9 +206,11 @@ func TestCopiesOfAllOfAShardsNodesThatAreOnlyAMomentOldAreRefused(t *testing.T) 
 func (c *cluster) cutPower(names ...string) {
 	c.Kill(names...)
 	for _, name := range names {
-		marks := volatile.Open(c.Member(name).DataDir)
-		require.NoError(c.t, marks.Clear())
-		marks.Close()
+		dir := c.Member(name).DataDir
+		for _, marks := range []*volatile.File{volatile.Open(dir), volatile.Open(filepath.Join(dir, "store", "raft"))} {
+			require.NoError(c.t, marks.Clear())
+			marks.Close()
+		}
 	}
 }
 

@@ -33,8 +33,13 @@ func BootID() string {
 type File struct{ file *os.File }
 
 // Open returns the file of the member that has a data folder, or nil if this machine has no place for one.
-func Open(dataDir string) *File {
-	file, err := open(dataDir)
+func Open(dataDir string) *File { return openOrWarn(dataDir, syscall.LOCK_SH) }
+
+// OpenAlone is Open that also returns nil while another process has the file, and so may still write it.
+func OpenAlone(dir string) *File { return openOrWarn(dir, syscall.LOCK_EX) }
+
+func openOrWarn(dataDir string, lock int) *File {
+	file, err := open(dataDir, lock)
 	if err != nil {
 		slog.Warn("nothing outside this member's folder will tell whether that is current after a crash", "error", err)
 		return nil
@@ -42,7 +47,7 @@ func Open(dataDir string) *File {
 	return &File{file}
 }
 
-func open(dataDir string) (*os.File, error) {
+func open(dataDir string, lock int) (*os.File, error) {
 	boot := BootID()
 	if boot == "" {
 		return nil, errors.New("the kernel has no boot id")
@@ -63,7 +68,7 @@ func open(dataDir string) (*os.File, error) {
 	if err := os.Symlink(filepath.Dir(dataDir), path+ownerSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	return openLocked(path, syscall.LOCK_SH)
+	return openLocked(path, lock)
 }
 
 func openLocked(path string, how int) (*os.File, error) {

@@ -95,6 +95,7 @@ type Catalog struct {
 	view atomic.Pointer[View]
 	// member is this process, once it has joined.
 	member       atomic.Pointer[placement.Node]
+	predecessor  uint64 // set before member
 	leaseDropped atomic.Bool
 	slowLink     atomic.Bool
 	catchingUp   atomic.Bool

@@ -45,12 +45,20 @@ func (c *Catalog) join(ctx context.Context, node *placement.Node) (err error) {
 		}
 		return ctx.Err()
 	default:
-		node.Starts = old.Starts + 1
+		node.Starts, c.predecessor = old.Starts+1, old.Incarnation // the metas refuse it if another has come between
 	}
 	if node.ID, err = call(ctx, c.metas, metarpc.Join, *node, metarpc.PollTime); err != nil {
 		return err
 	}
 	return c.refresh(ctx)
+}
+
+// Incarnations returns that of this process, and that of the node's last one. Either is 0 if there is none.
+func (c *Catalog) Incarnations() (own, predecessor uint64) {
+	if node := c.member.Load(); node != nil {
+		return node.Incarnation, c.predecessor
+	}
+	return 0, 0
 }
 
 // DropLease lets the node's lease lapse for good, so that it gets no work. It keeps its name.

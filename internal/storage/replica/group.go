@@ -44,7 +44,7 @@ type group struct {
 	lastApplied membership.Position // by this process
 	reached     membership.Position // from Config.Reached, until it has caught up
 	found       membership.Found    // until it has caught up
-	fresh       bool                // the shard was added while this process ran
+	fresh       bool                // see membership.Report
 	gap         bool                // the Machine's data ends before the log begins
 	foundLost   bool                // a survey has weighed this log, and found the shard lost even so
 	superseded  bool                // the shard has gone on without what this replica may hold
@@ -368,7 +368,7 @@ func (g *group) append(m *pb.Message) {
 	g.noteEntries(m.GetEntries()...)
 	g.lacksFiles = g.lacksFiles && len(m.GetEntries()) == 0 && m.GetSnapshot() == nil
 	node, began, rows := g.raft, time.Now(), slices.ContainsFunc(m.GetEntries(), g.host.isUrgent)
-	bare := slices.ContainsFunc(m.GetEntries(), isBareCommand)
+	bare, term := slices.ContainsFunc(m.GetEntries(), isBareCommand), max(g.log.Term, m.GetTerm())
 	g.log.Append(m, func() {
 		if bare {
 			g.host.files.Logged(began, rows)
@@ -383,6 +383,7 @@ func (g *group) append(m *pb.Message) {
 			g.announce()
 			g.cutOffLapsed(g.host.layout.Load())
 		}
+		g.mark(term)
 		g.respond(m.GetResponses())
 	})
 }

@@ -21,6 +21,7 @@ import (
 
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/headroom"
+	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
@@ -68,6 +69,8 @@ type Config struct {
 	Reached map[int]placement.Position
 	// Confirming, if set, is called before any proposal up to that entry returns. It must not block.
 	Confirming func(shard int, entry placement.Position)
+	// Incarnation is that of this process, and Predecessor that of the node's last one, or 0.
+	Incarnation, Predecessor uint64
 	// Cutoffs are those that the Directory has from earlier runs.
 	Cutoffs placement.Cutoffs
 	// MissingLoads, if set, returns the loads that are neither in the Machine nor among a shard's unapplied commands.
@@ -102,6 +105,7 @@ const (
 type Host struct {
 	config      Config
 	logs        *raftlog.Store
+	marks       *volatile.File
 	files       *staging.Store
 	transport   *transport
 	link        *slowlink.Monitor
@@ -171,6 +175,9 @@ func Open(config Config) (*Host, error) {
 	if err == nil {
 		err = h.loadGroups()
 	}
+	if err == nil {
+		err = h.openMarks()
+	}
 	if err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
@@ -204,7 +211,7 @@ func (h *Host) Close() error {
 	}
 	h.stop()
 	h.tasks.Wait()
-	return h.logs.Close()
+	return errors.Join(h.logs.Close(), h.closeMarks())
 }
 
 // enter admits a task that Close must wait for. The task ends with h.tasks.Done.

@@ -192,6 +192,7 @@ func (g *group) destroy() {
 		return
 	}
 	g.halt()
+	g.mark(0) // which now voids it
 	h, files := g.host, g.loggedFiles(g.log.Last.Index)
 	h.spawn(func() {
 		g.machine.Lock()

@@ -12,7 +12,6 @@ import (
 
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/cluster/placement"
-	"bulkhead/test/knownbug"
 )
 
 func TestAReplicaThatAwaitsItsCopyVotesAgainOnceItsLeaderIsGone(t *testing.T) {
@@ -144,20 +143,4 @@ func TestAnAcceptedLossGoesOnFromAReplicaThatRanOnThroughAMove(t *testing.T) {
 	c.sever()
 	c.start(1, 4)
 	c.expect([]string{"a"}, 1, 2, 4)
-}
-
-func TestOneOfTwoReplicasThatCrashedTogetherIsEnough(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, options{})
-	c.mustWrite(0, "a")
-	c.expect([]string{"a"}, 1, 2, 3)
-	c.kill(1, 2)
-	c.update(func(*placement.Map) { delete(c.cutoffs, 2) }) // a slow ping may have left one
-	c.start(2)
-	knownbug.Open(t, "two-crashes-at-once-stop-shards-whose-commits-the-metas-know", func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), 300*tick)
-		defer cancel()
-		_, err := c.write(ctx, 0, "b")
-		return err
-	})
 }

@@ -141,7 +141,9 @@ func Open(c Config) (*Store, error) {
 }
 
 func hostConfig(c Config, watch *damage.Watch) replica.Config {
+	incarnation, predecessor := c.Catalog.Incarnations()
 	return replica.Config{
+		Incarnation: incarnation, Predecessor: predecessor,
 		Node: c.Node, Dir: raftDir(c.Dir), Directory: c.Catalog, Confirming: c.Catalog.NoteConfirmed,
 		CopyLimit: func() int64 { return c.Catalog.Settings().RateLimit },
 		Server:    c.Server, Client: c.Client, Memory: c.Memory / 4, Events: watch.Listener(), LogFailed: c.Restart,

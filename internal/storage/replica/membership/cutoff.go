@@ -8,8 +8,8 @@ import (
 
 // canSpare reports whether the voters that answered have all that the absent ones can have helped to commit.
 //
-// Such an entry passed between an absent voter and one that is here. If that one has run on, it still has the entry.
-// If it has restarted, the entry lies before its cutoff, which the best log must therefore reach. Any other
+// Such an entry passed between an absent voter and one that is here. If that one has run on or is Fresh, it still has the entry.
+// Otherwise the entry lies before its cutoff, which the best log must therefore reach. Any other
 // entry was committed by a majority that is all here, which is as good as it would be with nobody absent.
 //
 // Four of five need no such evidence. They have two copies of every entry, so the best of their logs bears one

@@ -1,6 +1,8 @@
 package membership_test
 
 import (
+	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,5 +32,28 @@ func TestTheMetasMarksCannotSpareAnAbsentReplica(t *testing.T) {
 			defer func() { require.Contains(t, recover(), "in place of", name) }()
 			w.recovers()
 		}()
+	}
+}
+
+// sameMachines never draws a reboot or a move.
+type sameMachines struct{}
+
+func (sameMachines) Uint64() uint64 { return math.MaxUint64 }
+
+func TestOnlyADiskThatReachesItsOwnMarkSparesAnAbsentReplica(t *testing.T) {
+	for name, copied := range map[string]int{"an empty disk": 0, "an old disk": 1, "the current disk": 2} {
+		w := newWorld(0, 3, 0, "")
+		w.machines = rand.New(sameMachines{})
+		require.True(t, w.recovers())
+		absent, restarted, steady := w.nodes[0], w.nodes[1], w.nodes[2]
+		restarted.copies = append(restarted.copies, restarted.disk)
+		w.isolate(steady)
+		require.True(t, w.recovers())
+		w.stop(absent, false)
+		w.stop(restarted, false)
+		w.spoil(restarted, copied)
+		clear(w.cut)
+		w.start(restarted)
+		require.Equal(t, copied == 2, w.recovers(), name)
 	}
 }

@@ -69,7 +69,8 @@ func (w *world) followMap(n *simulatedNode) {
 		}
 	case !slices.Contains(slices.Concat(w.place.Replicas, w.place.Target), n.id):
 		n.withdraw()
-		n.disk = n.copies[0]
+		n.disk, n.fresh = n.copies[0], false
+		w.mark(n)
 		if w.forgetful == n.id {
 			w.forgetful = 0
 		}
@@ -161,9 +162,10 @@ func (w *world) reachesTarget() bool {
 }
 
 // simulateMoves returns how many changes of members a schedule has made, and what went wrong in it.
-func simulateMoves(seed int, flaw flaw) (changes uint64, failure any) {
+func simulateMoves(seed int, marksLast bool, flaw flaw) (changes uint64, failure any) {
 	defer func() { failure = recover() }()
 	w := newWorld(uint64(seed), 3, 2, flaw)
+	w.keepMarks(seed, marksLast)
 	w.settle()
 	for range 1000 {
 		w.stepAmongMoves()
@@ -183,8 +185,10 @@ func TestSimulatedRestartsLoseNothingWhileTheShardMoves(t *testing.T) {
 	t.Parallel()
 	total := 0
 	for seed := range *schedules {
-		changes, failure := simulateMoves(seed, "")
+		changes, failure := simulateMoves(seed, false, "")
 		require.Nil(t, failure, "seed %d", seed)
+		_, failure = simulateMoves(seed, true, "")
+		require.Nil(t, failure, "seed %d, with marks", seed)
 		total += int(changes)
 	}
 	t.Log(total, "changes of members")

@@ -21,7 +21,7 @@ type Report struct {
 	MissingLoads []placement.Load `cbor:",omitempty"`
 	// Cutoffs are those of the peers that its node ignores.
 	Cutoffs map[placement.NodeID]placement.Cutoff `cbor:",omitempty"`
-	// Fresh says that its process has known the shard since before its birth, and so has forgotten nothing of it.
+	// Fresh says that it has forgotten nothing: its process has known the shard since before its birth, or a Mark proves its disk.
 	Fresh bool `cbor:",omitempty"`
 	// Gap says that the replica's data ends before its log begins.
 	Gap bool `cbor:",omitempty"`

@@ -35,6 +35,9 @@ const (
 	cutsOffEarly    flaw = "records a position before it has caught up"
 	liftsUnrecorded flaw = "lifts a cutoff without telling the catalog"
 	trustsItsDisk   flaw = "goes on without an absent peer that it has not cut off"
+	marksEarly      flaw = "marks its log before it has caught up"
+	takesAnyMark    flaw = "takes the mark of a process that was not the last"
+	takesAnyDisk    flaw = "does not compare its disk with its mark"
 )
 
 type disk struct {
@@ -61,6 +64,7 @@ type process struct {
 	storage *raft.MemoryStorage
 	verdict membership.Verdict
 	trusted bool
+	fresh   bool
 	heard   reports         // the survey under way
 	place   placement.Shard // as it was when that began
 	ignored map[nodeID]bool
@@ -73,10 +77,16 @@ type simulatedNode struct {
 	copies   []disk
 	// recorded are its cutoffs in the catalog.
 	recorded cutoffs
+	// It runs on either of two machines, each of which keeps a mark until it reboots.
+	marks       [2]membership.Mark
+	machine     int
+	incarnation uint64
 }
 
 type world struct {
 	*rand.Rand
+	// machines draws where nodes start, and the reboots. If it is nil, each start follows a reboot.
+	machines  *rand.Rand
 	flaw      flaw
 	place     placement.Shard
 	nodes     []*simulatedNode
@@ -86,6 +96,8 @@ type world struct {
 	writes    int
 	// forgetful is the one node that has been given a bad disk, and has not caught up since.
 	forgetful nodeID
+	// crashesAtWrite restarts between its next write and the mark for that.
+	crashesAtWrite nodeID
 }
 
 func newWorld(seed uint64, replicas, spares int, flaw flaw) *world {
@@ -104,6 +116,12 @@ func newWorld(seed uint64, replicas, spares int, flaw flaw) *world {
 	return w
 }
 
+func (w *world) keepMarks(seed int, keep bool) {
+	if keep {
+		w.machines = rand.New(rand.NewPCG(uint64(seed), 1))
+	}
+}
+
 func (w *world) start(n *simulatedNode) {
 	if n.process != nil {
 		return
@@ -111,6 +129,27 @@ func (w *world) start(n *simulatedNode) {
 	n.process = &process{heard: reports{}, place: w.place, ignored: map[nodeID]bool{}}
 	for peer := range n.recorded {
 		n.ignored[peer] = true
+	}
+	if w.machines == nil || w.machines.IntN(8) == 0 {
+		n.marks[n.machine] = membership.Mark{}
+	} else if w.machines.IntN(4) == 0 {
+		n.machine = 1 - n.machine
+	}
+	mark := n.marks[n.machine]
+	if w.flaw == takesAnyMark && mark.Incarnation != 0 {
+		mark.Incarnation = n.incarnation
+	} else if w.flaw == takesAnyDisk {
+		mark = membership.Mark{Incarnation: mark.Incarnation}
+	}
+	n.fresh = mark.Proves(n.incarnation, n.disk.term, n.disk.last())
+	n.incarnation++
+	w.mark(n)
+}
+
+func (w *world) mark(n *simulatedNode) {
+	n.marks[n.machine] = membership.Mark{}
+	if n.trusted || n.fresh || w.flaw == marksEarly {
+		n.marks[n.machine] = membership.Mark{Incarnation: n.incarnation, Term: n.disk.term, Last: n.disk.last()}
 	}
 }
 
@@ -165,7 +204,7 @@ func (w *world) isolate(n *simulatedNode) {
 
 func (w *world) report(n *simulatedNode) membership.Report {
 	r := membership.Report{
-		ID: n.verdict.ID, Trusted: n.trusted, Term: n.disk.term, Last: n.disk.last(),
+		ID: n.verdict.ID, Trusted: n.trusted, Fresh: n.fresh, Term: n.disk.term, Last: n.disk.last(),
 		Config: n.disk.config, Pending: n.disk.pending(), Cutoffs: maps.Clone(n.recorded),
 	}
 	for _, peer := range w.nodes {
@@ -244,7 +283,16 @@ func (w *world) act(n *simulatedNode, input func(*raft.RawNode) error) {
 		if slices.ContainsFunc(slices.Concat(ready.Entries, ready.CommittedEntries), changesMembers) {
 			n.disk.commit = status.GetCommit()
 		}
+		if w.crashesAtWrite == n.id {
+			w.crashesAtWrite = 0
+			w.stop(n, false)
+			w.start(n)
+			return
+		}
 		n.trusted = n.trusted || n.disk.last().Term >= n.verdict.Term
+		if ready.MustSync {
+			w.mark(n)
+		}
 		if n.trusted && w.forgetful == n.id {
 			w.forgetful = 0
 		}
@@ -343,6 +391,10 @@ func (w *world) recovers() bool {
 
 func (w *world) step() {
 	n, peer := w.nodes[w.IntN(len(w.nodes))], w.nodes[w.IntN(len(w.nodes))]
+	if w.machines != nil && w.machines.IntN(20) == 0 {
+		w.crashesAtWrite = peer.id
+		defer func() { w.crashesAtWrite = 0 }()
+	}
 	switch draw := w.IntN(100); {
 	case draw < 30 && len(w.network) > 0:
 		w.deliver(w.IntN(len(w.network)))
@@ -381,9 +433,10 @@ func (w *world) step() {
 }
 
 // simulate runs one schedule, and returns what went wrong in it, if anything.
-func simulate(seed int, flaw flaw) (failure any) {
+func simulate(seed int, marksLast bool, flaw flaw) (failure any) {
 	defer func() { failure = recover() }()
 	w := newWorld(uint64(seed), []int{3, 3, 3, 5}[seed%4], 0, flaw)
+	w.keepMarks(seed, marksLast)
 	w.settle()
 	for range 600 {
 		w.step()
@@ -401,18 +454,20 @@ func simulate(seed int, flaw flaw) (failure any) {
 func TestSimulatedRestartsLoseNothing(t *testing.T) {
 	t.Parallel()
 	for seed := range *schedules {
-		require.Nil(t, simulate(seed, ""), "seed %d", seed)
+		require.Nil(t, simulate(seed, false, ""), "seed %d", seed)
+		require.Nil(t, simulate(seed, true, ""), "seed %d, with marks", seed)
 	}
 }
 
 func TestTheSimulationNeedsEachRule(t *testing.T) {
 	t.Parallel()
-	for _, flaw := range []flaw{keepsListening, forgetsPosition, cutsOffEarly, liftsUnrecorded, trustsItsDisk} {
-		seed := 0
-		for ; simulate(seed, flaw) == nil; seed++ {
+	ofMarks := []flaw{marksEarly, takesAnyMark, takesAnyDisk}
+	for _, flaw := range append(ofMarks, keepsListening, forgetsPosition, cutsOffEarly, liftsUnrecorded, trustsItsDisk) {
+		seed, marksLast := 0, slices.Contains(ofMarks, flaw)
+		for ; simulate(seed, marksLast, flaw) == nil; seed++ {
 			require.Less(t, seed, 2000, "nothing goes wrong if a replica %s", flaw)
 		}
-		t.Logf("a replica %s: seed %d: %v", flaw, seed, simulate(seed, flaw))
+		t.Logf("a replica %s: seed %d: %v", flaw, seed, simulate(seed, marksLast, flaw))
 	}
 }
 
