@@ -25,7 +25,10 @@ func hashRequests(job uint64, blocks []source.Block) (calls []worker.HashRequest
 		if b.Size() > room || len(calls[len(calls)-1].Blocks) == blocksAtOnce {
 			calls, room = append(calls, worker.HashRequest{Job: job}), source.SumBlock
 		}
-		room, total = room-b.Size(), total+b.Size()
+		// The head of a file that was just summed has been paid for, and its job holds the table by now.
+		if room -= b.Size(); !b.IsHead || !b.Object.IsSummed() {
+			total += b.Size()
+		}
 		call := &calls[len(calls)-1]
 		call.Blocks, call.Paced = append(call.Blocks, b), total > unpacedBytes
 	}
