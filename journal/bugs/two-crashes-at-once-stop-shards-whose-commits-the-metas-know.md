@@ -14,3 +14,4 @@ The simulation moves nodes between two machines, reboots them, gives them old an
 **Cost:** One write to memory for each write of a log. After a reboot no mark is left, and the shard waits as before: a current disk then looks just like an old one.
 
 **Test:** `TestOneOfTwoNodesThatCrashedTogetherIsEnough`, `TestOnlyADiskThatReachesItsOwnMarkSparesAnAbsentReplica`, `TestTheSimulationNeedsEachRule`.
+Two older tests killed all nodes and expected two of them to wait for the third. They now also empty the marks, as a power cut does: `TestStatusNamesTheNodeThatAPowerCutHasLeftDown` and `TestAStoreDamagedAtTheStartIsRebuiltWhenItsNodeStartsLast`.

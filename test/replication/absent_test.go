@@ -58,7 +58,7 @@ func TestStatusNamesTheNodeThatAPowerCutHasLeftDown(t *testing.T) {
 	c := start(t, testcluster.Options{Shards: 2})
 	c.insertRows(1)
 	c.Pause(threeNodes...)
-	c.Kill(threeNodes...)
+	c.cutPower(threeNodes...)
 	c.Restart("node-1", "node-2")
 	c.awaitProblem(1, "2 shards have restarted, and wait for node-3. Start it, or if it is lost for good, run bulkhead give-up node-3 --yes")
 	c.giveUp(1, "node-3")

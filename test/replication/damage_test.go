@@ -281,7 +281,7 @@ func TestAStoreDamagedAtTheStartIsRebuiltWhenItsNodeStartsLast(t *testing.T) {
 	for name, harm := range metAtStart {
 		t.Run(name, func(t *testing.T) {
 			c := loaded(t, 3)
-			c.Kill("node-1", "node-2", "node-3")
+			c.cutPower(threeNodes...)
 			c.flip(harm.files(c, 1), atStart)
 			c.Launch("node-2", "node-3")
 			c.awaitProblem(2, "waits for [node-1]")
