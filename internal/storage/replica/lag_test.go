@@ -63,8 +63,10 @@ func TestALeaderIsElectedThoughEachAnswerOutlastsTheTimeout(t *testing.T) {
 	c.expire(3)
 	c.mustWrite(0, "b")
 	c.stop(2)
-	c.expire(2) // or a leader that has already gone to sleep would never miss it
-	c.eventually(func(t *assert.CollectT) { require.False(t, c.node(1).Leads(0)) })
+	c.eventually(func(collect *assert.CollectT) {
+		require.Error(collect, c.node(1).ReadBarrier(t.Context(), 0)) // a leader that sleeps misses nobody
+		require.False(collect, c.node(1).Leads(0))
+	})
 	lag.Store(int64(18 * tick))
 	c.start(2)
 	c.mustWrite(0, "c")
