@@ -14,6 +14,7 @@ import (
 
 func TestShortStatementsThatMakeManyLongValues(t *testing.T) {
 	const long = "REPEAT('abcdefghij', 400000 + id)"
+	wide := "CREATE TABLE wide (" + listOf(1000, "c%d INT") + ")"
 	mentions := "@v" + strings.Repeat(", @v", 99)
 	mysql.RegisterReaderHandler("one", func() io.Reader { return strings.NewReader("0\t0\n") })
 	for name, test := range map[string]struct{ setup, statement, refusal string }{
@@ -25,6 +26,21 @@ func TestShortStatementsThatMakeManyLongValues(t *testing.T) {
 			"CREATE TABLE wide (id INT PRIMARY KEY, " + listOf(60, "c%d LONGTEXT AS ("+long+")") + ")",
 			"INSERT INTO wide (id) VALUES (1)", "past the limit",
 		},
+		"generated values of many rows": {
+			"CREATE TABLE wide (id INT PRIMARY KEY, v LONGTEXT AS (LPAD(id, 1000000, '0')))",
+			"INSERT INTO wide (id) VALUES " + listOf(1000, "(%d)"), "1038",
+		},
+		"added columns":    {"SELECT 1", "ALTER TABLE t " + listOf(200, "ADD c%d LONGTEXT DEFAULT (REPEAT('x', 2000000))"), "past the limit"},
+		"stars":            {wide, "SELECT wide.*" + strings.Repeat(", wide.*", 2000) + " FROM wide", "1038"},
+		"a UNION of stars": {wide, "SELECT * FROM wide" + strings.Repeat(" UNION ALL SELECT * FROM wide", 1000), "1038"},
+		"columns of JSON_TABLE": {
+			"SELECT 1",
+			"SELECT COUNT(*) FROM JSON_TABLE(JSON_ARRAY(REPEAT('x', 900000)), '$' COLUMNS (" + listOf(600, "c%d LONGTEXT PATH '$[0]'") + ")) j", "1038",
+		},
+		"a long pattern":  {"SELECT 1", "SELECT 'a' REGEXP REPEAT('a', 4000000)", "1038"},
+		"counted repeats": {"SELECT 'a' REGEXP REPEAT('a{999}', 10)", "SELECT 'a' REGEXP REPEAT('a{999}', 3000)", "1038"},
+		"many groups":     {"SELECT 1", "SELECT 'aaa' REGEXP REPEAT('(a*)', 5000)", "1038"},
+		"many classes":    {"SELECT 1", "SELECT 'a' REGEXP REPEAT('[[:alpha:]]', 10000)", "1038"},
 		"a variable in LOAD DATA": {
 			"SET @v = REPEAT('x', 1000000)",
 			"LOAD DATA LOCAL INFILE 'Reader::one' INTO TABLE t (id, n) SET s = COALESCE(" + mentions + ")", "more than 64 KiB",

@@ -67,6 +67,17 @@ func CheckDocument(bytes int) error {
 	return nil
 }
 
+// patternShare is how many times a compiled regular expression's size a node needs.
+const patternShare = 8
+
+// CheckPattern gives error 1038 for a regular expression that would take so many bytes to compile and run.
+func CheckPattern(bytes int) error {
+	if need := int64(bytes) * patternShare; !fitsTotal(need) {
+		return fault.New(fault.BadInput, "a regular expression is too large, unless the nodes have a --memory of %dMiB or more", need>>20+1).WithCode(erOutOfMemory)
+	}
+	return nil
+}
+
 func fitsTotal(need int64) bool {
 	have := total.Load()
 	return have == 0 || need <= have

@@ -117,6 +117,13 @@ func (a *arguments) matcher(flagsAt int) (*matcher, error) {
 	} else if a.text(1) == "" {
 		return nil, fault.New(fault.BadInput, "Illegal argument to a regular expression.").WithCode(3685)
 	}
+	size, err := patternBytes(source)
+	if err == nil {
+		err = a.call.announce(a.ctx, size)
+	}
+	if err != nil {
+		return nil, err
+	}
 	_, alone := regexp.Compile(a.text(1))
 	first, err := regexp.Compile(withUnicodeClasses(source))
 	next, nextErr := regexp.Compile(`\A(?s:..*?)` + withUnicodeClasses(source))

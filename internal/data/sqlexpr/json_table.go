@@ -15,6 +15,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/sqljson"
 	"bulkhead/internal/data/sqlvalue"
 )
@@ -92,27 +93,33 @@ func (t *JSONTable) rowsAt(path string, columns []plan.JSONTableCol) (_ *jsonRow
 func (t *JSONTable) Each(ctx *sql.Context, frame sql.Row, emit func(sql.Row) error) error {
 	document, err := t.document.Eval(ctx, frame)
 	if err == nil && document != nil {
-		_, err = t.root.each(ctx, sqljson.ValueOf(document), make(sql.Row, t.width), emit)
+		_, err = t.root.each(ctx, sqljson.ValueOf(document), make(sql.Row, t.width), 0, emit)
 	}
 	return err
 }
 
 // each gives the rows of each nested path in turn, with NULLs for the others. A value that has none gives one row.
-func (r *jsonRows) each(ctx *sql.Context, parent any, row sql.Row, emit func(sql.Row) error) (matched bool, err error) {
+// Each column may copy a text of the document, and outer is the length of those that the row has already.
+func (r *jsonRows) each(ctx *sql.Context, parent any, row sql.Row, outer int, emit func(sql.Row) error) (matched bool, err error) {
 	defer clear(row[r.first:r.end])
 	values := r.path.Find(parent)
 	for n, value := range values {
 		if err := ctx.Err(); err != nil {
 			return false, err
 		}
+		copied := outer
 		for _, c := range r.columns {
-			if row[c.place], err = c.value(ctx, value, n+1); err != nil {
+			if row[c.place], err = c.value(ctx, value, n+1); err == nil && !types.IsJSON(c.Type) {
+				copied += HeapSize(row[c.place])
+				err = memory.CheckDocument(copied)
+			}
+			if err != nil {
 				return false, err
 			}
 		}
 		alone := true
 		for _, nested := range r.nested {
-			found, err := nested.each(ctx, value, row, emit)
+			found, err := nested.each(ctx, value, row, copied, emit)
 			if alone = alone && !found; err != nil {
 				return false, err
 			}

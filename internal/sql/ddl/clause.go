@@ -8,6 +8,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/session"
@@ -25,10 +26,16 @@ func readChange(ctx *sql.Context, t *schema.Table, stmt alterStatement) (change 
 	if stmt.Force {
 		change.Clauses = append(change.Clauses, schema.Clause{Op: schema.Force})
 	}
+	backfilled := 0
 	for _, part := range stmt.Statements {
 		clauses, err := readClause(ctx, t, part)
 		if err != nil {
 			return change, err
+		}
+		if len(clauses) > 0 && clauses[0].Op == schema.AddColumn {
+			if backfilled += len(clauses[0].Column.Backfill); backfilled > codec.MaxRowSize {
+				return change, codec.ErrRowGrowsTooLong
+			}
 		}
 		change.Clauses = append(change.Clauses, clauses...)
 	}

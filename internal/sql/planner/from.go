@@ -303,7 +303,9 @@ func (b *binder) engineSource(name string, tree ast.TableExpr) *source {
 	node, _, err := b.builder.BindOnly(&ast.Select{SelectExprs: arguments(&ast.NullVal{}), From: ast.TableExprs{tree}}, "", nil)
 	fail(err)
 	t := &source{name: name, node: node.Children()[0]}
-	for _, c := range t.node.Schema(b.ctx) {
+	described := t.node.Schema(b.ctx)
+	b.countColumns(len(described))
+	for _, c := range described {
 		t.columns = append(t.columns, &column{Column: *c, slot: -1})
 	}
 	return t

@@ -24,6 +24,7 @@ import (
 	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/parallel"
+	"bulkhead/internal/sql/session"
 )
 
 // Planner plans the statements of one engine.
@@ -69,7 +70,7 @@ func (p Planner) newBinder(ctx *sql.Context, stmt ast.Statement, parameters map[
 	if len(parameters) > 0 {
 		builder.SetBindings(parameters)
 	}
-	return &binder{Planner: p, ctx: ctx, tree: stmt, width: new(int), builder: builder}
+	return &binder{Planner: p, ctx: ctx, tree: stmt, width: new(int), unwritten: new(int), builder: builder}
 }
 
 // recoverFailure is deferred by what calls the binder's methods.
@@ -93,6 +94,8 @@ type binder struct {
 	columns []*column
 	width   *int
 	sources int
+	// unwritten counts the columns of tables and stars, which the length of the statement's text does not bound.
+	unwritten *int
 	// read are the sources that are tables of a database.
 	read []*source
 	// ignore is set for a write with IGNORE.
@@ -105,6 +108,14 @@ type binder struct {
 	subqueries map[*executor.Query]*query
 	// root is the plan of the statement's own rows.
 	root executor.Operator
+}
+
+// countColumns comes before so many more are planned. The first few thousand never wait for memory.
+func (b *binder) countColumns(more int) {
+	const free, columnBytes = 8192, 512
+	if *b.unwritten += more; *b.unwritten > free {
+		fail(session.Reserve(b.ctx, more*columnBytes))
+	}
 }
 
 func (b *binder) statement(stmt ast.Statement) sql.Node {

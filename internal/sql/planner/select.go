@@ -202,6 +202,7 @@ func (b *binder) selectItem(s *scope, item ast.SelectExpr) {
 	} else if len(columns) == 0 {
 		fail(sql.ErrNoTablesUsed.New())
 	}
+	b.countColumns(len(columns))
 	for _, c := range columns {
 		b.addOutput(s.block, c.Name, b.field(c))
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/session"
 )
@@ -81,4 +82,11 @@ func evaluate(ctx *sql.Context, all []sql.Expression, source sql.Row) (_ sql.Row
 		}
 	}
 	return row, nil
+}
+
+func storedSize(row []codec.Value) (size int) {
+	for _, value := range row {
+		size += valueBytes + len(value.Bytes)
+	}
+	return size
 }

@@ -156,13 +156,37 @@ func (i *insertion) flush(ctx *sql.Context) error {
 			row.values[position] = codec.RowID(uint64(i.writer.Txn.ReadAt()), i.provider.rowIDs.Add(1))
 		}
 	}
-	for _, row := range i.batch {
-		if err := i.writer.Generate(ctx, row.values); err != nil {
+	for len(i.batch) > 0 {
+		ready, err := i.generate(ctx)
+		if err == nil {
+			err = i.addFirst(ctx, ready)
+		}
+		if err != nil {
 			return err
 		}
+		clear(i.batch[:ready])
+		i.batch = i.batch[ready:]
 	}
+	i.batch = nil
+	return i.raiseIDs(ctx, i.ids.above)
+}
+
+// generate works out the generated columns of the batch's first rows. The batch's size did not count those.
+func (i *insertion) generate(ctx *sql.Context) (rows int, _ error) {
+	for grown := 0; rows < len(i.batch) && grown < batchBytes; rows++ {
+		values := i.batch[rows].values
+		before := storedSize(values)
+		if err := i.writer.Generate(ctx, values); err != nil {
+			return 0, err
+		}
+		grown += storedSize(values) - before
+	}
+	return rows, nil
+}
+
+func (i *insertion) addFirst(ctx *sql.Context, rows int) error {
 	expected := 0 // how many rows' keys have been read ahead
-	for n, row := range i.batch {
+	for n, row := range i.batch[:rows] {
 		if ok, err := i.check(ctx, row.values); err != nil {
 			return err
 		} else if !ok {
@@ -175,7 +199,7 @@ func (i *insertion) flush(ctx *sql.Context) error {
 			}
 		}
 		if n >= expected {
-			ahead := i.foresee(i.batch[n:])
+			ahead := i.foresee(i.batch[n:rows])
 			if err := i.writer.Expect(ctx, ahead); err != nil {
 				return err
 			}
@@ -185,8 +209,7 @@ func (i *insertion) flush(ctx *sql.Context) error {
 			return err
 		}
 	}
-	i.batch = nil
-	return i.raiseIDs(ctx, i.ids.above)
+	return nil
 }
 
 func (i *insertion) add(ctx *sql.Context, row newRow) error {

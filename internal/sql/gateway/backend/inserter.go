@@ -42,9 +42,7 @@ func (n *Inserter) Stored() *schema.Table { return n.insertion.stored }
 func (n *Inserter) Add(ctx *sql.Context, row []codec.Value) error {
 	i := &n.insertion
 	i.batch = append(i.batch, newRow{values: row, generated: i.wantsID(ctx, row)})
-	for _, value := range row {
-		n.size += valueBytes + len(value.Bytes)
-	}
+	n.size += storedSize(row)
 	if n.size > n.reserved {
 		if err := session.Reserve(ctx, n.size-n.reserved); err != nil {
 			return err

@@ -317,15 +317,16 @@ func (u *updated) readAhead(ctx *sql.Context, from, to int) error {
 		return err
 	}
 	var rows [][]codec.Value
-	for i := from; i < to; i++ {
+	for i, grown := from, 0; i < to && grown < batchBytes; i++ {
 		row, err := u.writer.Current(ctx, u.keys[i])
 		if row != nil && err == nil {
 			row, err = u.assigned(ctx, row, u.assignments, u.values[i])
 		}
+		before := storedSize(row)
 		if row == nil || err != nil || u.stampUpdate(ctx, row, u.assignments) != nil || u.writer.Codec.Generate(row) != nil {
 			break // flush meets it in its turn
 		}
-		rows = append(rows, row)
+		rows, grown = append(rows, row), grown+storedSize(row)-before
 	}
 	return u.writer.ExpectToo(ctx, rows)
 }
