@@ -11,3 +11,4 @@
 **Cost.** Each pattern is parsed once more. A very large one gets 1038.
 
 **Test.** `TestShortStatementsThatMakeManyLongValues`.
+`TestKillReachesAnotherNode` had a pattern of 1,000 groups, which is now refused at once. Its groups no longer capture.

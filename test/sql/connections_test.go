@@ -45,7 +45,7 @@ func TestKillReachesAnotherNode(t *testing.T) {
 	for _, endless := range []string{
 		"SLEEP(600)",
 		"REPEAT('a', 4000000) LIKE CONCAT('%', REPEAT('a', 1000000), 'b')",
-		"REPEAT('a', 4000000) REGEXP CONCAT(REPEAT('(a|b)*.?', 1000), 'c')",
+		"REPEAT('a', 4000000) REGEXP CONCAT(REPEAT('(?:a|b)*.?', 1000), 'c')",
 		"REGEXP_REPLACE(REPEAT('a', 4000000), 'a(.*c)?', 'b')",
 	} {
 		ended := make(chan error, 1)
