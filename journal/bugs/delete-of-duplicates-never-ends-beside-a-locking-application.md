@@ -4,5 +4,5 @@
 - **Showed:** It got 1213 after 57 s, while a client locked and updated one row that had no duplicate. 0.6.0 ran it.
 - **Cause:** The new check of others' locks takes any lock in the table for one on its own rows, as a large transaction does.
 - **Fix:** A commit no longer reports the locks on keys that it also writes. A rival for such a key meets the new version anyway.
-- **Cost:** Steady locks on rows that stay as they are, on ranges or through a secondary index still make such a statement lose, if what it read keeps changing. The metas keep only hashes of locks, which cannot tell so many rows apart.
+- **Cost:** None. Other kinds of lock needed [another fix](job-from-a-query-loses-to-locks-on-other-rows.md).
 - **Test:** `TestDuplicatesAreRemovedBesideALockedUpdateOfAnotherRow` in test/corrections/rivals_test.go.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -160,10 +159,11 @@ func TestACopyDoesNotKeepLosingToRowsThatItNeverRead(t *testing.T) {
 
 func TestDuplicatesAreRemovedBesideALockedUpdateOfAnotherRow(t *testing.T) {
 	t.Parallel()
-	c := diverting(t)
+	c := testcluster.Start(t, testcluster.Options{Hooks: true, Mutable: true, Shards: 4})
+	c.Hook("divert-writes", "node-1")
 	tries := func(lookup string) int {
 		f := fixtureOn(t, c, parcels)
-		f.load("", night(1, 0, 200, "same"))
+		f.exec("INSERT INTO t VALUES (0, 0, 'c0', 'same'), (1, 1, 'c1', 'same'), (2, 1, 'c2', 'same')")
 		held := f.Hook("after-diversion")
 		done := f.begin(removeDuplicates)
 		held.Reached()
@@ -173,14 +173,35 @@ func TestDuplicatesAreRemovedBesideALockedUpdateOfAnotherRow(t *testing.T) {
 		f.holds("0,2,c0,same")
 		return len(f.jobs("delete"))
 	}
-	require.Equal(t, 1, tries("id = 0"))
-	byCode := tries("code = 'c0'")
-	t.Run("through a secondary index", func(t *testing.T) {
-		knownbug.Open(t, "job-from-a-query-loses-to-locks-on-other-rows", func() error {
-			if byCode > 1 {
-				return fmt.Errorf("the DELETE took %d tries", byCode)
-			}
-			return nil
-		})
-	})
+	for _, others := range []string{"id = 0", "code = 'c0'", "id < 1", "id > 2", "id = 9", "night = 0", "TRUE ORDER BY id LIMIT 1"} {
+		require.Equal(t, 1, tries(others), others)
+	}
+	for _, own := range []string{"id = 1", "code = 'c2'", "id < 2", "id >= 2", "night = 1", "note = 'none'", "TRUE ORDER BY id DESC LIMIT 1"} {
+		require.Equal(t, 2, tries(own), own)
+	}
+	defer c.Hook("no-log-of-locks").Release()
+	require.Equal(t, 1, tries("id = 1"))
+}
+
+func TestAJobFromAQueryHeedsALockOnTheValueThatItAdds(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Hooks: true, Mutable: true, Shards: 4})
+	c.Hook("divert-writes", "node-1")
+	copied := func(lookup string) []string {
+		f := fixtureOn(t, c, parcels)
+		f.exec("CREATE TABLE staged LIKE t")
+		f.exec("INSERT INTO staged VALUES (1, 5, 'c1', 'stale')")
+		held := f.Hook("before-prepare")
+		done := f.begin("INSERT INTO t SELECT * FROM staged")
+		held.Reached()
+		require.NoError(t, f.through(2).commit("SELECT id FROM t WHERE "+lookup+" FOR SHARE", "UPDATE staged SET note = 'fresh'"))
+		held.Release()
+		require.NoError(t, <-done)
+		return f.lines("SELECT note FROM t")
+	}
+	for _, lookup := range []string{"night = 5", "night > 4", "code = 'c1'"} {
+		require.Equal(t, []string{"fresh"}, copied(lookup), lookup)
+	}
+	defer c.Hook("no-locks-on-entries").Release()
+	require.Equal(t, []string{"stale"}, copied("night = 5"))
 }

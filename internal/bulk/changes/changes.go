@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/framing"
+	"bulkhead/internal/data/schema"
 )
 
 // Op says what becomes of a row.
@@ -116,4 +117,16 @@ func Read(from io.Reader, length int64, visit func(op Op, key, payload []byte) e
 		}
 	}
 	return nil
+}
+
+// ReadRows is Read for rows that are decoded, and whole keys that name no shard. They last until visit returns.
+func ReadRows(from io.Reader, length int64, of *codec.Table, visit func(op Op, key []byte, row []codec.Value) error) error {
+	whole, row := codec.AppendPrefix(nil, 0, of.Schema.ID, schema.PrimaryID), make([]codec.Value, len(of.Schema.Columns))
+	return Read(from, length, func(op Op, key, payload []byte) error {
+		whole = append(whole[:codec.PrefixLen], key...)
+		if err := of.DecodeRow(row, whole, payload, nil); err != nil {
+			return err
+		}
+		return visit(op, whole, row)
+	})
 }

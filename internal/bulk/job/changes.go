@@ -2,15 +2,19 @@ package job
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/changes"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/locklog"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
@@ -73,4 +77,32 @@ func (c *coordinator) runChanges(ctx context.Context) error {
 	})
 	provenance := fence.Provenance{NoChange: added+removed == 0}
 	return l.publishWrite(ctx, catalog.Publication{MaxID: want.MaxID, Provenance: provenance})
+}
+
+// mayWrite is false only if it is sure that no row which the job removes or adds has one of the places, in any index.
+func (c *coordinator) mayWrite(ctx context.Context, places locklog.Set) bool {
+	t, err := c.table(ctx)
+	if err != nil || c.spec.Changes == nil || t.Generation != c.spec.Changes.Generation {
+		return true
+	}
+	file := c.spec.Sent[0]
+	stored, err := c.Sources.Open(ctx, file, source.Span{End: file.Size})
+	if err != nil {
+		return true
+	}
+	defer stored.Close()
+	rows, errFound := codec.New(t), errors.New("found")
+	err = changes.ReadRows(stored, file.Size, rows, func(_ changes.Op, rowKey []byte, row []codec.Value) error {
+		for i, index := range t.Indexes {
+			key := rowKey
+			if i > 0 {
+				key, _ = rows.AppendEntry(nil, nil, i, row, rowKey)
+			}
+			if places.Has(locklog.PlaceOf(index.ID, key[codec.PrefixLen:])) {
+				return errFound
+			}
+		}
+		return ctx.Err()
+	})
+	return err != nil
 }

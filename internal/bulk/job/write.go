@@ -129,7 +129,7 @@ func (c *coordinator) checkLockers(ctx context.Context) error {
 	if err := c.Catalog.SetClosing(ctx, c.hold, true); err != nil {
 		return err
 	}
-	return c.txns.CheckLockers(ctx, c.job.Table, since, reads)
+	return c.txns.CheckLockers(ctx, c.job.Table, since, reads, c.mayWrite)
 }
 
 func (c *coordinator) statementReads(ctx context.Context) (mvcc.Timestamp, *txn.Watched, error) {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 
+	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/rowqueue"
 )
@@ -27,4 +28,9 @@ func (c *Catalog) LeaveRows(d rowqueue.Departure) {
 		defer cancel()
 		_, _ = call(ctx, c.metas, metarpc.LeaveRows, d, hedgeAfter)
 	}()
+}
+
+// FindLocks returns what has been locked by the commits that had their timestamps before the call, or more.
+func (c *Catalog) FindLocks(ctx context.Context, q locklog.Query) (locklog.Set, error) {
+	return call(ctx, c.metas, metarpc.FindLocks, q, hedgeAfter)
 }

@@ -10,6 +10,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/data/mvcc"
 )
@@ -39,6 +40,7 @@ type oracle struct {
 	last    mvcc.Timestamp
 	// lockedAt has the last commit timestamp of a lock, by its hash.
 	lockedAt [lockSlots]mvcc.Timestamp
+	locks    locklog.Log
 	commits  metarpc.LastCommits
 	moments  moments
 }
@@ -49,6 +51,7 @@ func (o *oracle) elect(ctx context.Context) error {
 	if err != nil {
 		o.deposed()
 	}
+	o.locks.AddUnknown(mvcc.At(revision, 0))
 	o.elected.Store(revision)
 	o.moments.note(mvcc.At(revision, 0), false)
 	return err
@@ -145,6 +148,11 @@ func (o *oracle) exchange(locks metarpc.RowLocks, at mvcc.Timestamp) mvcc.Timest
 	}
 	for _, hash := range locks.Locked {
 		o.lockedAt[hash%lockSlots] = at
+	}
+	if len(locks.Spans) > 0 {
+		o.locks.Add(locks.Spans, at)
+	} else if len(locks.Locked) > 0 {
+		o.locks.AddUnknown(at)
 	}
 	return last
 }

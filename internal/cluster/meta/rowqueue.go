@@ -3,6 +3,8 @@ package meta
 import (
 	"context"
 
+	"bulkhead/internal/cluster/catalog/locklog"
+	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/rowqueue"
 )
 
@@ -13,4 +15,12 @@ func (t *term) takeRows(ctx context.Context, r rowqueue.Request) (rowqueue.Outco
 func (t *term) leaveRows(_ context.Context, d rowqueue.Departure) (struct{}, error) {
 	t.rows.Leave(d)
 	return struct{}{}, nil
+}
+
+func (t *term) findLocks(ctx context.Context, q locklog.Query) (locklog.Set, error) {
+	// The oracle proves that no successor had recorded locks when the call came.
+	if _, err := t.timestamps(ctx, metarpc.StampRequest{}); err != nil {
+		return nil, err
+	}
+	return t.oracle.locks.Find(q), nil
 }

@@ -23,6 +23,7 @@ import (
 	"bulkhead/internal/base/pki"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -163,9 +164,12 @@ func TestOracleKnowsOfLocksOrAssumesThem(t *testing.T) {
 	require.Less(t, before.LastLocked[0], before.First, "its own lock")
 	require.Equal(t, before.First, before.LastLocked[1])
 	require.Less(t, before.LastLocked[2], before.First, "another row")
+	require.True(t, old.locks.Find(locklog.Query{Since: before.First - 1}).Has("any"), "a lock with no spans")
+	require.Empty(t, old.locks.Find(locklog.Query{Since: before.First}))
 
 	require.NoError(t, successor.elect(t.Context()))
 	require.Greater(t, commit(successor, metarpc.RowLocks{Written: two}).LastLocked[0], before.First+2)
+	require.True(t, successor.locks.Find(locklog.Query{Since: before.First}).Has("any"))
 }
 
 func TestFeedGivesAFullCopyToANodeThatIsFarBehind(t *testing.T) {

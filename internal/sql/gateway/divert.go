@@ -179,13 +179,10 @@ func (g *Gateway) checkChangedKeys(ctx *sql.Context, d *backend.Diversion, file 
 	}
 	defer stored.Close()
 	var keys [][]byte
-	writer, row := table.NewWriter(table.Table{Codec: codec.New(d.Target)}), make([]codec.Value, len(d.Target.Columns))
-	prefix := codec.AppendPrefix(nil, 0, d.Target.ID, schema.PrimaryID)
-	err = changes.Read(stored, file.Size, func(op changes.Op, key, payload []byte) error {
+	writer := table.NewWriter(table.Table{Codec: codec.New(d.Target)})
+	err = changes.ReadRows(stored, file.Size, writer.Codec, func(op changes.Op, _ []byte, row []codec.Value) error {
 		if op != of {
 			return nil
-		} else if err := writer.Codec.DecodeRow(row, slices.Concat(prefix, key), payload, nil); err != nil {
-			return err
 		} else if keys = writer.AppendUniqueKeys(keys, row); len(keys) < keysAtOnce {
 			return nil
 		}

@@ -1,12 +1,15 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/store/remote"
@@ -14,14 +17,15 @@ import (
 
 // This file holds the job of a statement to the rule of Watching, as Commit would have held its transaction.
 
-// mostHandedOver is mostRemembered for the reads that are stored with a job.
+// mostHandedOver is mostRemembered for the reads that are stored with a job, or told to the meta.
 const mostHandedOver = 64 << 10
 
 // Watched is what a statement has read. Its Reads have no Now.
 type Watched struct {
 	Reads []remote.Reread
-	// Locked has the hashes of the rows that it has left as they were, which count as locked.
+	// Locked and Spans have the rows that it has left as they were, which count as locked.
 	Locked []uint32
+	Spans  []locklog.Span `cbor:",omitempty"`
 }
 
 // WatchedTable stands for a statement that has read all of a table.
@@ -40,7 +44,7 @@ func WatchedKeys(keys [][]byte, was mvcc.Snapshot) *Watched {
 
 // Watched returns what was read through Watching, or more. The transaction may have ended.
 func (t *Txn) Watched() *Watched {
-	w := &Watched{Locked: t.locked.hashes(nil)}
+	w := &Watched{Locked: t.locked.hashes(nil), Spans: t.locked.spans(nil)}
 	t.watched.mu.Lock()
 	defer t.watched.mu.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(t.watched.tables)) {
@@ -58,12 +62,14 @@ func (w *Watched) Of(table schema.TableID) *Watched {
 	return &Watched{Reads: slices.DeleteFunc(slices.Clone(w.Reads), func(r remote.Reread) bool { return r.Range.Table != table })}
 }
 
-// CheckLockers is fault.Conflict if a rival has locked rows of a table since a statement's snapshot, and the statement's
-// reads have changed or are nil. No later commit with such a lock may succeed: see schema.Table.Closing.
-func (c *Client) CheckLockers(ctx context.Context, table schema.TableID, since mvcc.Timestamp, reads *Watched) error {
+// CheckLockers is fault.Conflict if a rival has locked rows that a statement writes since its snapshot, and the statement's
+// reads have changed or are nil. No later commit with a lock in the table may succeed: see schema.Table.Closing.
+func (c *Client) CheckLockers(ctx context.Context, table schema.TableID, since mvcc.Timestamp, reads *Watched,
+	mayWrite func(context.Context, locklog.Set) bool,
+) error {
 	locks := catalog.RowLocks{Written: []uint32{someKey(table)}}
 	if reads != nil {
-		locks.Locked = reads.Locked
+		locks.Locked, locks.Spans = reads.Locked, reads.Spans
 	}
 	_, lastLocked, _, err := c.catalog.CommitStamp(ctx, locks, nil)
 	if err != nil || lastLocked <= since {
@@ -71,7 +77,15 @@ func (c *Client) CheckLockers(ctx context.Context, table schema.TableID, since m
 	} else if reads == nil {
 		return fault.New(fault.Conflict, "another transaction has locked rows of the table during the statement")
 	}
-	return c.Reread(ctx, reads)
+	changed := c.Reread(ctx, reads)
+	if !fault.Is(changed, fault.Conflict) || compat.Active() < 6 {
+		return changed
+	}
+	locked, err := c.catalog.FindLocks(ctx, locklog.Query{Table: table, Since: since})
+	if err != nil || len(locked) == 0 || !mayWrite(ctx, locked) {
+		return err
+	}
+	return cmp.Or(ctx.Err(), changed)
 }
 
 // Reread is fault.Conflict if some reads would give other rows now.

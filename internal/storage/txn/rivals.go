@@ -7,6 +7,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
@@ -54,7 +55,8 @@ func hashOf(key []byte) uint32 { return uint32(xxh3.Hash(key)) }
 
 // rowLocks describes a commit, so that its Written shares a hash with the Locked of any rival that locked one of its keys.
 func (t *Txn) rowLocks(p *Protocol) (locks catalog.RowLocks) {
-	locks.Locked = t.locked.hashes(t.locked.among(p))
+	overwritten := t.locked.among(p)
+	locks.Locked, locks.Spans = t.locked.hashes(overwritten), t.locked.spans(overwritten)
 	if t.watched.none() {
 		return locks
 	}
@@ -114,6 +116,45 @@ func (r *reads) hashes(written map[string]bool) (hashes []uint32) {
 		}
 	}
 	return hashes
+}
+
+// spans is hashes for a locklog.Log. It returns some if that does.
+func (r *reads) spans(written map[string]bool) (spans []locklog.Span) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for table, of := range r.tables {
+		if of.partial || of.size > mostHandedOver {
+			spans = append(spans, locklog.Span{Table: table})
+			continue
+		}
+		for key := range of.keys {
+			if !written[key] || len(of.keys) > mostNamed {
+				spans = appendSpans(spans, keyRange([]byte(key)))
+			}
+		}
+		for _, read := range of.ranges {
+			if read.reached == nil {
+				spans = appendSpans(spans, read.Range)
+			} else {
+				spans = appendSpans(spans, read.covered())
+			}
+		}
+	}
+	return spans
+}
+
+func appendSpans(spans []locklog.Span, r Range) []locklog.Span {
+	if len(r.Spans) == 0 {
+		r.Spans = []Span{{}}
+	}
+	for _, s := range r.Spans {
+		hi := locklog.PlaceOf(r.Index, s.Hi)
+		if s.Hi == nil {
+			hi = locklog.PlaceOf(r.Index+1, nil)
+		}
+		spans = append(spans, locklog.Span{Table: r.Table, Lo: locklog.PlaceOf(r.Index, s.Lo), Hi: hi})
+	}
+	return spans
 }
 
 // LostToRival tells a conflict with another's work from any other failure, such as that of a commit which stalled.

@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/cluster/catalog/confirmed"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -115,7 +116,11 @@ type StampRequest struct {
 }
 
 // RowLocks names, by hashes, what a committing transaction has only locked, and what it has written.
-type RowLocks struct{ Locked, Written []uint32 }
+type RowLocks struct {
+	Locked, Written []uint32
+	// Spans have all that is Locked. Nodes of 0.6.0 send none.
+	Spans []locklog.Span `cbor:",omitempty"`
+}
 
 // Stamps are consecutive timestamps, and the Stamp of the view that goes with them.
 type Stamps struct {
