@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-
-	"bulkhead/test/knownbug"
 )
 
 // keepWriting has each node update one of the first three rows of t, until stop.
@@ -38,12 +36,8 @@ func TestSmallWritesDoNotStarveADelete(t *testing.T) {
 }
 
 func TestSmallWritesDoNotStarveAnUpdate(t *testing.T) {
-	c := connect(t, "CREATE TABLE t (id INT PRIMARY KEY, v INT)", "INSERT INTO t VALUES (1, 0), (2, 0)", "SET innodb_lock_wait_timeout = 1")
+	c := connect(t, "CREATE TABLE t (id INT PRIMARY KEY, v INT, runs INT)", "INSERT INTO t VALUES (1, 0, 0), (2, 0, 0)", "SET innodb_lock_wait_timeout = 1")
 	defer keepWriting(c)()
-	knownbug.Open(t, "small-writes-starve-a-long-update", func() (err error) {
-		for try := 0; try < 10 && err == nil; try++ { // it gets through whenever the writers happen to stall
-			_, err = c.ExecContext(t.Context(), "UPDATE t SET v = v + 1 + SLEEP(2 * (id = 2))")
-		}
-		return err
-	})
+	c.affects(2, "UPDATE t SET runs = runs + 1 + SLEEP(2 * (id = 2))")
+	c.gives("2", "SELECT SUM(runs) FROM t")
 }

@@ -3,8 +3,10 @@ package catalog
 import (
 	"context"
 
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/precedence"
 	"bulkhead/internal/cluster/catalog/rowqueue"
 )
 
@@ -33,4 +35,22 @@ func (c *Catalog) LeaveRows(d rowqueue.Departure) {
 // FindLocks returns what has been locked by the commits that had their timestamps before the call, or more.
 func (c *Catalog) FindLocks(ctx context.Context, q locklog.Query) (locklog.Set, error) {
 	return call(ctx, c.metas, metarpc.FindLocks, q, hedgeAfter)
+}
+
+// Reserve keeps a reservation until release. If the meta does not hear of either, the statement may lose, or the reservation lapses.
+func (c *Catalog) Reserve(ctx context.Context, r precedence.Reservation) (release func()) {
+	send := func(ctx context.Context, r precedence.Reservation) {
+		ctx, cancel := context.WithTimeout(ctx, precedence.Lapse)
+		defer cancel()
+		_, _ = call(ctx, c.metas, metarpc.ReserveRows, r, hedgeAfter)
+	}
+	send(ctx, r)
+	ctx, release = context.WithCancel(ctx)
+	go func() {
+		for wait.Sleep(ctx, precedence.Lapse/3) {
+			send(c.life, r)
+		}
+		send(c.life, precedence.Reservation{Owner: r.Owner})
+	}()
+	return release
 }

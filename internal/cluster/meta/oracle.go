@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -12,6 +13,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/precedence"
 	"bulkhead/internal/data/mvcc"
 )
 
@@ -41,6 +43,7 @@ type oracle struct {
 	// lockedAt has the last commit timestamp of a lock, by its hash.
 	lockedAt [lockSlots]mvcc.Timestamp
 	locks    locklog.Log
+	reserved precedence.Book
 	commits  metarpc.LastCommits
 	moments  moments
 }
@@ -143,6 +146,9 @@ func (o *oracle) serve(ctx context.Context, requests []metarpc.StampRequest) ([]
 // Earlier oracles' locks are forgotten, so everything counts as locked at the election.
 func (o *oracle) exchange(locks metarpc.RowLocks, at mvcc.Timestamp) mvcc.Timestamp {
 	last := mvcc.At(o.elected.Load(), 0)
+	if o.reserved.Refuses(locks.Owner, locks.Written, time.Now()) {
+		last = metarpc.Reserved
+	}
 	for _, hash := range locks.Written {
 		last = max(last, o.lockedAt[hash%lockSlots])
 	}

@@ -2,9 +2,11 @@ package meta
 
 import (
 	"context"
+	"time"
 
 	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/precedence"
 	"bulkhead/internal/cluster/catalog/rowqueue"
 )
 
@@ -23,4 +25,9 @@ func (t *term) findLocks(ctx context.Context, q locklog.Query) (locklog.Set, err
 		return nil, err
 	}
 	return t.oracle.locks.Find(q), nil
+}
+
+func (t *term) reserveRows(_ context.Context, r precedence.Reservation) (struct{}, error) {
+	t.oracle.reserved.Put(r, time.Now())
+	return struct{}{}, nil
 }

@@ -92,16 +92,30 @@ func (g *Gateway) repeat(ctx *sql.Context, stmt Statement, kind session.Kind, de
 func (g *Gateway) repeatUnless(ctx *sql.Context, stmt Statement, kind session.Kind, deadline time.Time, giveUp func(error) error,
 ) (sql.Schema, sql.RowIter, error) {
 	defer session.Of(ctx).LeaveQueues()
+	var overwritten overwrites
+	if kind == session.Writes {
+		ctx = ctx.WithContext(overwritten.With(ctx.Context))
+	}
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		schema, rows, err := g.tryInTurn(ctx, stmt, kind)
 		if pause == firstPause && mayWait(stmt, err) { // the wait for its turn may have taken any time
 			deadline = time.Now().Add(session.RetryWait(ctx))
 		}
-		if err == nil || !lost(err) && !mayWait(stmt, err) || time.Now().After(deadline) {
+		if err == nil || !lost(err) && !mayWait(stmt, err) {
 			return schema, rows, err
 		}
-		if err := giveUp(err); err != nil {
-			return nil, nil, err
+		isLast := time.Now().After(deadline)
+		if !isLast {
+			if err := giveUp(err); err != nil {
+				return nil, nil, err
+			}
+		}
+		if overwritten.starve(err, isLast) {
+			schema, rows, err = g.tryFirst(ctx, stmt, kind, &overwritten)
+			isLast = !lost(err) && !mayWait(stmt, err) || time.Now().After(deadline)
+		}
+		if isLast {
+			return schema, rows, err
 		}
 		if mayWait(stmt, err) {
 			session.Of(ctx).Account().Persist() // its tree's share

@@ -186,8 +186,7 @@ func (g *Gateway) unlessJobIsBetter(ctx *sql.Context, stmt Statement, job worker
 type losses struct {
 	job     workersJob
 	wasBusy bool
-	count   int
-	since   time.Time
+	streak
 }
 
 // starve takes the error of a try, and reports whether the write starves.
@@ -197,10 +196,7 @@ func (l *losses) starve(err error) bool {
 		l.count = 0
 		return false
 	}
-	if l.count++; l.count == 1 {
-		l.since = time.Now()
-	}
-	return l.count >= leastLosses && time.Since(l.since) >= starvedAfter
+	return l.lengthen()
 }
 
 // asJob leaves a write to the workers, and diverts it if job is nil or they cannot run it, or lose.

@@ -16,6 +16,9 @@ import (
 // Abandoned is the message of the conflict that ends a commit which has stalled.
 const Abandoned = "the transaction was rolled back because it seemed abandoned"
 
+// WrittenFirst is that of the conflict with a version which the transaction could not see.
+const WrittenFirst = "another transaction or an import wrote the same key first"
+
 func tooOld(at, safe mvcc.Timestamp) error {
 	return fault.New(fault.TooOld, "the snapshot (revision %d) is older than the oldest that is kept (revision %d)", at.Revision(), safe.Revision())
 }
@@ -61,7 +64,7 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 			return Result{}, err
 		}
 		if newest != 0 && !snapshot.Sees(newest) {
-			return Result{Err: fault.New(fault.Conflict, "another transaction or an import wrote the same key first")}, nil
+			return Result{Err: fault.New(fault.Conflict, WrittenFirst)}, nil
 		}
 		if p.Follows != nil && newest != p.Follows.Commit && bytes.Equal(m.Key, p.Follows.Key) {
 			return Result{Err: fault.New(fault.Conflict, "the row's last writer has not committed as it meant to")}, nil

@@ -51,6 +51,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 	defer goroutines.Go(func() { c.cleanUp(detached, p.Cleanup()) })
 
 	if err := c.proposeAll(ctx, p.Prewrites(), fallSilent); err != nil {
+		precedenceOf(ctx).note(p, err)
 		return err
 	}
 	testhook.Wait(ctx, "after-prewrite")
@@ -96,7 +97,11 @@ func (t *Txn) decide(ctx context.Context, p *Protocol) (decision remote.Proposal
 			return decision, err
 		}
 	}
-	at, view, err := t.stamp(ctx, t.rowLocks(p), p.slots())
+	locks := t.rowLocks(p)
+	if own := precedenceOf(ctx); own != nil {
+		locks.Owner = own.owner
+	}
+	at, view, err := t.stamp(ctx, locks, p.slots())
 	t.commitAt = at
 	testhook.Wait(ctx, "after-stamp")
 	if err == nil {
@@ -128,6 +133,8 @@ func (t *Txn) stamp(ctx context.Context, locks catalog.RowLocks, writes []metarp
 	at, lastLocked, view, err := t.client.catalog.CommitStamp(ctx, locks, writes)
 	if err != nil {
 		return 0, nil, err
+	} else if lastLocked == metarpc.Reserved {
+		return 0, nil, errReserved
 	}
 	t.client.spares.add(at, view)
 	validation, err := t.Validation(at, TablesOf(view))

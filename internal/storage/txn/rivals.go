@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"errors"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -57,7 +58,7 @@ func hashOf(key []byte) uint32 { return uint32(xxh3.Hash(key)) }
 func (t *Txn) rowLocks(p *Protocol) (locks catalog.RowLocks) {
 	overwritten := t.locked.among(p)
 	locks.Locked, locks.Spans = t.locked.hashes(overwritten), t.locked.spans(overwritten)
-	if t.watched.none() {
+	if t.blind && t.watched.none() {
 		return locks
 	}
 	written := map[schema.TableID][]uint32{}
@@ -157,7 +158,7 @@ func appendSpans(spans []locklog.Span, r Range) []locklog.Span {
 	return spans
 }
 
-// LostToRival tells a conflict with another's work from any other failure, such as that of a commit which stalled.
+// LostToRival tells a conflict with another's work from any other failure, such as that of a commit which stalled or gave way.
 func LostToRival(err error) bool {
-	return fault.Is(err, fault.Conflict) && !strings.Contains(err.Error(), shard.Abandoned)
+	return fault.Is(err, fault.Conflict) && !strings.Contains(err.Error(), shard.Abandoned) && !errors.Is(err, errReserved)
 }

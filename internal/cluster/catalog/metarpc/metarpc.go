@@ -120,7 +120,12 @@ type RowLocks struct {
 	Locked, Written []uint32
 	// Spans have all that is Locked. Nodes of 0.6.0 send none.
 	Spans []locklog.Span `cbor:",omitempty"`
+	// Owner is that of the statement's own precedence.Reservation, or 0.
+	Owner mvcc.Timestamp `cbor:",omitempty"`
 }
+
+// Reserved is the LastLocked of a commit that should give way to a precedence.Reservation.
+const Reserved = ^mvcc.Timestamp(0)
 
 // Stamps are consecutive timestamps, and the Stamp of the view that goes with them.
 type Stamps struct {

@@ -2,6 +2,7 @@ package metarpc
 
 import (
 	"bulkhead/internal/cluster/catalog/locklog"
+	"bulkhead/internal/cluster/catalog/precedence"
 	"bulkhead/internal/cluster/catalog/rowqueue"
 )
 
@@ -11,5 +12,8 @@ var (
 	LeaveRows = Method[rowqueue.Departure, struct{}]{"meta.leave-rows"}
 )
 
-// FindLocks is served from cluster version 6 on.
-var FindLocks = Method[locklog.Query, locklog.Set]{"meta.find-locks"}
+// These are served from cluster version 6 on.
+var (
+	FindLocks   = Method[locklog.Query, locklog.Set]{"meta.find-locks"}
+	ReserveRows = Method[precedence.Reservation, struct{}]{"meta.reserve-rows"}
+)
