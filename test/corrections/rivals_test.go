@@ -205,3 +205,25 @@ func TestAJobFromAQueryHeedsALockOnTheValueThatItAdds(t *testing.T) {
 	defer c.Hook("no-locks-on-entries").Release()
 	require.Equal(t, []string{"stale"}, copied("night = 5"))
 }
+
+func TestAFewDuplicatesAreRemovedBesideLocksOnOtherRows(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Hooks: true, Mutable: true, Shards: 4})
+	// A second try finds no duplicate.
+	ranAgain := func(lookup string) bool {
+		f := fixtureOn(t, c, parcels)
+		f.exec("INSERT INTO t VALUES (0, 0, 'c0', 'same'), (1, 1, 'c1', 'same')")
+		held := f.Hook("before-prewrite", "node-1")
+		done := f.begin(removeDuplicates)
+		held.Reached()
+		require.NoError(t, f.through(2).commit("SELECT night FROM t WHERE "+lookup+" FOR SHARE", "UPDATE t SET note = 'other' WHERE id = 0"))
+		held.Release()
+		require.NoError(t, <-done)
+		return len(f.lines("SELECT id FROM t")) == 2
+	}
+	for lookup, meets := range map[string]bool{"id < 1": false, "night = 0": false, "id < 2": true, "night = 1": true, "id = 1": true} {
+		require.Equal(t, meets, ranAgain(lookup), lookup)
+	}
+	defer c.Hook("no-log-of-locks").Release()
+	require.False(t, ranAgain("id = 1"))
+}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog"
@@ -40,7 +41,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 	if err != nil || p == nil && t.locked.none() {
 		return err
 	} else if p == nil {
-		_, _, err := t.stamp(ctx, catalog.RowLocks{}, nil)
+		_, _, err := t.stamp(ctx, nil)
 		return err
 	}
 	testhook.Wait(ctx, "before-prewrite")
@@ -97,11 +98,7 @@ func (t *Txn) decide(ctx context.Context, p *Protocol) (decision remote.Proposal
 			return decision, err
 		}
 	}
-	locks := t.rowLocks(p)
-	if own := precedenceOf(ctx); own != nil {
-		locks.Owner = own.owner
-	}
-	at, view, err := t.stamp(ctx, locks, p.slots())
+	at, view, err := t.stamp(ctx, p)
 	t.commitAt = at
 	testhook.Wait(ctx, "after-stamp")
 	if err == nil {
@@ -128,8 +125,17 @@ func (t *Txn) CommitInBackground(ctx context.Context) error {
 }
 
 // stamp takes the commit timestamp, at which the locking reads must hold. So must the watched ones, if a rival has locked a written row.
-func (t *Txn) stamp(ctx context.Context, locks catalog.RowLocks, writes []metarpc.Slot,
-) (mvcc.Timestamp, *catalog.View, error) {
+// p is nil if nothing is written.
+func (t *Txn) stamp(ctx context.Context, p *Protocol) (mvcc.Timestamp, *catalog.View, error) {
+	var locks catalog.RowLocks
+	var writes []metarpc.Slot
+	if p != nil {
+		locks, writes = t.rowLocks(p), p.slots()
+	}
+	statement := precedenceOf(ctx)
+	if statement != nil {
+		locks.Owner = statement.owner
+	}
 	at, lastLocked, view, err := t.client.catalog.CommitStamp(ctx, locks, writes)
 	if err != nil {
 		return 0, nil, err
@@ -149,7 +155,11 @@ func (t *Txn) stamp(ctx context.Context, locks catalog.RowLocks, writes []metarp
 		if err != nil {
 			return 0, nil, err
 		}
-		validation.Reads = append(validation.Reads, watched.Reads...)
+		// An autocommit statement goes by the very keys and ranges that were locked, as its job would.
+		err = t.client.shards.Validate(ctx, watched)
+		if err != nil && (statement == nil || !fault.Is(err, fault.Conflict) || !t.client.missesLocks(ctx, p, at)) {
+			return 0, nil, err
+		}
 	}
 	return at, view, t.client.shards.Validate(ctx, validation)
 }

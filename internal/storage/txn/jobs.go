@@ -71,7 +71,7 @@ func (c *Client) CheckLockers(ctx context.Context, table schema.TableID, since m
 	if reads != nil {
 		locks.Locked, locks.Spans = reads.Locked, reads.Spans
 	}
-	_, lastLocked, _, err := c.catalog.CommitStamp(ctx, locks, nil)
+	at, lastLocked, _, err := c.catalog.CommitStamp(ctx, locks, nil)
 	if err != nil || lastLocked <= since {
 		return err
 	} else if reads == nil {
@@ -81,7 +81,7 @@ func (c *Client) CheckLockers(ctx context.Context, table schema.TableID, since m
 	if !fault.Is(changed, fault.Conflict) || compat.Active() < 6 {
 		return changed
 	}
-	locked, err := c.catalog.FindLocks(ctx, locklog.Query{Table: table, Since: since})
+	locked, err := c.catalog.FindLocks(ctx, locklog.Query{Table: table, Since: since, Before: at})
 	if err != nil || len(locked) == 0 || !mayWrite(ctx, locked) {
 		return err
 	}

@@ -16,7 +16,7 @@ import (
 
 var errReserved = fault.New(fault.Conflict, "a statement that kept losing to other writes has reserved one of the rows")
 
-// Precedence follows the tries of one statement, and can have other commits give way to it.
+// Precedence follows the tries of one autocommit write, and can have other commits give way to it.
 type Precedence struct {
 	// first is the start of the first try that WasOverwritten, and owner is that once there has been a reservation.
 	first, owner mvcc.Timestamp

@@ -44,7 +44,7 @@ func (t *Txn) Cover(key []byte) {
 // CoverRange counts all of a range as read, if the transaction Records its reads.
 func (t *Txn) CoverRange(r Range) {
 	if read := t.startReading(r); read != nil {
-		read.ended = true
+		read.ended, read.elsewhere = true, true
 	}
 }
 
@@ -86,6 +86,8 @@ type rangeRead struct {
 	// reached is the last key that the scan gave.
 	reached []byte
 	ended   bool
+	// elsewhere is set by CoverRange. The keys of its rows are then not among the reads.
+	elsewhere bool
 }
 
 // room returns nil if the table's reads already cover all of it.

@@ -1,15 +1,18 @@
 package txn
 
 import (
+	"context"
 	"errors"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 )
@@ -79,6 +82,27 @@ func (t *Txn) rowLocks(p *Protocol) (locks catalog.RowLocks) {
 	return locks
 }
 
+// missesLocks is true only if it is sure that no rival has locked a key of the commit, between its start and its timestamp.
+func (c *Client) missesLocks(ctx context.Context, p *Protocol, at mvcc.Timestamp) bool {
+	if compat.Active() < 6 {
+		return false
+	}
+	locked := map[schema.TableID]locklog.Set{}
+	for _, mutations := range p.mutations {
+		for _, m := range mutations {
+			var err error
+			table := codec.TableOf(m.Key)
+			if _, known := locked[table]; !known {
+				locked[table], err = c.catalog.FindLocks(ctx, locklog.Query{Table: table, Since: p.txn.Start, Before: at})
+			}
+			if err != nil || locked[table].Has(locklog.PlaceOf(codec.IndexOf(m.Key), m.Key[codec.PrefixLen:])) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // among returns the keys that were looked up, and that a commit writes.
 func (r *reads) among(p *Protocol) map[string]bool {
 	r.mu.Lock()
@@ -134,9 +158,12 @@ func (r *reads) spans(written map[string]bool) (spans []locklog.Span) {
 			}
 		}
 		for _, read := range of.ranges {
-			if read.reached == nil {
+			switch {
+			case read.elsewhere && read.Index != schema.PrimaryID:
+				spans = append(spans, locklog.Span{Table: table})
+			case read.reached == nil:
 				spans = appendSpans(spans, read.Range)
-			} else {
+			default:
 				spans = appendSpans(spans, read.covered())
 			}
 		}

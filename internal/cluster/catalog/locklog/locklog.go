@@ -1,4 +1,4 @@
-// Package locklog remembers what committed transactions have locked, for the jobs whose rows are too many to name.
+// Package locklog remembers what committed transactions have locked, for the statements that hashes cannot tell enough.
 package locklog
 
 import (
@@ -56,10 +56,10 @@ func (s Set) Has(p Place) bool {
 	return next > 0 && (s[next-1].Hi == "" || p < s[next-1].Hi)
 }
 
-// Query asks for the locks in a table that were committed after Since.
+// Query asks for the locks in a table that were committed between two times. A Before of 0 is no limit.
 type Query struct {
-	Table schema.TableID
-	Since mvcc.Timestamp
+	Table         schema.TableID
+	Since, Before mvcc.Timestamp
 }
 
 // Log is safe for concurrent use, and its zero value is empty.
@@ -128,8 +128,8 @@ func (l *Log) Find(q Query) Set {
 		return Set{{Table: q.Table}}
 	}
 	var spans []Span
-	for _, lock := range locks {
-		if lock.Table == q.Table && lock.at > q.Since {
+	for _, lock := range locks[sort.Search(len(locks), func(i int) bool { return locks[i].at > q.Since }):] {
+		if lock.Table == q.Table && (q.Before == 0 || lock.at < q.Before) {
 			spans = append(spans, lock.Span)
 		}
 	}

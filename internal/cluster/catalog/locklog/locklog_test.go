@@ -47,6 +47,7 @@ func TestWhatALogLacksCountsAsLocked(t *testing.T) {
 		require.True(t, l.Find(Query{Table: 1, Since: mvcc.Timestamp(many + n - 1)}).Has(wide(n)[0].Lo), n)
 	}
 	require.Equal(t, Set(wide(many)), l.Find(Query{Table: 1, Since: 2*many - 1}))
+	require.Equal(t, Set(wide(many-1)), l.Find(Query{Table: 1, Since: 2*many - 2, Before: 2 * many}))
 	require.Empty(t, l.Find(Query{Table: 2}))
 	l.AddUnknown(3 * many)
 	require.True(t, l.Find(Query{Table: 2}).Has("any"))
