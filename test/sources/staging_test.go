@@ -1,7 +1,7 @@
 package sources_test
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"testing"
 
@@ -72,36 +72,6 @@ func TestARenumberedTableDoesNotComeAgainThroughAStagingTable(t *testing.T) {
 	c.refused(fromStaging, "reload")
 }
 
-func TestAStandingCopyGoesOnWhileItsSourceKeepsItsKeys(t *testing.T) {
-	threeNights := func(key, change string) (err error) {
-		c := connect(t, shared.Get(t), notes, "CREATE TABLE staging (id INT "+key+", note TEXT)")
-		for night := 0; night < 3 && err == nil; night++ {
-			c.run(change, fmt.Sprintf("INSERT INTO staging (id) SELECT %d", night))
-			_, err = c.query(fromStaging + " WITH on_duplicate = 'replace'")
-		}
-		return err
-	}
-	require.NoError(t, threeNights("PRIMARY KEY", "UPDATE staging SET note = 'x'"))
-	knownbug.Open(t, "standing-copy-from-a-written-table-with-no-key-needs-reload", func() error {
-		return threeNights("", "DELETE FROM staging")
-	})
-}
-
-func TestANightlyUpsertFromACleanedStagingTableNeedsNoOption(t *testing.T) {
-	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging (id INT, note TEXT)")
-	stage := func(night int) {
-		url := shared.Get(t).WriteFile(fmt.Sprintf("cleaned-%d.csv", night), fmt.Appendf(nil, "id,note\n%d,a\n%d,a\n", night, night+1))
-		c.run("DELETE FROM staging", "IMPORT INTO staging FROM '"+url+"'", "UPDATE staging SET note = 'b'")
-	}
-	stage(1)
-	c.run(fromStaging + " WITH on_duplicate = 'replace'")
-	stage(2)
-	knownbug.Open(t, "nightly-upsert-from-a-cleaned-staging-table-is-refused", func() error {
-		_, err := c.query(fromStaging + " WITH on_duplicate = 'replace'")
-		return err
-	})
-}
-
 func TestARemovalIsNotUndoneOnceItsRowsHaveComeBackAndMoved(t *testing.T) {
 	c := connect(t, shared.Get(t), notes)
 	url := c.write("a.csv", numbered(1, 2))
@@ -118,13 +88,39 @@ func TestARemovalIsNotUndoneOnceItsRowsHaveComeBackAndMoved(t *testing.T) {
 }
 
 func TestANightThatWasNeverCopiedDoesNotPassForLoaded(t *testing.T) {
+	for name, steps := range map[string][]string{
+		"emptied":            {"DELETE FROM staging WHERE id > 0", "inside"},
+		"after the next":     {"beyond", "DELETE FROM staging WHERE id < 4"},
+		"with nothing to go": {"DELETE FROM staging WHERE id > 0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := connect(t, shared.Get(t), notes, "CREATE TABLE staging LIKE t")
+			url := c.write("a.csv", numbered(1, 4))
+			loads := map[string]string{"inside": intoStaging(c.write("b.csv", numbered(2, 3))), "beyond": intoStaging(c.write("c.csv", numbered(5, 6)))}
+			c.run(intoStaging(url))
+			for _, step := range steps {
+				c.run(cmp.Or(loads[step], step))
+			}
+			c.run(fromStaging)
+			if _, refusal := c.query(importOf(url, "skip_loaded")); refusal != nil {
+				require.Regexp(t, "^Error 1062|never copied", refusal.Error())
+				c.load(url, "reload, on_duplicate = 'skip'")
+			}
+			require.Len(t, c.lines("SELECT id FROM t WHERE id < 4"), 3)
+		})
+	}
+}
+
+func TestADeletedNightStaysLoadedIfItWasCopiedOrItsTableIsReplaced(t *testing.T) {
 	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging LIKE t")
-	url := c.write("a.csv", numbered(1, 2))
-	c.run(intoStaging(url), "DELETE FROM staging", intoStaging(c.write("b.csv", numbered(2, 3))), fromStaging)
-	knownbug.Open(t, "night-that-was-never-copied-counts-as-loaded", func() error {
-		if _, refusal := c.query(importOf(url, "skip_loaded")); refusal == nil && len(c.lines("SELECT id FROM t")) < 2 {
-			return errors.New("skip_loaded left out a night that the table never had")
-		}
-		return nil
-	})
+	for night := range 3 {
+		c.run("DELETE FROM staging", intoStaging(c.write(fmt.Sprint(night, ".csv"), numbered(night, night+1))), fromStaging)
+	}
+	require.Equal(t, "0", c.load(c.url("*.csv"), "skip_loaded")["rows"])
+	c.load(c.write("3.csv", numbered(3, 4)), "")
+	c.run("DELETE FROM t WHERE id IN (0, 3)")
+	for range 2 {
+		c.run("CREATE TABLE fresh LIKE t", copyToFresh, swapInFresh, "DROP TABLE old")
+		require.Equal(t, "0", c.load(c.url("*.csv"), "skip_loaded")["rows"])
+	}
 }

@@ -37,7 +37,7 @@ type Changes struct {
 func (s *Service) Apply(ctx context.Context, c Changes) (catalog.Job, error) {
 	c.Table, c.Generation = c.Target.ID, c.Target.Generation
 	if compat.Active() < 6 {
-		c.Reads = nil
+		c.Reads, c.Edits = nil, nil
 	}
 	spec := c.Patience.addTo(plan.Spec{Changes: &c.Changes, Sent: []source.Object{c.File}, Rules: rules()})
 	if c.Kind != fence.Insert {
@@ -71,6 +71,9 @@ func (c *coordinator) runChanges(ctx context.Context) error {
 		if err := c.leaveNote(ctx, loaded.Note(note)); err != nil {
 			return err
 		}
+	}
+	if err := c.historyOf(c.job.Table).AddEdits(ctx, c.job.ID, want.Edits); err != nil {
+		return err
 	}
 	c.progress.update(func(p *catalog.Progress) {
 		p.Rows, p.ReplacedRows, p.DeletedRows = added, min(added, removed), max(removed-added, 0)

@@ -105,6 +105,9 @@ func (c *coordinator) runDelete(ctx context.Context) error {
 		return err
 	}
 	l.countCorrections()
+	if err := c.noteEmptied(ctx); err != nil {
+		return err
+	}
 	return c.publish(ctx, catalog.Publication{})
 }
 

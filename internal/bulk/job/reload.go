@@ -118,7 +118,7 @@ func (c *coordinator) guardReload(ctx context.Context, p *plan.Plan) (g *reloadG
 		if err := g.find(ctx, g.history, nil); err != nil {
 			return nil, err
 		}
-		if err := g.judge(ctx, true, false); err != nil {
+		if err := g.judge(ctx, true, false, 0); err != nil {
 			return nil, err
 		}
 	} else if !c.job.Shared {
@@ -168,27 +168,11 @@ func (g *reloadGuard) findOverlap(ctx context.Context) (err error) {
 		}
 		return nil
 	}
-	copiesKeys, err := g.copiesKeys(ctx)
-	if err != nil {
-		return err
-	}
-	_, keyless := from.Table.RowIDColumn()
-	g.overlap, err = g.history.FindOverlap(ctx, g.input, from.At, copiesKeys, !copiesKeys && !keyless)
+	g.overlap, err = g.history.FindOverlap(ctx, g.input, from.At, loaded.CopiedKeys{Columns: p.KeySources(from), Whole: p.CopiesKeys(from)})
 	if compat.Active() >= 6 {
 		p.Overlap = g.overlap
 	}
 	return err
-}
-
-// copiesKeys reports whether a copy's keys follow from the files of its source. No note tells of a changed value in a
-// table with no key, so there that holds only while loads of files are all that it has had.
-func (g *reloadGuard) copiesKeys(ctx context.Context) (bool, error) {
-	from := g.plan.Source()
-	if _, keyless := from.Table.RowIDColumn(); !keyless || !g.plan.CopiesKeys(from) {
-		return g.plan.CopiesKeys(from), nil
-	}
-	written, err := g.historyOf(from.Table.ID).WasWritten(ctx)
-	return !written && len(from.Table.Lineage.Sources)+len(from.Table.Lineage.FormerIDs) == 0, err
 }
 
 func (g *reloadGuard) find(ctx context.Context, history loaded.History, sharers []uint64) (err error) {
@@ -391,13 +375,14 @@ func (g *reloadGuard) leastSizeWithRows(ctx context.Context) int64 {
 	return least
 }
 
-func (g *reloadGuard) judge(ctx context.Context, generatedIDs, onlyReplaces bool) error {
+func (g *reloadGuard) judge(ctx context.Context, generatedIDs, onlyReplaces bool, replaced int64) error {
 	if err := g.doubtMisread(ctx, &g.found); err != nil {
 		return err
 	}
 	err := g.history.Judge(ctx, g.found, loaded.Attempt{
 		GivesKeys: g.plan.GivesKeys(generatedIDs), KeysNotice: g.plan.Repeats(generatedIDs) == plan.RepeatsCollide,
-		SkipsLoaded: g.plan.Options.SkipLoaded, ResolvesDuplicates: g.plan.NeedsDraft(), HasRows: g.addsRows, OnlyReplaces: onlyReplaces,
+		SkipsLoaded: g.plan.Options.SkipLoaded, ResolvesDuplicates: g.plan.NeedsDraft(), HasRows: g.addsRows,
+		OnlyReplaces: onlyReplaces, Replaced: replaced,
 	})
 	g.refused = fault.Is(err, fault.BadInput)
 	return err
@@ -410,7 +395,8 @@ func (g *reloadGuard) finish(ctx context.Context, l *load) error {
 	}
 	p, generatedIDs := g.plan, l.totals.NeedIDs > 0
 	if rows := int64(l.totals.Rows.Count); rows > 0 || p.Options.SkipLoaded {
-		if err := g.judge(ctx, generatedIDs, rows <= l.totals.Corrected.Replaced && !p.Options.SkipLoaded); err != nil {
+		replaced := l.totals.Corrected.Replaced
+		if err := g.judge(ctx, generatedIDs, rows <= replaced && !p.Options.SkipLoaded, replaced); err != nil {
 			return err
 		}
 	}
@@ -419,14 +405,38 @@ func (g *reloadGuard) finish(ctx context.Context, l *load) error {
 			return err
 		}
 	}
-	if !g.records() || p.Source() == nil {
-		return nil
+	if err := g.noteEmptied(ctx); err != nil || !g.records() || p.Source() == nil {
+		return err
 	}
-	copiesKeys, err := g.copiesKeys(ctx)
+	return g.sealCopy(ctx, l)
+}
+
+func (g *reloadGuard) sealCopy(ctx context.Context, l *load) (err error) {
+	p, from, generatedIDs := g.plan, g.plan.Source(), l.totals.NeedIDs > 0
+	_, keyless := from.Table.RowIDColumn()
+	outcome := loaded.Outcome{ChangedKeys: keyless || !p.CopiesKeys(from)}
+	if g.overlap != nil {
+		outcome, err = g.overlap.Outcome(p.Options.Reload || g.input.Filter == 0 || g.isJudged() && l.totals.Rows.Count > 0)
+	} else if from.Table.ID == p.Table.ID {
+		err = g.history.AddEdits(ctx, g.job.ID, []int{loaded.AllColumns})
+	}
 	if err != nil {
 		return err
 	}
-	return g.history.Seal(ctx, g.job, loaded.Outcome{ChangedKeys: generatedIDs || !copiesKeys})
+	isOwn := func(s schema.Source) bool {
+		return s.ID == p.Table.ID || s.Identity == p.Table.Identity() || slices.Contains(p.Table.Lineage.FormerIDs, s.ID)
+	}
+	outcome.ChangedKeys = outcome.ChangedKeys || generatedIDs
+	outcome.Unrelated = p.GivesKeys(generatedIDs) && !slices.ContainsFunc(from.Table.AsSource(from.At), isOwn)
+	return g.history.Seal(ctx, g.job, outcome)
+}
+
+// noteEmptied is for a job that may remove rows.
+func (c *coordinator) noteEmptied(ctx context.Context) error {
+	if c.spec.Removes == nil || takesSome(c.spec.Removes) || c.spec.Options.DryRun {
+		return nil
+	}
+	return c.historyOf(c.job.Table).NoteEmptied(ctx, c.job)
 }
 
 // records reports whether the job leaves a record in its table's history.

@@ -73,9 +73,12 @@ func (c *coordinator) mirrorHistory(ctx context.Context, source, hidden *schema.
 	if err := history.MirrorRecords(ctx, c.job, recent); err != nil {
 		return err
 	}
-	note := loaded.Unchanged
+	note, edits := loaded.Unchanged, loaded.RewrittenColumns(source, hidden)
 	if c.isBackfill() {
-		note = noteFor(c.spec, source)
+		note, edits = noteFor(c.spec, source), updatedColumns(c.spec, source)
+	}
+	if err := history.AddEdits(ctx, c.job.Parent, edits); err != nil {
+		return err
 	}
 	return history.NoteRewrite(ctx, source, hidden, note)
 }

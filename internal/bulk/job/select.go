@@ -93,6 +93,9 @@ func (c *coordinator) runSelection(ctx context.Context) error {
 		if err := c.leaveNote(ctx, noteFor(c.spec, p.Table)); err != nil {
 			return err
 		}
+		if err := c.historyOf(c.job.Table).AddEdits(ctx, c.job.ID, editsOf(c.spec, p)); err != nil {
+			return err
+		}
 	}
 	c.progress.update(func(p *catalog.Progress) { p.Rows = int64(written) })
 	if c.job.Kind == fence.Update {
@@ -132,5 +135,19 @@ func noteFor(spec plan.Spec, t *schema.Table) loaded.Note {
 	if spec.Removes == nil {
 		return loaded.NoteFor(t, nil, []codec.Value{}, true)
 	}
-	return loaded.NoteForUpdate(t, func(c schema.Column) bool { return spec.Transform.Assigns(c.Name) || c.OnUpdate != "" })
+	return loaded.NoteForUpdate(t, updatedColumns(spec, t))
+}
+
+// editsOf lists the columns in which the statement may give the table's rows other values.
+func editsOf(spec plan.Spec, p *plan.Plan) []int {
+	if spec.Removes != nil {
+		return updatedColumns(spec, p.Table)
+	} else if p.Source().Table.ID == p.Table.ID {
+		return []int{loaded.AllColumns}
+	}
+	return nil
+}
+
+func updatedColumns(spec plan.Spec, t *schema.Table) []int {
+	return loaded.UpdatedColumns(t, func(c schema.Column) bool { return spec.Transform.Assigns(c.Name) || c.OnUpdate != "" })
 }

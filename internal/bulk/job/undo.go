@@ -163,6 +163,11 @@ func (c *coordinator) takeBack(ctx context.Context, undone fence.PastLoad) error
 		return notVerified(fmt.Errorf("job %d added %d rows and removed %d, but %d and %d were found",
 			undone.Job, undone.Added, undone.Removed, removed, restored))
 	}
+	if restored > 0 {
+		if err := history.NoteBringingBack(ctx, c.job); err != nil {
+			return err
+		}
+	}
 	publication := catalog.Publication{Undoes: &undone}
 	// A later import may have skipped rows for those of a statement's job too.
 	if undone.Sealed || undone.Added > undone.Removed && p.Table.LastImport != 0 {

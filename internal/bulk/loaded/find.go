@@ -23,6 +23,8 @@ type Found struct {
 	alike [][]mark
 	// touched is as findTouched returns it.
 	touched map[string]uint64
+	// ofFiles has those of a copy's marks that are of its source's files.
+	ofFiles []mark
 	// bringsFiles is set for a copy whose source has loaded some.
 	bringsFiles bool
 	// renumbered is set if that source's rows may get other keys than an earlier copy gave them.

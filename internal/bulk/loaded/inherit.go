@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/txn"
 )
 
 // Entry says that a table has loaded an input or a label. It refers to nothing in that table or its cluster, so it
@@ -28,6 +28,11 @@ type Entry struct {
 
 	// moved is set if rows of the table may have got other primary keys since the load.
 	moved bool
+	// emptied is set if the table has been emptied since. Absent is as in a mark.
+	emptied, absent bool
+	// keys, unless nil, spans all of its rows. NoRows is set if the load had none.
+	keys   *txn.Span
+	noRows bool
 	// version is that of the load in this table.
 	version mvcc.Timestamp
 	// stageReading is as in its record.
@@ -62,17 +67,42 @@ func (h History) Inherit(ctx context.Context, job uint64, in Input, at mvcc.Time
 		return err
 	}
 	return h.PersistMoving(ctx, func(quiet History, step func()) error {
-		return quiet.Adopt(ctx, job, func(add func(Entry) error) (Summary, error) {
-			return quiet.of(in.From.ID).Export(ctx, at, func(e Entry) error {
-				step()
-				if in.Filter != 0 {
-					e.Filter = copiedInPart
-				}
-				e.Reading, e.Lost = e.readingFor(in), e.Lost || e.version < doubted
-				return add(e)
+		source := quiet.of(in.From.ID)
+		return source.viewAt(ctx, at, func(r *reader) error {
+			isAbsent, err := r.absence(ctx)
+			if err != nil {
+				return err
+			}
+			return quiet.Adopt(ctx, job, func(add func(Entry) error) (Summary, error) {
+				return source.Export(ctx, at, func(e Entry) (err error) {
+					step()
+					if in.Filter != 0 {
+						e.Filter = copiedInPart
+					}
+					if e.absent, err = isAbsent(e); err != nil {
+						return err
+					}
+					e.Reading, e.Lost = e.readingFor(in), e.Lost || e.version < doubted
+					return add(e)
+				})
 			})
 		})
 	})
+}
+
+// absence returns a function that reports whether the table is known to have deleted all of an entry's rows.
+func (r *reader) absence(ctx context.Context) (func(Entry) (bool, error), error) {
+	rows, err := r.spanOfRows(ctx)
+	remain := map[*txn.Span]bool{} // the entries of a job share theirs
+	return func(e Entry) (_ bool, err error) {
+		if gone := e.absent || e.emptied || rows.Hi == nil; e.noRows || gone || e.keys == nil {
+			return gone && !e.noRows, nil
+		}
+		if _, known := remain[e.keys]; !known && bytes.Compare(e.keys.Hi, rows.Lo) > 0 {
+			remain[e.keys], err = r.hasRowsQuickly(ctx, *e.keys)
+		}
+		return !remain[e.keys], err
+	}, err
 }
 
 // undoneBeforeChange returns the version of the table's last undone load since which a source has changed, or 0.
@@ -93,16 +123,6 @@ func (h History) undoneBeforeChange(ctx context.Context, source schema.TableID) 
 	return version, err
 }
 
-// WasWritten reports whether a transaction has ever changed the table's rows.
-func (h History) WasWritten(ctx context.Context) (written bool, _ error) {
-	defer h.watch(ctx)()
-	err := persist(ctx, func() (err error) {
-		written, err = h.Txns.ChangedSince(ctx, h.Table, mvcc.Snapshot{LastLoad: math.MaxUint64})
-		return err
-	})
-	return written, err
-}
-
 // Overlap has a table's loads of the files that a copy's source has loaded too. It is never empty, so that a plan can tell
 // it from none.
 type Overlap []byte
@@ -112,91 +132,124 @@ type overlap struct {
 	Marks       []mark
 	BringsFiles bool
 	Renumbered  bool `cbor:",omitempty"`
+	// CopiesKeys is set if the copy's keys follow from the files of its source.
+	CopiesKeys bool `cbor:",omitempty"`
+	Source     sourceState
 }
 
-// FindOverlap reads the source's history at a timestamp. CopiesKeys says that the copy gives rows the primary keys that
-// they have in its source, and unnoted that it makes them of values whose changes leave no Note.
-func (h History) FindOverlap(ctx context.Context, in Input, at mvcc.Timestamp, copiesKeys, unnoted bool) (Overlap, error) {
-	earlier, err := h.Find(ctx, in)
+// CopiedKeys says how a copy makes its primary keys.
+type CopiedKeys struct {
+	// Columns are the positions in the source of those that they depend on.
+	Columns []int
+	// Whole is set if they are the very values that the source's Readings cover.
+	Whole bool
+}
+
+// FindOverlap reads the source's history at a timestamp.
+func (h History) FindOverlap(ctx context.Context, in Input, at mvcc.Timestamp, keys CopiedKeys) (Overlap, error) {
+	found, err := h.Find(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	copies := found.marks[0]
+	earlier, err := h.earlierCopies(ctx, in.From.ID, copies)
 	if err != nil {
 		return nil, err
 	}
 	var met overlap
-	var source Summary
-	seen := map[mark]bool{}
-	meet := func(e Entry, m mark) {
-		// An earlier copy of this very source speaks for the rows that it brought, while the source has them as it did.
-		if m.Origin == e.Job && !e.moved && slices.ContainsFunc(earlier.marks[0], func(own mark) bool { return own.standsFor(m.Job) }) {
-			return
-		}
-		sameKeys := copiesKeys && m.Reading != 0 && e.readingFor(in) == m.Reading
-		if m.Reading = 0; sameKeys {
-			m.Reading = in.Reading
-		}
-		if !seen[m] {
-			seen[m], met.Marks = true, append(met.Marks, m)
-		}
-	}
-	err = h.PersistMoving(ctx, func(quiet History, step func()) (err error) {
-		var batch []Entry
-		flush := func() error {
-			marks, err := quiet.lookUp(ctx, len(batch), func(i int) []Digest { return []Digest{batch[i].Digest} })
-			for i, e := range batch {
-				for _, m := range marks[i] {
-					meet(e, m)
-				}
+	err = h.PersistMoving(ctx, func(quiet History, step func()) error {
+		source := quiet.of(in.From.ID)
+		return source.viewAt(ctx, at, func(r *reader) error {
+			s, err := source.readSource(ctx, r, keys.Columns)
+			met = overlap{CopiesKeys: keys.Whole, Source: s.sourceState}
+			if _, keyless := in.From.RowIDColumn(); err == nil && keyless && keys.Whole {
+				met.CopiesKeys, err = s.isAsLoaded(ctx)
 			}
-			batch = nil
+			if err == nil {
+				err = quiet.meetFiles(ctx, in, at, copies, &met, step)
+			}
+			keeps := !s.renumbered || len(met.Marks) == 0
+			if err == nil && keeps && len(copies) > 0 {
+				keeps, err = s.keepsKeys(ctx, earlier)
+			}
+			met.Renumbered = !keeps && compat.Active() >= 6 // until then nothing could settle the doubt
 			return err
-		}
-		source, err = quiet.of(in.From.ID).Export(ctx, at, func(e Entry) error {
-			step()
-			isFile := !bytes.HasSuffix(e.Digest[:], namelessEnding)
-			met.BringsFiles = met.BringsFiles || isFile
-			if e.OfRows || isFile { // files without rows are often alike
-				batch = append(batch, e)
-			}
-			if len(batch) < digestsAtOnce {
-				return nil
-			}
-			return flush()
 		})
-		if err != nil {
-			return err
-		}
-		return flush()
 	})
 	if err != nil {
 		return nil, err
 	}
-	met.Renumbered = source.Renumbered && len(met.Marks) > 0
-	if !met.Renumbered && (source.Renumbered || unnoted) && len(earlier.marks[0]) > 0 {
-		if met.Renumbered, err = h.changedSinceCopy(ctx, in.From.ID); err != nil {
-			return nil, err
-		}
-	}
 	return wire.Marshal(met)
 }
 
-// changedSinceCopy reports whether a source may have changed since the first copy of which the table may have rows.
-func (h History) changedSinceCopy(ctx context.Context, source schema.TableID) (changed bool, _ error) {
-	err := h.view(ctx, func(r *reader) (err error) {
-		sources := r.table.Lineage.Sources
-		i := slices.IndexFunc(sources, func(s schema.Source) bool { return s.ID == source })
-		if changed = i < 0; !changed {
-			changed, err = h.Txns.ChangedSince(ctx, source, sources[i].Snapshot)
+// meetFiles looks up the entries of a copy's source. Copies are the marks of that source.
+func (h History) meetFiles(ctx context.Context, in Input, at mvcc.Timestamp, copies []mark, met *overlap, step func()) error {
+	seen := map[mark]bool{}
+	cameByCopy := func(m mark) bool {
+		return slices.ContainsFunc(copies, func(own mark) bool { return own.standsFor(m.Job) })
+	}
+	meet := func(e Entry, marks []mark) {
+		// An earlier copy of this very source speaks for the rows that it brought.
+		wasCopied := slices.ContainsFunc(marks, func(m mark) bool { return m.Origin == e.Job && cameByCopy(m) })
+		for _, m := range marks {
+			if wasCopied && cameByCopy(m) && (!e.moved || compat.Active() >= 6) {
+				continue
+			}
+			sameKeys := met.CopiesKeys && m.Reading != 0 && e.readingFor(in) == m.Reading
+			if m.Reading = 0; sameKeys {
+				m.Reading = in.Reading
+			}
+			if !seen[m] {
+				seen[m], met.Marks = true, append(met.Marks, m)
+			}
 		}
+	}
+	var batch []Entry
+	flush := func() error {
+		marks, err := h.lookUp(ctx, len(batch), func(i int) []Digest { return []Digest{batch[i].Digest} })
+		for i, e := range batch {
+			meet(e, marks[i])
+		}
+		batch = nil
 		return err
+	}
+	_, err := h.of(in.From.ID).Export(ctx, at, func(e Entry) error {
+		step()
+		isFile := !bytes.HasSuffix(e.Digest[:], namelessEnding)
+		met.BringsFiles = met.BringsFiles || isFile
+		// Files without rows are often alike, and a staging table no longer has its earlier nights.
+		if (e.OfRows || isFile) && (!e.emptied || len(copies) == 0) {
+			batch = append(batch, e)
+		}
+		if len(batch) < digestsAtOnce {
+			return nil
+		}
+		return flush()
 	})
-	return changed, err
+	if err != nil {
+		return err
+	}
+	return flush()
 }
 
 // Add completes what Find gave for a copy.
 func (f *Found) Add(o Overlap) error {
 	var met overlap
 	err := wire.Unmarshal(o, &met)
-	f.marks[0], f.bringsFiles, f.renumbered = append(f.marks[0], met.Marks...), met.BringsFiles, met.Renumbered
+	f.ofFiles, f.bringsFiles, f.renumbered = met.Marks, met.BringsFiles, met.Renumbered
+	f.marks[0] = append(f.marks[0], met.Marks...)
 	return err
+}
+
+// Outcome is that of the copy. Settles says that it leaves no doubt about the rows of earlier copies, whatever their keys.
+func (o Overlap) Outcome(settles bool) (Outcome, error) {
+	var met overlap
+	err := wire.Unmarshal(o, &met)
+	outcome := Outcome{ChangedKeys: !met.CopiesKeys, from: met.Source.Table}
+	if (settles || !met.Renumbered) && compat.Active() >= 6 {
+		outcome.source = &met.Source
+	}
+	return outcome, err
 }
 
 func (h History) of(table schema.TableID) History {
@@ -242,7 +295,11 @@ func (h History) Export(ctx context.Context, at mvcc.Timestamp, visit func(Entry
 			}
 			return visit(Entry{Digest: d, Job: f.Job})
 		})
-		visitMarks := r.entriesOf(ctx, visit)
+		if err != nil {
+			return err
+		}
+		emptied, err := h.lastEmptying(ctx, r)
+		visitMarks := r.entriesOf(ctx, emptied, visit)
 		for offset := 0; offset < min(r.shards, 1<<shardBits) && err == nil; offset++ {
 			err = scan(ctx, r, r.rangeOf(offset, kindDigest, nil), visitMarks)
 		}
@@ -266,7 +323,7 @@ func (h History) summarize(ctx context.Context, r *reader) (Summary, []formerRec
 	if err != nil {
 		return Summary{}, nil, err
 	}
-	renumbered, err := r.hasAnyNote(ctx, 0, Moved, Edited)
+	renumbered, err := r.wasRenumbered(ctx)
 	if err != nil {
 		return Summary{}, nil, err
 	}
@@ -274,8 +331,20 @@ func (h History) summarize(ctx context.Context, r *reader) (Summary, []formerRec
 	return Summary{Gap: gap, Converted: converted || len(former) > 0, Renumbered: renumbered && compat.Active() >= 6}, former, err
 }
 
+// wasRenumbered reports whether a row may ever have got another primary key or, with no key, any other value.
+func (r *reader) wasRenumbered(ctx context.Context) (bool, error) {
+	columns := r.table.Indexes[0].Columns
+	if _, keyless := r.table.RowIDColumn(); keyless {
+		columns = r.table.Visible
+	}
+	if edits, err := r.editsOf(ctx, append(slices.Clip(columns), AllColumns)); len(edits) > 0 || err != nil {
+		return true, err
+	}
+	return r.hasNote(ctx, Moved, 0)
+}
+
 // entriesOf returns a function that visits the entries of one digest's marks.
-func (r *reader) entriesOf(ctx context.Context, visit func(Entry) error) func(digest []byte, marks []mark) error {
+func (r *reader) entriesOf(ctx context.Context, emptied emptying, visit func(Entry) error) func(digest []byte, marks []mark) error {
 	moved := map[uint64]bool{} // by job
 	return func(digest []byte, marks []mark) error {
 		if err := r.readRecords(ctx, marks); err != nil {
@@ -290,7 +359,7 @@ func (r *reader) entriesOf(ctx context.Context, visit func(Entry) error) func(di
 				continue
 			}
 			if _, known := moved[m.Job]; !known {
-				changed, err := r.hasAnyNote(ctx, r.records[m.Job].Version, Moved, Copied)
+				changed, err := r.hasAnyNote(ctx, r.records[m.Job].Version, Moved, Copied, recopied)
 				if err != nil {
 					return err
 				}
@@ -299,12 +368,17 @@ func (r *reader) entriesOf(ctx context.Context, visit func(Entry) error) func(di
 			if moved[m.Job] {
 				m.Reading = 0
 			}
+			load := r.records[m.Job]
 			e := Entry{
 				Digest: Digest(digest), Job: cmp.Or(m.Origin, m.Job), Reading: r.readingOf(m), Filter: m.Filter,
-				Lost: r.isLost(m), OfRows: m.OfRows && !noRows, moved: moved[m.Job], version: r.records[m.Job].Version,
+				Lost: r.isLost(m), OfRows: m.OfRows && !noRows, moved: moved[m.Job], version: load.Version, absent: m.Absent, noRows: noRows,
+				emptied: !m.Folded && len(load.Repeaters) == 0 && emptied.took(m.Job, load.Version),
+			}
+			if load.spans(m) && !e.moved {
+				e.keys = load.Keys
 			}
 			if m.Origin == 0 {
-				e.stageReading = r.records[m.Job].StageReading
+				e.stageReading = load.StageReading
 			}
 			if err := visit(e); err != nil {
 				return err
@@ -320,7 +394,7 @@ func (h History) Adopt(ctx context.Context, job uint64, export func(add func(Ent
 	var summary Summary
 	err := h.write(ctx, job, func(add func(Digest, mark) error) (err error) {
 		summary, err = export(func(e Entry) error {
-			return add(e.Digest, mark{Job: job, Reading: e.Reading, Filter: e.Filter, Origin: e.Job, Lost: e.Lost, OfRows: e.OfRows})
+			return add(e.Digest, mark{Job: job, Reading: e.Reading, Filter: e.Filter, Origin: e.Job, Lost: e.Lost, OfRows: e.OfRows, Absent: e.absent})
 		})
 		return err
 	})
@@ -332,8 +406,8 @@ func (h History) Adopt(ctx context.Context, job uint64, export func(add func(Ent
 		return err
 	}
 	return h.update(ctx, func(r *reader) error {
-		if summary.Renumbered && compat.Active() >= 6 {
-			if err := r.addNote(ctx, Edited, 0); err != nil {
+		if summary.Renumbered {
+			if err := r.addEdits(ctx, []int{AllColumns}, 0, 0); err != nil {
 				return err
 			}
 		}

@@ -27,6 +27,8 @@ type Attempt struct {
 	HasRows func(_ context.Context, _ source.Object, moved bool) (bool, error)
 	// OnlyReplaces is set if every row takes the place of one with its primary key.
 	OnlyReplaces bool
+	// Replaced counts the stored rows whose place one takes.
+	Replaced int64
 }
 
 // keysRefuse reports whether the keys alone can be trusted with a file of which the history knows nothing.
@@ -51,13 +53,25 @@ func (h History) Judge(ctx context.Context, found Found, attempt Attempt) error 
 	return h.view(ctx, func(r *reader) error {
 		j := newJudge(r, found, attempt)
 		if found.From != nil {
-			return j.judgeCopy(ctx)
+			return h.unlessAllReplaced(ctx, j, j.judgeCopy(ctx))
 		}
 		if err := j.judgeFiles(ctx); err != nil {
 			return err
 		}
 		return j.judgeLake(ctx)
 	})
+}
+
+// unlessAllReplaced lifts the refusal of a copy that leaves none of the table's rows.
+func (h History) unlessAllReplaced(ctx context.Context, j *judge, refusal error) error {
+	if !fault.Is(refusal, fault.BadInput) || j.Replaced == 0 {
+		return refusal
+	}
+	stored, err := h.Txns.CountRows(ctx, j.id, j.tx.Snapshot(j.table))
+	if err != nil || stored == j.Replaced {
+		return err
+	}
+	return refusal
 }
 
 type judge struct {
@@ -69,6 +83,8 @@ type judge struct {
 	rowless  map[Digest]bool
 	// moved has what hasMoved has said, by job.
 	moved map[uint64]bool
+	// recopied is set once wasRecopied has said so.
+	recopied bool
 	// occupied is nil until the table has been asked for a row.
 	occupied *bool
 }
@@ -201,6 +217,9 @@ func (j *judge) collides(ctx context.Context, m mark) (bool, error) {
 	if moved && j.OnlyReplaces { // that rows were Copied must not stop a repair
 		moved, err = j.hasNote(ctx, Moved, j.records[m.Job].Version)
 	}
+	if !moved && err == nil && !(j.OnlyReplaces && j.table.MayGenerateKey()) {
+		moved, err = j.wasRecopied(ctx, m)
+	}
 	return !moved && (j.OnlyReplaces || j.GivesKeys && j.readingOf(m) != 0 && j.readingOf(m) == j.Reading), err
 }
 
@@ -214,6 +233,14 @@ func (j *judge) hasMoved(ctx context.Context, m mark) (moved bool, err error) {
 	}
 	j.moved[m.Job], err = j.hasAnyNote(ctx, j.records[m.Job].Version, Moved, Copied)
 	return j.moved[m.Job], err
+}
+
+func (j *judge) wasRecopied(ctx context.Context, m mark) (found bool, err error) {
+	if j.From == nil || slices.Contains(j.ofFiles, m) {
+		found, err = j.hasNote(ctx, recopied, j.records[m.Job].Version)
+	}
+	j.recopied = j.recopied || found
+	return found, err
 }
 
 // isHarmless looks for one of the proofs that Judge lists, the cheapest first.
@@ -231,7 +258,9 @@ func (j *judge) isHarmless(ctx context.Context, m mark) (bool, error) {
 	if collides, err := j.collides(ctx, m); collides || err != nil {
 		return err == nil, err
 	}
-	if !j.moved[m.Job] && load.spans(m) && load.Keys != nil {
+	if recopied, err := j.wasRecopied(ctx, m); err != nil {
+		return false, err
+	} else if !recopied && !j.moved[m.Job] && load.spans(m) && load.Keys != nil {
 		remain, err := j.hasRows(ctx, *load.Keys)
 		return !remain, err
 	}
@@ -262,7 +291,7 @@ func (j *judge) fileHasRows(ctx context.Context, file source.Object) (bool, erro
 	if j.rowless[j.byBytes(file)] {
 		return false, nil
 	}
-	hasRows, err := j.HasRows(ctx, file, slices.Contains(slices.Collect(maps.Values(j.moved)), true))
+	hasRows, err := j.HasRows(ctx, file, j.recopied || slices.Contains(slices.Collect(maps.Values(j.moved)), true))
 	j.rowless[j.byBytes(file)] = !hasRows
 	return hasRows, err
 }
@@ -290,8 +319,9 @@ func (j *judge) loadedBefore(ctx context.Context, file source.Object, job uint64
 	}
 	switch sameName := j.counting(slices.Concat(named...)); {
 	case slices.ContainsFunc(sameName, j.isLost):
-		return fault.New(fault.BadInput, "job %d loaded %s into %s%s, but some of its rows may have been lost or undone since: "+
-			"load it again with replace_where, or delete the rows that are left and add the option reload", job, file.URL, j.table.Name, others)
+		return fault.New(fault.BadInput, "job %d loaded %s into %s%s, but some of its rows may have been lost or undone since, or never copied: "+
+			"load it again with replace_where, or delete the rows that are left and add the option reload, "+
+			"or import it with mark_loaded if they were meant to go", job, file.URL, j.table.Name, others)
 	case len(sameName) > 0 && !slices.ContainsFunc(sameName, j.isCoveredBy):
 		return fault.New(fault.BadInput, "job %d already loaded %s into %s under another WHERE%s, so the table may have some of its rows: %s",
 			job, file.URL, j.table.Name, others, remedies)

@@ -39,7 +39,10 @@ const (
 	kindMoved     = 'n' // + the version of the last load that it covers + its writer's snapshot: see notes.go
 	kindRekeyed   = 'u' // likewise
 	kindCopied    = 'q' // likewise
-	kindEdited    = 'e' // likewise
+	kindRecopied  = 'y' // likewise
+	kindBack      = 'b' // likewise, but with the version of an undo
+	kindEdited    = 'e' // + a column's position + a job or a transaction's snapshot: see edits.go
+	kindEmptied   = 'z' // + a timestamp: see emptied.go
 	kindConverted = 'v' // the history has digests that a release before 0.6 made
 	kindDeclared  = 'w' // + a job under mark_loaded: see touched.go
 	kindRepeat    = 'r' // + a job that has loaded an input again: see repeat.go
@@ -96,6 +99,10 @@ type record struct {
 	Generated bool `cbor:",omitempty"`
 	// ChangedKeys is set for a copy that may have given rows other keys than its source had.
 	ChangedKeys bool `cbor:",omitempty"`
+	// From is the source of a copy.
+	From schema.TableID `cbor:",omitempty"`
+	// Source is set for a copy after which the table's rows agree with that state of its source.
+	Source *sourceState `cbor:",omitempty"`
 	Gap
 	// LossSeen is the time of the table's last accepted loss before the job. The Gap allows for it.
 	LossSeen int64 `cbor:",omitempty"`

@@ -22,9 +22,11 @@ type mark struct {
 	Folded bool
 	// OfRows is set under a digest that names no file, if it stands for the bytes of one with rows, or for a whole table.
 	OfRows bool
+	// Absent is set if the source of a copy had deleted the rows before it was copied.
+	Absent bool
 }
 
-const flagLost, flagFolded, flagOfRows = 1, 2, 4
+const flagLost, flagFolded, flagOfRows, flagAbsent = 1, 2, 4, 8
 
 // standsFor reports whether the mark says that the given job has itself read the input.
 func (m mark) standsFor(job uint64) bool {
@@ -43,6 +45,9 @@ func (m mark) MarshalBinary() (encoded []byte, _ error) {
 	if m.OfRows {
 		flags |= flagOfRows
 	}
+	if m.Absent {
+		flags |= flagAbsent
+	}
 	for _, field := range []uint64{m.Job, m.Origin, m.Reading, m.Filter, flags} {
 		encoded = binary.AppendUvarint(encoded, field)
 	}
@@ -59,6 +64,6 @@ func (m *mark) UnmarshalBinary(encoded []byte) error {
 	if len(encoded) > 0 {
 		return fault.New(fault.Corrupt, "the mark of a loaded file is malformed")
 	}
-	m.Lost, m.Folded, m.OfRows = flags&flagLost != 0, flags&flagFolded != 0, flags&flagOfRows != 0
+	m.Lost, m.Folded, m.OfRows, m.Absent = flags&flagLost != 0, flags&flagFolded != 0, flags&flagOfRows != 0, flags&flagAbsent != 0
 	return nil
 }

@@ -93,3 +93,16 @@ func (h History) NoteRewrite(ctx context.Context, source, hidden *schema.Table, 
 	}
 	return h.update(ctx, func(r *reader) error { return r.addNote(ctx, note, source.LastLoad) })
 }
+
+// RewrittenColumns lists those to which a hidden table's definition may give other values.
+func RewrittenColumns(source, hidden *schema.Table) (positions []int) {
+	if !slices.Equal(source.Indexes[0].Columns, hidden.Indexes[0].Columns) { // other columns are watched from now on
+		return []int{AllColumns}
+	}
+	for position := range source.Columns {
+		if !schema.KeepsValues(source, hidden, position) {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}

@@ -28,8 +28,11 @@ const (
 	Rekeyed Note = kindRekeyed
 	// Copied rows may have been stored again under a generated key.
 	Copied Note = kindCopied
-	// Edited rows are where they were, but a copy of the table may give them other keys than before.
-	Edited Note = kindEdited
+	// recopied rows may have come back under other keys, if a query took them to the source of a copy.
+	// That is no ground to doubt the table's other copies, or no standing copy could make its own keys.
+	recopied Note = kindRecopied
+	// broughtBack rows had been deleted.
+	broughtBack Note = kindBack
 )
 
 // noteForCopies is for new rows that may be the table's own under other keys.
@@ -44,24 +47,23 @@ func noteForCopies(t *schema.Table) Note {
 // a deleted one. FromQuery says that a new row comes from a query, and so may be a loaded row under a new number.
 func NoteFor(t *schema.Table, before, after []codec.Value, fromQuery bool) Note {
 	changes := func(columns []int) bool {
-		return slices.ContainsFunc(columns, func(position int) bool {
-			a, b := before[position], after[position]
-			return a.Null != b.Null || a.Int != b.Int || !bytes.Equal(a.Bytes, b.Bytes)
-		})
+		return slices.ContainsFunc(columns, func(position int) bool { return differ(before[position], after[position]) })
 	}
-	switch _, keyless := t.RowIDColumn(); {
+	switch {
 	case before == nil && fromQuery && t.MayGenerateKey() && t.LastLoad != 0:
 		return noteForCopies(t)
 	case before == nil || after == nil:
 		return Unchanged
 	case changes(t.Indexes[0].Columns): // even with no load, since the table may have been copied
 		return Moved
-	case compat.Active() >= 6 && keyless:
-		return Edited
 	case compat.Active() < 6 && t.LastLoad != 0 && changes(t.IdentifyingColumns()):
 		return Rekeyed
 	}
 	return Unchanged
+}
+
+func differ(a, b codec.Value) bool {
+	return a.Null != b.Null || a.Int != b.Int || !bytes.Equal(a.Bytes, b.Bytes)
 }
 
 // Add leaves the note in a transaction that writes the table. It covers the loads that its snapshot sees.
@@ -74,15 +76,11 @@ func (n Note) Add(ctx context.Context, tx *txn.Txn, id schema.TableID) error {
 	return r.addNote(ctx, n, r.table.LastLoad)
 }
 
-// NoteForUpdate is NoteFor for a job that writes rows anew, and may change the given columns. They get new hidden keys.
-func NoteForUpdate(t *schema.Table, changes func(schema.Column) bool) Note {
+// NoteForUpdate is NoteFor for a job with some UpdatedColumns.
+func NoteForUpdate(t *schema.Table, columns []int) Note {
 	before, after := make([]codec.Value, len(t.Columns)), make([]codec.Value, len(t.Columns))
-	for position, column := range t.Columns {
-		after[position].Null = changes(column) || column.Type.Kind == schema.RowID
-	}
-	for _, position := range t.GeneratedColumns() {
-		sources := t.Columns[position].Generated.Columns
-		after[position].Null = slices.ContainsFunc(sources, func(source int) bool { return after[source].Null })
+	for _, position := range columns {
+		after[position].Null = true
 	}
 	return NoteFor(t, before, after, false)
 }

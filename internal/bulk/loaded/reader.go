@@ -244,8 +244,13 @@ func (r *reader) isPublished(job uint64) bool {
 }
 
 // isLost reports whether only some of the mark's rows may be left: after a loss that the operator has accepted,
-// or if it counts although its job has been undone.
+// or if it counts although its job has been undone. Rows that a source had deleted count as deleted here only
+// once the table has taken that source's place.
 func (r *reader) isLost(m mark) bool {
+	replaced := func(s schema.Source) bool { return s.Replaced && s.ID == r.records[m.Job].From }
+	if m.Absent && !slices.ContainsFunc(r.table.Lineage.Sources, replaced) {
+		return true
+	}
 	return m.Lost || r.tx.View().Losses.LostJob(r.id, m.Job) || r.isUndone(m.Job)
 }
 
@@ -272,6 +277,15 @@ func (r *reader) readingOf(m mark) uint64 {
 // hasRows reports whether the table has a row in the spans of primary keys, or anywhere if there are none.
 func (r *reader) hasRows(ctx context.Context, spans ...txn.Span) (bool, error) {
 	return r.hasKey(ctx, txn.Range{Table: r.id, Index: schema.PrimaryID, Spans: spans})
+}
+
+// hasRowsQuickly is hasRows where the answer is mostly yes. It first asks one shard, from the end at which no rows expire.
+func (r *reader) hasRowsQuickly(ctx context.Context, spans ...txn.Span) (bool, error) {
+	one := txn.Range{Table: r.id, Index: schema.PrimaryID, Spans: spans, Shards: []int{r.shard(0)}, Reverse: true}
+	if found, err := r.hasKey(ctx, one); found || err != nil {
+		return found, err
+	}
+	return r.hasRows(ctx, spans...)
 }
 
 func (r *reader) hasKey(ctx context.Context, in txn.Range) (bool, error) {

@@ -7,11 +7,13 @@ import (
 	"sort"
 	"sync"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
 
 // maxMarks bounds the marks that count under one digest, however often the same bytes are loaded.
@@ -202,7 +204,7 @@ func (r *reader) findSame(marks []mark, added mark) int {
 			if r.readingOf(m) == 0 { // it already proves the least
 				m.Reading = added.Reading
 			}
-			m.Job, m.Folded = added.Job, false
+			m.Job, m.Folded, m.Absent = added.Job, false, m.Absent || added.Absent
 		}
 		return m == added
 	})
@@ -240,6 +242,8 @@ func (r *reader) compact(marks []mark) []mark {
 type Outcome struct {
 	// ChangedKeys is set for a copy that may give rows other keys than its source has.
 	ChangedKeys bool
+	// Unrelated is set for a copy that generates no key, and whose source is no copy of this table.
+	Unrelated bool
 	// Undoes is the job whose marks no longer count once this one is published, or 0.
 	Undoes uint64
 	// UndoneVersion is that job's. One that read no input has no record of it.
@@ -248,6 +252,10 @@ type Outcome struct {
 	StageReading uint64
 	// Declares is set by mark_loaded.
 	Declares bool
+
+	// from and source are as in the record.
+	from   schema.TableID
+	source *sourceState
 }
 
 // Seal writes the record of a job that has claimed the table, and marks those that it Confirms as published.
@@ -314,9 +322,19 @@ func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 	}
 	own := r.records[job.ID] // Adopt may have begun it
 	own.Version, own.ChangedKeys, own.StageReading = job.Version, outcome.ChangedKeys, outcome.StageReading
+	own.From, own.Source = outcome.from, outcome.source
+	if outcome.Undoes == 0 && r.table.LastLoad != 0 && compat.Active() >= 6 {
+		if err := r.noteIfEmpty(ctx); err != nil && !fault.Is(err, fault.Corrupt) { // a damaged row is a row
+			return err
+		}
+	}
 	// The source's rows may have come from this very table.
 	if outcome.ChangedKeys && r.table.LastLoad != 0 {
-		if err := r.addNote(ctx, noteForCopies(r.table), r.table.LastLoad); err != nil {
+		note := noteForCopies(r.table)
+		if outcome.Unrelated && compat.Active() >= 6 {
+			note = recopied
+		}
+		if err := r.addNote(ctx, note, r.table.LastLoad); err != nil {
 			return err
 		}
 	}

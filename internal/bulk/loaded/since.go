@@ -19,21 +19,26 @@ import (
 // has not passed.
 func (h History) LastNote(ctx context.Context, at mvcc.Timestamp) (last mvcc.Timestamp, _ error) {
 	err := persist(ctx, func() error {
-		return h.viewAt(ctx, at, func(r *reader) error {
-			for _, note := range []Note{Moved, Rekeyed, Copied} {
-				notes := r.rangeOf(0, byte(note), nil)
-				notes.Reverse = true
-				key, _, err := r.tx.Scan(notes).Next(ctx)
-				if err == nil {
-					last = max(last, mvcc.Timestamp(binary.BigEndian.Uint64(key[codec.PrefixLen+1:])))
-				} else if !errors.Is(err, io.EOF) {
-					return err
-				}
-			}
-			return nil
+		return h.viewAt(ctx, at, func(r *reader) (err error) {
+			last, err = r.lastNote(ctx, Moved, Rekeyed, Copied, recopied)
+			return err
 		})
 	})
 	return last, err
+}
+
+func (r *reader) lastNote(ctx context.Context, kinds ...Note) (last mvcc.Timestamp, _ error) {
+	for _, note := range kinds {
+		notes := r.rangeOf(0, byte(note), nil)
+		notes.Reverse = true
+		key, _, err := r.tx.Scan(notes).Next(ctx)
+		if err == nil {
+			last = max(last, mvcc.Timestamp(binary.BigEndian.Uint64(key[codec.PrefixLen+1:])))
+		} else if !errors.Is(err, io.EOF) {
+			return 0, err
+		}
+	}
+	return last, nil
 }
 
 func (h History) viewAt(ctx context.Context, at mvcc.Timestamp, use func(*reader) error) error {
@@ -77,7 +82,7 @@ func (h History) ExportGrowth(ctx context.Context, at mvcc.Timestamp, g Growth, 
 		if err := visitLabels(g.Labels, visit); err != nil {
 			return err
 		}
-		visitMarks := r.entriesOf(ctx, visit)
+		visitMarks := r.entriesOf(ctx, emptying{}, visit)
 		for _, record := range g.Records {
 			if record.Key[0] != kindDigest {
 				continue

@@ -19,6 +19,8 @@ type Changes struct {
 	Snapshot   mvcc.Snapshot
 	// Notes has each loaded.Note that the table's history needs.
 	Notes []byte
+	// Edits are the columns for loaded.AddEdits.
+	Edits []int `cbor:",omitempty" since:"6"`
 	// MaxID is the highest AUTO_INCREMENT value of a table that the statement creates.
 	MaxID uint64
 	// Reads are the statement's, or nil if they are not known.

@@ -153,3 +153,21 @@ func (r *Recipe) CopiesKeys(from *CopyRows) bool {
 	}
 	return len(r.keyAssignments()) == 0
 }
+
+// KeySources returns the positions of the source's columns that a copy's primary keys depend on.
+func (r *Recipe) KeySources(from *CopyRows) (positions []int) {
+	columns := slices.Clone(r.Table.Indexes[0].Columns)
+	for i := 0; i < len(columns); i++ {
+		if generated := r.Table.Columns[columns[i]].Generated; generated != nil {
+			columns = append(columns, generated.Columns...)
+		}
+	}
+	_, reads := r.Transform.Behind(namesOf(r.Table, columns)...)
+	for _, name := range reads {
+		position, found := from.Table.Column(strings.TrimPrefix(name, convert.InputPrefix))
+		if found && slices.Contains(from.Columns, position) && !r.Transform.Replaces(name) {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}

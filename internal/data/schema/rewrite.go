@@ -23,11 +23,14 @@ func (c Change) Rewrites(old, final *Table) bool {
 // KeepsKeys reports whether a rewrite gives every row the very primary key that it had.
 func KeepsKeys(old, final *Table) bool {
 	key := old.Indexes[0].Columns
-	return slices.Equal(key, final.Indexes[0].Columns) && !slices.ContainsFunc(key, func(position int) bool {
-		was, is := old.Columns[position].Type, final.Columns[position].Type
-		return !is.Widens(was) && (is.Kind != Int || was.Kind != Int) || is.Weights() != was.Weights() ||
-			MayRegenerate(old, final, position)
-	})
+	changes := func(position int) bool { return !KeepsValues(old, final, position) }
+	return slices.Equal(key, final.Indexes[0].Columns) && !slices.ContainsFunc(key, changes)
+}
+
+// KeepsValues is KeepsKeys for one column.
+func KeepsValues(old, final *Table, position int) bool {
+	was, is := old.Columns[position].Type, final.Columns[position].Type
+	return (is.Widens(was) || is.Kind == Int && was.Kind == Int) && is.Weights() == was.Weights() && !MayRegenerate(old, final, position)
 }
 
 // CopiesWhole reports whether a value of old either becomes the same value of t, or is refused.

@@ -23,6 +23,7 @@ import (
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/executor"
+	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/parallel"
 	"bulkhead/internal/sql/session"
 )
@@ -215,6 +216,8 @@ type rowsNode struct {
 	schema sql.Schema
 	// shown, if set, is a child for the engine to look at. It is never run.
 	shown sql.Node
+	// origin is set for the rows of a write.
+	origin backend.Origin
 }
 
 var _ sql.ExecSourceRel = (*rowsNode)(nil)
@@ -224,6 +227,7 @@ func (b *binder) rows(op executor.Operator, slots []int) *rowsNode {
 	return &rowsNode{plan: op, width: b.width, slots: slots}
 }
 
+func (n *rowsNode) Origin() backend.Origin         { return n.origin }
 func (n *rowsNode) Resolved() bool                 { return true }
 func (n *rowsNode) IsReadOnly() bool               { return true }
 func (n *rowsNode) String() string                 { return strings.Join(executor.Describe(n.plan), "\n") }

@@ -24,6 +24,8 @@ type query struct {
 	*block
 	// combined, if set, takes the place of the block's FROM clause.
 	combined executor.Operator
+	// operands are the queries that it combines, unless it is recursive.
+	operands []*query
 	// union is what combined does, unless that is more than UNION of SELECTs.
 	union *union
 	order []executor.SortKey

@@ -98,6 +98,7 @@ func (b *binder) setOp(outside *scope, e *ast.SetOp) *query {
 		parts[i] = b.query(outside, tree)
 	}
 	c := b.combine(parts)
+	c.operands = parts
 	var plan func(ast.SelectStatement) (executor.Operator, *union)
 	plan = func(tree ast.SelectStatement) (executor.Operator, *union) {
 		if at := slices.Index(trees, tree); at >= 0 {

@@ -117,7 +117,7 @@ func (b *binder) keep(q *query, c *column) {
 }
 
 // standIn has rows take the place of the engine's node.
-func (b *binder) standIn(rows *rowsNode, node sql.Node) sql.Node {
+func (b *binder) standIn(rows *rowsNode, node sql.Node) *rowsNode {
 	rows.shown, rows.schema = node, node.Schema(b.ctx)
 	return rows
 }
@@ -229,6 +229,7 @@ func (b *binder) delete(e *ast.Delete) sql.Node {
 		changed = q.from.tables
 	}
 	rows := b.found(q, s, nil, b.orderOfWrite(q, changed[0], e.OrderBy, e.Limit), e.Limit)
+	rows.origin.IsWhole = len(q.from.tables) == 1 && e.Where == nil && e.Limit == nil
 	b.authorize(q.from.tables, changed, ast.AuthType_DELETE)
 	node := b.enginePlan(bare)
 	return must(node.WithChildren(b.ctx, b.standIn(rows, node.Children()[0])))
@@ -270,6 +271,7 @@ func (b *binder) insert(e *ast.Insert) sql.Node {
 		return b.enginePlan(&bare)
 	}
 	q := b.query(outside, b.selectedFor(e, e.Rows.(ast.SelectStatement), nil))
+	given := b.tablesGivenBy(q)
 	var typed ast.SelectExprs
 	for _, o := range q.outputs {
 		value := o.field
@@ -282,7 +284,31 @@ func (b *binder) insert(e *ast.Insert) sql.Node {
 	node := b.enginePlan(&bare).(*plan.InsertInto)
 	q.isResult = true
 	rows := b.standIn(b.rows(b.plan(q), q.slots()), node.Source.Children()[0])
+	rows.origin.Tables = given
 	return node.WithSource(must(node.Source.WithChildren(b.ctx, rows)))
+}
+
+// tablesGivenBy lists those whose values a query may return. One that only picks the rows is not among them.
+func (b *binder) tablesGivenBy(q *query) (tables []*backend.Table) {
+	for _, operand := range q.operands {
+		tables = append(tables, b.tablesGivenBy(operand)...)
+	}
+	var sources []*source
+	for _, o := range q.outputs {
+		for _, slot := range executor.Slots(o.raw) {
+			if s := b.columns[slot].source; s != nil && !slices.Contains(sources, s) {
+				sources = append(sources, s)
+			}
+		}
+	}
+	for _, s := range sources {
+		if s.table != nil {
+			tables = append(tables, s.table)
+		} else if s.query != nil {
+			tables = append(tables, b.tablesGivenBy(s.query)...)
+		}
+	}
+	return tables
 }
 
 // selectedFor returns an INSERT's query, in which an item of parameters alone has the kind of its column.

@@ -172,6 +172,17 @@ func activeJob(tx *kv.Tx, id uint64) (job Job, found bool) {
 	return job, found
 }
 
+// JobsByID returns those of some jobs that are running or in the history.
+func JobsByID(tx *kv.Tx, ids []uint64) map[uint64]Job {
+	jobs := map[uint64]Job{}
+	for _, id := range ids {
+		if job, found := activeJob(tx, id); found || tx.Get(historyKey(id), &job) {
+			jobs[id] = job
+		}
+	}
+	return jobs
+}
+
 // FindJob reads a job with its latest progress. It is NotFound once the history has
 // forgotten the job, unless its table still keeps its label.
 func FindJob(tx *kv.Tx, id uint64) (Job, error) {

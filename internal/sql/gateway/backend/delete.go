@@ -4,6 +4,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"bulkhead/internal/bulk/loaded"
+	"bulkhead/internal/sql/session"
 )
 
 func (b Builder) delete(ctx *sql.Context, n *plan.DeleteFrom, outer sql.Row) (sql.RowIter, error) {
@@ -16,8 +19,12 @@ func (b Builder) delete(ctx *sql.Context, n *plan.DeleteFrom, outer sql.Row) (sq
 		}
 		targets = append(targets, t)
 	}
-	keys, deleted := make([][][]byte, len(targets)), 0
-	err := b.inBatches(ctx, n.Child, outer, func(row sql.Row) (int, error) {
+	tx, err := session.Txn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keys, deleted, began := make([][][]byte, len(targets)), 0, tx.ReadAt()
+	err = b.inBatches(ctx, n.Child, outer, func(row sql.Row) (int, error) {
 		for i, t := range targets {
 			if key, err := t.keyOf(ctx, row); err != nil {
 				return 0, err
@@ -36,6 +43,9 @@ func (b Builder) delete(ctx *sql.Context, n *plan.DeleteFrom, outer sql.Row) (sq
 		}
 		return nil
 	})
+	if err == nil && deleted > 0 && originOf(n.Child).IsWhole && !Diverts(ctx) {
+		err = loaded.NoteEmptied(tx, targets[0].stored, began)
+	}
 	return written(ctx, types.NewOkResult(deleted)), err
 }
 

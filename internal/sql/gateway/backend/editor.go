@@ -35,6 +35,10 @@ type editor struct {
 	ignore    bool
 	// copies is set if the new rows come from a query.
 	copies bool
+	// copiesOwn is set while that query reads this very table, and the history has not been told.
+	copiesOwn bool
+	// unedited has the loaded.WatchedColumns that the statement has yet to change.
+	unedited []int
 	// noted has what the statement has told the table's history of loaded files.
 	noted     []loaded.Note
 	diversion *Diversion // or nil
@@ -51,7 +55,7 @@ func (t *Table) editor(ctx *sql.Context, ignore bool) (*editor, error) {
 	if session.Locks(ctx, false) {
 		tx = tx.Locking()
 	}
-	e := &editor{Table: t, ignore: ignore}
+	e := &editor{Table: t, ignore: ignore, unedited: loaded.WatchedColumns(t.stored)}
 	e.writer = session.Local(ctx, key(t.stored.ID), func() *table.Writer { return table.NewWriter(table.Table{Codec: t.codec, Txn: tx}) })
 	if d := diversionOf(ctx); d != nil {
 		return e, d.attach(e)
@@ -91,6 +95,9 @@ func (e *editor) change(ctx *sql.Context, before, after []codec.Value) error {
 
 // noteNewKeys keeps a file from loading again because its rows have left their keys.
 func (e *editor) noteNewKeys(ctx *sql.Context, before, after []codec.Value) error {
+	if err := e.noteEdits(ctx, before, after); err != nil {
+		return err
+	}
 	if e.diversion != nil {
 		e.diversion.note(before, after, e.copies)
 		return nil
@@ -105,6 +112,42 @@ func (e *editor) noteNewKeys(ctx *sql.Context, before, after []codec.Value) erro
 	}
 	e.noted = append(e.noted, note)
 	return note.Add(ctx, tx, e.stored.ID)
+}
+
+// noteEdits keeps the table from being copied again once its rows would get other keys there.
+func (e *editor) noteEdits(ctx *sql.Context, before, after []codec.Value) error {
+	var edited []int
+	if before == nil && e.copiesOwn {
+		edited, e.copiesOwn = []int{loaded.AllColumns}, false
+	} else if before != nil && after != nil {
+		edited, e.unedited = loaded.SplitChanged(e.unedited, before, after)
+	}
+	if edited == nil {
+		return nil
+	} else if e.diversion != nil {
+		e.diversion.Edits = append(e.diversion.Edits, edited...)
+		return nil
+	}
+	tx, err := session.Txn(ctx)
+	if err != nil {
+		return err
+	}
+	return loaded.AddEdits(ctx, tx, e.stored.ID, edited)
+}
+
+// Origin is what the planner knows of the rows that it finds for a write.
+type Origin struct {
+	// Tables are those whose values they have.
+	Tables []*Table
+	// IsWhole is set if they are all the rows of one table.
+	IsWhole bool
+}
+
+func originOf(rows sql.Node) Origin {
+	if planned, ok := rows.(interface{ Origin() Origin }); ok {
+		return planned.Origin()
+	}
+	return Origin{}
 }
 
 // written is the one row that a write gives.

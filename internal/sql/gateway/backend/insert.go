@@ -92,6 +92,7 @@ func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, outer sql.Row) (sq
 		i.unread = len(listed.ExpressionTuples)
 	} else {
 		i.selects, i.copies = i.onDuplicate != nil, true
+		i.copiesOwn = slices.ContainsFunc(originOf(source.Child).Tables, func(read *Table) bool { return read.stored.ID == t.stored.ID })
 	}
 	if i.reusesIDs() {
 		i.spareIDs = session.Of(ctx).UsedIDs(t.stored.ID)

@@ -1,0 +1,145 @@
+package sources_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
+)
+
+const (
+	upsert = "IMPORT INTO t (id, note) FROM TABLE staging WITH on_duplicate = 'replace'"
+
+	bareStaging     = "CREATE TABLE staging (id INT, note TEXT)"
+	keyedStaging    = "CREATE TABLE staging (id INT PRIMARY KEY, note TEXT)"
+	numberedStaging = "CREATE TABLE staging (k INT AUTO_INCREMENT PRIMARY KEY, id INT, note TEXT)"
+	uniqueStaging   = "CREATE TABLE staging (k INT AUTO_INCREMENT PRIMARY KEY, id INT UNIQUE, note TEXT)"
+
+	// ownRow keeps a copy from passing because it replaces all of the table.
+	ownRow = "INSERT INTO t VALUES (-1, 'own')"
+)
+
+// inEachWayOfWriting runs a test with writes as transactions, as jobs, and as jobs from a query.
+func inEachWayOfWriting(t *testing.T, test func(*testing.T, *testcluster.Cluster)) {
+	t.Parallel()
+	for way, hooks := range map[string][]string{"transactions": nil, "jobs": {"write-as-job", "delete-as-job", "backfill-any-rows"}, "queries": {"divert-writes"}} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Hooks: true})
+			for _, hook := range hooks {
+				defer cluster.Hook(hook).Release()
+			}
+			test(t, cluster)
+		})
+	}
+}
+
+func TestAStandingCopyGoesOnWhileItsSourceKeepsItsKeys(t *testing.T) {
+	const load, insert = "LOAD", "INSERT INTO staging (id) VALUES (NIGHT)"
+	const clean, shift, empty = "UPDATE staging SET note = 'NIGHT'", "UPDATE staging SET id = id + 100", "DELETE FROM staging"
+	inEachWayOfWriting(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for name, steps := range map[string][]string{
+			"cleaned":                {bareStaging, empty, load, clean},
+			"cleaned and kept":       {bareStaging, load, clean},
+			"written":                {bareStaging, empty, insert},
+			"keys cleaned":           {bareStaging, empty + " WHERE id > 0", load, shift},
+			"keyed, keys cleaned":    {keyedStaging, empty + " WHERE id > 0", load, shift},
+			"keyed, cleaned":         {keyedStaging, clean, "INSERT INTO staging (id) SELECT NIGHT"},
+			"keyed, by an anti-join": {keyedStaging, "INSERT INTO staging (id) SELECT n FROM (SELECT NIGHT AS n) d LEFT JOIN staging ON id = n WHERE id IS NULL"},
+			"numbered":               {numberedStaging, empty, load},
+			"numbered and kept":      {numberedStaging, load},
+			"numbered and written":   {numberedStaging, empty + " WHERE k > 0", insert},
+			"numbered and rolling":   {numberedStaging, insert, empty + " WHERE id < NIGHT"},
+			"unique":                 {uniqueStaging, insert, clean},
+		} {
+			t.Run(name, func(t *testing.T) {
+				c := connect(t, cluster, notes, ownRow, steps[0])
+				for night := 1; night <= 3; night++ {
+					file := intoStaging(c.write(fmt.Sprint(night, ".csv"), numbered(night, night+2)))
+					for _, step := range steps[1:] {
+						c.run(strings.NewReplacer(load, file, "NIGHT", fmt.Sprint(night)).Replace(step))
+					}
+					c.run(upsert)
+					require.Empty(t, c.lines("SELECT id FROM staging EXCEPT SELECT id FROM t"))
+				}
+				c.run(upsert)
+			})
+		}
+	})
+}
+
+func TestOnlyARenumberingSinceTheLastCopyStopsTheNext(t *testing.T) {
+	const first = "DELETE FROM staging WHERE id < 10"
+	inEachWayOfWriting(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for name, steps := range map[string][]string{
+			"an update":       {"UPDATE staging SET id = id + 10"},
+			"an insert":       {"INSERT INTO staging (id, note) SELECT id + 10, note FROM staging", first},
+			"a derived table": {"INSERT INTO staging (id) SELECT * FROM (SELECT id + 10 FROM staging UNION SELECT 12) d", first},
+			"a copy":          {"IMPORT INTO staging (id, note) SET id = id + 10 FROM TABLE staging", first},
+		} {
+			t.Run(name, func(t *testing.T) {
+				for _, table := range []string{bareStaging, keyedStaging, numberedStaging, uniqueStaging} {
+					c := connect(t, cluster, notes, ownRow, table, "INSERT INTO staging (id) VALUES (1)", "UPDATE staging SET id = 2", upsert, upsert)
+					c.run(steps...)
+					c.refused(upsert, "already copied", "reload")
+					c.run(upsert+", reload", upsert)
+				}
+			})
+		}
+	})
+}
+
+func TestARenumberingThatACopyDidNotSeeStopsTheNext(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, keyedStaging, "INSERT INTO staging (id) VALUES (1)", "UPDATE staging SET id = 2")
+	tx, err := c.db.Begin()
+	require.NoError(t, err)
+	_, err = tx.Exec("UPDATE staging SET id = 3")
+	require.NoError(t, err)
+	c.run(upsert)
+	require.NoError(t, tx.Commit())
+	c.refused(upsert, "reload")
+	c.run(fromStaging+" WHERE id = 9", fromStaging+" WHERE id = 9 WITH replace_where = 'id = 9'")
+	c.refused(upsert, "reload")
+}
+
+func TestAMigrationOfItsSourcesValuesStopsASecondCopy(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id CHAR(9) PRIMARY KEY, note TEXT)", "CREATE TABLE staging (id CHAR(9), note TEXT)",
+		"INSERT INTO staging VALUES ('007', '1')", ownRow, upsert, "ALTER TABLE staging MODIFY note INT", upsert, "ALTER TABLE staging MODIFY id INT")
+	c.refused(upsert, "reload")
+}
+
+func TestCountlessRenumberingsProveNothing(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, keyedStaging, "INSERT INTO staging (id) VALUES (1)")
+	for range 260 {
+		c.run("UPDATE staging SET id = id + 1")
+	}
+	c.run(upsert, "INSERT INTO staging (id) VALUES (0)", upsert) // it replaces all
+	c.run("UPDATE staging SET id = -5 WHERE id > 0")
+	c.refused(upsert, "reload")
+}
+
+func TestAnUndoInItsSourceStopsASecondCopy(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Hooks: true})
+	defer cluster.Hook("write-as-job").Release()
+	defer cluster.Hook("delete-as-job").Release()
+	undoOf := func(c *client, statement string) string {
+		c.run(statement)
+		jobs, err := c.query("SHOW IMPORT JOBS")
+		require.NoError(t, err)
+		var ids []string
+		for _, job := range jobs.Records(null) {
+			ids = append(ids, job["job_id"])
+		}
+		return "UNDO IMPORT JOB " + c.lines("SELECT GREATEST(0, %s)", strings.Join(ids, ","))[0]
+	}
+	c := connect(t, cluster, notes, keyedStaging, "INSERT INTO staging (id) VALUES (1)")
+	undo := undoOf(c, "UPDATE staging SET id = 2")
+	c.run(upsert, undo)
+	c.refused(upsert, "reload")
+	c.run(undoOf(c, "DELETE FROM staging"))
+	c.refused(upsert, "reload")
+}
