@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -190,8 +189,11 @@ func TestARestoredTableTakesAFileWhoseRowsWereDeleted(t *testing.T) {
 	from := " FROM '" + c.WriteFile(c.database+".csv", []byte("n\n1\n2\n")) + "'"
 	c.do("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, n INT)", "INSERT INTO t VALUES (-1, 0)", "IMPORT INTO t"+from,
 		"DELETE FROM t WHERE n > 0", "BACKUP TABLE t TO 'file://$db'", "RESTORE TABLE t AS back FROM 'file://$db'", "IMPORT INTO t"+from)
-	knownbug.Open(t, "restored-table-refuses-a-file-whose-rows-were-deleted", func() error {
-		_, err := c.db.Exec("IMPORT INTO back" + from)
-		return err
-	})
+	c.do("BACKUP TABLE back TO 'file://$db-2'", "RESTORE TABLE back AS twice FROM 'file://$db-2'", "IMPORT INTO back"+from, "IMPORT INTO twice"+from)
+	c.do("BACKUP TABLE t TO 'file://$db'", "RESTORE TABLE t AS loaded FROM 'file://$db'")
+	c.do("UPDATE t SET id = id + 100 WHERE n > 0", "BACKUP TABLE t TO 'file://$db'", "RESTORE TABLE t AS moved FROM 'file://$db'")
+	for _, table := range []string{"loaded", "moved"} {
+		_, err := c.db.Exec("IMPORT INTO " + table + from)
+		require.ErrorContains(t, err, "already loaded")
+	}
 }

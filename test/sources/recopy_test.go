@@ -28,7 +28,7 @@ func inEachWayOfWriting(t *testing.T, test func(*testing.T, *testcluster.Cluster
 	for way, hooks := range map[string][]string{"transactions": nil, "jobs": {"write-as-job", "delete-as-job", "backfill-any-rows"}, "queries": {"divert-writes"}} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
-			cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Hooks: true})
+			cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Hooks: true})
 			for _, hook := range hooks {
 				defer cluster.Hook(hook).Release()
 			}
@@ -108,6 +108,12 @@ func TestARenumberingThatACopyDidNotSeeStopsTheNext(t *testing.T) {
 func TestAMigrationOfItsSourcesValuesStopsASecondCopy(t *testing.T) {
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id CHAR(9) PRIMARY KEY, note TEXT)", "CREATE TABLE staging (id CHAR(9), note TEXT)",
 		"INSERT INTO staging VALUES ('007', '1')", ownRow, upsert, "ALTER TABLE staging MODIFY note INT", upsert, "ALTER TABLE staging MODIFY id INT")
+	c.refused(upsert, "reload")
+}
+
+func TestACorrectionOfItsSourceStopsASecondCopyUnderAnotherKey(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, uniqueStaging, "INSERT INTO staging (k, id) VALUES (1, 1)", upsert)
+	c.run(intoStaging(c.write("a.csv", "k,id\n1,2\n")) + " WITH on_duplicate = 'replace'")
 	c.refused(upsert, "reload")
 }
 

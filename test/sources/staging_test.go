@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"bulkhead/test/knownbug"
 )
 
 const fromStaging = "IMPORT INTO t FROM TABLE staging"
@@ -56,9 +54,9 @@ func TestASecondCopyOfARenumberedTableIsRefused(t *testing.T) {
 	const standing = fromStaging + " WITH on_duplicate = 'replace'"
 	for _, columns := range []string{"id INT PRIMARY KEY, note TEXT", "id INT, note TEXT", "id INT, note CHAR(1) PRIMARY KEY"} {
 		c := connect(t, shared.Get(t), notes, "CREATE TABLE staging ("+columns+")", "INSERT INTO staging VALUES (1, 'a')", fromStaging, standing)
-		c.run("UPDATE staging SET id = 2")
-		c.refused(standing, "already copied", "reload")
 		place := "'" + c.url("backup") + "'"
+		c.run("BACKUP TABLE staging TO "+place, "UPDATE staging SET id = 2")
+		c.refused(standing, "already copied", "reload")
 		c.run("BACKUP TABLE staging TO "+place, "DROP TABLE staging", "RESTORE TABLE "+c.name+".staging FROM "+place)
 		c.refused(fromStaging, "already copied", "reload")
 		c.run("DELETE FROM t", fromStaging)
@@ -79,12 +77,30 @@ func TestARemovalIsNotUndoneOnceItsRowsHaveComeBackAndMoved(t *testing.T) {
 	removal := c.load(c.write("wrong.csv", numbered(5, 6)), "replace_where = 'id < 9'")["job_id"]
 	c.load(url, "")
 	c.run("UPDATE t SET id = 11 WHERE id = 1")
-	knownbug.Open(t, "undo-of-a-removal-still-doubles-a-night", func() error {
-		if _, err := c.query("UNDO IMPORT JOB " + removal); err == nil {
-			return fmt.Errorf("one row became %v", c.lines("SELECT id FROM t"))
-		}
-		return nil
-	})
+	c.refused("UNDO IMPORT JOB "+removal, "may have loaded the rows that it removed again")
+}
+
+func TestARemovalIsNotUndoneOnceAQueryHasBroughtItsRowsBack(t *testing.T) {
+	for _, table := range []string{keyless, generatedKey} {
+		c := connect(t, shared.Get(t), table, bareStaging)
+		url := c.write("a.csv", numbered(1, 3))
+		c.run(importOf(url, ""), intoStaging(url))
+		undo := "UNDO IMPORT JOB " + c.load(c.write("half.csv", numbered(2, 3)), "replace_where = 'id < 9'")["job_id"]
+		c.run("INSERT INTO t (id, note) SELECT id + 10, note FROM staging", "INSERT INTO t (id, note) SELECT * FROM staging WHERE id = 1")
+		c.refused(undo, "stored again under other keys")
+		c.run("DELETE FROM t WHERE id = 1", undo)
+		require.Equal(t, []string{"1", "2", "11", "12"}, c.lines("SELECT id FROM t ORDER BY id"))
+	}
+}
+
+func TestARemovalIsUndoneAfterAnotherNightWasLoadedAgain(t *testing.T) {
+	c := connect(t, shared.Get(t), keyless)
+	c.load(c.write("a.csv", numbered(1, 3)), "")
+	other := c.write("b.csv", numbered(3, 5))
+	c.load(other, "")
+	removal := c.load(c.write("wrong.csv", numbered(0, 1)), "replace_where = 'id < 3'")["job_id"]
+	c.run(importOf(other, "replace_where = 'id > 2'"), "UNDO IMPORT JOB "+removal)
+	require.Equal(t, []string{"1", "2", "3", "4"}, c.lines("SELECT id FROM t ORDER BY id"))
 }
 
 func TestANightThatWasNeverCopiedDoesNotPassForLoaded(t *testing.T) {

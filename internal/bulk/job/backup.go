@@ -238,7 +238,7 @@ func (b *backingUp) describe(ctx context.Context, table *schema.Table, base pinn
 	case changed || earlier.LastNote != t.LastNote:
 		return p, b.writeLoads(ctx, t, nil)
 	case earlier.Definition.LastLoad == table.LastLoad:
-		t.History.Summary = earlier.History.Summary
+		t.History.Summary, err = b.historyOf(table.ID).Summarize(ctx, at)
 	default:
 		err = b.writeLoads(ctx, t, p.Since)
 	}

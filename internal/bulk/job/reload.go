@@ -405,6 +405,12 @@ func (g *reloadGuard) finish(ctx context.Context, l *load) error {
 			return err
 		}
 	}
+	if g.records() && l.totals.Corrected.Replaced > 0 {
+		values := slices.DeleteFunc(slices.Clone(p.Table.Visible), func(c int) bool { return slices.Contains(p.Table.Indexes[0].Columns, c) })
+		if err := g.history.AddEdits(ctx, g.job.ID, values); err != nil {
+			return err
+		}
+	}
 	if err := g.noteEmptied(ctx); err != nil || !g.records() || p.Source() == nil {
 		return err
 	}

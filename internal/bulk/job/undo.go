@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 )
@@ -147,12 +148,6 @@ func (c *coordinator) takeBack(ctx context.Context, undone fence.PastLoad) error
 	if err != nil {
 		return err
 	}
-	history := c.historyOf(c.job.Table)
-	if isUpdate := !undone.Sealed && undone.Added == undone.Removed; undone.Removed > 0 && !isUpdate {
-		if err := history.CheckBringingBack(ctx, undone.Job, undone.Version); err != nil {
-			return err
-		}
-	}
 	l, err := c.stageAndVerify(ctx, p)
 	if err != nil {
 		return err
@@ -164,19 +159,37 @@ func (c *coordinator) takeBack(ctx context.Context, undone fence.PastLoad) error
 			undone.Job, undone.Added, undone.Removed, removed, restored))
 	}
 	if restored > 0 {
-		if err := history.NoteBringingBack(ctx, c.job); err != nil {
+		if err := l.guardBringingBack(ctx, undone); err != nil {
 			return err
 		}
 	}
 	publication := catalog.Publication{Undoes: &undone}
 	// A later import may have skipped rows for those of a statement's job too.
 	if undone.Sealed || undone.Added > undone.Removed && p.Table.LastImport != 0 {
-		if err := history.Seal(ctx, c.job, loaded.Outcome{Undoes: undone.Job, UndoneVersion: undone.Version}); err != nil {
+		if err := c.historyOf(c.job.Table).Seal(ctx, c.job, loaded.Outcome{Undoes: undone.Job, UndoneVersion: undone.Version}); err != nil {
 			return err
 		}
 		publication.Provenance = fence.Provenance{Sealed: true, Keys: schema.KeySpan{NoRows: true}}
 	}
 	return c.publish(ctx, publication)
+}
+
+// guardBringingBack keeps the staged rows of an undo from being stored twice, now or by a later copy.
+func (l *load) guardBringingBack(ctx context.Context, undone fence.PastLoad) error {
+	history := l.historyOf(l.job.Table)
+	if isUpdate := !undone.Sealed && undone.Added == undone.Removed; !isUpdate {
+		var keys schema.KeySpan
+		if staged := l.built.Report.Keys; staged.Rows == l.totals.Rows.Count {
+			keys.Lo, keys.Hi = staged.First, codec.After(staged.Last)
+		}
+		if err := history.CheckBringingBack(ctx, undone.Job, undone.Version, keys); err != nil {
+			return err
+		}
+		if err := history.CheckTwins(ctx, undone, keys, l.totals.Corrected.Returning); err != nil {
+			return err
+		}
+	}
+	return history.NoteBringingBack(ctx, l.job)
 }
 
 func (c *coordinator) claimForUndo(ctx context.Context, undone fence.PastLoad) (*plan.Plan, error) {

@@ -25,6 +25,9 @@ type Entry struct {
 	Lost bool `cbor:",omitempty"`
 	// OfRows is as in a mark.
 	OfRows bool `cbor:",omitempty"`
+	// Span, unless 0, is the id of one that has the keys of all the rows. Some entry with that id has it as Keys.
+	Span uint64    `cbor:",omitempty"`
+	Keys *txn.Span `cbor:",omitempty"`
 
 	// moved is set if rows of the table may have got other primary keys since the load.
 	moved bool
@@ -83,6 +86,7 @@ func (h History) Inherit(ctx context.Context, job uint64, in Input, at mvcc.Time
 						return err
 					}
 					e.Reading, e.Lost = e.readingFor(in), e.Lost || e.version < doubted
+					e.Span, e.Keys, e.absent = 0, nil, e.absent && compat.Active() >= 6
 					return add(e)
 				})
 			})
@@ -346,6 +350,7 @@ func (r *reader) wasRenumbered(ctx context.Context) (bool, error) {
 // entriesOf returns a function that visits the entries of one digest's marks.
 func (r *reader) entriesOf(ctx context.Context, emptied emptying, visit func(Entry) error) func(digest []byte, marks []mark) error {
 	moved := map[uint64]bool{} // by job
+	told := map[uint64]bool{}  // by span
 	return func(digest []byte, marks []mark) error {
 		if err := r.readRecords(ctx, marks); err != nil {
 			return err
@@ -374,8 +379,16 @@ func (r *reader) entriesOf(ctx context.Context, emptied emptying, visit func(Ent
 				Lost: r.isLost(m), OfRows: m.OfRows && !noRows, moved: moved[m.Job], version: load.Version, absent: m.Absent, noRows: noRows,
 				emptied: !m.Folded && len(load.Repeaters) == 0 && emptied.took(m.Job, load.Version),
 			}
-			if load.spans(m) && !e.moved {
-				e.keys = load.Keys
+			keys, err := r.loadedKeys(ctx, m)
+			if err != nil {
+				return err
+			} else if keys != nil && !e.moved && compat.Active() >= 6 {
+				e.keys = keys
+			}
+			if e.keys != nil && (m.Origin == 0 || m.Span != 0) { // a later copy may come to rely on any other mark
+				if e.Span = idOfSpan(*keys); !told[e.Span] {
+					e.Keys, told[e.Span] = keys, true
+				}
 			}
 			if m.Origin == 0 {
 				e.stageReading = load.StageReading
@@ -393,10 +406,28 @@ func (r *reader) entriesOf(ctx context.Context, emptied emptying, visit func(Ent
 func (h History) Adopt(ctx context.Context, job uint64, export func(add func(Entry) error) (Summary, error)) error {
 	var summary Summary
 	err := h.write(ctx, job, func(add func(Digest, mark) error) (err error) {
+		var spans []txn.Span
 		summary, err = export(func(e Entry) error {
-			return add(e.Digest, mark{Job: job, Reading: e.Reading, Filter: e.Filter, Origin: e.Job, Lost: e.Lost, OfRows: e.OfRows, Absent: e.absent})
+			if compat.Active() < 6 {
+				e.Span, e.Keys = 0, nil
+			}
+			if e.Keys != nil {
+				spans = append(spans, *e.Keys)
+			}
+			if len(spans) == spansAtOnce {
+				if err := h.saveSpans(ctx, spans); err != nil {
+					return err
+				}
+				spans = nil
+			}
+			return add(e.Digest, mark{
+				Job: job, Reading: e.Reading, Filter: e.Filter, Origin: e.Job, Lost: e.Lost, OfRows: e.OfRows, Absent: e.absent, Span: e.Span,
+			})
 		})
-		return err
+		if err != nil {
+			return err
+		}
+		return h.saveSpans(ctx, spans)
 	})
 	if err != nil || summary == (Summary{}) {
 		return err

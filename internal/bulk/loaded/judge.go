@@ -11,6 +11,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/storage/txn"
 )
 
 // Attempt is what Judge must know of the job that wants to load an input.
@@ -81,16 +82,17 @@ type judge struct {
 	// verdicts has what isHarmless has said, and rowless the bytes in which HasRows found no row.
 	verdicts map[mark]bool
 	rowless  map[Digest]bool
-	// moved has what hasMoved has said, by job.
-	moved map[uint64]bool
-	// recopied is set once wasRecopied has said so.
-	recopied bool
+	// moved and recopied have what hasMoved and wasRecopied have said, by job.
+	moved, recopied map[uint64]bool
 	// occupied is nil until the table has been asked for a row.
 	occupied *bool
 }
 
 func newJudge(r *reader, found Found, attempt Attempt) *judge {
-	return &judge{reader: r, Found: found, Attempt: attempt, verdicts: map[mark]bool{}, rowless: map[Digest]bool{}, moved: map[uint64]bool{}}
+	return &judge{
+		reader: r, Found: found, Attempt: attempt,
+		verdicts: map[mark]bool{}, rowless: map[Digest]bool{}, moved: map[uint64]bool{}, recopied: map[uint64]bool{},
+	}
 }
 
 func (j *judge) judgeCopy(ctx context.Context) error {
@@ -235,12 +237,25 @@ func (j *judge) hasMoved(ctx context.Context, m mark) (moved bool, err error) {
 	return j.moved[m.Job], err
 }
 
-func (j *judge) wasRecopied(ctx context.Context, m mark) (found bool, err error) {
-	if j.From == nil || slices.Contains(j.ofFiles, m) {
-		found, err = j.hasNote(ctx, recopied, j.records[m.Job].Version)
+func (j *judge) wasRecopied(ctx context.Context, m mark) (_ bool, err error) {
+	if j.From != nil && !slices.Contains(j.ofFiles, m) {
+		return false, nil
 	}
-	j.recopied = j.recopied || found
-	return found, err
+	if _, known := j.recopied[m.Job]; !known {
+		j.recopied[m.Job], err = j.hasNote(ctx, recopied, j.records[m.Job].Version)
+	}
+	return j.recopied[m.Job], err
+}
+
+// keysOf returns a span that has all that is left of a load's rows, or nil if none is known.
+func (j *judge) keysOf(ctx context.Context, m mark) (*txn.Span, error) {
+	if moved, err := j.hasMoved(ctx, m); moved || err != nil {
+		return nil, err
+	}
+	if moved, err := j.wasRecopied(ctx, m); moved || err != nil {
+		return nil, err
+	}
+	return j.loadedKeys(ctx, m)
 }
 
 // isHarmless looks for one of the proofs that Judge lists, the cheapest first.
@@ -258,10 +273,10 @@ func (j *judge) isHarmless(ctx context.Context, m mark) (bool, error) {
 	if collides, err := j.collides(ctx, m); collides || err != nil {
 		return err == nil, err
 	}
-	if recopied, err := j.wasRecopied(ctx, m); err != nil {
+	if keys, err := j.keysOf(ctx, m); err != nil {
 		return false, err
-	} else if !recopied && !j.moved[m.Job] && load.spans(m) && load.Keys != nil {
-		remain, err := j.hasRows(ctx, *load.Keys)
+	} else if keys != nil {
+		remain, err := j.hasRows(ctx, *keys)
 		return !remain, err
 	}
 	occupied, err := j.isOccupied(ctx)
@@ -291,7 +306,8 @@ func (j *judge) fileHasRows(ctx context.Context, file source.Object) (bool, erro
 	if j.rowless[j.byBytes(file)] {
 		return false, nil
 	}
-	hasRows, err := j.HasRows(ctx, file, j.recopied || slices.Contains(slices.Collect(maps.Values(j.moved)), true))
+	moved := slices.AppendSeq(slices.Collect(maps.Values(j.moved)), maps.Values(j.recopied))
+	hasRows, err := j.HasRows(ctx, file, slices.Contains(moved, true))
 	j.rowless[j.byBytes(file)] = !hasRows
 	return hasRows, err
 }

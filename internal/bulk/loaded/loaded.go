@@ -43,6 +43,7 @@ const (
 	kindBack      = 'b' // likewise, but with the version of an undo
 	kindEdited    = 'e' // + a column's position + a job or a transaction's snapshot: see edits.go
 	kindEmptied   = 'z' // + a timestamp: see emptied.go
+	kindSpan      = 's' // + its id: see spans.go
 	kindConverted = 'v' // the history has digests that a release before 0.6 made
 	kindDeclared  = 'w' // + a job under mark_loaded: see touched.go
 	kindRepeat    = 'r' // + a job that has loaded an input again: see repeat.go

@@ -24,6 +24,8 @@ type mark struct {
 	OfRows bool
 	// Absent is set if the source of a copy had deleted the rows before it was copied.
 	Absent bool
+	// Span, unless 0, is the id of the one in which a restore has stored the rows.
+	Span uint64
 }
 
 const flagLost, flagFolded, flagOfRows, flagAbsent = 1, 2, 4, 8
@@ -48,7 +50,7 @@ func (m mark) MarshalBinary() (encoded []byte, _ error) {
 	if m.Absent {
 		flags |= flagAbsent
 	}
-	for _, field := range []uint64{m.Job, m.Origin, m.Reading, m.Filter, flags} {
+	for _, field := range []uint64{m.Job, m.Origin, m.Reading, m.Filter, flags, m.Span} {
 		encoded = binary.AppendUvarint(encoded, field)
 	}
 	return bytes.TrimRight(encoded, "\x00"), nil
@@ -57,7 +59,7 @@ func (m mark) MarshalBinary() (encoded []byte, _ error) {
 // UnmarshalBinary undoes MarshalBinary.
 func (m *mark) UnmarshalBinary(encoded []byte) error {
 	var flags uint64
-	for _, field := range []*uint64{&m.Job, &m.Origin, &m.Reading, &m.Filter, &flags} {
+	for _, field := range []*uint64{&m.Job, &m.Origin, &m.Reading, &m.Filter, &flags, &m.Span} {
 		value, length := binary.Uvarint(encoded)
 		*field, encoded = value, encoded[max(length, 0):]
 	}

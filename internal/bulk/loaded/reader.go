@@ -27,6 +27,8 @@ type reader struct {
 	blind bool
 	// records has those that have been read, by job. A job that has none has the zero record.
 	records map[uint64]record
+	// spans has those that loadedKeys has read.
+	spans map[uint64]*txn.Span
 	// undos is nil until readUndos has found the jobs that others set out to undo.
 	undos []mark
 }
@@ -44,7 +46,7 @@ func newReader(tx *txn.Txn, id schema.TableID) (*reader, error) {
 	if !found {
 		return nil, errTableIsGone
 	}
-	return &reader{keyspace: keyspace{id, table.Shards}, tx: tx, table: table, records: map[uint64]record{}}, nil
+	return &reader{keyspace: keyspace{id, table.Shards}, tx: tx, table: table, records: map[uint64]record{}, spans: map[uint64]*txn.Span{}}, nil
 }
 
 // get decodes the values of some keys. A key that has none gives the zero value.

@@ -1,22 +1,28 @@
 package loaded
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
 
-// An input may come again once its rows have been removed. If it gets other keys then, no key would stop an undo of
+// An input may come again once its rows have been removed. If it gets other keys, then or later, no key would stop an undo of
 // the removal from storing the first rows beside them.
 
-// repeat is a job that has loaded an input again, maybe under other keys.
+// repeat is a job that has loaded an input again.
 type repeat struct {
 	Job uint64
 	// First is the version of the earliest load that it repeats.
 	First mvcc.Timestamp
+	// Keys bounds the rows of those loads. It is no bound if some may have moved.
+	Keys schema.KeySpan `cbor:",omitzero"`
+	// Collides is set if the job gave them the same keys again.
+	Collides bool `cbor:",omitempty"`
 }
 
 // NoteRepeat records a job that adds rows, if it is such a one. Call it before the publish.
@@ -35,40 +41,67 @@ func (h History) NoteRepeat(ctx context.Context, job uint64, found Found, attemp
 	return h.update(ctx, func(r *reader) error {
 		j := newJudge(r, found, attempt)
 		var versions []mvcc.Timestamp
-		for _, m := range marks {
-			if collides, err := j.collides(ctx, m); err != nil {
+		var ends [][]byte
+		allCollide, bounded := true, true
+		for _, m := range slices.Compact(marks) {
+			collides, err := j.collides(ctx, m)
+			if err != nil {
 				return err
-			} else if load := r.records[m.Job]; !collides && (!load.NoRows || !load.spans(m)) {
-				versions = append(versions, load.Version)
+			}
+			keys, err := j.keysOf(ctx, m)
+			if err != nil {
+				return err
+			}
+			if load := r.records[m.Job]; !load.NoRows || !load.spans(m) {
+				versions, allCollide, bounded = append(versions, load.Version), allCollide && collides, bounded && keys != nil
+			}
+			if keys != nil {
+				ends = append(ends, keys.Lo, keys.Hi)
 			}
 		}
 		if len(versions) == 0 {
 			return nil
 		}
-		return r.put(r.listKey(kindRepeat, job), repeat{job, slices.Min(versions)})
+		again := repeat{Job: job, First: slices.Min(versions), Collides: allCollide}
+		if bounded {
+			again.Keys.Lo, again.Keys.Hi = slices.MinFunc(ends, bytes.Compare), slices.MaxFunc(ends, bytes.Compare)
+		}
+		return r.put(r.listKey(kindRepeat, job), again)
 	})
 }
 
-// CheckBringingBack refuses to undo a job that has removed rows, if a later one may have loaded those again.
-func (h History) CheckBringingBack(ctx context.Context, job uint64, version mvcc.Timestamp) error {
+// CheckBringingBack refuses to undo a job that has removed rows with some keys, if a later one may have loaded those again.
+func (h History) CheckBringingBack(ctx context.Context, job uint64, version mvcc.Timestamp, keys schema.KeySpan) error {
 	return h.view(ctx, func(r *reader) error {
-		var repeaters []mark
+		var repeats []repeat
+		var jobs []mark
 		err := scan(ctx, r, r.rangeOf(0, kindRepeat, nil), func(_ []byte, again repeat) error {
-			if again.First < version {
-				repeaters = append(repeaters, mark{Job: again.Job})
+			if again.Keys.Overlaps(keys) && again.First < version {
+				repeats, jobs = append(repeats, again), append(jobs, mark{Job: again.Job})
 			}
 			return nil
 		})
 		if err != nil {
 			return err
 		}
-		err = r.readRecords(ctx, repeaters)
-		for _, m := range slices.Backward(repeaters) {
-			if err == nil && r.counts(m) && r.records[m.Job].Version > version {
+		if err := r.readRecords(ctx, jobs); err != nil {
+			return err
+		}
+		for i, m := range slices.Backward(jobs) {
+			since, hasOtherKeys := r.records[m.Job].Version, !repeats[i].Collides
+			if !r.counts(m) || since <= version {
+				continue
+			}
+			if !hasOtherKeys {
+				if hasOtherKeys, err = r.hasNote(ctx, Moved, since); err != nil {
+					return err
+				}
+			}
+			if hasOtherKeys {
 				return fault.New(fault.BadInput, "job %d cannot be undone, since job %d may have loaded the rows that it removed again: "+
-					"undo that one first", job, m.Job)
+					"undo that one first, or copy the missing rows back with AS OF TIMESTAMP", job, m.Job)
 			}
 		}
-		return err
+		return nil
 	})
 }

@@ -229,7 +229,7 @@ func (r *reader) compact(marks []mark) []mark {
 	}
 	slices.SortStableFunc(counting, func(a, b mark) int { return cmp.Compare(r.records[a.Job].Version, r.records[b.Job].Version) })
 	folded := counting[0]
-	folded.Origin, folded.Folded = cmp.Or(folded.Origin, folded.Job), true
+	folded.Origin, folded.Folded, folded.Span = cmp.Or(folded.Origin, folded.Job), true, 0
 	if r.readingOf(counting[1]) != folded.Reading {
 		folded.Reading = 0
 	}

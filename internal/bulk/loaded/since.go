@@ -41,6 +41,15 @@ func (r *reader) lastNote(ctx context.Context, kinds ...Note) (last mvcc.Timesta
 	return last, nil
 }
 
+// Summarize is Export without the entries. Statements change the Summary too.
+func (h History) Summarize(ctx context.Context, at mvcc.Timestamp) (summary Summary, _ error) {
+	err := persist(ctx, func() (err error) {
+		summary, err = h.ExportGrowth(ctx, at, Growth{}, nil)
+		return err
+	})
+	return summary, err
+}
+
 func (h History) viewAt(ctx context.Context, at mvcc.Timestamp, use func(*reader) error) error {
 	tx, err := h.Txns.BeginAt(ctx, at)
 	if err != nil {

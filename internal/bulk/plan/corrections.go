@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"maps"
 	"slices"
 
 	"bulkhead/internal/bulk/verify"
@@ -125,6 +126,8 @@ type Corrected struct {
 	Skipped verify.Digest
 	// Keeping are the shards from whose draft nothing more must be taken out. Their tasks send only its unique entries.
 	Keeping []int `cbor:",omitempty"`
+	// Returning is of the deleted rows that an undo brings back.
+	Returning verify.Sample `cbor:",omitempty"`
 }
 
 // Merge adds what another task has found.
@@ -135,4 +138,8 @@ func (c *Corrected) Merge(o Corrected) {
 	c.Changed += o.Changed
 	c.Skipped.Merge(o.Skipped)
 	c.Keeping = append(c.Keeping, o.Keeping...)
+	if c.Returning == nil && len(o.Returning) > 0 {
+		c.Returning = verify.Sample{}
+	}
+	maps.Copy(c.Returning, o.Returning)
 }

@@ -37,6 +37,8 @@ func (t *task) undo(ctx context.Context, undo plan.UndoLoad) (plan.Result, error
 			c.result.Rows.Merge(hasher.Rows(rows))
 			return c.add(rows)
 		})
+		values, sample := verify.NewValueHasher(c.table), verify.Sample{}
+		c.result.Corrected.Returning = sample
 		scan := c.wholeShard(ctx, c.table.Schema, c.snapshot.At, c.shard)
 		err := c.scanOwnRows(ctx, scan, undo, func(row store.LoadedRow) error {
 			key := row.Key[codec.PrefixLen:]
@@ -48,6 +50,10 @@ func (t *task) undo(ctx context.Context, undo plan.UndoLoad) (plan.Result, error
 			case row.Before.Live && row.Now.Live:
 				c.result.Corrected.Replaced++
 				return errors.Join(going.Add(key, row.Now.Payload), coming.Add(key, row.Before.Payload))
+			case row.Before.Live && values != nil && len(sample) < verify.SampleSize(c.table.Schema.Shards):
+				hash, err := values.Hash(row.Key, row.Before.Payload)
+				sample[hash] = true
+				return errors.Join(err, coming.Add(key, row.Before.Payload))
 			case row.Before.Live:
 				return coming.Add(key, row.Before.Payload)
 			case row.Now.Live:

@@ -60,6 +60,7 @@ func (d *Diversion) attach(e *editor) error {
 		return fault.NotSupported("a job that changes more than one table")
 	}
 	d.Target, d.asLoaded, d.Snapshot = e.stored, loaded.AsLoaded(e.stored), e.writer.Txn.Snapshot(e.stored)
+	e.unedited = slices.Clone(e.stored.Visible) // a job records all that it changes
 	e.diversion, e.writer.Divert, d.txn = d, d.write, e.writer.Txn
 	return nil
 }
