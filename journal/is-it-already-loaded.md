@@ -90,6 +90,22 @@ a job under `on_duplicate` looks up the file's keys in the table.
 Three guesses were wrong. A load under an AUTO_INCREMENT key was taken to have a Reading, though only its end shows whether the file gave the ids. A file with a mark under its stamp
 was taken for one of 0.6.0's, but 0.5.0 wrote that mark too. And a table's identity was first given by those who create tables, so that TRUNCATE kept it. It is now given where the id is.
 
+## A source that changes
+
+A second copy collides with the first only if the source's rows still give the same keys. One note for "keys were updated" refused everyday pipelines for good, since it had no column and no time.
+
+| Option | Outcome |
+|---|---|
+| One note for each column, which a copy retires | A transaction that is open across the copy sees the old note and writes none. |
+| A note from every writer | The history grows with every UPDATE. |
+| The first copy tells the catalog which columns to watch | It has the same race, unless it fails the source's open transactions as a migration does. |
+| **A note from each of a column's first 256 writers, which copies count** | It is bounded, and needs no order between writers and copies. A running job's note is left out of the count. |
+
+Transactions record only the columns of unique keys, or all of a table with no key. To record the rest would send every UPDATE to one more shard.
+Staging tables often have their keys cleaned each night, so a count is not enough: a source that was emptied in between passes whatever was changed.
+
+One guess was wrong. Jobs from a query were taken to record every column, but they went through the transactions' code. A test that runs each case in all three ways of writing showed it.
+
 ## What is left
 
 - If an accepted loss takes a job's `Seal`, the job before it no longer counts either. Its files are then treated as after a restore.

@@ -1,13 +1,13 @@
 # A restored table refuses a file whose rows were deleted
 
-**Found by:** a tester (a model), part "backup".
+**Found by** a tester, a model, in the part backup.
 
-**Showed:** The original table took the file again, and its restored copy asked for `reload`.
+**Showed** The original table took the file again, and its restored copy asked for `reload`.
 
-**Cause:** A backup lacks each load's range of keys, which is the proof that no row is left.
+**Cause** A backup lacked each load's range of keys, which is the proof that no row is left.
 
-**Fix:** Open. The refusal changes nothing.
+**Fix** Its entries name those ranges, and a restore stores them. Earlier backups have none, nor do files that came by a copy.
 
-**Cost:** None.
+**Cost** About ten bytes for each entry and restored mark.
 
-**Test:** `TestARestoredTableTakesAFileWhoseRowsWereDeleted`, an expected failure.
+**Test** `TestARestoredTableTakesAFileWhoseRowsWereDeleted`.

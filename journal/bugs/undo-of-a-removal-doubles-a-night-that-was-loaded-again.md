@@ -8,6 +8,6 @@
 
 **Fix** A load that repeats an input under other keys records that. The undo of an earlier removal is refused while it stands.
 
-**Cost** The refusal does not ask which rows were removed. `reload` and `replace_where` now look up their input too.
+**Cost** `reload` and `replace_where` now look up their input too.
 
 **Test** `TestARemovalIsNotUndoneOnceItsRowsHaveBeenLoadedAgain`.

@@ -1,9 +1,12 @@
 package sources_test
 
 import (
+	"archive/zip"
+	"os"
 	"strconv"
 	"testing"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
@@ -44,4 +47,33 @@ func TestAFormerCoordinatorLeavesTheRecordOfFilesAlone(t *testing.T) {
 	c.refused(again, "job "+first)
 	require.True(t, fault.Is(afterTakeover, fault.Fenced), afterTakeover)
 	require.True(t, fault.Is(afterPublish, fault.Fenced), afterPublish)
+}
+
+// 0.6.0 ran these statements, and made the backup.
+func TestTheLastReleasesLoadsOfAClientsFilesStillCount(t *testing.T) {
+	c := connect(t, shared.Get(t))
+	c.db.SetMaxOpenConns(1)
+	archive, err := zip.OpenReader("testdata/sent-0.6.0.zip")
+	require.NoError(t, err)
+	defer archive.Close()
+	require.NoError(t, os.CopyFS(c.path("backup"), archive))
+	file := func(folder, content string) string {
+		c.write(folder+"/f.txt", content)
+		mysql.RegisterLocalFile(c.path(folder + "/f.txt"))
+		return " LOCAL INFILE '" + c.path(folder+"/f.txt") + "' "
+	}
+	for _, table := range []string{"t", "u", "v", "w"} {
+		c.run("RESTORE TABLE d." + table + " AS " + c.name + "." + table + " FROM '" + c.url("backup") + "'")
+	}
+	const labelled, skipping = "INTO TABLE t (id) SET note = @night WITH label = 'n'", "INTO TABLE t (id) WITH skip_loaded"
+	same := file("5", "1\n")
+	c.run("SET NAMES utf8mb4", "SET @night = 'five'", "LOAD DATA"+same+labelled, "LOAD DATA"+same+skipping)
+	c.run("SEND"+same+"AS 'f.csv' FOR TABLE u", "IMPORT INTO u FROM 'local://f.csv' WHERE id > 0 WITH header = false, label = 'n'")
+	c.run("SEND"+same+"AS 'f.csv' FOR TABLE v",
+		"IMPORT INTO v FROM 'local://f.csv' WITH header = false, label = 'n' ALSO INTO w FROM 'local://f.csv' WITH header = false")
+	c.refused("LOAD DATA"+file("6", "2\n")+labelled, "another source")
+	c.requireCount(1)
+
+	c.run("LOAD DATA" + file("6", "2\n") + skipping)
+	c.refused("LOAD DATA"+file("7", "2\n")+skipping, "under another name")
 }

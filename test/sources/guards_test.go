@@ -1,6 +1,7 @@
 package sources_test
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,16 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 		c.run("CREATE TABLE t (k INT AUTO_INCREMENT PRIMARY KEY, id INT)", importOf(c.url("a.csv"), ""),
 			"CREATE TABLE staging (k INT AUTO_INCREMENT PRIMARY KEY, id INT) AUTO_INCREMENT = 1000000", load)
 		return "IMPORT INTO t FROM TABLE staging"
+	}
+	copiedThen := func(source, change string) func(*client) string {
+		return func(c *client) string {
+			c.run(notes, ownRow, source, "INSERT INTO staging (id) VALUES (1)", upsert, change)
+			return upsert
+		}
+	}
+	removed := func(c *client, table string) (undo string) {
+		c.run(table, importOf(c.write("a.csv", numbered(1, 2)), ""))
+		return "UNDO IMPORT JOB " + c.load(c.write("wrong.csv", numbered(5, 6)), "replace_where = 'id < 9'")["job_id"]
 	}
 	for guard, scenario := range map[string]func(c *client) string{
 		"no-overlap-of-a-copy":        staged,
@@ -66,6 +77,87 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 			load := importOf(c.write("a.csv", "k\n59.91\n"), "")
 			c.run("CREATE TABLE t (k FLOAT PRIMARY KEY)", load, "ALTER TABLE t MODIFY k DOUBLE NOT NULL")
 			return load
+		},
+		"no-count-of-edits":             copiedThen(keyedStaging, "UPDATE staging SET id = 2"),
+		"no-doubt-of-unwatched-columns": copiedThen(numberedStaging, "UPDATE staging SET id = 2"),
+		"no-edit-by-an-insert":          copiedThen(keyedStaging, "INSERT INTO staging (id) SELECT id + 1 FROM staging"),
+		"no-doubt-of-a-refilled-source": func(c *client) string {
+			c.run(notes, bareStaging, intoStaging(c.write("a.csv", numbered(1, 2))), upsert)
+			c.run("CREATE TABLE aside SELECT id + 1 AS id FROM staging", "DELETE FROM staging", "INSERT INTO staging (id) SELECT id FROM aside")
+			return upsert
+		},
+		"no-doubt-of-an-absent-night": func(c *client) string {
+			url := c.write("a.csv", numbered(1, 2))
+			c.run(notes, keyedStaging, intoStaging(url), "DELETE FROM staging", "INSERT INTO staging (id) VALUES (2)", fromStaging)
+			return importOf(url, "skip_loaded")
+		},
+		"no-doubt-of-a-recopied-file": func(c *client) string {
+			load := importOf(c.write("a.csv", numbered(1, 2)), "")
+			c.run(notes, load, "CREATE TABLE staging SELECT * FROM t", "IMPORT INTO t SET id = id + 1 FROM TABLE staging WITH replace_where = 'id > 0'")
+			return load
+		},
+		"no-move-in-the-way-of-an-undo": func(c *client) string {
+			undo := removed(c, notes)
+			c.run(importOf(c.url("a.csv"), ""), "UPDATE t SET id = 11 WHERE id = 1")
+			return undo
+		},
+		"no-repeat-in-the-way-of-an-undo": func(c *client) string {
+			undo := removed(c, keyless)
+			c.run(importOf(c.url("a.csv"), ""))
+			return undo
+		},
+		"no-twin-in-the-way-of-an-undo": func(c *client) string {
+			undo := removed(c, keyless)
+			c.run("INSERT INTO t (id, note) SELECT 1, 'parcel 1'")
+			return undo
+		},
+		"no-doubt-of-a-renumbered-source": copiedThen(bareStaging, "UPDATE staging SET id = 2"),
+		"no-files-behind-a-label": func(c *client) string {
+			nightly := importOf(c.write("a.csv", numbered(1, 2)), "label = 'n'")
+			c.run(notes, nightly)
+			c.write("a.csv", numbered(2, 3))
+			return nightly
+		},
+		"no-source-behind-a-label": func(c *client) string {
+			nightly := fromStaging + " WITH label = 'n'"
+			c.run(notes, keyedStaging, nightly, intoStaging(c.write("a.csv", numbered(1, 2))))
+			return nightly
+		},
+		"no-undo-behind-a-label": func(c *client) string {
+			c.run(notes)
+			url := c.write("a.csv", numbered(1, 2))
+			first, nightly := c.load(url, "")["job_id"], importOf(url, "on_duplicate = 'skip', label = 'n'")
+			c.run(nightly, "UNDO IMPORT JOB "+first)
+			return nightly
+		},
+		"no-inherited-label": func(c *client) string {
+			c.run(notes, keyedStaging, intoStaging(c.write("a.csv", numbered(1, 2)))+" WITH label = 'n'", fromStaging)
+			return importOf(c.write("b.csv", numbered(2, 3)), "label = 'n'")
+		},
+		"no-gap-in-a-history": func(c *client) string {
+			c.db.SetMaxOpenConns(1)
+			c.run("SET @OLD_TIME_ZONE = @@TIME_ZONE", "SET UNIQUE_CHECKS = 0", keyless, "INSERT INTO t (id) VALUES (1)", "SET UNIQUE_CHECKS = 1")
+			return importOf(c.write("a.csv", "id\n1\n"), "")
+		},
+		"no-notice-of-two-links": func(c *client) string {
+			c.run(keyless)
+			c.write("a.csv", numbered(1, 2))
+			require.NoError(c.t, os.Link(c.path("a.csv"), c.path("b.csv")))
+			return importOf(c.url("*.csv"), "")
+		},
+		"no-mark-of-a-lake": func(c *client) string {
+			table := files{"a": parquetOf(t, []pricedRow{{1, 5}}), deltaCommit(0): deltaHead(t, "price", "long", "") + deltaAdd("a", "")}
+			load := importOf(c.place("lake", table), "format = 'delta'")
+			c.run("CREATE TABLE t (id INT, price INT)", load)
+			c.place("lake", files{"b": parquetOf(t, []pricedRow{{1, 5}, {2, 6}}), deltaCommit(1): `{"remove": {"path": "a"}}` + deltaAdd("b", "")})
+			return load
+		},
+		"no-repeaters-of-a-copy": func(c *client) string {
+			url := c.write("a.csv", numbered(1, 2))
+			c.run(keyless, bareStaging, intoStaging(url))
+			first := c.job(fromStaging)["job_id"]
+			c.run(fromStaging+" WITH reload", "UNDO IMPORT JOB "+first)
+			return importOf(url, "")
 		},
 		"no-filter-of-a-copy": func(c *client) string {
 			url := c.write("a.csv", numbered(0, 2))

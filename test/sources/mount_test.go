@@ -30,3 +30,16 @@ func TestAMountThatFailsOnOneNodeFailsNoImport(t *testing.T) {
 		require.EqualValues(t, 1297, c.refused(importOf(pattern, ""), "input/output error").Number)
 	}
 }
+
+func TestARepeatedLabelDoesNotWaitForAHungMount(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Hooks: true})
+	c := connect(t, cluster, notes)
+	nightly := importOf(c.write("a.csv", numbered(0, 1)), "label = 'n'")
+	c.run(nightly)
+	c.setTime("a.csv", 2)
+	hung := cluster.Hook("hung-mount")
+	require.EqualValues(t, 1297, c.refused(nightly, "has not answered").Number)
+	hung.Release()
+	c.run(nightly)
+}

@@ -394,6 +394,42 @@ func TestALabelDoesNotVouchForAFileThatWasOverwrittenOrCameLate(t *testing.T) {
 	c.requireCount(2)
 }
 
+func TestALabelAttachesAfterItsFileWasRenamed(t *testing.T) {
+	c := connect(t, shared.Get(t), keyless)
+	nightly := importOf(c.url("**/*.csv"), "label = 'n'")
+	c.write("a.csv", "id\n1\n")
+	c.run(nightly)
+	c.write("a.done.csv", "id\n1\n")
+	c.refused(nightly, "a.done.csv as it is now")
+	require.NoError(t, os.Remove(c.path("a.csv")))
+	require.Equal(t, "1", c.job("%s", nightly)["attached"])
+	require.NoError(t, os.Remove(c.path("a.done.csv")))
+	c.write("note=other/a.csv", "id\n1\n")
+	c.refused(nightly, "as it is now")
+}
+
+func TestALabelDoesNotVouchForALakesLaterFiles(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, price INT)")
+	table := files{"a": parquetOf(t, []pricedRow{{1, 5}}), deltaCommit(0): deltaHead(t, "price", "long", "") + deltaAdd("a", "")}
+	nightly := importOf(c.place("lake", table), "format = 'delta', label = 'n'")
+	c.run(nightly, nightly)
+	c.place("lake", files{"b": parquetOf(t, []pricedRow{{2, 6}}), deltaCommit(1): deltaAdd("b", "")})
+	c.refused(nightly, "lake/b as it is now", "another label")
+}
+
+func TestALabelDoesNotVouchForTheNextNightOfAStagingTable(t *testing.T) {
+	const nightly = fromStaging + " WITH label = 'n'"
+	for _, empty := range []string{"TRUNCATE staging", "DELETE FROM staging"} {
+		c := connect(t, shared.Get(t), notes, keyedStaging)
+		stage := intoStaging(c.write("a.csv", numbered(1, 2)))
+		c.run(stage, nightly, "INSERT INTO staging (id) VALUES (7)", nightly, empty, nightly, stage, nightly)
+		for _, next := range []string{intoStaging(c.write("b.csv", numbered(2, 3))), "INSERT INTO staging (id) VALUES (3)"} {
+			c.run(empty, next)
+			c.refused(nightly, "other rows since", "another label")
+		}
+	}
+}
+
 func TestAPartitionsFileIsKnownElsewhereAfterAMigration(t *testing.T) {
 	for columns, migration := range map[string]string{"": "ADD day INT", ", hub INT": "ADD day INT", ", day INT": "DROP day"} {
 		c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, note TEXT"+columns+")")

@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/loaded"
+	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -40,20 +41,30 @@ func (s *Service) checkAttachIn(ctx context.Context, history loaded.History, sta
 	if err := history.CheckAttach(ctx, earlier); err != nil {
 		return err
 	}
-	files, err := s.filesAtHand(ctx, statement)
-	if err != nil || len(files) == 0 {
+	if statement.From != nil {
+		return history.CheckCopyAttach(ctx, earlier, statement.From)
+	}
+	listed, err := s.filesAtHand(ctx, statement)
+	if err != nil || len(listed) == 0 {
 		return err
 	}
-	if files, err = history.NeverLoaded(ctx, earlier.ID, earlier.Created, files); err != nil {
+	files, err := history.NeverLoaded(ctx, earlier.ID, earlier.Created, listed)
+	if err != nil {
 		return err
 	}
 	for _, file := range files {
 		if file, err = s.withSum(ctx, file); err != nil { // it may only have been touched
 			return err
 		}
-		if other, err := history.NeverLoaded(ctx, earlier.ID, earlier.Created, []source.Object{file}); err != nil {
+		other, err := history.NeverLoaded(ctx, earlier.ID, earlier.Created, []source.Object{file})
+		known := len(other) == 0
+		// Or it was renamed. If there are more files than before, it may be a twin that came late.
+		if err == nil && !known && int64(len(listed)) <= earlier.Progress.Files+earlier.Progress.SkippedFiles {
+			known, err = history.HasRead(ctx, earlier, file)
+		}
+		if err != nil {
 			return err
-		} else if len(other) > 0 {
+		} else if !known {
 			return fault.New(fault.BadInput, "job %d loaded label '%s', but the table has not had %s as it is now: "+
 				"load that under another label, with replace_where if it is a correction or skip_loaded if it came late",
 				earlier.ID, earlier.Label, file.URL)
@@ -63,36 +74,88 @@ func (s *Service) checkAttachIn(ctx context.Context, history loaded.History, sta
 }
 
 // filesAtHand lists a statement's files on the server. Loaded files are often cleared away, so none need be left.
-// The label of a table, here or in a lake, stands for that table as it was.
 func (s *Service) filesAtHand(ctx context.Context, statement Import) (files []source.Object, _ error) {
 	_, spec, err := statement.job()
-	if err != nil || spec.From != nil || spec.Options.Dialect.Kind.IsLake() || source.AreLocal(statement.URLs) {
+	if err != nil || source.AreLocal(statement.URLs) {
 		return nil, err
 	}
-	list := s.Sources.ListAll
-	if spec.Options.Manifest {
-		list = s.Sources.ListManifests
-	}
+	seen := map[string]bool{}
 	for _, pattern := range spec.Patterns() {
-		matched, err := list(ctx, []string{pattern}, func(source.Batch) {})
+		matched, err := askSourceForStatement(ctx, pattern, func(ctx context.Context, step func(func())) ([]source.Object, error) {
+			found := func(source.Batch) { step(func() {}) }
+			if spec.Options.Dialect.Kind.IsLake() {
+				table, err := s.readLake(ctx, plan.Options{Dialect: spec.Options.Dialect}, pattern, found)
+				return table.Files, err
+			} else if spec.Options.Manifest {
+				return s.Sources.ListManifests(ctx, []string{pattern}, found)
+			}
+			return s.Sources.ListAll(ctx, []string{pattern}, found)
+		})
 		if err != nil && !fault.Is(err, fault.FilesMissing) {
 			return nil, err
 		}
-		files = append(files, matched...)
+		for _, file := range matched {
+			if file.Size > 0 && !seen[file.URL] {
+				files, seen[file.URL] = append(files, file), true
+			}
+		}
 	}
-	return slices.DeleteFunc(files, func(o source.Object) bool { return o.Size == 0 }), nil
+	return files, nil
 }
 
 // withSum is withSums for a statement that has no job, and so no workers.
 func (s *Service) withSum(ctx context.Context, file source.Object) (source.Object, error) {
-	summed, opener := file, s.Sources.NewOpener()
-	defer opener.Close()
-	for start := int64(0); file.NeedsSum() && start < file.Size; start += source.SumBlock {
-		hash, err := opener.Hash(ctx, source.Block{Object: file, Start: start}, func(int) error { return ctx.Err() })
-		if err != nil {
-			return file, err
+	return askSourceForStatement(ctx, file.URL, func(ctx context.Context, step func(func())) (source.Object, error) {
+		summed, opener := file, s.Sources.NewOpener()
+		defer opener.Close()
+		for start := int64(0); file.NeedsSum() && start < file.Size; start += source.SumBlock {
+			hash, err := opener.Hash(ctx, source.Block{Object: file, Start: start}, func(int) error { return ctx.Err() })
+			if err != nil {
+				return file, err
+			}
+			step(func() { summed.Sum += hash })
 		}
-		summed.Sum += hash
+		return summed, nil
+	})
+}
+
+// askSourceForStatement is askSource with no job to hand over. The calls to an object store end by themselves.
+func askSourceForStatement[T any](ctx context.Context, url string, call func(ctx context.Context, step func(func())) (T, error)) (T, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	return watchSource(ctx, func() {
+		if !source.IsRemote(url) {
+			cancel(fault.New(fault.SourceDown, "the mount of %s has not answered this node for %s: try again, or on another node", url, sourceSilence))
+		}
+	}, call)
+}
+
+// attachToFormer is for sent files under a label of 0.6, which does not stand for their bytes. The history has those.
+func (s *Service) attachToFormer(ctx context.Context, parts []Import) (jobs []catalog.Job, attached bool) {
+	parts = slices.Clone(parts)
+	for i, part := range parts {
+		if part.Former != nil {
+			parts[i] = *part.Former
+		}
+		job, _, err := parts[i].job()
+		if err != nil || job.Label == "" {
+			return nil, false
+		}
+		job.Fingerprint = fence.WithoutBytes(job.Fingerprint)
+		jobs = append(jobs, onTable(job, part.Table))
 	}
-	return summed, nil
+	if len(jobs) > 1 {
+		joinFingerprints(jobs)
+	}
+	for i, job := range jobs {
+		earlier, attached, err := s.Catalog.Attach(ctx, job)
+		if err != nil || !attached || earlier.Fingerprint != job.Fingerprint {
+			return nil, false
+		}
+		if never, err := s.historyOf(job.Table).NeverLoaded(ctx, earlier.ID, earlier.Created, parts[i].Sent); err != nil || len(never) > 0 {
+			return nil, false
+		}
+		jobs[i] = earlier
+	}
+	return jobs, true
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 )
@@ -17,6 +18,11 @@ import (
 // ImportAll is Import for a statement with any number of ALSO INTO. All its parts have the same label and dry_run.
 func (s *Service) ImportAll(ctx context.Context, parts []Import) ([]catalog.Job, error) {
 	jobs, err := s.submitAll(ctx, parts)
+	if fault.Is(err, fault.BadInput) && slices.ContainsFunc(parts, func(part Import) bool { return part.Sent != nil }) {
+		if earlier, attached := s.attachToFormer(ctx, parts); attached {
+			jobs, err = earlier, nil
+		}
+	}
 	for i := 0; i < len(jobs) && err == nil; i++ {
 		if jobs[i].Attached {
 			err = s.checkAttach(ctx, parts[i], jobs[i])

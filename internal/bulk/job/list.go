@@ -17,7 +17,7 @@ import (
 
 // askSource runs a call that this node alone makes to the source. The call passes each sign of life to step, with what it
 // has to do for it. If it stands still or a mount fails it, the answer is errCutOff, since the fault may be this node's.
-// The successor then waits as long as the source allows. A call to a hung mount heeds no context, so it is left behind, and its steps do nothing.
+// The successor then waits as long as the source allows.
 func askSource[T any](ctx context.Context, c *coordinator, call func(ctx context.Context, step func(func())) (T, error)) (none T, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -28,7 +28,20 @@ func askSource[T any](ctx context.Context, c *coordinator, call func(ctx context
 			cancel(errCutOff)
 		}
 	}
-	watchdog := time.AfterFunc(sourceSilence, stepAside)
+	answer, err := watchSource(ctx, stepAside, call)
+	if fault.Is(err, fault.SourceDown) && !source.IsRemote(c.spec.URL) {
+		stepAside()
+	}
+	if ctx.Err() != nil {
+		return none, context.Cause(ctx)
+	}
+	return answer, err
+}
+
+// watchSource calls onSilence if a call takes no step for sourceSilence. One to a hung mount heeds no context,
+// so it is left behind when that ends, and its steps do nothing.
+func watchSource[T any](ctx context.Context, onSilence func(), call func(ctx context.Context, step func(func())) (T, error)) (none T, _ error) {
+	watchdog := time.AfterFunc(sourceSilence, onSilence)
 	defer watchdog.Stop()
 	var stepping sync.Mutex
 	var answer T
@@ -48,9 +61,6 @@ func askSource[T any](ctx context.Context, c *coordinator, call func(ctx context
 	}()
 	select {
 	case err := <-done:
-		if fault.Is(err, fault.SourceDown) && !source.IsRemote(c.spec.URL) {
-			stepAside()
-		}
 		if ctx.Err() == nil {
 			return answer, err
 		}
@@ -61,11 +71,11 @@ func askSource[T any](ctx context.Context, c *coordinator, call func(ctx context
 	return none, context.Cause(ctx)
 }
 
-func (c *coordinator) readLake(ctx context.Context, url string, found func(source.Batch)) (lake.Table, error) {
-	if c.spec.Options.Dialect.Kind == format.Delta {
-		return lake.Delta(ctx, c.Sources, url, c.spec.Options.OnDuplicate != "", found)
+func (s *Service) readLake(ctx context.Context, options plan.Options, url string, found func(source.Batch)) (lake.Table, error) {
+	if options.Dialect.Kind == format.Delta {
+		return lake.Delta(ctx, s.Sources, url, options.OnDuplicate != "", found)
 	}
-	return lake.Iceberg(ctx, c.Sources, url, found)
+	return lake.Iceberg(ctx, s.Sources, url, found)
 }
 
 func (c *coordinator) refuseLakeFiles(ctx context.Context, files []source.Object) error {
@@ -91,7 +101,7 @@ func (c *coordinator) list(ctx context.Context, recipe *plan.Recipe, found func(
 	var table lake.Table
 	if c.spec.Options.Dialect.Kind.IsLake() {
 		list = func(ctx context.Context, urls []string, found func(source.Batch)) (_ []source.Object, err error) {
-			table, err = c.readLake(ctx, urls[0], found)
+			table, err = c.readLake(ctx, c.spec.Options, urls[0], found)
 			return table.Files, err
 		}
 	} else if c.spec.Sent != nil {

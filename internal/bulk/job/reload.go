@@ -19,8 +19,6 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/verify"
-	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 )
@@ -29,17 +27,6 @@ import (
 
 func (s *Service) historyOf(table schema.TableID) loaded.History {
 	return loaded.History{Catalog: s.Catalog, Txns: s.txns, Table: table}
-}
-
-// attachToFormer is for sent files under a label of 0.6, which does not stand for their bytes. The history has those.
-func (s *Service) attachToFormer(ctx context.Context, job catalog.Job, statement Import) (catalog.Job, bool) {
-	job.Fingerprint = fence.WithoutBytes(job.Fingerprint)
-	earlier, attached, err := s.Catalog.Attach(ctx, onTable(job, statement.Table))
-	if err != nil || !attached || earlier.Fingerprint != job.Fingerprint {
-		return earlier, false
-	}
-	known, err := s.historyOf(statement.Table.ID).Loaded(ctx, loaded.Input{Files: statement.Sent})
-	return earlier, err == nil && len(known) == len(statement.Sent)
 }
 
 func (c *coordinator) historyOf(table schema.TableID) loaded.History {
@@ -67,6 +54,11 @@ func (c *coordinator) withoutLoaded(ctx context.Context, recipe *plan.Recipe, ob
 		return nil, err
 	}
 	skipped, err := history.Loaded(ctx, loaded.Input{Files: objects, Filter: filter})
+	// Under a SET, a like file in another folder may well be another night.
+	plain := recipe.Transform == nil || recipe.Transform.Set == nil
+	if err == nil && c.spec.IsLoadData && plain && len(objects) == 1 && len(skipped) == 0 {
+		skipped[objects[0].URL], err = history.LoadedWithoutFolders(ctx, objects[0])
+	}
 	if err == nil && len(skipped) > 0 && !c.spec.Options.DryRun {
 		known := slices.DeleteFunc(slices.Clone(objects), func(o source.Object) bool { return !skipped[o.URL] || !o.NeedsSum() })
 		err = history.Renew(ctx, known, func(files []source.Object) (loaded.Input, error) {

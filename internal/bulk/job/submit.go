@@ -46,6 +46,8 @@ type Import struct {
 	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
 	KeepZeroID bool
 	IsLoadData bool
+	// Former, if set, is the statement as 0.6 would have prepared it.
+	Former *Import
 }
 
 // Migration is a schema change that adds indexes or constraints.
@@ -69,13 +71,7 @@ func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, er
 	}
 	mistake := statement.check(spec)
 	if mistake == nil {
-		submitted, err := s.submit(ctx, job, statement.Table, spec)
-		if fault.Is(err, fault.BadInput) && job.Label != "" && statement.Sent != nil {
-			if earlier, attached := s.attachToFormer(ctx, job, statement); attached {
-				return earlier, nil
-			}
-		}
-		return submitted, err
+		return s.submit(ctx, job, statement.Table, spec)
 	} else if job.Label == "" {
 		return catalog.Job{}, mistake
 	}

@@ -1,6 +1,7 @@
 package loaded
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
 
 // Found is an input, with the published jobs that have read it before.
@@ -148,6 +150,49 @@ func (h History) NeverLoaded(ctx context.Context, job uint64, sent time.Time, fi
 		}
 	}
 	return never, err
+}
+
+// HasRead reports whether a job has read a file's bytes under any name, or may have skipped them.
+func (h History) HasRead(ctx context.Context, job catalog.Job, file source.Object) (bool, error) {
+	marks, err := h.lookUp(ctx, 1, func(int) []Digest { return append(byPartition(file), byBytesWith(file, ""))[:1] })
+	return slices.ContainsFunc(marks[0], func(m mark) bool {
+		return cmp.Or(m.Origin, m.Job) == job.ID || job.Progress.SkippedFiles > 0 && !m.Lost && m.Filter == 0
+	}), err
+}
+
+// CheckCopyAttach refuses the label of a copy whose source has since loaded another input, or been emptied and filled
+// by statements. Any other write is one that the copy may have missed anyway.
+func (h History) CheckCopyAttach(ctx context.Context, job catalog.Job, from *schema.Table) error {
+	if from.ID == h.Table {
+		return nil
+	}
+	refusal := fault.New(fault.BadInput, "job %d loaded label '%s', but table %s has been given other rows since: copy those under another label",
+		job.ID, job.Label, from.Name)
+	source := h.of(from.ID)
+	return source.view(ctx, func(r *reader) error {
+		if occupied, err := r.hasRowsQuickly(ctx); !occupied || err != nil {
+			return err
+		}
+		hasLoads := false
+		err := h.lookUpEntries(ctx, source, r.tx.ReadAt(), func(e Entry) bool { return e.OfRows && !e.emptied }, func(_ Entry, marks []mark) error {
+			if hasLoads = true; len(marks) == 0 {
+				return refusal
+			}
+			return nil
+		})
+		if err != nil || hasLoads {
+			return err
+		}
+		emptied, err := source.lastEmptying(ctx, r)
+		if err != nil {
+			return err
+		}
+		copies, err := h.Find(ctx, Input{From: from})
+		if err == nil && (copies.IsNew() && hasAllEdits(from) || emptied.Of.At > cmp.Or(job.Draft, job.Version)) {
+			return refusal
+		}
+		return err
+	})
 }
 
 // CheckLabel refuses a label whose rows have come into the table by a copy. The catalog knows the table's own labels.

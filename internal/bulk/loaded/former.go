@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
@@ -163,4 +164,20 @@ func (r *reader) eachFormerDigest(ctx context.Context, records []formerRecord, v
 		}
 	}
 	return nil
+}
+
+// WithoutFolders is the file of a LOAD DATA as 0.6 named it.
+func WithoutFolders(o source.Object) source.Object {
+	o.URL = source.LocalScheme + path.Base(o.URL)
+	return o
+}
+
+// LoadedWithoutFolders is Loaded for such a file, and only for the loads of 0.6. Their marks are never OfRows.
+func (h History) LoadedWithoutFolders(ctx context.Context, o source.Object) (bool, error) {
+	digests := [][]Digest{byName(WithoutFolders(o)), {byBytesWith(o, "")}}
+	marks, err := h.lookUp(ctx, len(digests), func(i int) []Digest { return digests[i] })
+	return slices.ContainsFunc(marks[0], func(named mark) bool {
+		isFormer := func(m mark) bool { return m.Job == named.Job && m.Origin == named.Origin && !m.OfRows }
+		return !named.Lost && named.Filter == 0 && slices.ContainsFunc(marks[1], isFormer)
+	}), err
 }

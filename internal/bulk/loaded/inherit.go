@@ -192,7 +192,14 @@ func (h History) meetFiles(ctx context.Context, in Input, at mvcc.Timestamp, cop
 	cameByCopy := func(m mark) bool {
 		return slices.ContainsFunc(copies, func(own mark) bool { return own.standsFor(m.Job) })
 	}
-	meet := func(e Entry, marks []mark) {
+	wanted := func(e Entry) bool {
+		step()
+		isFile := !bytes.HasSuffix(e.Digest[:], namelessEnding)
+		met.BringsFiles = met.BringsFiles || isFile
+		// Files without rows are often alike, and a staging table no longer has its earlier nights.
+		return (e.OfRows || isFile) && (!e.emptied || len(copies) == 0)
+	}
+	return h.lookUpEntries(ctx, h.of(in.From.ID), at, wanted, func(e Entry, marks []mark) error {
 		// An earlier copy of this very source speaks for the rows that it brought.
 		wasCopied := slices.ContainsFunc(marks, func(m mark) bool { return m.Origin == e.Job && cameByCopy(m) })
 		for _, m := range marks {
@@ -207,22 +214,23 @@ func (h History) meetFiles(ctx context.Context, in Input, at mvcc.Timestamp, cop
 				seen[m], met.Marks = true, append(met.Marks, m)
 			}
 		}
-	}
+		return nil
+	})
+}
+
+// lookUpEntries visits some entries of a source, each with its marks in this table.
+func (h History) lookUpEntries(ctx context.Context, source History, at mvcc.Timestamp, wanted func(Entry) bool, visit func(Entry, []mark) error) error {
 	var batch []Entry
 	flush := func() error {
 		marks, err := h.lookUp(ctx, len(batch), func(i int) []Digest { return []Digest{batch[i].Digest} })
-		for i, e := range batch {
-			meet(e, marks[i])
+		for i := 0; i < len(batch) && err == nil; i++ {
+			err = visit(batch[i], marks[i])
 		}
 		batch = nil
 		return err
 	}
-	_, err := h.of(in.From.ID).Export(ctx, at, func(e Entry) error {
-		step()
-		isFile := !bytes.HasSuffix(e.Digest[:], namelessEnding)
-		met.BringsFiles = met.BringsFiles || isFile
-		// Files without rows are often alike, and a staging table no longer has its earlier nights.
-		if (e.OfRows || isFile) && (!e.emptied || len(copies) == 0) {
+	_, err := source.Export(ctx, at, func(e Entry) error {
+		if wanted(e) {
 			batch = append(batch, e)
 		}
 		if len(batch) < digestsAtOnce {

@@ -219,7 +219,7 @@ func (j *judge) collides(ctx context.Context, m mark) (bool, error) {
 	if moved && j.OnlyReplaces { // that rows were Copied must not stop a repair
 		moved, err = j.hasNote(ctx, Moved, j.records[m.Job].Version)
 	}
-	if !moved && err == nil && !(j.OnlyReplaces && j.table.MayGenerateKey()) {
+	if !moved && err == nil && (!j.OnlyReplaces || !j.table.MayGenerateKey()) {
 		moved, err = j.wasRecopied(ctx, m)
 	}
 	return !moved && (j.OnlyReplaces || j.GivesKeys && j.readingOf(m) != 0 && j.readingOf(m) == j.Reading), err

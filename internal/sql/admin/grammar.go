@@ -137,6 +137,8 @@ type importRequest struct {
 	set, where string
 	// hasVariables makes a session's variable of each @name that the column list lacks.
 	hasVariables bool
+	// asConstants spells their values as 0.6 did.
+	asConstants bool
 }
 
 // wholeOptions are for all the tables of an import, whichever of them has them.

@@ -17,6 +17,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/upload"
 	"bulkhead/internal/cluster/catalog"
@@ -137,6 +138,9 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 	}
 	session.Of(call.Context).Account().SetIdle(true)
 	prepared.Sent, prepared.IsLoadData = []source.Object{file}, true
+	if request.options["label"] != "" {
+		prepared.Former = l.asFormerly(call, prepared)
+	}
 	cancels := func() bool { return call.Killed() && !l.admin.Bulk.Stopping() }
 	submitted, err := l.admin.submitImport(call, []job.Import{prepared}, cancels)
 	if len(submitted) == 0 {
@@ -149,6 +153,18 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 		err = fault.New(fault.Unsupported, "%v", err)
 	}
 	return ended, err
+}
+
+// asFormerly returns the statement that a label of 0.6 stands for, or nil if that release would have refused it.
+func (l *Load) asFormerly(call *statement.Call, former job.Import) *job.Import {
+	request, file := l.request, loaded.WithoutFolders(former.Sent[0])
+	request.asConstants = true
+	transform, err := l.admin.readTransform(call.Context, former.Table, request)
+	if err != nil {
+		return nil
+	}
+	former.URLs, former.Sent, former.Transform = []string{file.URL}, []source.Object{file}, transform
+	return &former
 }
 
 // passes reports whether the load's job can run beside another of its table.

@@ -71,7 +71,7 @@ func (a *Admin) readTransform(ctx *sql.Context, table *schema.Table, r importReq
 	if err != nil {
 		return nil, err
 	}
-	s := speller{table: table, fromFiles: r.from.IsEmpty()}
+	s := speller{table: table, fromFiles: r.from.IsEmpty(), asConstants: r.asConstants}
 	if r.hasVariables {
 		s.session, s.listed = ctx, transform.List
 	}
@@ -149,6 +149,8 @@ type speller struct {
 	// session, if set, has a variable for each @name that is not listed.
 	session *sql.Context
 	listed  []string
+	// asConstants is as in importRequest.
+	asConstants bool
 	// variableBytes counts each mention, since each copies the value.
 	variableBytes int
 	err           error
@@ -214,10 +216,10 @@ func (s *speller) spellVariable(e *convert.Expression, out *ast.TrackedBuffer, n
 	out.WriteByte('(')
 	v, err := variableOf(s.session, n)
 	// A constant says all of an integer or NULL, and is what the labels of 0.6.0 stand for.
-	if isPlain := v.Type.Kind == "" || v.Type.Kind == schema.Int && !v.Type.Unsigned; !isPlain && compat.Active() >= 6 {
+	if isPlain := v.Type.Kind == "" || v.Type.Kind == schema.Int && !v.Type.Unsigned; !isPlain && compat.Active() >= 6 && !s.asConstants {
 		out.WriteString(v.Name)
 		e.Variables, s.variableBytes = append(e.Variables, v), s.variableBytes+len(v.Bytes)
-	} else if number, ok := sqltype.ValueOf(v).(float64); ok { // until then a node may know only constants
+	} else if number, ok := sqltype.ValueOf(v).(float64); ok && !s.asConstants { // until then a node may know only constants
 		out.WriteString(strconv.FormatFloat(number, 'e', -1, 64))
 	} else {
 		err = showVariable(s.session, out, n)
