@@ -270,9 +270,10 @@ func (b *binder) derived(name string, q *query, renamed ast.Columns) *source {
 
 // table has the engine find a table, and check the user's privileges on it.
 func (b *binder) table(e *ast.AliasedTableExpr, name ast.TableName) *source {
-	timed := b.withTime(e)
+	timed, database := b.withTime(e), cmp.Or(name.DbQualifier.String(), b.ctx.GetCurrentDatabase())
+	b.reserveListing(database, name.Name.String())
 	t := b.engineSource(cmp.Or(e.As.String(), name.Name.String()), &ast.AliasedTableExpr{Auth: b.toOpen(e, name), Expr: name, AsOf: timed.AsOf})
-	t.reference, t.database = timed, cmp.Or(name.DbQualifier.String(), b.ctx.GetCurrentDatabase())
+	t.reference, t.database = timed, database
 	b.read = append(b.read, t)
 	if resolved, ok := t.node.(*plan.ResolvedTable); ok {
 		t.table, _ = resolved.UnderlyingTable().(*backend.Table)
