@@ -41,3 +41,6 @@ It was late again, at 56 s, while all of test/faults and other packages shared 1
 
 `TestFilesOfAnyReplicaReachAllAndGoWhenFreed` failed once on crowded cores. Its first files belonged to a job that had ended, and were rightly swept after their 6 s, while it still staged the last.
 Their job now lasts until the write, as a real one does. Three tests beside it had the same race.
+
+`TestFaultyCorrectionIsNotPublished` once got 1062 where it expected a failed verification. Its fault dropped a task's output from both passes of a replacing import. The input is usually one task, so the draft was empty.
+A draft that keeps some rows meets the stored ones whose deletions the second pass lost, and the check of keys rightly refuses it first. The test now spoils each pass by itself, and requires each one's error.

@@ -74,7 +74,26 @@ func TestFaultyCorrectionIsNotPublished(t *testing.T) {
 	refusedWith(deletion, "damage-drop", "damage-wrong-row")
 	refusedWith(load+" WITH on_duplicate = 'skip'", "damage-drop", "damage-wrong-row")
 	rows.Release()
-	refusedWith(load+" WITH on_duplicate = 'replace'", "damage-task")
+
+	// A task is lost from one pass at a time. Which guard meets the loss from both depends on how the input was split.
+	replace := load + " WITH on_duplicate = 'replace'"
+	lost, drafted := f.Hook("damage-task"), f.Hook("after-draft")
+	replaced := f.background(replace)
+	drafted.Reached()
+	lost.Release()
+	drafted.Release()
+	_, err := replaced()
+	require.ErrorContains(t, err, refused, "the draft lacks rows")
+
+	drafted = f.Hook("after-draft")
+	replaced = f.background(replace)
+	drafted.Reached()
+	lost = f.Hook("damage-task")
+	drafted.Release()
+	_, err = replaced()
+	requireCode(t, 1062, err) // the draft's rows meet those that the task would have removed
+	lost.Release()
+
 	f.requireSorted("by_ref", "ref", byRef)
 	require.Equal(t, "OK", f.checkTable())
 }

@@ -90,6 +90,30 @@ func (c *Catalog) lease() topology.Lease {
 	return topology.Lease{}
 }
 
+// awaitLease gives the elected meta some time to notice that this node is back. Until then it drops all that is queued
+// under the lease, also what has only just come.
+func (c *Catalog) awaitLease(ctx context.Context, lease topology.Lease, patience time.Duration) error {
+	if lease == (topology.Lease{}) {
+		return nil
+	}
+	if err := c.refresh(ctx); err != nil { // a process that was paused has yet to hear of the lapse
+		return err
+	}
+	for expired := time.After(patience); ; {
+		m, changed := c.Map()
+		if !lease.Lapsed(m) {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-expired:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
 // AwaitReplacement returns when ctx ends, or once a later process has joined under this one's name. This one must
 // then end: the other has voted for its replicas. A lease that merely lapsed needs nothing, since the next poll renews it.
 func (c *Catalog) AwaitReplacement(ctx context.Context) error {

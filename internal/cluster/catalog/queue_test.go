@@ -17,6 +17,8 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/topology"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
 
@@ -154,4 +156,47 @@ func TestTakeoverDoesNotRestartALockWait(t *testing.T) {
 	require.NoError(t, err)
 	_, _, err = c.Claim(t.Context(), adopted.Hold(), request)
 	require.True(t, fault.Is(err, fault.LockWait), err)
+}
+
+func TestAStatementOnANodeThatIsJustBackKeepsItsPlace(t *testing.T) {
+	t.Parallel()
+	for name, wait := range waiters {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			meta := catalogtest.Start(t, catalogtest.Options{})
+			other, store := meta.Connect(t), direct(t, meta)
+			table := createTable(t, other)
+			holder := claim(t, other, table)
+			var unheard atomic.Bool
+			relay, addr := wiretest.Serve(t, meta.TLS)
+			passOn(relay, store, metarpc.Read)
+			passOn(relay, store, metarpc.Commit)
+			passOn(relay, store, metarpc.Join)
+			metarpc.Sync.Handle(relay, func(ctx context.Context, req metarpc.Request[metarpc.Poll]) (metarpc.Reply[metarpc.Changes], error) {
+				if unheard.Load() {
+					req.Body.Lease = topology.Lease{}
+				}
+				return metarpc.Sync.Call(ctx, store.client, store.addr, req)
+			})
+			node, err := catalog.Connect(t.Context(), catalog.Config{Metas: []string{addr}, Client: store.client, Dir: t.TempDir()})
+			require.NoError(t, err)
+			defer node.Close()
+			id, err := node.Join(t.Context(), placement.Node{Name: "node"})
+			require.NoError(t, err)
+			unheard.Store(true)
+			require.Eventually(t, func() bool {
+				m, _ := other.Map()
+				return m.Nodes[id].ID == id && !m.Nodes[id].Live
+			}, patience, 10*time.Millisecond)
+
+			done := make(chan error, 1)
+			go func() { done <- wait(t.Context(), node, table) }()
+			time.Sleep(600 * time.Millisecond) // in which the meta looks at the queue twice
+			unheard.Store(false)
+			require.Empty(t, done)
+			awaitWaiters(t, other, 1)
+			require.NoError(t, node.Cancel(t.Context(), holder.ID))
+			require.NoError(t, <-done)
+		})
+	}
 }

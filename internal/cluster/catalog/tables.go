@@ -110,6 +110,9 @@ func (c *Catalog) withdraw(err error, transition func(*kv.Tx) error) {
 
 // queue is takeTurn for a statement. No other node takes that over, so it gives up if it cannot reach the metas.
 func (c *Catalog) queue(ctx context.Context, ticket *fence.Ticket, wait time.Duration, try func() (*fence.Blocker, error)) error {
+	if err := c.awaitLease(ctx, ticket.Lease, min(wait, awaitPoll)); err != nil {
+		return err
+	}
 	polls := time.NewTicker(awaitPoll)
 	defer polls.Stop()
 	return c.takeTurnAs(ctx, ticket.ID, func() time.Time { return ticket.Since.Add(wait) }, polls.C, func() (*fence.Blocker, error) {

@@ -10,11 +10,9 @@ import (
 )
 
 // MissingLoads returns the published loads that a shard has not prepared, and that none of the commands prepares.
+// It answers also while a write waits for the disk, since a peer that has restarted needs that to rejoin.
 func (m *Machine) MissingLoads(shard int, published []placement.Load, unapplied [][]byte) (missing []placement.Load) {
-	s := m.shard(shard)
-	s.mu.RLock()
-	h := s.header
-	s.mu.RUnlock()
+	h := m.shard(shard).lastHeader.Load()
 	var logged []LoadID
 	for _, p := range h.Prepared {
 		logged = append(logged, p.Load.ID())
@@ -27,7 +25,7 @@ func (m *Machine) MissingLoads(shard int, published []placement.Load, unapplied 
 	}
 	for _, load := range published {
 		id := LoadID{Table: load.Table, Version: load.Version}
-		ended, _ := m.hasEnded(shard, &h, id, load.Shared) // a replica that cannot tell does not vouch for it
+		ended, _ := m.hasEnded(shard, h, id, load.Shared) // a replica that cannot tell does not vouch for it
 		if !ended && !slices.Contains(logged, id) {
 			missing = append(missing, load)
 		}
