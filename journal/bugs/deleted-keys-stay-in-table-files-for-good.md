@@ -12,4 +12,4 @@
 
 **Test:** `TestTheFirstAndLastKeysOfARunLeaveTheDiskInTime`.
 
-**Later:** That test failed under load. A sweep forces a file's rewrite with a range-key deletion from its first key to its last. If Pebble had just compacted the file away, that marker was moved to the last level and quoted both keys for good. `rewriteSpan` now compacts such a marker at once, and a sweep finds those that were left. Test: `TestRewritingAFileThatIsGoneLeavesNoneOfItsKeys`. Still open: the keys were also seen in Pebble's MANIFEST and write-ahead log, which these tests do not read.
+**Later:** That test failed under load. A sweep forces a file's rewrite with a range-key deletion from its first key to its last. If Pebble had just compacted the file away, that marker was moved to the last level and quoted both keys for good. `rewriteSpan` now compacts such a marker at once, and a sweep finds those that were left. Test: `TestRewritingAFileThatIsGoneLeavesNoneOfItsKeys`. The keys [also stayed in the MANIFEST and logs](deleted-keys-stay-in-the-manifest-and-logs.md).

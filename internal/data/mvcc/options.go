@@ -71,6 +71,7 @@ func StoreOptions(memory int64) *pebble.Options {
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: 4,
 		MaxOpenFiles:                8192,
+		MaxManifestFileSize:         1 << 20, // a sweep fills it, to be rid of the deleted keys that it quotes
 
 		L0CompactionThreshold:      2 * depth, // Pebble counts each sublevel twice
 		L0CompactionFileThreshold:  math.MaxInt32,

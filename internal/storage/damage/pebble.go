@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,7 +32,7 @@ func OpenPebble(dir string, options *pebble.Options) (*pebble.DB, error) {
 	if err != nil {
 		return nil, classify(err)
 	}
-	options.FS = watermarkFS{fs, synced}
+	options.FS = watermarkFS{fs, synced, new(atomic.Int32)}
 	options.EnsureDefaults()
 	listener := pebble.TeeEventListener(*options.EventListener, pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { stopExcise(options.Logger, info.Details) }})
 	options.EventListener = &listener

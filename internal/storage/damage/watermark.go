@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -177,6 +178,8 @@ func (w *watermarks) forget(path string) {
 type watermarkFS struct {
 	vfs.FS
 	marks *watermarks
+	// renewing counts the calls of RenewLogs that are under way.
+	renewing *atomic.Int32
 }
 
 func (fs watermarkFS) Unwrap() vfs.FS { return fs.FS }
@@ -187,6 +190,12 @@ func (fs watermarkFS) Create(path string, category vfs.DiskWriteCategory) (vfs.F
 }
 
 func (fs watermarkFS) ReuseForWrite(old, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if fs.renewing.Load() > 0 {
+		if err := fs.Remove(old); err != nil {
+			return nil, err
+		}
+		return fs.Create(path, category)
+	}
 	fs.marks.forget(old)
 	file, err := fs.FS.ReuseForWrite(old, path, category)
 	return fs.track(path, file), err

@@ -41,12 +41,25 @@ func (h *Host) clean() {
 	}
 	var truncating sync.WaitGroup
 	defer truncating.Wait()
-	truncating.Go(func() { repeat(h.truncateLogs) })
+	truncating.Go(func() { repeat(h.cleanLogs) })
 	// A crash must not take the Machine back to a state that holds a file which is gone.
 	repeat(func() error { return h.files.Sweep(h.neededFiles, h.config.Machine.Sync) })
 }
 
-func (h *Host) truncateLogs() error {
+// SweepLogsSoon has the entries that no member needs leave the disk, however few they are, since they may hold deleted rows.
+func (h *Host) SweepLogsSoon() { h.sweepDue.Store(true) }
+
+func (h *Host) cleanLogs() error {
+	if !h.sweepDue.Swap(false) {
+		return h.truncateLogs(fewEntries)
+	}
+	if err := h.truncateLogs(1); err != nil {
+		return err
+	}
+	return h.logs.Sweep(h.ctx)
+}
+
+func (h *Host) truncateLogs(leastEntries uint64) error {
 	type cut struct {
 		group        *group
 		index, needs uint64
@@ -56,7 +69,7 @@ func (h *Host) truncateLogs() error {
 	affordable := h.canKeepLogs(int64(max(room/2, headroom.Negligible(h.config.Dir))))
 	for _, g := range h.allGroups() {
 		g.mu.Lock()
-		if index := g.truncatable(affordable); index > 0 {
+		if index := g.truncatable(affordable, leastEntries); index > 0 {
 			cuts = append(cuts, cut{g, index, min(index, g.machineAt)})
 		}
 		g.mu.Unlock()
@@ -123,7 +136,7 @@ func isLinked(path string) bool {
 }
 
 // truncatable returns the index up to which the log should go now, or 0.
-func (g *group) truncatable(affordable bool) uint64 {
+func (g *group) truncatable(affordable bool, leastEntries uint64) uint64 {
 	t, base := &g.truncation, g.log.Base.Index
 	index := g.appliedWithFiles
 	if !g.trusted || index <= base {
@@ -140,7 +153,7 @@ func (g *group) truncatable(affordable bool) uint64 {
 	if !givenUpOn || len(g.sending) > 0 {
 		index = min(index, t.everyoneHas)
 	}
-	if index <= base || index-base < fewEntries && g.log.Bytes() < fewBytes && len(g.loggedFiles(index)) == 0 {
+	if index <= base || index-base < leastEntries && g.log.Bytes() < fewBytes && len(g.loggedFiles(index)) == 0 {
 		return 0
 	}
 	return index

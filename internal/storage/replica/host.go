@@ -119,6 +119,7 @@ type Host struct {
 	stopCutoffs func()
 	beforeCopy  atomic.Pointer[CopyCheck]
 	retiring    atomic.Bool // it may be about to discard its replicas
+	sweepDue    atomic.Bool // see SweepLogsSoon
 
 	settingAside sync.Mutex                 // taken before a group's mu
 	setAsideAt   map[int]placement.Position // where the logs ended in the last copy that was set aside

@@ -101,8 +101,10 @@ func TestSteadyExpiryIsPurgedEveryFewNightsAndInTime(t *testing.T) {
 	require.EqualValues(t, (nights-6)*rows, entries(r.runs()))
 }
 
-// filesHave reports whether one of the store's table files holds some bytes.
-func (r *rig) filesHave(text string) bool {
+// filesHave reports whether one of the store's files holds some bytes.
+func (r *rig) filesHave(text string) bool { return r.filesOfKindHave("", text) }
+
+func (r *rig) filesOfKindHave(extension, text string) bool {
 	names, err := r.fs.List(r.dataDir)
 	require.NoError(r.t, err)
 	return slices.ContainsFunc(names, func(name string) bool {
@@ -112,7 +114,7 @@ func (r *rig) filesHave(text string) bool {
 		}
 		content, err := io.ReadAll(file)
 		require.NoError(r.t, errors.Join(err, file.Close()))
-		return strings.HasSuffix(name, ".sst") && strings.Contains(string(content), text)
+		return strings.HasSuffix(name, extension) && strings.Contains(string(content), text)
 	})
 }
 
@@ -193,7 +195,7 @@ func TestRewritingAFileThatIsGoneLeavesNoneOfItsKeys(t *testing.T) {
 	const first, last = "Aq7Zk2mXv9RbT4wLc", "zP3nYs8HdK5uGe1Vj"
 	r := newRig(t)
 	require.NoError(t, r.rewriteSpan(t.Context(), Span{key(first), key(last)}))
-	require.Eventually(t, func() bool { return !r.filesHave(first) && !r.filesHave(last) }, 20*time.Second, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return !r.filesOfKindHave(".sst", first) && !r.filesOfKindHave(".sst", last) }, 20*time.Second, 10*time.Millisecond)
 }
 
 func TestAFewDeletionsWaitForMoreOnlyForATime(t *testing.T) {

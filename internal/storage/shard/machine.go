@@ -48,6 +48,8 @@ type Config struct {
 	// Now and EraseAfter, if set, give the time, and how long masked entries may stay on the disk.
 	Now        func() time.Time
 	EraseAfter func() time.Duration
+	// SweepLogs, if set, is called when the Raft logs are to give up the rows that they hold. It must not wait.
+	SweepLogs func()
 }
 
 // Machine holds all of a node's shards. It implements replica.Machine.
@@ -61,6 +63,7 @@ type Machine struct {
 	room       func() (uint64, error)
 	now        func() time.Time
 	eraseAfter func() time.Duration
+	sweepLogs  func()
 	jobsAtWork func(context.Context) bool
 	// keyChecks bounds those of large loads.
 	keyChecks *semaphore.Weighted
@@ -148,13 +151,16 @@ func Open(c Config) (*Machine, error) {
 	if c.Room == nil {
 		c.Room = func() (uint64, error) { return math.MaxUint64, nil }
 	}
+	if c.SweepLogs == nil {
+		c.SweepLogs = func() {}
+	}
 	if c.Now == nil {
 		c.Now, c.EraseAfter = func() time.Time { return time.Time{} }, func() time.Duration { return math.MaxInt64 }
 	}
 	fs := c.Options.FS
 	m := &Machine{
 		node: c.Node, options: c.Options, fs: fs, filePath: c.FilePath, repair: c.Repair, room: c.Room,
-		now: c.Now, eraseAfter: c.EraseAfter, leastMasked: smallLoad, memoryFS: vfs.NewMem(),
+		now: c.Now, eraseAfter: c.EraseAfter, sweepLogs: c.SweepLogs, leastMasked: smallLoad, memoryFS: vfs.NewMem(),
 		jobsAtWork: yield.JobsAtWork, keyChecks: semaphore.NewWeighted(keyChecksFor(c.Options.CacheSize)),
 		dataDir: fs.PathJoin(c.Dir, "data"), scratch: fs.PathJoin(c.Dir, "scratch"), poolsPath: fs.PathJoin(c.Dir, "pools"),
 		shards: map[int]*state{},

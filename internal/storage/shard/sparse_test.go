@@ -24,8 +24,12 @@ func (r *rig) fileBytes() (total int64) {
 	sizes := map[string]int64{}
 	for _, table := range slices.Concat(levels...) {
 		file, err := r.fs.Stat(r.pathOf(table))
-		if errors.Is(err, fs.ErrNotExist) { // a compaction has replaced it since the listing
-			return r.fileBytes()
+		if errors.Is(err, fs.ErrNotExist) { // a compaction may have replaced it since the listing
+			now, err := r.db.SSTables()
+			require.NoError(r.t, err)
+			if !slices.ContainsFunc(slices.Concat(now...), func(t pebble.SSTableInfo) bool { return t.FileNum == table.FileNum }) {
+				return r.fileBytes()
+			}
 		}
 		require.NoError(r.t, err)
 		sizes[r.pathOf(table)] = file.Size()

@@ -12,6 +12,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/storage/damage"
 )
 
 // Deleted rows leave the disk in three steps, which together take at most Config.EraseAfter. A purge may wait for a
@@ -48,12 +49,24 @@ func (m *Machine) sweep(ctx context.Context) error {
 		if !m.hasPassed(m.sweepFailedAt.Load(), min(m.sweepInterval(), 10*time.Minute)) {
 			return nil
 		}
-		if err := m.compactDeleted(ctx); err != nil {
+		if err := m.eraseDeleted(ctx); err != nil {
 			m.sweepFailedAt.Store(m.now().Unix())
 			return err
 		}
 	}
 	return m.db.Set(mvcc.Bare([]byte(sweptKey)), began, pebble.NoSync)
+}
+
+// eraseDeleted takes the logs last, since a compaction's markers quote deleted keys.
+func (m *Machine) eraseDeleted(ctx context.Context) error {
+	if err := m.compactDeleted(ctx); err != nil {
+		return err
+	}
+	if err := m.checkRoomToErase(uint64(m.options.MaxManifestFileSize)); err != nil {
+		return err
+	}
+	m.sweepLogs()
+	return errors.Join(damage.RenewLogs(ctx, m.db, m.options), m.renewManifest(ctx))
 }
 
 // compactDeleted rewrites the files that have been partly cut out, and those that lie above the last level together
@@ -93,13 +106,17 @@ func (m *Machine) unsweptTables() ([]pebble.SSTableInfo, error) {
 }
 
 func (m *Machine) rewriteIfRoom(ctx context.Context, span Span) error {
-	size, sizeErr := m.diskUsage(span)
-	room, err := m.room()
-	if err = errors.Join(err, sizeErr); err != nil {
+	size, err := m.diskUsage(span)
+	if err = errors.Join(err, m.checkRoomToErase(size)); err != nil {
 		return err
 	}
-	if room <= size {
+	return m.rewriteSpan(ctx, span)
+}
+
+func (m *Machine) checkRoomToErase(size uint64) error {
+	room, err := m.room()
+	if err == nil && room <= size {
 		return fault.New(fault.NoSpace, "erasing deleted rows needs more than %d MiB, and the disk has %d", size>>20, room>>20)
 	}
-	return m.rewriteSpan(ctx, span)
+	return err
 }

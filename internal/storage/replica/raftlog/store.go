@@ -122,6 +122,14 @@ func (s *Store) ReadFiles(pace damage.Pace) error {
 	return damage.ReadFiles(s.db, s.dir, s.options, pace)
 }
 
+// Sweep takes the entries that have been truncated off the disk, which Pebble would do only under further writes.
+func (s *Store) Sweep(ctx context.Context) error {
+	if err := damage.RenewLogs(ctx, s.db, s.options); err != nil {
+		return err
+	}
+	return s.db.Compact(ctx, []byte{entryPrefix}, []byte{entryPrefix + 1}, false)
+}
+
 // Shards lists the shards that have a log.
 func (s *Store) Shards() ([]int, error) {
 	iter, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{statePrefix}, UpperBound: []byte{statePrefix + 1}})
