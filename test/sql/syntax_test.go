@@ -60,12 +60,27 @@ func TestLongChainsAreAnsweredOrRefused(t *testing.T) {
 	c.fails(1436, "SELECT 1"+strings.Repeat("+1", 20_000))
 	c.gives("1", "SELECT n FROM w WHERE "+strings.Repeat("(n = 2 AND n = 3) OR ", 20_000)+"n = 1")
 	c.gives("1001", "SELECT n"+strings.Repeat("+1", 1000)+" FROM w")
-	for _, form := range []string{"(%s BETWEEN 0 AND 2)", "CASE %s WHEN 2 THEN 2 WHEN 1 THEN 1 END", "NULLIF(%s, 2)", "(%s IN (0.5, 1))"} {
+	for _, form := range []string{"(%s BETWEEN 0 AND 2)", "CASE %s WHEN 2 THEN 2 WHEN 1 THEN 1 END", "NULLIF(%s, 2)", "(%s IN (0.5, 1))",
+		"((%s, 3) > (1, 2))", "((1, (1, 2)) <= (1, (%s, 2)))", "((%s, 1) IN ((0.5, 1), (1, 1)))"} {
 		nested := "n"
 		for range 40 {
 			nested = fmt.Sprintf(form, nested)
 		}
 		c.gives("1", "SELECT "+nested+" FROM w")
+	}
+}
+
+func TestRowsCompareAlikeHoweverLargeTheirParts(t *testing.T) {
+	c := connect(t, "CREATE TABLE w (id INT PRIMARY KEY, n INT, s VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, d DATE)",
+		`INSERT INTO w VALUES (1, 1, 'a', '2026-01-02'), (2, 2, 'B', '2026-01-10'), (3, 2, 'c', NULL), (4, NULL, 'b', '2026-01-10'), (5, 3, NULL, '2026-02-01')`)
+	for _, form := range []string{
+		"({n}, {s}) > (2, 'b')", "({s}, {n}) <= ('b', {id})", "({d}, {n}) >= ('2026-1-10', 2)", "({n}, {s}) <=> (NULL, 'B')",
+		"({n}, {s}) IN ((2, 'b'), (3, 'x'))", "({n}, id) < ((SELECT MAX(v.n) FROM w v WHERE v.id <= w.id), 3)",
+	} {
+		query := "SELECT GROUP_CONCAT(IFNULL(" + form + ", 9) ORDER BY id) FROM w"
+		small := strings.NewReplacer("{", "", "}", "").Replace(query)
+		large := strings.NewReplacer("{", "IF(id"+strings.Repeat(" + id", 40)+", ", "}", ", NULL)").Replace(query)
+		c.gives("1", "SELECT ("+small+") = ("+large+")")
 	}
 }
 

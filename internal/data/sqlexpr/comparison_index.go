@@ -16,6 +16,16 @@ import (
 
 // convertSides gives the sides the form in which an index holds them.
 func convertSides(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+	if sides, large := holdLargeParts(ctx, e); large != nil {
+		body, err := e.WithChildren(ctx, sides...)
+		if err == nil {
+			body, err = convertSides(ctx, body)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return holding(ctx, e, large, body), nil
+	}
 	if bounds := asRange(ctx, e); bounds != nil {
 		return bounds, nil
 	}

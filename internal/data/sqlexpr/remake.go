@@ -124,7 +124,7 @@ func IsValue(e sql.Expression) bool {
 
 func readsHeld(e sql.Expression) bool {
 	if c, ok := e.(*call); ok && c.name == "once" {
-		return readsHeld(c.args[0])
+		return slices.ContainsFunc(c.args[:len(c.args)-1], readsHeld)
 	}
 	return isA[held](e) || e != nil && slices.ContainsFunc(e.Children(), readsHeld)
 }

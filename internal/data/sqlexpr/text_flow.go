@@ -70,21 +70,27 @@ func ChangeResults(e sql.Expression, change func(result, origin sql.Expression) 
 	return changeResults(e, nil, change)
 }
 
-func changeResults(e, operand sql.Expression, change func(result, origin sql.Expression) sql.Expression) sql.Expression {
+func changeResults(e sql.Expression, operands []sql.Expression, change func(result, origin sql.Expression) sql.Expression) sql.Expression {
 	c, ok := e.(*call)
-	if isA[held](e) || ok && c.hidden && isA[held](c.args[0]) {
-		return change(e, operand)
+	inner := e
+	if ok && c.hidden {
+		inner = c.args[0]
+	}
+	if h, isHeld := inner.(held); isHeld && h.operand < len(operands) {
+		return change(e, operands[h.operand])
+	} else if isHeld { // by an expression around the one that was given
+		return change(e, nil)
 	} else if !ok || !isChoice(c) {
 		return change(e, e)
 	}
 	changed := *c
 	changed.args = slices.Clone(c.args)
 	if c.name == "once" {
-		operand = c.args[0]
+		operands = c.args
 	}
 	for i, arg := range c.args {
-		if c.name == "coalesce" || c.name == "ifnull" || i%2 == 1 || i == len(c.args)-1 {
-			changed.args[i] = changeResults(arg, operand, change)
+		if c.name == "coalesce" || c.name == "ifnull" || i%2 == 1 && c.name != "once" || i == len(c.args)-1 {
+			changed.args[i] = changeResults(arg, operands, change)
 		}
 	}
 	return &changed
@@ -99,16 +105,16 @@ func isChoice(c *call) bool {
 func ChangeReadings(ctx *sql.Context, e sql.Expression,
 	change func(result, origin sql.Expression, as Reading, to sql.Type) sql.Expression,
 ) (sql.Expression, error) {
-	var visit func(e, operand sql.Expression, hasZone bool) (sql.Expression, bool, error)
-	visit = func(e, operand sql.Expression, hasZone bool) (_ sql.Expression, changed bool, _ error) {
+	var visit func(e sql.Expression, operands []sql.Expression, hasZone bool) (sql.Expression, bool, error)
+	visit = func(e sql.Expression, operands []sql.Expression, hasZone bool) (_ sql.Expression, changed bool, _ error) {
 		children := slices.Clone(e.Children())
 		for i := range children {
-			if c, ok := e.(*call); ok && c.name == "once" && i == 1 {
-				operand = c.args[0]
+			if c, ok := e.(*call); ok && c.name == "once" && i == len(children)-1 {
+				operands = c.args
 			} else if ok && c.name == "convert_tz" {
 				hasZone = true
 			}
-			child, below, err := visit(children[i], operand, hasZone)
+			child, below, err := visit(children[i], operands, hasZone)
 			if err != nil {
 				return nil, false, err
 			}
@@ -120,7 +126,7 @@ func ChangeReadings(ctx *sql.Context, e sql.Expression,
 				if c := e.(*call); c.converts() {
 					to = c.typ
 				}
-				child = changeResults(child, operand, func(result, origin sql.Expression) sql.Expression {
+				child = changeResults(child, operands, func(result, origin sql.Expression) sql.Expression {
 					read := change(result, origin, as, to)
 					below = below || !Same(read, result)
 					return read

@@ -1,0 +1,13 @@
+# A nested comparison of rows ignored KILL, and stopped all jobs
+
+**Found by** a tester (a model), part clients, with the script of this name.
+
+**Showed.** `(((id, 1) > (1, 2)), 1) > (1, 2)`, 45 deep, never ended. As a cancelled CHECK it kept the workers, so that a build on another table stalled.
+
+**Cause.** A comparison of rows is spelt with each part twice, and IN with a row repeats it for each element. Every walk of the result so took 2^45 steps.
+
+**Fix.** A part of over 64 nodes is evaluated once and held, as a large operand of CASE, IN or BETWEEN already was. A small part that varies, such as NOW(), stays in place, so that it can still bound an index.
+
+**Cost.** A comparison with such a large part uses no index and no kernel.
+
+**Test.** `TestLongChainsAreAnsweredOrRefused` and `TestRowsCompareAlikeHoweverLargeTheirParts` in test/sql.
