@@ -5,6 +5,8 @@
 On `618bdcd`, on 32 cores with a load of 60 to 115, they passed 80 of 80 and 25 of 25 runs. Neither test was changed, and no cause was found.
 The first pauses a meta for 1.5 s against a Raft timeout of 3 s, so a test process that is itself held up for 1.5 s would fail it rightly.
 The code that the second exercises has changed since: voters are swapped in one joint change.
+It later failed three times at loads near 200, with a job that stalled in phase `publish`. The check of staged files was suspected, wrongly. The logs of the third show the added nodes starting 150 s late,
+while a hook held the job: the test compiled their binary only then. Repeats passed, 95 of 95, since they found it built. It is now built before the cluster starts.
 
 `TestWhoeverMeetsAFlippedBitIsServedAndTheNodeIsRebuilt` failed once at a load of 680: the job's checks all ran on the two sound replicas, so nothing met
 the damage. The scheduler is free to do that, so the test was wrong. Each of its three jobs runs once, and a hook holds the sound replicas' step until the damaged node has met the damage.

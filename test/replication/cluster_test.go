@@ -42,6 +42,7 @@ type cluster struct {
 func start(t *testing.T, options testcluster.Options) *cluster {
 	t.Parallel()
 	options.StagesFiles = true
+	testcluster.Binary(t) // addNodes needs it, and its first build can outlast the stall limit of a job that is held
 	c := &cluster{Cluster: testcluster.Start(t, options), t: t, sourceRows: 100_000, inserted: map[int]bool{}}
 	c.exec(1, "CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(64) NOT NULL, UNIQUE KEY (code))")
 	c.awaitRest(1)
