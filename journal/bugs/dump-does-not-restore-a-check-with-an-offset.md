@@ -14,5 +14,5 @@
 
 **BINARY.** 0.4 let a column's collation outrank BINARY before a constant, and so stored `'A'` under `CHECK (d = BINARY 'a')`. A table that the restore has made now takes a row that meets its CHECK without that word, with a warning. An edited dump can store such a row too. The script passes.
 
-**Open.** Of 23 conditions that were tried on both releases, one more stops a restore: 0.4's JSON_CONTAINS missed nested arrays. Each corrected function or conversion may add such a case, and keeping all of 0.4's faults to judge by is no fix.
-Marking old CHECKs in SHOW CREATE TABLE was weighed, not built: it would change every upgraded definition, and the dumps that 0.4 made have no mark. `TestARestoreTakesBackARowThatAnEarlierReleaseMisjudged` is expected to fail.
+**JSON.** Of 23 conditions that were tried on both releases, one more stopped a restore: 0.4's JSON_CONTAINS missed nested arrays. A table that the restore has made now also takes a row that meets its CHECK by that reading, or by 0.6's of [BETWEEN over JSON](json-between-picks-other-rows-than-mysql.md). A row that no release would have taken still stops it (`TestARestoreTakesBackARowThatAnEarlierReleaseMisjudged`).
+Each corrected function needs such a case. Marking old CHECKs in SHOW CREATE TABLE would cover them all, but it would change every upgraded definition, and the dumps that 0.4 made have no mark.

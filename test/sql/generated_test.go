@@ -79,3 +79,15 @@ func TestAnIndexOnAnExpressionFindsWhatAScanFinds(t *testing.T) {
 	}
 	c.checks("v")
 }
+
+// A restore takes a definition as it was stored, as by 0.6.0.
+func TestGeneratedValuesGoOnComparingJSONAsTheyWereStored(t *testing.T) {
+	const definition = " (j JSON, g INT AS (j BETWEEN 'a' AND 'c'), KEY ((j BETWEEN 'a' AND 'c')))"
+	c := connect(t, "CREATE TABLE new"+definition, restoring, "CREATE TABLE old"+definition, "SET unique_checks = 1")
+	for table, generated := range map[string]string{"old": "1", "new": "0"} {
+		c.do("INSERT INTO " + table + ` (j) VALUES ('"b"')`)
+		c.gives(generated+",0", "SELECT g, j BETWEEN 'a' AND 'c' FROM "+table)
+		c.gives("1", "SELECT COUNT(*) FROM "+table+" WHERE (j BETWEEN 'a' AND 'c') = 0")
+		c.checks(table)
+	}
+}

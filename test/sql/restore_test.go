@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"bulkhead/test/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 func TestADumpsModeTakesBackWhatIgnoreStored(t *testing.T) {
@@ -151,13 +151,19 @@ func TestARestoreHoldsRowsToBinaryInATableThatItDidNotMake(t *testing.T) {
 	c.fails(3819, "INSERT INTO t VALUES ('A')")
 }
 
-// 0.4 did not look into nested arrays.
 func TestARestoreTakesBackARowThatAnEarlierReleaseMisjudged(t *testing.T) {
-	c := connect(t, restoring, "CREATE TABLE t (d JSON, CHECK (JSON_CONTAINS(d, '[1]') = 0))")
-	knownbug.Open(t, "dump-does-not-restore-a-check-with-an-offset", func() error {
-		_, err := c.ExecContext(t.Context(), "INSERT INTO t VALUES ('[[1]]')")
-		return err
-	})
+	for _, k := range []struct{ condition, misjudged, edited string }{
+		{"JSON_CONTAINS(d, '[1]') = 0", "[[1]]", "[1]"}, // 0.4 did not look into nested arrays
+		{"d BETWEEN 'a' AND 'c'", `"b"`, `"d"`},         // 0.6 left out the quotes
+	} {
+		t.Run(k.condition, func(t *testing.T) {
+			definition := " (d JSON, CHECK (" + k.condition + "))"
+			c := connect(t, "CREATE TABLE own"+definition, restoring, "CREATE TABLE t"+definition, "INSERT INTO t VALUES ('"+k.misjudged+"')")
+			require.Contains(t, c.query("SHOW WARNINGS"), "3819")
+			c.fails(3819, "INSERT INTO t VALUES ('"+k.edited+"')")
+			c.fails(3819, "INSERT INTO own VALUES ('"+k.misjudged+"')")
+		})
+	}
 }
 
 func TestACheckThatTextFitsLatin1Holds(t *testing.T) {

@@ -68,7 +68,11 @@ func convertOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, error)
 		return NewMatch(sides[0], sides[1], e.Escape, stringType(ctx, sides).(sql.StringType).Collation()), nil
 	case *expression.InTuple, *expression.Between:
 		return evaluatingOnce(ctx, e, e.Children()[0], func(operand sql.Expression) (sql.Expression, error) {
-			changed, err := e.WithChildren(ctx, append([]sql.Expression{operand}, e.Children()[1:]...)...)
+			sides := append([]sql.Expression{operand}, e.Children()[1:]...)
+			if isA[*expression.Between](e) {
+				sides = withoutJSON(ctx, sides...)
+			}
+			changed, err := e.WithChildren(ctx, sides...)
 			if err != nil {
 				return nil, err
 			}

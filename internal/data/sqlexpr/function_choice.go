@@ -108,7 +108,8 @@ func spellCase(ctx *sql.Context, c *expression.Case) (sql.Expression, error) {
 		} else if c.Expr != nil && isDateBeside(ctx, c.Expr, branch.Cond) { // as today's, even beside a constant
 			branch.Cond = expression.NewEquals(c.Expr, asComparedInstant(ctx, branch.Cond))
 		} else if c.Expr != nil {
-			branch.Cond = expression.NewEquals(c.Expr, branch.Cond)
+			sides := withoutJSON(ctx, c.Expr, branch.Cond)
+			branch.Cond = expression.NewEquals(sides[0], sides[1])
 		}
 		args = append(args, branch.Cond, branch.Value)
 	}

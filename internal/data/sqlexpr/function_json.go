@@ -2,6 +2,7 @@ package sqlexpr
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"maps"
 	"math"
@@ -62,7 +63,7 @@ func jsonFunctions() map[string]builtin {
 			return types.JSONDocument{Val: keys}
 		}),
 		"json_contains": {takes: takes{asGivenDocument, asGivenDocument, asText}, gives: anInteger, body: func(a *arguments) any {
-			return a.atPath(2, func(v any) any { return sqlvalue.Truth(contains(v, a.json(1))) })
+			return a.atPath(2, func(v any) any { return sqlvalue.Truth(contains(v, a.json(1), a.ctx.Value(flatKey{}) != nil)) })
 		}},
 		"json_overlaps": {takes: takes{asGivenDocument}, gives: anInteger, body: func(a *arguments) any { return sqlvalue.Truth(overlaps(a.json(0), a.json(1))) }},
 		"json_valid": {takes: takes{asItIs}, gives: anInteger, seesNull: true, body: func(a *arguments) any {
@@ -308,12 +309,19 @@ func jsonType(value any) any {
 	return "INTEGER"
 }
 
-func contains(target, candidate any) bool {
+type flatKey struct{}
+
+// WithFlatContains evaluates JSON_CONTAINS as releases before 0.5.0 did, which looked into an inner array only for an array.
+func WithFlatContains(ctx *sql.Context) *sql.Context {
+	return ctx.WithContext(context.WithValue(ctx.Context, flatKey{}, true))
+}
+
+func contains(target, candidate any, flat bool) bool {
 	switch t := target.(type) {
 	case map[string]any:
 		members, ok := candidate.(map[string]any)
 		for key, value := range members {
-			if have, found := t[key]; !found || !contains(have, value) {
+			if have, found := t[key]; !found || !contains(have, value, flat) {
 				return false
 			}
 		}
@@ -324,7 +332,7 @@ func contains(target, candidate any) bool {
 			_, wantsArray := wanted.([]any)
 			return (!sqljson.IsScalar(wanted) || !scalars[sqljson.OrderKey(wanted)]) && !slices.ContainsFunc(composite, func(have any) bool {
 				_, isArray := have.([]any)
-				return (isArray || !wantsArray) && contains(have, wanted)
+				return (isArray == wantsArray || isArray && !flat) && contains(have, wanted, flat)
 			})
 		})
 	default:

@@ -10,9 +10,17 @@ import (
 
 // KeepCollation spells an expression so that it means in a GeneratingSession what it does in ctx's. Constants and some
 // functions have the connection's collation. They get a COLLATE clause where that decides, which a dump then keeps too.
-// The collation of the result itself is kept only with asKey.
+// The collation of the result itself is kept only with asKey. JSON gets a CAST in BETWEEN and CASE.
 func KeepCollation(ctx *sql.Context, t *schema.Table, text string, asKey bool) (string, error) {
 	tree, err := sqlexpr.Read(text)
+	if err != nil {
+		return text, err
+	}
+	json := jsonOperands{ctx: ctx, table: t}
+	if converted := json.convert(tree); json.changed {
+		text = sqlexpr.Spell(converted, nil)
+		tree, err = sqlexpr.Read(text)
+	}
 	if err != nil || ctx.GetCollation() == sql.Collation_Default {
 		return text, err
 	}
@@ -60,7 +68,7 @@ func (c collating) keep(e ast.Expr, among contest) ast.Expr {
 func (c collating) contestsIn(e ast.Expr, operands []ast.Expr) func(place int) contest {
 	side := func(int) int { return 0 }
 	switch e := e.(type) {
-	case *ast.CollateExpr, *ast.ConvertExpr, *ast.BinaryExpr, *ast.UnaryExpr:
+	case *ast.CollateExpr, *ast.ConvertExpr, *ast.BinaryExpr, *ast.UnaryExpr, *ast.ParenExpr:
 		operands = nil
 	case *ast.FuncExpr:
 		if e.Name.EqualString("json_extract") {

@@ -22,8 +22,8 @@ type check struct {
 	// The rest is for a restore, whose rows were judged in a zone and by a release that the dump does not name.
 	restores, dependsOnZone bool
 	byOldWeights            sql.Expression
-	// withoutBinary is set only if the CHECK has come with the rows.
-	withoutBinary sql.Expression
+	// These are set only if the CHECK has come with the rows.
+	withoutBinary, byOrderOfJSON sql.Expression
 }
 
 // enforce binds the table's CHECKs. A restore's have a session of their own, whose warnings fail nothing:
@@ -45,6 +45,7 @@ func (e *editor) enforce(ctx *sql.Context, restores bool) (err error) {
 		}
 		if err == nil && made {
 			c.withoutBinary, _ = sqltype.BindWithoutBinary(sqlexpr.WithOldEquality(ctx), e.stored.WithOldWeights(), stored.Expression) // one that needs its BINARY excuses nothing
+			c.byOrderOfJSON, err = sqltype.BindCondition(sqlexpr.WithOrderOfJSON(ctx), e.stored, stored.Expression)
 		}
 		if err != nil {
 			return err
@@ -72,13 +73,15 @@ func (e *editor) mayHavePassed(ctx *sql.Context, c check, stored []codec.Value, 
 			return true
 		}
 	}
-	return c.dependsOnZone || slices.ContainsFunc([]sql.Expression{c.byOldWeights, c.withoutBinary}, func(earlier sql.Expression) bool {
+	meets := func(judge *sql.Context, earlier sql.Expression) bool {
 		if earlier == nil {
 			return false
 		}
-		violated, err := sqltype.Violates(e.checksOwn, earlier, row)
+		violated, err := sqltype.Violates(judge, earlier, row)
 		return err == nil && !violated
-	})
+	}
+	return c.dependsOnZone || meets(e.checksOwn, c.byOldWeights) || meets(e.checksOwn, c.byOrderOfJSON) ||
+		meets(sqlexpr.WithFlatContains(e.checksOwn), c.withoutBinary)
 }
 
 // check reports whether a row may be stored. Under IGNORE a row that may not is no error.
