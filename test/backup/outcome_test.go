@@ -2,12 +2,21 @@ package backup_test
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/knownbug"
+	"bulkhead/test/testcluster"
 )
 
 func TestAJobThatTheStoreHasCannotBeCancelled(t *testing.T) {
@@ -77,4 +86,58 @@ func TestAJobReadsNoTableThatGotItsNameAfterARevoke(t *testing.T) {
 		require.Equal(t, "failed", c.await(job)["state"])
 		require.Empty(t, c.files("out"))
 	}
+}
+
+// The store takes each job's last file, says that it has not, and from then on neither lists nor removes.
+func TestAJobWhoseLastFileHasArrivedSucceeds(t *testing.T) {
+	t.Parallel()
+	c, failing := withLastFileUnanswered(t, func(r *http.Request) bool { return r.Method == http.MethodDelete || r.URL.Query().Has("list-type") })
+	for _, statement := range []string{"BACKUP TABLE t TO 's3://backups/b'", "BACKUP TABLE t TO 's3://backups/b'", "EXPORT INTO 's3://backups/e' FROM TABLE t"} {
+		c.do(statement)
+		require.True(t, failing.Swap(false))
+	}
+	require.Len(t, c.lines("SHOW BACKUPS IN 's3://backups/b'"), 2)
+	c.do("RESTORE TABLE $db.t AS $db.back FROM 's3://backups/b'")
+	require.Equal(t, c.rowsOf("t"), c.rowsOf("back"))
+}
+
+func TestABackupThatHasFailedIsNotListed(t *testing.T) {
+	t.Parallel()
+	var removals atomic.Int64
+	c, failing := withLastFileUnanswered(t, func(r *http.Request) bool {
+		if r.Method == http.MethodDelete {
+			removals.Add(1)
+		}
+		return true
+	})
+	c.refuses("BACKUP TABLE t TO 's3://backups/b'", "AccessDenied")
+	require.Eventually(t, func() bool { return removals.Load() > 0 }, time.Minute, 10*time.Millisecond)
+	failing.Store(false)
+	knownbug.Open(t, "failed-backup-stays-listed", func() error {
+		if listed := c.lines("SHOW BACKUPS IN 's3://backups/b'"); len(listed) > 0 {
+			return fmt.Errorf("it is listed as %v", listed)
+		}
+		return nil
+	})
+}
+
+// withLastFileUnanswered returns a client with a table t. Its store begins failing, and so to refuse some requests, with the reply to a job's last file.
+func withLastFileUnanswered(t *testing.T, refuses func(*http.Request) bool) (_ client, failing *atomic.Bool) {
+	store, failing := testcluster.S3(t), new(atomic.Bool)
+	store.WriteFile("backups/first", nil)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: store.Addr})
+	link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && (strings.HasSuffix(r.URL.Path, ".json") || strings.HasSuffix(r.URL.Path, "_SUCCESS")) {
+			proxy.ServeHTTP(httptest.NewRecorder(), r)
+			failing.Store(true)
+		} else if !failing.Load() || !refuses(r) {
+			proxy.ServeHTTP(w, r)
+			return
+		}
+		http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+	}))
+	t.Cleanup(link.Close)
+	c := connect(t, testcluster.Start(t, testcluster.Options{Nodes: 1, Metas: 1, Shards: 1, Env: testcluster.S3Env(link.URL)}))
+	c.do("CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+	return c, failing
 }

@@ -34,11 +34,13 @@ type Writer struct {
 	place  source.Place
 	token  Token
 	frames frameWriter
+	// manifests are those that ClaimID has seen.
+	manifests []listed
 }
 
 // NewWriter returns one that gathers each file in the spool.
 func NewWriter(place source.Place, token Token, spool *source.Spool) *Writer {
-	return &Writer{place, token, frameWriter{spool: spool}}
+	return &Writer{place: place, token: token, frames: frameWriter{spool: spool}}
 }
 
 func (w *Writer) newName(what string) string {
@@ -125,13 +127,19 @@ func (w *Writer) Commit(ctx context.Context, id uint64, c Contents) (m Manifest,
 	}
 	total := Total(c.Tables)
 	m.Rows, m.Bytes = total.Rows, total.Bytes
-	if m.Contents, err = w.writeRecord(ctx, "contents", c); err != nil {
-		return m, err
-	}
-	m.Sum = m.sum()
 	m.listed = w.manifest(id)
-	if err := m.put(ctx, w.place); err != nil || m.Base == "" {
-		return m, err
+	if m.Contents, err = w.writeRecord(ctx, "contents", c); err == nil {
+		m.Sum = m.sum()
+		err = m.put(ctx, w.place)
+	}
+	if err != nil { // only the reply may be lost, or an earlier coordinator may have stored it
+		var unread error
+		if m, unread = m.listed.read(ctx, w.place); unread != nil {
+			return m, err
+		}
+	}
+	if m.Base == "" {
+		return m, nil
 	}
 	return m, w.confirmBase(ctx, m)
 }
@@ -158,6 +166,11 @@ func (m Manifest) put(ctx context.Context, place source.Place) error {
 // the two at least one sees what the other has done.
 func (w *Writer) confirmBase(ctx context.Context, m Manifest) error {
 	names, err := listManifests(ctx, w.place)
+	if base, wasListed := withToken(w.manifests, m.Base); err != nil && wasListed {
+		if _, unread := base.read(ctx, w.place); unread == nil {
+			return nil
+		}
+	}
 	if _, found := withToken(names, m.Base); found || err != nil {
 		return err
 	}
@@ -173,6 +186,7 @@ func (w *Writer) ClaimID(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	w.manifests = manifests
 	var id uint64
 	for _, m := range manifests {
 		if m.token == w.token {

@@ -63,7 +63,12 @@ func (s Spec) Commit(ctx context.Context, place source.Place, files int64) error
 	if int64(len(sizes)) != files {
 		return fault.New(fault.BadInput, "the export has written %d files, but %s has %d of them", files, place.URL(""), len(sizes))
 	}
-	return source.WriteExportList(ctx, place, sizes)
+	if err = source.WriteExportList(ctx, place, sizes); err != nil {
+		if done, _ := s.isCommitted(ctx, place); done { // only the reply was lost
+			return nil
+		}
+	}
+	return err
 }
 
 func (s Spec) isCommitted(ctx context.Context, place source.Place) (bool, error) {

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
@@ -184,8 +185,17 @@ func (c *coordinator) commitTo(ctx context.Context, commit storeCommit) error {
 	}
 	if err == nil {
 		return nil
+	} else if fault.Is(err, fault.SourceDown) {
+		err = fault.New(fault.SourceDown, "%w. The store may yet show the job as finished, until its last file can be removed", err)
 	}
-	return c.cleanUp(ctx, err, commit.withdraw)
+	return c.cleanUp(ctx, err, func(ctx context.Context) error {
+		for { // the outage that has failed the job may outlast one try
+			if err := commit.withdraw(ctx); !fault.Is(err, fault.SourceDown) || ctx.Err() != nil {
+				return err
+			}
+			wait.Sleep(ctx, time.Second)
+		}
+	})
 }
 
 // cleanUp ends a job that has failed, and then has remove take away the files that it wrote. It leaves
