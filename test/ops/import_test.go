@@ -52,6 +52,7 @@ func TestExitCodesTellFinalFromRetryable(t *testing.T) {
 	require.Contains(t, s.run("import", "t", bad, "--with", "max_bad_rows=1").exits(0).stdout.String(), "skipped 1 bad row")
 
 	s.run("import", "t").exits(2)
+	require.Contains(t, s.run("undo", "abc").exits(2).stderr.String(), "not a job's id")
 	require.Contains(t, s.run("import", "t", "a.csv", "b.csv").exits(2).stderr.String(), "quote its wildcards")
 	require.NotContains(t, s.run("jobs", "999999", "--cancel").exits(1).stderr.String(), "may still be running")
 	s.run("import", "t", bad, "--no-such-flag").exits(2)
