@@ -8,6 +8,6 @@
 
 **Fix:** A write that ends a job or drops tables may have 64 MiB, where others have 8. A restore and its dry run work out that size before they read a row.
 
-**Cost:** Beyond 56 MiB, a restore takes a database or a table at a time.
+**Cost:** Beyond 56 MiB, a restore needs [nameplates](restore-refuses-over-56-mib-of-definitions.md).
 
 **Test:** `TestADatabaseOfHugeDefinitionsIsDroppedAndRestored`.

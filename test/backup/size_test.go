@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -56,9 +55,35 @@ func TestADatabaseRestoresWhateverItsDefinitionsTake(t *testing.T) {
 	for i := range 10 {
 		c.do(fmt.Sprintf("CREATE TABLE t%d LIKE t", i))
 	}
+	c.do("INSERT INTO t (id) VALUES (7)", "BACKUP DATABASE $db TO 'file://b'")
+	c.do("RESTORE DATABASE $db FROM 'file://b' WITH dry_run", "RESTORE DATABASE $db AS back FROM 'file://b'")
+	require.Len(t, c.lines("SHOW TABLES FROM back"), 11)
+	c.do("IMPORT INTO back.t FROM '" + c.WriteFile("a.csv", []byte("id\n8\n")) + "'")
+	require.Equal(t, []string{"7", "8"}, c.lines("SELECT id FROM back.t ORDER BY id"))
+}
+
+func TestATableWithANameplateIsLikeAnyOther(t *testing.T) {
+	c := withHooks(t)
+	tables := []string{"loaded", "altered", "renamed", "dropped", "rewritten", "truncated", "idle"}
+	for _, table := range tables {
+		c.do("CREATE TABLE "+table+" (id INT PRIMARY KEY, v INT)", "INSERT INTO "+table+" VALUES (1, 1)")
+	}
 	c.do("BACKUP DATABASE $db TO 'file://b'")
-	knownbug.Open(t, "restore-refuses-over-56-mib-of-definitions", func() error {
-		_, err := c.db.Exec(c.spell("RESTORE DATABASE $db AS back FROM 'file://b'"))
-		return err
-	})
+	defer c.Hook("nameplates").Release()
+	restored := c.row("RESTORE DATABASE $db AS back FROM 'file://b'")
+	back := c.in(2, "back")
+	require.Equal(t, c.contents(), back.contents())
+	back.refuses("CREATE TABLE idle (id INT)", "already exists")
+	back.refuses("SELECT * FROM idle AS OF '"+restored["created"]+"'", "idle")
+
+	load := back.row("IMPORT INTO loaded FROM '" + c.WriteFile("a.csv", []byte("id,v\n2,2\n")) + "'")
+	back.do("UNDO IMPORT JOB "+load["job_id"], "CREATE UNIQUE INDEX v ON altered (v)", "RENAME TABLE renamed TO aside", "RENAME TABLE aside TO renamed",
+		"DROP TABLE dropped", "UNDROP TABLE dropped", "ALTER TABLE rewritten FORCE", "TRUNCATE truncated", "INSERT INTO truncated VALUES (1, 1)")
+	for _, table := range tables {
+		require.Equal(t, []string{"1|1"}, back.lines("SELECT * FROM "+table), table)
+		require.Equal(t, []string{"1|1"}, back.lines("SELECT * FROM "+table+" AS OF '"+restored["finished"]+"'"), table)
+	}
+	back.do("BACKUP DATABASE back TO 'file://again'", "DROP DATABASE back")
+	c.do("RESTORE DATABASE back FROM 'file://again'")
+	require.Equal(t, []string{"1|1"}, c.lines("SELECT * FROM back.idle"))
 }

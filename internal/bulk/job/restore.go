@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
@@ -101,22 +102,24 @@ func warnOfScale(warn func(string), chosen backup.Contents, layout *placement.Ma
 	}
 }
 
-// checkNaming refuses, before any row is read, tables that are too many to be given their names in one write.
-func (r *restoring) checkNaming(ctx context.Context, accounts []byte) error {
-	size := len(accounts)
+// needsNameplates reports whether the tables are too many to be stored again in one write. It comes before any row is read.
+func (r *restoring) needsNameplates(ctx context.Context, accounts []byte) (bool, error) {
+	size, least := len(accounts), len(accounts)
 	for _, entry := range r.tables {
 		table, err := entry.Read(ctx, r.place)
 		if err != nil {
-			return err
+			return false, err
 		}
-		size += fence.NamingSize(table.Definition)
+		size, least = size+fence.NamingSize(table.Definition), least+fence.NameplateSize(entry.Name)
 		r.progress.beat()
 	}
-	if size > fence.MaxNaming {
-		return fault.New(fault.BadInput, "these tables' definitions take %d MiB in the catalog, and one restore has room for %d: "+
-			"restore a database or a table at a time", size>>20, fence.MaxNaming>>20)
+	if least > fence.MaxNaming {
+		return false, fault.New(fault.BadInput, "%d tables are too many for one restore: restore a database at a time", len(r.tables))
+	} else if size > fence.MaxNaming && compat.Active() < 6 {
+		return false, fault.New(fault.BadInput, "these tables' definitions take %d MiB in the catalog, and until `bulkhead upgrade finish` "+
+			"one restore has room for %d: finish the upgrade, or restore a database or a table at a time", size>>20, fence.MaxNaming>>20)
 	}
-	return nil
+	return size > fence.MaxNaming || testhook.On("nameplates"), nil
 }
 
 // restoring is a restore under one coordinator.
@@ -144,7 +147,8 @@ func (c *coordinator) runRestore(ctx context.Context) error {
 		return err
 	}
 	r := &restoring{coordinator: c, place: place, tables: slices.Clone(chosen.Tables), total: backup.Total(chosen.Tables), shares: make([]float64, len(chosen.Tables))}
-	if err := r.checkNaming(ctx, chosen.Accounts); err != nil {
+	byNameplate, err := r.needsNameplates(ctx, chosen.Accounts)
+	if err != nil {
 		return err
 	}
 	if c.job.Kind == fence.DryRun {
@@ -159,7 +163,7 @@ func (c *coordinator) runRestore(ctx context.Context) error {
 
 	c.progress.enter(phaseRestore)
 	restored := fence.Restored{Settings: chosen.Settings, Replicas: chosen.Replicas, Permit: fence.Granted(c.permit)}
-	restored.LostAt = map[catalog.Name]time.Time{}
+	restored.LostAt, restored.ByNameplate = map[catalog.Name]time.Time{}, byNameplate
 	filling, fillCtx := goroutines.NewGroup(ctx)
 	filling.SetLimit(tablesAtOnce)
 	for i, entry := range chosen.Tables {

@@ -47,17 +47,20 @@ func definitionKey(id schema.TableID, generation uint64) string {
 	return definitionPrefix + kv.Number(id) + "/" + kv.Number(generation)
 }
 
-// logChange comes before every write of a table's record. The next generation is 0 if the record is deleted.
+// logChange comes before every write of a table's record, and ends its nameplate. The next generation is 0 if the record is deleted.
 func logChange(tx *kv.Tx, id schema.TableID, nextGeneration uint64) {
-	var old schema.Table
-	exists, began := tx.GetStored(tableKey(id), &old), tx.WrittenAt(tableKey(id))
+	old, began := storedTable(tx, id)
+	exists := began != 0
+	if began != tx.WrittenAt(tableKey(id)) {
+		tx.Delete(nameplateKey(id))
+	}
 	if !exists && nextGeneration > 1 { // it is being undropped
 		began = tx.WrittenAt(droppedKey(id))
 	}
 	tx.Put(statesOf(id)+inverted(began), pastState{Generation: old.Generation, LastLoad: old.LastLoad, Overtaken: old.Overtaken})
 	if exists && old.Generation != nextGeneration {
 		// Compressed, the definitions of thousands of tables fit into the one write that drops their database.
-		encoded, err := wire.Marshal(&old)
+		encoded, err := wire.Marshal(old)
 		tx.Fail(err)
 		tx.Put(definitionKey(id, old.Generation), s2.EncodeBetter(nil, encoded))
 	}
@@ -119,7 +122,8 @@ func TableAt(tx *kv.Tx, id schema.TableID, at mvcc.Timestamp) (*schema.Table, er
 	if err := checkKept(tx, id, at); err != nil {
 		return nil, err
 	}
-	if t, found := getTable(tx, id); found && tx.WrittenAt(tableKey(id)) <= at.Revision() {
+	if _, since := storedTable(tx, id); since != 0 && since <= at.Revision() {
+		t, _ := getTable(tx, id)
 		return t, nil
 	}
 	return loggedTable(tx, id, at.Revision()).table, nil

@@ -19,8 +19,10 @@ func stagingName(restore uint64, target Name) Name {
 	return Name{Database: stagingDatabase(restore), Table: target.String()}
 }
 
+const stagingPrefix = "restore "
+
 // stagingDatabase ends in a space, which no real database's name may.
-func stagingDatabase(restore uint64) string { return fmt.Sprintf("restore %d ", restore) }
+func stagingDatabase(restore uint64) string { return fmt.Sprintf("%s%d ", stagingPrefix, restore) }
 
 // StageTable makes an empty table for a restore, unless it has done so. The definition has the name that the table is to get.
 func StageTable(tx *kv.Tx, hold Hold, definition *schema.Table, nextID uint64) (*schema.Table, error) {
@@ -97,6 +99,8 @@ type Restored struct {
 	// Databases are created unless they exist.
 	Databases []Database
 	Tables    []Name
+	// ByNameplate is for tables whose NamingSize is over MaxNaming. It needs cluster version 6.
+	ByNameplate bool
 	// LostAt is when each had last lost rows before its backup, or zero.
 	LostAt map[Name]time.Time
 	// Accounts, unless nil, returns the record of accounts that replaces the given one. It must do no I/O.
@@ -123,11 +127,14 @@ func NameRestored(tx *kv.Tx, restore uint64, r Restored) error {
 		if err != nil || staged.LastLoad == 0 {
 			return fault.New(fault.Internal, "job %d cannot publish: table %s has not been restored", restore, target)
 		}
-		named := staged.Clone()
-		named.Database, named.Name = target.Database, target.Table
+		named := underName(staged, target)
 		tx.Delete(nameKey(NameOf(staged)))
-		if err := takeName(tx, nextGeneration(tx, staged, named)); err != nil {
+		if err := takeName(tx, named); err != nil {
 			return err
+		} else if r.ByNameplate {
+			putNameplate(tx, staged, target)
+		} else {
+			nextGeneration(tx, staged, named)
 		}
 		if at := r.LostAt[target]; !at.IsZero() {
 			lostAt[staged.ID] = at

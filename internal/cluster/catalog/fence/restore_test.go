@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -99,9 +100,9 @@ func TestTheClustersLatestBackupIsNeverSurplus(t *testing.T) {
 	require.EqualValues(t, 1, surplus[0].ID)
 }
 
-func TestARestoredTableKeepsTheLossOfItsBackup(t *testing.T) {
-	w := newWorld(t)
-	restore, definition, lostAt := w.submitUnclaimed(Restore), w.table(), time.Unix(1000, 0)
+// restoreAsBack restores a copy of the world's table. Filled is called before that gets its name.
+func (w *world) restoreAsBack(t *testing.T, r Restored, filled func()) schema.TableID {
+	restore, definition := w.submitUnclaimed(Restore), w.table()
 	definition.Name = "back"
 	var part Job
 	w.must(func(tx *kv.Tx) error {
@@ -119,12 +120,58 @@ func TestARestoredTableKeepsTheLossOfItsBackup(t *testing.T) {
 		return err
 	})
 	require.NoError(t, w.publish(part.Hold(), Publication{}))
+	filled()
+	r.Tables = []Name{name}
 	w.must(func(tx *kv.Tx) error {
-		return Succeed(tx, restore, Progress{}, time.Time{}, func(tx *kv.Tx) error {
-			return NameRestored(tx, restore.Job, Restored{Tables: []Name{name}, LostAt: map[Name]time.Time{name: lostAt}})
-		})
+		return Succeed(tx, restore, Progress{}, time.Time{}, func(tx *kv.Tx) error { return NameRestored(tx, restore.Job, r) })
 	})
+	return part.Table
+}
+
+func TestARestoredTableKeepsTheLossOfItsBackup(t *testing.T) {
+	w := newWorld(t)
+	lostAt := time.Unix(1000, 0)
+	id := w.restoreAsBack(t, Restored{LostAt: map[Name]time.Time{{w.table().Database, "back"}: lostAt}}, func() {})
 	losses := get(w, ReadLosses)
-	require.True(t, lostAt.Equal(losses.RowsLostAt(part.Table)))
+	require.True(t, lostAt.Equal(losses.RowsLostAt(id)))
 	require.Empty(t, losses.Tables, "this cluster has lost nothing")
+	w.mustOnce(func(tx *kv.Tx) error { inheritLoss(tx, id, w.id); return nil })
+	require.True(t, lostAt.Equal(get(w, ReadLosses).RowsLostAt(w.id)), "a rewrite passes it on")
+}
+
+func TestEveryViewHasATableUnderItsNameplate(t *testing.T) {
+	w := newWorld(t)
+	views := []*View{{}}
+	// Each earlier view is brought up to date, as on a node that has missed what came between.
+	requireIn := func(name Name, generation uint64) {
+		for _, known := range views {
+			view, err := ReadView(t.Context(), w.store, 0, known)
+			require.NoError(t, err)
+			table, found := view.Table(name.Database, name.Table)
+			if require.Equal(t, generation > 0, found); found {
+				require.Equal(t, generation, table.Generation)
+			}
+			views = append(views, view)
+		}
+	}
+	name := Name{w.table().Database, "back"}
+	var hidden mvcc.Timestamp
+	id := w.restoreAsBack(t, Restored{ByNameplate: true}, func() { requireIn(name, 0); hidden = w.present() })
+	named := w.present()
+	requirePast := func() {
+		for at, exists := range map[mvcc.Timestamp]bool{hidden: false, named: true} {
+			require.Equal(t, exists, get(w, func(tx *kv.Tx) bool { table, _ := tableNamedAt(tx, name, at); return table != nil }))
+		}
+	}
+	requireIn(name, 2)
+	requireIn(name, 2)
+	requirePast()
+	w.mustOnce(func(tx *kv.Tx) error {
+		table, _ := getTable(tx, id)
+		nextGeneration(tx, table, table)
+		return nil
+	})
+	requireIn(name, 3)
+	requirePast()
+	require.Empty(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Scan(nameplatePrefix) }))
 }

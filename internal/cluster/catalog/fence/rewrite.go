@@ -335,4 +335,8 @@ func inheritLoss(tx *kv.Tx, from, to schema.TableID) {
 		losses.Tables[to] = loss
 		losses.store(tx)
 	}
+	if at, found := losses.Inherited[from]; found {
+		losses.Inherited[to] = at
+		losses.store(tx)
+	}
 }

@@ -36,7 +36,7 @@ func abridged(cause *fault.Error) *fault.Error {
 	return &short
 }
 
-// MaxNaming bounds the NamingSize of a restore's tables. The rest of its last write fits into an ordinary one.
+// MaxNaming bounds the NamingSize of a restore's tables, unless they get nameplates. The rest of its last write fits into an ordinary one.
 const MaxNaming = kv.MaxReservedWrite - kv.MaxWrite
 
 // NamingSize is at least what NameRestored writes for a table: its definition, a compressed copy, and some names.
@@ -44,4 +44,10 @@ func NamingSize(t *schema.Table) int {
 	const keysAndNames = 512
 	encoded, _ := wire.Marshal(FirstGeneration(t, t.ID)) // it has just been decoded
 	return len(encoded) + len(s2.EncodeBetter(nil, encoded)) + keysAndNames
+}
+
+// NameplateSize is NamingSize for a table that gets a nameplate.
+func NameplateSize(name Name) int {
+	const keys, copies = 192, 4
+	return keys + copies*len(name.String())
 }

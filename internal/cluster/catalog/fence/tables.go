@@ -154,6 +154,10 @@ func getTable(tx *kv.Tx, id schema.TableID) (*schema.Table, bool) {
 	if found && t.Shards == 0 {
 		t.Shards = topology.FirstShards(tx)
 	}
+	var name Name
+	if isStaged(t) && tx.Get(nameplateKey(id), &name) {
+		t = underName(t, name)
+	}
 	return t, found
 }
 

@@ -31,6 +31,8 @@ type View struct {
 	byID      map[schema.TableID]*schema.Table
 	byName    map[[2]string]*schema.Table
 	lastTable schema.TableID
+
+	nameplates map[string]Name // by the table's key
 }
 
 // ReadView reads the view at a revision. It fetches only the tables that have
@@ -52,8 +54,11 @@ func NextView(ctx context.Context, store kv.Store, entries []kv.Entry, known *Vi
 		byID:      map[schema.TableID]*schema.Table{},
 		byName:    map[[2]string]*schema.Table{},
 	}
+	var nameplates []kv.Entry
 	for _, entry := range entries {
 		switch {
+		case strings.HasPrefix(entry.Key, nameplatePrefix):
+			nameplates = append(nameplates, entry)
 		case entry.Key == SchemaStamp:
 			v.Stamp = entry.Revision
 		case entry.Key == lastTableKey:
@@ -72,6 +77,9 @@ func NextView(ctx context.Context, store kv.Store, entries []kv.Entry, known *Vi
 			return nil, err
 		}
 	}
+	if err := v.applyNameplates(nameplates, known); err != nil {
+		return nil, err
+	}
 	if err := v.completeShards(ctx, store); err != nil {
 		return nil, err
 	}
@@ -83,6 +91,20 @@ func NextView(ctx context.Context, store kv.Store, entries []kv.Entry, known *Vi
 		v.Defined = known.Defined
 	}
 	return v, nil
+}
+
+func (v *View) applyNameplates(entries []kv.Entry, known *View) (err error) {
+	v.nameplates = map[string]Name{}
+	for _, entry := range entries {
+		key := tablePrefix + strings.TrimPrefix(entry.Key, nameplatePrefix)
+		if v.nameplates[key], err = changed(entry, known.nameplates[key]); err != nil {
+			return err
+		}
+		if v.writtenAt[key] = entry.Revision; isStaged(v.tables[key]) { // or else the known view has applied it
+			v.tables[key] = underName(v.tables[key], v.nameplates[key])
+		}
+	}
+	return nil
 }
 
 func (v *View) definesAlike(other *View) bool {

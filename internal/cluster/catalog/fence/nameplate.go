@@ -1,0 +1,43 @@
+package fence
+
+import (
+	"strings"
+
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
+)
+
+// A table's name is part of its record, and one write cannot store any number of those. So a restore of very large
+// definitions leaves the staged records as they are, and gives each a nameplate: a small record with only its name.
+// The two together are the table's next generation. The next write of the record takes the nameplate in.
+
+const nameplatePrefix = "s/nameplate/" // + table: a Name
+
+func nameplateKey(id schema.TableID) string { return nameplatePrefix + kv.Number(id) }
+
+func putNameplate(tx *kv.Tx, staged *schema.Table, name Name) {
+	tx.Put(nameplateKey(staged.ID), name)
+	tx.Put(statesOf(staged.ID)+inverted(tx.WrittenAt(tableKey(staged.ID))), pastState{}) // no reader saw it until now
+	stampSchema(tx)
+}
+
+// isStaged spares all other tables the read of a nameplate.
+func isStaged(t *schema.Table) bool {
+	return strings.HasPrefix(t.Database, stagingPrefix) && strings.HasSuffix(t.Database, " ")
+}
+
+func underName(staged *schema.Table, name Name) *schema.Table {
+	named := staged.Clone()
+	named.Database, named.Name, named.Generation = name.Database, name.Table, staged.Generation+1
+	return named
+}
+
+// storedTable returns a table as it was before this transition, and the revision that made it so, or 0 if there is none.
+func storedTable(tx *kv.Tx, id schema.TableID) (_ *schema.Table, since int64) {
+	t := new(schema.Table)
+	var name Name
+	if tx.GetStored(tableKey(id), t) && isStaged(t) && tx.GetStored(nameplateKey(id), &name) {
+		return underName(t, name), tx.WrittenAt(nameplateKey(id))
+	}
+	return t, tx.WrittenAt(tableKey(id))
+}
