@@ -6,8 +6,8 @@
 
 **Cause.** `passesOver` lets a document stay text in neither statement, and parsed documents now count against `--memory`.
 
-**Fix.** It stays text if an UPDATE copies it to a column that no assignment reads, or if all of an upsert's assignments are copies.
+**Fix.** It stays text if an UPDATE copies it to a column that no assignment reads, or if no assignment of an upsert computes with it. At first all of them had to be copies, so that `n = n + 1` beside the copy still gave 1038.
 
-**Cost.** An upsert from a query that also computes a value still parses the query's documents.
+**Cost.** An upsert with a subquery in an assignment still parses the query's documents.
 
 **Test.** `TestALongDocumentIsCopiedByUpdateAndUpsert`.

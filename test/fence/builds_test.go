@@ -359,6 +359,24 @@ func TestAnUpdateThatGivesWayLeavesImportedRowsAlone(t *testing.T) {
 	require.Equal(t, "succeeded 2", job["state"]+" "+job["rows"], job["error"])
 }
 
+func TestAnUpdateThatGivesWayOutlastsANewColumnAndTheRetention(t *testing.T) {
+	b := startBuild(t, 1, "ALTER TABLE t ADD g VARCHAR(80) AS (CONCAT(UPPER(ref), zone)) STORED, ADD UNIQUE (g)")
+	b.exec("INSERT INTO t (id, code, ref, zone) VALUES (-1, 'x', 'taken', -1)")
+	b.Hook("job-is-quicker")
+	b.background("UPDATE t SET zone = -1, ref = IF(id = 1998, 'taken', 'free') WHERE id >= 1998")
+	b.awaitJob("3", func(job map[string]string) bool { return job["waiting_for"] == b.id })
+	b.exec(b.batch(row{id: 5000, code: "new", ref: "new", zone: 1}))
+	b.exec("REPLACE INTO t (id, code, ref, zone) VALUES (-1, 'x', 'x', -1)")
+	b.exec("SET GLOBAL version_retention_seconds = 1")
+	time.Sleep(6 * time.Second) // for the safe points to move
+	require.Equal(t, "succeeded", b.finish()["state"])
+	job := b.awaitJob("3", hasEnded)
+	require.Equal(t, "succeeded 2", job["state"]+" "+job["rows"], job["error"])
+	var values string
+	require.NoError(t, b.db.QueryRow("SELECT GROUP_CONCAT(g ORDER BY id) FROM t WHERE id >= 1998").Scan(&values))
+	require.Equal(t, "TAKEN-1,FREE-1,NEW1", values)
+}
+
 func TestATriedDeletionThatGivesWayKeepsToLockWaitTimeout(t *testing.T) {
 	b := startBuild(t, 1, addIndex, "UPDATE t SET ref = 'twice' WHERE id >= 1998")
 	b.Hook("job-is-quicker")

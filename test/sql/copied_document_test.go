@@ -22,6 +22,13 @@ func TestALongDocumentIsCopiedByUpdateAndUpsert(t *testing.T) {
 		c.do("INSERT INTO u SELECT 0, k FROM t WHERE id = 0 ON DUPLICATE KEY UPDATE j = VALUES(j)")
 		c.do("INSERT INTO u SELECT id, j FROM t WHERE id = 1 ON DUPLICATE KEY UPDATE j = VALUES(j)")
 	}
+	c.do("ALTER TABLE u ADD n INT DEFAULT 0")
+	const upsert = "INSERT INTO u (id, j) SELECT id, j FROM t WHERE id = 1 ON DUPLICATE KEY UPDATE "
+	c.do(upsert+"j = VALUES(j), n = n + 1", upsert+"n = n + t.id, j = t.j")
+	c.gives("2", "SELECT n FROM u WHERE id = 1")
+	for _, reads := range []string{"n = JSON_LENGTH(t.j)", "n = JSON_LENGTH(VALUES(j))", "j = t.j, n = JSON_LENGTH(u.j)"} {
+		c.fails(1038, upsert+reads)
+	}
 	for id, numbers := range []int{625_000, 1_200_000} {
 		var document string
 		require.NoError(t, c.QueryRowContext(t.Context(), fmt.Sprint("SELECT j FROM u WHERE id = ", id)).Scan(&document))

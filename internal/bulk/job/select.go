@@ -108,21 +108,21 @@ func (c *coordinator) runSelection(ctx context.Context) error {
 // been imported beside it. Its own are unchanged, since it has held them all along.
 func (c *coordinator) readSelected(ctx context.Context, p *plan.Plan) error {
 	first := c.job.FirstVersion()
-	if c.job.Kind != fence.Update || first == c.job.Version {
-		return c.readSourceAt(ctx, p, c.job.Version)
-	}
-	if table, err := c.table(ctx); err != nil {
+	if err := c.readSourceAt(ctx, p, c.job.Version); err != nil || c.job.Kind != fence.Update || first == c.job.Version {
 		return err
-	} else if table.LastLoad < first {
-		return c.readSourceAt(ctx, p, c.job.Version)
 	}
-	if err := c.readSourceAt(ctx, p, first); err != nil {
+	table, err := c.table(ctx)
+	if err != nil || table.LastLoad < first {
 		return err
-	} else if compat.Active() < 6 || p.Source().Table.ID != c.job.Table { // it has let go of its rows
+	}
+	then, err := c.Catalog.TableAt(ctx, table.ID, first)
+	if err != nil {
+		return err
+	} else if compat.Active() < 6 || then == nil || fence.NameOf(then) != fence.NameOf(table) { // it has let go of its rows
 		return fault.New(fault.Conflict, "rows were imported into table %s while the job waited", c.name)
 	}
-	p.Snapshot = p.Source().Table.Snapshot(first)
-	return nil
+	p.Snapshot = then.Snapshot(first)
+	return p.CopyFrom(c.spec, table.AsIn(p.Snapshot), first) // the build may have added a column
 }
 
 func (c *coordinator) countUpdated(picked, changed int64) {

@@ -52,7 +52,7 @@ func (t *Table) WithColumnsOf(final *Table) *Table {
 	return wider
 }
 
-// AsIn returns a table whose definition has not changed since a snapshot, as a reader of that snapshot needs it.
+// AsIn returns a table that has not been rewritten since a snapshot, as a reader of that snapshot needs it.
 func (t *Table) AsIn(snapshot mvcc.Snapshot) *Table {
 	then := t.Clone()
 	then.LastLoad, then.Overtaken = snapshot.LastLoad, snapshot.Overtaken

@@ -31,7 +31,7 @@ func passesOver(stmt sqlparser.Statement, column string) bool {
 		}
 	case *sqlparser.Insert:
 		query, selects := s.Rows.(*sqlparser.Select)
-		return selects && s.With == nil && onlyCopies(sqlparser.AssignmentExprs(s.OnDup)) && passesOver(query, column)
+		return selects && s.With == nil && passesOver(query, column) && onlyCopies(sqlparser.AssignmentExprs(s.OnDup), query, column)
 	case *sqlparser.Update:
 		for _, set := range s.Exprs {
 			unread = append(unread, set.Name)
@@ -55,10 +55,27 @@ func passesOver(stmt sqlparser.Statement, column string) bool {
 	})
 }
 
-func onlyCopies(all sqlparser.AssignmentExprs) bool {
-	return !slices.ContainsFunc(all, func(set *sqlparser.AssignmentExpr) bool {
-		return !isA[*sqlparser.ColName](set.Expr) && !isA[*sqlparser.ValuesFuncExpr](set.Expr)
-	})
+// onlyCopies reports whether no assignment of an upsert computes with a column of its query, under any name.
+func onlyCopies(all sqlparser.AssignmentExprs, query *sqlparser.Select, column string) bool {
+	holders := []string{column}
+	for _, selected := range query.SelectExprs {
+		if e, ok := selected.(*sqlparser.AliasedExpr); ok && names(e.Expr, column) {
+			holders = append(holders, e.As.String())
+		}
+	}
+	for _, set := range all {
+		reads := slices.ContainsFunc(holders, func(name string) bool { return names(set.Expr, name) })
+		switch {
+		case sqltree.Contains(set.Expr, isA[*sqlparser.Subquery]):
+			return false
+		case !reads:
+		case isA[*sqlparser.ColName](set.Expr), isA[*sqlparser.ValuesFuncExpr](set.Expr):
+			holders = append(holders, set.Name.Name.String())
+		default:
+			return false
+		}
+	}
+	return true
 }
 
 func names(tree sqlparser.SQLNode, column string) bool {

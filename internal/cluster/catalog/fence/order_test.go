@@ -132,6 +132,21 @@ func TestADeleteThatEndsWhileItGivesWayFreesItsRows(t *testing.T) {
 	require.Nil(t, w.table().Removing)
 }
 
+func TestAnUpdateThatGivesWayHoldsItsRowsButNotTheCatalogsHistory(t *testing.T) {
+	w := newWorld(t)
+	build, _ := w.build()
+	job := w.arrive(Job{Kind: Update, Database: "db", TableName: "t", Shared: true})
+	w.giveWay(job)
+	require.NoError(t, w.abort(build))
+	w.settle(build)
+	far := 100 * job.Version
+	points := w.advanceTo(far)
+	require.Less(t, points.Of(w.id), job.Version)
+	require.Equal(t, far, points.Floor)
+	require.NoError(t, w.cancel(job.Hold()))
+	require.Equal(t, far, w.advanceTo(far).Of(w.id))
+}
+
 func TestNoBatchPassesADeleteThatHasLetGoOfItsRowsForARewrite(t *testing.T) {
 	w := newWorld(t)
 	w.rewrite()

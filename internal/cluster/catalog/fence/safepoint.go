@@ -110,7 +110,10 @@ func AdvanceSafePoint(tx *kv.Tx, limits Limits, members *placement.Map) mvcc.Tim
 	}
 	current := safePoints(tx)
 	wanted := SafePoints{Floor: limits.Floor, Default: limits.Tables, Held: map[schema.TableID]mvcc.Timestamp{}}
-	jobs := jobsWithVersions(tx)
+	jobs, repeated := jobsWithVersions(tx)
+	for _, job := range repeated {
+		wanted.hold(job.FirstVersion()-1, job.Table)
+	}
 	pins := livePins(tx, limits.Floor, members, jobs)
 	for _, job := range jobs {
 		wanted.Floor = min(wanted.Floor, job.Version-1)
@@ -138,7 +141,8 @@ func AdvanceSafePoint(tx *kv.Tx, limits Limits, members *placement.Map) mvcc.Tim
 	return next.Floor
 }
 
-func jobsWithVersions(tx *kv.Tx) (jobs []Job) {
+// jobsWithVersions also returns the UPDATEs that have begun again, which still read at their first version.
+func jobsWithVersions(tx *kv.Tx) (jobs, repeated []Job) {
 	for _, entry := range tx.Scan(activePrefix) {
 		var job Job
 		tx.Decode(entry, &job)
@@ -146,8 +150,11 @@ func jobsWithVersions(tx *kv.Tx) (jobs []Job) {
 		if job.NeedsVersion() {
 			jobs = append(jobs, job)
 		}
+		if job.Kind == Update && len(job.Abandoned) > 0 && !job.Ended() {
+			repeated = append(repeated, job)
+		}
 	}
-	return jobs
+	return jobs, repeated
 }
 
 // livePins deletes the pins that are abandoned, and returns the others.
