@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"regexp"
 	"unicode"
 
 	"bulkhead/internal/bulk/format"
@@ -19,6 +20,7 @@ var (
 	errNotBytea     = errors.New(`is not a bytea value, which begins with \x: export with bytea_output = 'hex', or give the option binary_format`)
 	errNotBracketed = errors.New("is not bytes as Spark writes them, such as [00 4B]: if it is a string, give binary_format = 'raw'")
 	errMayBeHex     = errors.New("may be hexadecimal or the bytes themselves: give binary_format = 'hex' or 'raw'")
+	errMayBeEscaped = errors.New("may spell bytes as DuckDB does: export hex() of the column and give binary_format = 'hex', or else give 'raw'")
 	errMayBeBase64  = errors.New("may be base64 or the bytes themselves: give binary_format = 'base64' or 'raw'")
 )
 
@@ -68,6 +70,8 @@ func (t *binaryString) decode(field *format.Field) ([]byte, error) {
 	case format.Bracketed, "":
 		if t.spelling == "" && !field.Typed && t.mayBeBytea(text) {
 			return nil, errMayBeHex
+		} else if t.spelling == "" && !field.Typed && mayBeEscaped(text) {
+			return nil, errMayBeEscaped
 		}
 		// JSON has no bytes, and most of its writers use base64.
 		if field.Delimiter == 0 && !field.Typed && t.mayBeBase64(text) && !isWord(text) {
@@ -95,6 +99,13 @@ func (t *binaryString) mayBeBytea(text []byte) bool {
 	}
 	_, err := t.decodeHex(digits, errNotHex)
 	return err == nil
+}
+
+// escapedBytes is printable ASCII in which every backslash begins the code of a byte.
+var escapedBytes = regexp.MustCompile(`^([ -\[\]-~]|\\x[0-9A-F]{2})+$`)
+
+func mayBeEscaped(text []byte) bool {
+	return bytes.Contains(text, []byte(`\x`)) && escapedBytes.Match(text)
 }
 
 func (t *binaryString) decodeBase64(text []byte) bool {

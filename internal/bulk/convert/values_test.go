@@ -131,6 +131,10 @@ func TestBinaryFormats(t *testing.T) {
 	readings{"binary": {"YWJj": "abc", "YW\nI=": `ab\x00`, "Y*": "!base64"}, "varchar": {"YQ": "YQ"}}.check(t, Settings{BinaryFormat: format.Base64}, text)
 	readings{"binary": {"abc": "abc"}}.check(t, Settings{BinaryFormat: format.Hex}, format.Field{})
 	delimited := format.Field{UTF8: true, Delimiter: ','}
+	for _, field := range []format.Field{text, delimited} {
+		readings{"binary": {`\x01\xC3\xA9`: "!as DuckDB does", `a\x00b`: "!as DuckDB does", `a\xyz`: "!too long"}}.check(t, Settings{}, field)
+	}
+	readings{"binary": {`a\x00b`: "!too long"}}.check(t, Settings{BinaryFormat: format.Raw}, delimited)
 	readings{"binary": {"[61 62 6A]": "abj", "abc": "abc", "[B@1f": "!as Spark writes"}}.check(t, Settings{BinaryFormat: format.Bracketed}, delimited)
 	readings{"binary": {"abcd": "!may be base64", "a-c": "a-c"}}.check(t, Settings{BinaryFormat: format.Base64OrRaw}, delimited)
 	readings{"binary": {"YQ==": "!may be base64", "YWJj": "!may be base64", "Oslo": "!too long", "abc": "abc"}}.check(t, Settings{}, text)
