@@ -197,3 +197,24 @@ func TestARestoredTableTakesAFileWhoseRowsWereDeleted(t *testing.T) {
 		require.ErrorContains(t, err, "already loaded")
 	}
 }
+
+func TestARestoredLabelAttachesOnlyIfItsOriginalDoes(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t))
+	load := func(name, rows string) string {
+		return "IMPORT INTO t FROM '" + c.WriteFile(c.database+name, []byte("id\n"+rows)) + "'"
+	}
+	c.do("CREATE TABLE t (id INT PRIMARY KEY)")
+	partial := c.row(load("-partial.csv", "1\n2\n"))
+	whole := load("-whole.csv", "1\n2\n3\n") + " WITH label = 'whole', on_duplicate = 'skip'"
+	fruitless := load("-other.csv", "4\n") + " WHERE id > 9 WITH label = 'fruitless'"
+	const backUp, restore = "BACKUP TABLE t TO 'file://$db'", "RESTORE TABLE $db.t FROM 'file://$db'"
+	c.do(whole, fruitless, backUp, "UNDO IMPORT JOB "+partial["job_id"])
+	for range 2 {
+		c.do(backUp, "DROP TABLE t", restore, fruitless)
+		c.refuses(whole, "label 'whole'")
+	}
+	c.do(load("-other.csv", "4\n"))
+	require.Equal(t, []string{"3", "4"}, c.lines("SELECT id FROM t ORDER BY id"))
+	c.do("DROP TABLE t", restore+" WITH backup = 1", whole)
+}

@@ -253,7 +253,11 @@ func (b *backingUp) writeLoads(ctx context.Context, t *backup.Table, since *shar
 	if err != nil {
 		return err
 	}
-	if t.Labels, err = b.writer.WriteLabels(ctx, jobs); err != nil {
+	attachable, err := b.historyOf(table.ID).Attachable(ctx, at, jobs) // the history goes on refusing the other labels
+	if err != nil {
+		return err
+	}
+	if t.Labels, err = b.writer.WriteLabels(ctx, attachable); err != nil {
 		return err
 	}
 	export := loaded.History.Export

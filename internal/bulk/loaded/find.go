@@ -143,7 +143,13 @@ func (h History) NeverLoaded(ctx context.Context, job uint64, sent time.Time, fi
 	if err != nil || converted && load.Published && load.Version == 0 {
 		return nil, err
 	}
-	marks, err := h.lookUp(ctx, len(files), func(i int) []Digest { return append(byName(files[i]), formerDigests(files[i], "")...) })
+	marks, err := h.lookUp(ctx, len(files), func(i int) []Digest {
+		digests := formerDigests(files[i], "")
+		for _, d := range byName(files[i]) {
+			digests = append(digests, d, byFruitlessRead(d))
+		}
+		return digests
+	})
 	for i, file := range files {
 		if len(marks[i]) == 0 && (file.Modified == 0 || file.Modified > min(gap.UnknownUntil, sent.UnixNano())) {
 			never = append(never, file)
@@ -207,19 +213,48 @@ func (h History) CheckLabel(ctx context.Context, label string) error {
 
 // CheckAttach refuses the label of a job that has left out files or rows for the sake of a load that may be undone.
 func (h History) CheckAttach(ctx context.Context, job catalog.Job) error {
-	if job.Progress.SkippedFiles+job.Progress.DuplicateRows == 0 {
+	if !leftOutAny(job) {
 		return nil
 	}
 	return h.view(ctx, func(r *reader) error {
-		err := r.readUndos(ctx)
-		for _, other := range r.undos {
-			if load := r.records[other.Job]; r.isUndone(other.Job) && (other.Job < job.ID || load.Version < job.Version) && job.ID < load.UndoneBy {
-				return fault.New(fault.BadInput, "job %d loaded label '%s', but what it left out may have been undone with job %d: "+
-					"load its files under another label", job.ID, job.Label, other.Job)
-			}
+		if err := r.readUndos(ctx); err != nil || r.undoneBehind(job) == 0 {
+			return err
 		}
-		return err
+		return fault.New(fault.BadInput, "job %d loaded label '%s', but what it left out may have been undone with job %d: "+
+			"load its files under another label", job.ID, job.Label, r.undoneBehind(job))
 	})
+}
+
+// Attachable leaves out the jobs that CheckAttach would refuse at a timestamp. A restored table has no record of undos.
+func (h History) Attachable(ctx context.Context, at mvcc.Timestamp, jobs []catalog.Job) ([]catalog.Job, error) {
+	if !slices.ContainsFunc(jobs, leftOutAny) {
+		return jobs, nil
+	}
+	defer h.watch(ctx)()
+	err := persist(ctx, func() error {
+		return h.viewAt(ctx, at, func(r *reader) error {
+			err := r.readUndos(ctx)
+			if err == nil {
+				jobs = slices.DeleteFunc(slices.Clone(jobs), func(job catalog.Job) bool { return leftOutAny(job) && r.undoneBehind(job) != 0 })
+			}
+			return err
+		})
+	})
+	return jobs, err
+}
+
+func leftOutAny(job catalog.Job) bool {
+	return job.Progress.SkippedFiles+job.Progress.DuplicateRows > 0
+}
+
+// undoneBehind returns an undone load on which a job may have relied, or 0. The undos must have been read.
+func (r *reader) undoneBehind(job catalog.Job) uint64 {
+	for _, other := range r.undos {
+		if load := r.records[other.Job]; r.isUndone(other.Job) && (other.Job < job.ID || load.Version < job.Version) && job.ID < load.UndoneBy {
+			return other.Job
+		}
+	}
+	return 0
 }
 
 // lookUp returns, for each of so many things, the marks that count under any of its digests.

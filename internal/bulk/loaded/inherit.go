@@ -369,6 +369,9 @@ func (r *reader) entriesOf(ctx context.Context, emptied emptying, visit func(Ent
 		for _, m := range r.counting(marks) {
 			noRows := m.Origin == 0 && r.records[m.Job].NoRows
 			if noRows && m.Filter != 0 { // its WHERE kept nothing
+				if err := visit(Entry{Digest: byFruitlessRead(Digest(digest)), Job: m.Job, noRows: true}); err != nil {
+					return err
+				}
 				continue
 			}
 			if _, known := moved[m.Job]; !known {

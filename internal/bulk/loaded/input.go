@@ -105,6 +105,9 @@ func (in Input) lookalikes(o source.Object) []Digest {
 func byTable(t *schema.Table) Digest { return namelessDigest("table", t.Identity()) }
 func byLabel(label string) Digest    { return namelessDigest("label "+label, 0) }
 
+// byFruitlessRead stands, in a copy or a backup, for a file of which a WHERE kept nothing. Only a label asks for it.
+func byFruitlessRead(file Digest) Digest { return namelessDigest("fruitless "+string(file[:]), 0) }
+
 // byLake recognizes a table in a lake, whichever files have its rows by now.
 func byLake(url string) Digest { return digestOf("lake "+url, 0) }
 
