@@ -16,7 +16,7 @@ var reloads = []Mutation{
 	{"no-move-in-the-way-of-an-undo", "bulk/loaded/repeat.go", "if !hasOtherKeys {", "if !hasOtherKeys && !MUTATED {"},
 	{"no-twin-in-the-way-of-an-undo", "bulk/loaded/twins.go", "if sample[hash] {", "if sample[hash] && !MUTATED {"},
 	{"no-source-behind-a-label", "bulk/loaded/find.go", "if from.ID == h.Table {", "if from.ID == h.Table || MUTATED {"},
-	{"no-undo-behind-a-label", "bulk/loaded/find.go", "DuplicateRows == 0 {", "DuplicateRows == 0 || MUTATED {"},
+	{"no-undo-behind-a-label", "bulk/loaded/find.go", "DuplicateRows > 0", "DuplicateRows > 0 && !MUTATED"},
 	{"no-inherited-label", "bulk/loaded/find.go", "len(marks[0]) == 0 {", "len(marks[0]) == 0 || MUTATED {"},
 	{"no-gap-in-a-history", "bulk/loaded/gap.go", "return g != Gap{} &&", "return !MUTATED && g != Gap{} &&"},
 	{"no-notice-of-two-links", "bulk/loaded/judge.go", "case names[inode] != \"\":", "case names[inode] != \"\" && !MUTATED:"},

@@ -237,3 +237,34 @@ func TestARewriteThatHasExpiredIsNotTakenForNew(t *testing.T) {
 	c.load(c.place("distinct", with(table, "new", parquetOf(t, []pricedRow{{2, 200}}))), options)
 	require.Equal(t, []string{"100", "200"}, c.lines("SELECT price FROM t ORDER BY id"))
 }
+
+func TestADeltaPartitionsTimestampIsInItsWritersZone(t *testing.T) {
+	const checkpoint = "_delta_log/00000000000000000001.checkpoint.00000000-0000-0000-0000-000000000000.json"
+	const rust, spark = `{"commitInfo": {"engineInfo": "delta-rs:py-1.5.0"}}`, `{"commitInfo": {"engineInfo": "Apache-Spark/3.5.0 Delta-Lake/3.2.0"}}`
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, seen DATETIME)")
+	c.db.SetMaxOpenConns(1)
+	c.lines("SET time_zone = '+02:00'")
+	type row struct {
+		ID int64 `parquet:"id"`
+	}
+	head := func(kind string) string { return deltaHead(t, "seen", kind, `, "partitionColumns": ["seen"]`) }
+	add := func(name string) string {
+		return deltaAdd(name, `, "partitionValues": {"seen": "2027-01-05 10:00:00.000000"}`)
+	}
+	both := head("timestamp") + add("a") + add("b")
+	for name, k := range map[string]struct {
+		log   files
+		hours []string
+	}{
+		"mixed":        {files{deltaCommit(0): head("timestamp") + add("a") + rust, deltaCommit(1): spark + add("b")}, []string{"12", "10"}},
+		"checkpointed": {files{deltaCommit(0): head("timestamp") + add("a") + rust, deltaCommit(1): spark + add("b"), checkpoint: both}, []string{"12", "10"}},
+		"expired":      {files{deltaCommit(1): rust + add("b"), checkpoint: both}, []string{"12", "12"}},
+		"zoneless":     {files{deltaCommit(0): head("timestamp_ntz") + add("a") + rust}, []string{"10"}},
+	} {
+		k.log["a"], k.log["b"] = parquetOf(t, []row{{1}}), parquetOf(t, []row{{2}})
+		c.run("TRUNCATE t", importOf(c.place(name, k.log), "format = 'delta'"))
+		require.Equal(t, k.hours, c.lines("SELECT HOUR(seen) FROM t ORDER BY id"), name)
+	}
+	c.run("DROP TABLE t", "CREATE TABLE t (id INT, seen TEXT)", importOf(c.url("expired"), "format = 'delta'"))
+	require.Equal(t, []string{"2027-01-05 10:00:00+00:00"}, c.lines("SELECT DISTINCT seen FROM t"))
+}

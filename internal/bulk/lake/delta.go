@@ -65,6 +65,8 @@ type replay struct {
 	added map[string]*birth
 	// rewrites has the versions that may have moved rows from the files that they removed to those that they added.
 	rewrites map[int64]bool
+	// writesUTC says, by version, whether its partitions' timestamps are known to be in UTC.
+	writesUTC map[int64]bool
 }
 
 // fileKey has a file's deletion vector too, since a commit changes that by removing the file and adding it.
@@ -74,7 +76,7 @@ type fileKey struct {
 }
 
 // Delta returns the latest version of the Delta table in a folder. It tells found of its progress.
-// Only if ordered does it read the commits before a checkpoint, which say in which order its files came.
+// The commits before a checkpoint say in which order its files came, and from whom. It reads them only if that matters.
 func Delta(ctx context.Context, sources *source.Sources, root string, ordered bool, found func(source.Batch)) (Table, error) {
 	r, place, err := newReader(sources, root, found)
 	if err != nil {
@@ -84,13 +86,13 @@ func Delta(ctx context.Context, sources *source.Sources, root string, ordered bo
 	if err != nil {
 		return Table{}, err
 	}
-	p := &replay{reader: r, settled: map[fileKey]bool{}, added: map[string]*birth{}, rewrites: map[int64]bool{}}
+	p := &replay{reader: r, settled: map[fileKey]bool{}, added: map[string]*birth{}, rewrites: map[int64]bool{}, writesUTC: map[int64]bool{}}
 	for i, commit := range slices.Backward(log.commits) {
 		if err := p.readCommit(ctx, commit, log.first+int64(i)); err != nil {
 			return Table{}, err
 		}
 	}
-	if err = p.readCheckpoint(ctx, log.checkpoint, true); err == nil && ordered {
+	if err = p.readCheckpoint(ctx, log.checkpoint, true); err == nil && (ordered || p.needsWriters()) {
 		err = p.dateByOlderCommits(ctx, log)
 	}
 	if err != nil {
@@ -249,12 +251,14 @@ func (p *replay) snapshot(ctx context.Context, expired int64) (Table, error) {
 	if err != nil {
 		return Table{}, p.damaged("its schema cannot be read: %v", err)
 	}
+	p.presumeExpiredWriters()
 	files := make([]liveFile, len(p.live))
 	for i, add := range p.live {
 		file := liveFile{Named: source.Named{URL: p.urlOf(add.Path), Size: add.Size}}
 		file.age, file.written = p.added[file.URL].commit(), add.ModificationTime
 		file.doubt = doubtOfRewrite(p.rewrites[p.added[file.URL].version])
-		if file.Partition, err = partitionOf(partitions, add.PartitionValues); err != nil {
+		inUTC := p.writesUTC[p.added[file.URL].commit()] && plansHaveTypes()
+		if file.Partition, err = partitionOf(partitions, add.PartitionValues, inUTC); err != nil {
 			return Table{}, p.damaged("%s: %v", file.URL, err)
 		}
 		if add.DeletionVector != nil {

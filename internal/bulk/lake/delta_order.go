@@ -29,9 +29,11 @@ func (b *birth) commit() int64 {
 // dateBy reads a commit. A file that it both removes and adds has only got another deletion vector.
 func (p *replay) dateBy(ctx context.Context, commit source.Object, version int64, take func(action) error) error {
 	removed, added, overwrites, onlyMoves := map[string]bool{}, map[string]bool{}, false, false
+	writesUTC := false
 	err := p.readLines(ctx, commit, func(a action) error {
 		err := take(a)
 		overwrites = overwrites || isOverwrite(a.CommitInfo)
+		writesUTC = writesUTC || isByWriterOfUTC(a.CommitInfo)
 		if a.Add != nil {
 			added[p.urlOf(a.Add.Path)] = true
 		}
@@ -48,6 +50,9 @@ func (p *replay) dateBy(ctx context.Context, commit source.Object, version int64
 		}
 		return err
 	})
+	if len(added) > 0 || writesUTC {
+		p.writesUTC[version] = writesUTC
+	}
 	for url := range removed {
 		if !added[url] && (onlyMoves || !overwrites) {
 			p.rewrites[version] = true

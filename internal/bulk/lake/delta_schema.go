@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"bulkhead/internal/bulk/format/parquet"
+	"bulkhead/internal/bulk/format/spell"
 )
 
 type deltaMetadata struct {
@@ -125,14 +127,14 @@ func (m *deltaMetadata) columns(protocol *deltaProtocol) (columns []Column, part
 	return columns, partitions, nil
 }
 
-func partitionOf(columns []partitionColumn, values map[string]*string) (_ map[string][]byte, err error) {
+func partitionOf(columns []partitionColumn, values map[string]*string, inUTC bool) (_ map[string][]byte, err error) {
 	partition, strays := map[string][]byte{}, 0
 	for stored, value := range values {
 		at := slices.IndexFunc(columns, func(c partitionColumn) bool { return strings.EqualFold(stored, c.stored) })
 		if at < 0 {
 			strays++
 		} else if value != nil && *value != "" { // an empty one is NULL
-			if partition[columns[at].name], err = columns[at].spell(*value); err != nil {
+			if partition[columns[at].name], err = columns[at].spell(*value, inUTC); err != nil {
 				return nil, err
 			}
 		}
@@ -143,9 +145,11 @@ func partitionOf(columns []partitionColumn, values map[string]*string) (_ map[st
 	return partition, nil
 }
 
-// spell leaves an instant with no zone to the session's, since Spark writes it in its own session's.
-func (c partitionColumn) spell(value string) ([]byte, error) {
-	switch {
+// spell leaves an instant with no zone to the session's, unless it is known to be in UTC.
+func (c partitionColumn) spell(value string, inUTC bool) ([]byte, error) {
+	switch clock, err := time.Parse(time.DateTime, value); {
+	case inUTC && c.isInstant() && err == nil:
+		return spell.Timestamp(nil, clock, true), nil
 	case c.kind != "boolean":
 		return []byte(value), nil
 	case strings.EqualFold(value, "true"):

@@ -2,10 +2,12 @@ package plan
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/bulk/convert"
+	"bulkhead/internal/bulk/lake"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
 )
@@ -35,7 +37,10 @@ func (r *Recipe) MakesFormerKeys(typed bool) bool {
 	zone, _ := sqltype.Zone(r.TimeZone) // an unknown one is not UTC
 	switch o := r.Options; {
 	case o.Dialect.Kind.IsLake():
-		return !isComputed && !hasKeyOf(schema.Float, schema.DateTime, schema.Timestamp, schema.Enum)
+		isTimeInKey := func(c lake.Column) bool {
+			return c.Type.Name == "timestamptz" && slices.ContainsFunc(key, func(name string) bool { return strings.EqualFold(name, c.Name) })
+		}
+		return !isComputed && !slices.ContainsFunc(r.Lake, isTimeInKey) && !hasKeyOf(schema.Float, schema.DateTime, schema.Timestamp, schema.Enum)
 	case typed && r.Source() == nil && hasKeyOf(schema.Decimal, schema.Float):
 		return false
 	case o.Dialect.IsLoadData() && slices.Contains([]string{"ibm866", "iso-8859-8"}, o.Dialect.Encoding) && (isComputed || hasKeyOf(schema.Text)):

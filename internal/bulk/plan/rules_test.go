@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/bulk/convert"
+	"bulkhead/internal/bulk/lake"
 	"bulkhead/internal/data/schema"
 )
 
@@ -38,5 +39,8 @@ func TestKeysThatTheLastReleaseMayHaveMisreadAreNotTakenForTheSame(t *testing.T)
 		parsed, err := ParseOptions(k.options)
 		require.NoError(t, err)
 		require.Equal(t, k.same, (&Recipe{Table: table, Transform: k.transform, Options: parsed, TimeZone: k.zone}).MakesFormerKeys(true), i)
+		if instants := []lake.Column{{Name: "K", Type: lake.Type{Name: "timestamptz"}}}; parsed.Dialect.Kind.IsLake() {
+			require.False(t, (&Recipe{Table: table, Options: parsed, Lake: instants}).MakesFormerKeys(true), i)
+		}
 	}
 }
