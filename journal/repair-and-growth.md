@@ -59,7 +59,7 @@ A smaller trial did, with both fixes at once. One of three nodes missed about 15
 | After | 1.6 s | 0.21 s | 16 s |
 
 **Still open.** A checker (a model) brought a zone back after 22 s, in the middle of its rebuild. It took 74 s to be whole, for a reason that was not found, and a backup stalled.
-Its nodes were never called slow, probably since they had missed under 256 entries of each log. Counting every restarted replica until it has caught up was written, but not run under the fault trials, so it is left out.
+Its nodes were never called slow, probably since they had missed under 256 entries of each log. Every restarted replica [now counts](bugs/node-that-missed-few-entries-gets-work-too-soon.md) until it has caught up.
 
 ## Pacing
 

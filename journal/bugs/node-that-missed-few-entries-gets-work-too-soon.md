@@ -6,6 +6,9 @@
 
 **Cause.** A node said that it was catching up only if one of its logs was 256 entries behind.
 
-**Open.** We had it say so while any restarted replica had yet to apply what it missed, and undid that. On a crowded machine the nodes of a new cluster were then called slow, and lost their jobs.
+**Fix.** It also says so while a replica from before its restart has yet to apply what its leader had committed when they first met, if that lasts a second.
+A first try counted every replica that was not yet trusted. On a crowded machine the nodes of a new cluster were then called slow, and lost their jobs.
 
-**Test.** `TestANodeThatMissedFewEntriesIsCatchingUpUntilItHasAppliedThem`, expected to fail.
+**Cost.** A restarted node gets work a little later.
+
+**Test.** `TestANodeThatMissedFewEntriesIsCatchingUpUntilItHasAppliedThem`, which was an expected failure.

@@ -13,6 +13,9 @@ func (g *group) noteCommit(commit uint64) {
 	if !g.trusted { // a restart may have lost what it had applied
 		has = max(g.applied, g.machineAt)
 	}
+	if g.reopened {
+		g.reopened, g.missedUpTo = false, commit
+	}
 	if g.catchingUp() || commit > has+farBehind {
 		g.catchUpTo = commit
 	}
@@ -20,11 +23,13 @@ func (g *group) noteCommit(commit uint64) {
 
 func (g *group) catchingUp() bool { return g.catchUpTo > max(g.applied, g.machineAt)+nearlyThere }
 
-// CatchingUp reports whether a replica that votes is far behind. A new one does not count, since nothing is asked of it.
+// CatchingUp reports whether a replica that votes is far behind, or has yet to apply what it missed before its restart.
+// A few entries can take long, if they bring loads. A new replica does not count, since nothing is asked of it.
 func (h *Host) CatchingUp() bool {
 	return slices.ContainsFunc(h.allGroups(), func(g *group) bool {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		return g.catchingUp() && slices.Contains(g.log.Config.Voters, g.verdict.ID)
+		behind := g.catchingUp() || g.missedUpTo > max(g.applied, g.machineAt)
+		return behind && slices.Contains(g.log.Config.Voters, g.verdict.ID)
 	})
 }

@@ -7,8 +7,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"bulkhead/test/knownbug"
 )
 
 func TestAReplicaThatHasTheLogServesOnlyOnceItHasAppliedIt(t *testing.T) { returnAfter(t, 300, true) }
@@ -39,16 +37,7 @@ func returnAfter(t *testing.T, writes int, refusesReads bool) {
 	c.sever()
 	c.eventually(func(t *assert.CollectT) { require.True(t, c.node(1).Status()[0].Trusted) })
 	require.Equal(t, refusesReads, c.node(1).Status()[0].Stalled)
-	if refusesReads {
-		require.True(t, c.node(1).CatchingUp())
-	} else {
-		knownbug.Open(t, "node-that-missed-few-entries-gets-work-too-soon", func() error {
-			if !c.node(1).CatchingUp() {
-				return fmt.Errorf("it has yet to apply %d writes, and does not say so", writes)
-			}
-			return nil
-		})
-	}
+	require.True(t, c.node(1).CatchingUp())
 
 	release()
 	c.converge()

@@ -81,6 +81,8 @@ type group struct {
 	lacksSince  int
 	fetching    bool
 	catchUpTo   uint64
+	reopened    bool              // its log is from an earlier process, and it has had no append since
+	missedUpTo  uint64            // the commit index of the first
 	snapshotted membership.Config // of the snapshot that is being stepped
 
 	// Applying. machineAt may be ahead of applied, after a restart or a snapshot.
@@ -155,7 +157,7 @@ func (raftLogger) Infof(string, ...any) {}
 // withdraw stops taking part, until another survey allows it.
 func (g *group) withdraw() {
 	g.raft, g.verdict, g.trusted, g.leader, g.role = nil, membership.Verdict{}, false, 0, raft.StateFollower
-	g.earlier, g.catchUpTo = membership.Verdict{}, 0
+	g.earlier, g.catchUpTo, g.missedUpTo = membership.Verdict{}, 0, 0
 	g.failProposals()
 	g.reads.fail(fault.New(fault.NotLeader, "this replica of shard %d has stopped", g.shard))
 	g.announce()

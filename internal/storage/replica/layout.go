@@ -27,7 +27,7 @@ func (h *Host) loadGroups() error {
 			return err
 		}
 		g.gap = g.machineAt < g.log.Needs
-		g.applied, g.openedAt = g.log.Base.Index, g.machineAt
+		g.applied, g.openedAt, g.reopened = g.log.Base.Index, g.machineAt, true
 		term, _ := g.log.Storage().Term(g.log.Commit) // or 0, which claims nothing
 		g.found.Committed = membership.Position{Term: term, Index: g.log.Commit}
 		g.found.Applied = membership.Position{Term: g.log.Last.Term, Index: g.log.Commit}
