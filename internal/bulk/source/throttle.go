@@ -14,6 +14,9 @@ const leastPause, mostPause = 20 * time.Millisecond, 160 * time.Millisecond
 // shedAfter is how long a store may take none of a node's requests before the node suspects its own open ones.
 const shedAfter = 2 * time.Second
 
+// Once the oldest request has had stuckAfter refusals, the store may be refusing only its key. Others are then tried too.
+const stuckAfter = 24
+
 // throttle queues a node's reads while the store asks it to slow down. Were each to back off by itself, a reader
 // would wait out the longest pause among its files while the store had room. The oldest request
 // goes first, since it is needed first, and each that is served lets two more go.
@@ -30,8 +33,9 @@ type throttle struct {
 }
 
 type waiter struct {
-	ticket uint64
-	come   chan struct{}
+	ticket   uint64
+	refusals int
+	come     chan struct{}
 }
 
 // do sends a request until the store takes it, or has taken none of the node's for retryFor.
@@ -40,9 +44,9 @@ func (t *throttle) do(ctx context.Context, address string, request func() error)
 	t.tickets++
 	ticket, start, wait := t.tickets, time.Now(), len(t.queue) > 0
 	t.mu.Unlock()
-	for ; ; wait = true {
-		if wait {
-			if err := t.await(ctx, ticket); err != nil {
+	for refusals := 0; ; refusals++ {
+		if wait || refusals > 0 {
+			if err := t.await(ctx, ticket, refusals); err != nil {
 				return err
 			}
 		}
@@ -65,8 +69,8 @@ func (t *throttle) do(ctx context.Context, address string, request func() error)
 	}
 }
 
-func (t *throttle) await(ctx context.Context, ticket uint64) error {
-	mine := waiter{ticket, make(chan struct{})}
+func (t *throttle) await(ctx context.Context, ticket uint64, refusals int) error {
+	mine := waiter{ticket, refusals, make(chan struct{})}
 	t.mu.Lock()
 	at, _ := slices.BinarySearchFunc(t.queue, ticket, func(other waiter, ticket uint64) int { return int(other.ticket - ticket) })
 	if t.queue = slices.Insert(t.queue, at, mine); t.timer == nil {
@@ -108,8 +112,14 @@ func (t *throttle) pass(served bool) {
 
 func (t *throttle) release(n int) {
 	n = min(n, len(t.queue))
+	isStuck := n > 0 && t.queue[0].refusals >= stuckAfter
 	for _, next := range t.queue[:n] {
 		close(next.come)
 	}
 	t.queue = slices.Delete(t.queue, 0, n)
+	for ; isStuck && n > 0 && len(t.queue) > 0; n-- {
+		other := slices.MinFunc(t.queue, func(a, b waiter) int { return a.refusals - b.refusals })
+		close(other.come)
+		t.queue = slices.DeleteFunc(t.queue, func(w waiter) bool { return w == other })
+	}
 }

@@ -72,3 +72,23 @@ func TestAStoreThatOnlyRefusesIsDown(t *testing.T) {
 		require.InDelta(t, retryFor, time.Since(start), float64(time.Second))
 	})
 }
+
+func TestThrottledKeysHoldUpNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reads throttle
+		var refused sync.WaitGroup
+		for range 30 {
+			refused.Go(func() {
+				err := reads.do(t.Context(), "s3://bucket/hot.csv", func() error { return errSlowDown })
+				assert.True(t, fault.Is(err, fault.SourceDown), err)
+			})
+		}
+		defer refused.Wait()
+		synctest.Wait()
+		beforeTheyGiveUp, cancel := context.WithTimeout(t.Context(), retryFor/2)
+		defer cancel()
+		for range 20 {
+			require.NoError(t, reads.do(beforeTheyGiveUp, "s3://bucket/cold.csv", func() error { return nil }))
+		}
+	})
+}
