@@ -186,12 +186,22 @@ func (c *Converter) DrawByKey(keyOf func(row int) []byte) { c.expressions.keyOf 
 // DefaultBytes is about how long a row's defaults are together. It draws random ones, and so must come before Begin.
 func (c *Converter) DefaultBytes() (total int) {
 	for _, col := range c.all {
-		var v codec.Value
-		if kind := col.Type.Kind; (kind == schema.Text || kind == schema.Binary || kind == schema.JSON) && col.Default != "" && col.fill(&v) == nil {
-			total += len(v.Bytes)
+		if kind := col.Type.Kind; (kind == schema.Text || kind == schema.Binary || kind == schema.JSON) && col.Default != "" {
+			total += col.longestDefault()
 		}
 	}
 	return total
+}
+
+// longestDefault draws a random one for each row of the batch that the longest so far would allow.
+func (c *column) longestDefault() (longest int) {
+	for draws := 0; draws == 0 || c.random && draws < format.BatchLenWith(longest); draws++ {
+		var v codec.Value
+		if c.fill(&v) == nil {
+			longest = max(longest, len(v.Bytes))
+		}
+	}
+	return longest
 }
 
 // Row fills the visible columns of row, which is indexed like Table.Columns. It evaluates no expression of SET.

@@ -100,6 +100,18 @@ func TestDefaultsOfChanceRepeatOnARetry(t *testing.T) {
 	require.Len(t, seen, 6, "other rows, pieces and jobs get other values")
 }
 
+func TestADefaultThatIsSeldomLongCountsAsLong(t *testing.T) {
+	table := newTable(t,
+		schema.Column{Name: "id", Type: bigint},
+		schema.Column{Name: "note", Type: schema.Type{Kind: schema.Text, Length: 9000}, Default: "(IF(RAND() < 0.2, REPEAT('x', 9000), ''))"},
+	)
+	for job := range time.Duration(20) {
+		c, err := New(table, []int{0}, Settings{Now: now.Add(job * time.Second)})
+		require.NoError(t, err)
+		require.Equal(t, 9000, c.DefaultBytes())
+	}
+}
+
 func TestChecks(t *testing.T) {
 	table := newTable(t,
 		schema.Column{Name: "id", Type: bigint},
