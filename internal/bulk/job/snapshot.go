@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
@@ -211,6 +212,7 @@ func (c *coordinator) cleanUp(ctx context.Context, failure error, remove func(co
 	if err == nil && job.Ended() && job.State != catalog.Succeeded && job.Epoch == c.hold.Epoch {
 		const lastUploads = time.Second // workers learn of the end by themselves
 		time.Sleep(lastUploads)
+		testhook.Wait(ctx, "before-cleaning-up")
 		if err := remove(ctx); err != nil {
 			c.log.Warn("cannot remove the files of a job that did not succeed", "error", err)
 		}

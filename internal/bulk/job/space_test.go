@@ -1,6 +1,7 @@
 package job
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/placement"
+	"bulkhead/test/knownbug"
 )
 
 func TestRoomIsAddedUpByComputerAndNotByLabel(t *testing.T) {
@@ -31,4 +33,16 @@ func TestRoomIsAddedUpByComputerAndNotByLabel(t *testing.T) {
 	require.ErrorContains(t, check(func(i int) placement.Node {
 		return placement.Node{Addr: fmt.Sprint("host:", i), Machine: fmt.Sprint(i)}
 	}), "needs about 30 GiB")
+
+	t.Run("containers on one disk", func(t *testing.T) {
+		refusal := check(func(i int) placement.Node {
+			return placement.Node{Addr: fmt.Sprintf("container-%d:4200", i), BootID: "one", Machine: fmt.Sprint(i)}
+		})
+		knownbug.Open(t, "containers-on-one-disk-each-count-its-room", func() error {
+			if refusal == nil {
+				return errors.New("a load of 30 GiB is let onto a disk with room for 2")
+			}
+			return nil
+		})
+	})
 }

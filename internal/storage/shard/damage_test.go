@@ -17,6 +17,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/storage/replica"
 	"bulkhead/test/knownbug"
 )
 
@@ -124,6 +125,7 @@ func (l fatalLogger) Fatalf(format string, args ...any) { l.ended <- fmt.Errorf(
 // Each read of an excise fails in turn, once.
 func TestAnExciseWhoseReadFailsOnceDropsNothing(t *testing.T) {
 	whole, entries := flushedRig(t)
+	var crash error
 	for _, failure := range []error{syscall.EIO, syscall.ESTALE} {
 		for fail, met := int64(1), true; met; fail++ {
 			disk, ended := whole.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}), make(chan error, 1)
@@ -143,8 +145,8 @@ func TestAnExciseWhoseReadFailsOnceDropsNothing(t *testing.T) {
 			case err := <-returned:
 				require.True(t, err == nil || reads.Load() >= fail, err)
 				require.NoError(t, r.Close())
-			case why := <-ended:
-				require.ErrorContains(t, why, "being cut")
+			case crash = <-ended:
+				require.ErrorContains(t, crash, "being cut")
 			}
 			met = reads.Load() >= fail
 
@@ -154,6 +156,24 @@ func TestAnExciseWhoseReadFailsOnceDropsNothing(t *testing.T) {
 			require.Equal(t, len(entries), len(read), "after read %d gave %v", fail, failure)
 		}
 	}
+	t.Run("and the node runs on", func(t *testing.T) {
+		knownbug.Open(t, "failed-read-during-a-cut-crashes-the-node", func() error { return crash })
+	})
+}
+
+// A replica cannot pass an entry. So its shard stops for all tables if every replica has this damage.
+func TestAWriteThatMeetsADamagedBlockDoesNotStopItsShard(t *testing.T) {
+	r, entries := damagedRig(t)
+	var rows []Mutation
+	for i := range entries {
+		rows = append(rows, put(fmt.Sprintf("%05d", i), "new"))
+	}
+	start := r.now()
+	r.write(put("later", "so that the keys must be checked"))
+	command := Command{Prewrite: &Prewrite{Txn: Txn{start, testShard}, Mutations: rows}}
+	_, err := r.Apply(testShard, []replica.Entry{{Index: uint64(len(r.log) + 1), Command: command.Encode()}})
+	require.Positive(t, r.damage.Load())
+	knownbug.Open(t, "write-that-meets-damage-on-every-replica-stops-its-shard", func() error { return err })
 }
 
 func TestACompactionReportsDamageAndKeepsTheFile(t *testing.T) {
