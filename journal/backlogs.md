@@ -23,9 +23,20 @@ so past some length the cluster served fewer than arrived, and never recovered.
 - Turns that always ended after a second let every statement in, during an outage of the metas or on starved processors.
 - With that mended, a thousand waiters still cost a fifth of the throughput. Each makes two writes in joining. Hence the extra seats.
 
-## Still open
+## Clearing a backlog at 70% of the load
 
-48 nodes on four cores lost a zone, then a node for 35 s, then the elected meta for 20 s, during an index build. Batches came at 10 a second,
-70% of what the cluster had carried without that index. Statements recovered within 20 s, the build succeeded and no job failed.
-But only about seven batches a second were published afterwards, so the queue still grew after two minutes.
-Only 15 of 128 seats were taken. So the likely cause is that waiters claim, and plan again, strictly one after another.
+48 nodes on four cores lose a zone, then a node for 35 s, then the elected meta for 20 s, during an index build. Batches come at 70% of what the two zones have just carried.
+Statements always recovered within 20 s. The batches met three narrow places in turn, each a write of the catalog that only one node can win at a time.
+Each row is one run, and has the changes above it.
+
+| Change | Offered, a second | Afterwards |
+|---|--:|---|
+| None | 13 | 8 a second, in groups of five that filled the cores |
+| Groups wait for a backlog, and a look for orphans copies no job | 12 | 6 a second. Claims still went one by one, among a crowd of submissions. |
+| Batches join the queue and claim side by side, and submissions back off | 11 | The queue was gone in 40 s. But only 10 a second got a job's id, so 400 statements went on waiting. |
+| A node submits its waiting imports in one write | 11 | Up to 36 a second. New batches were prompt again 63 s after the last restart. |
+
+One write cannot claim for several batches, since a claim's revision names its load. So each claim stays a write, and only stops writing a key that the others read.
+In the runs above a batch could then claim before an earlier one. The simulation refused that, since waiters go in order of arrival. So the meta holds a claim until the tickets ahead of it are gone, and its commit requires that.
+
+The first back-off slept after its snapshot was taken, so whoever had lost once lost again. That cut what the cluster carried by over half, and with it the load of the trial, which then passed.

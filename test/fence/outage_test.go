@@ -63,8 +63,27 @@ func TestABusyClusterRecoversFromOneFaultAfterAnother(t *testing.T) {
 	backlog := sent.Load()
 	require.Eventually(t, func() bool { return confirmed.Load() > backlog && len(built) == 1 }, deadline.Promised, every)
 	require.NoError(t, <-built)
+
+	// The timetable goes on, and every node now serves new requests at their first try.
+	var fresh []row
+	survivors := []int{1, 2, 4, 5}
+	for _, node := range survivors {
+		client := f.on(node)
+		for i := range 200 { // enough for every shard
+			fresh = append(fresh, newRow(100_000*node+i))
+		}
+		client.exec(client.batch(fresh[len(fresh)-199:]...))
+		single := fresh[len(fresh)-200]
+		client.exec(fmt.Sprintf("INSERT INTO t VALUES (%d, '%s', '%s', %d)", single.id, single.code, single.ref, single.zone))
+	}
 	stop()
 	clients.Wait()
+	require.Equal(t, sent.Load(), confirmed.Load())
+	require.NotContains(t, f.columnOf("SHOW IMPORT JOBS", "state"), "running")
+	for _, node := range survivors {
+		require.Less(t, f.PeakMemory(f.Node(node).Name), 400<<20, "node %d", node)
+	}
+	f.rows = append(f.rows, fresh...)
 	f.requireLoaded()
 	f.requireSorted("by_ref", "ref", byRef)
 }

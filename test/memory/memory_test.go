@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/go-sql-driver/mysql"
-	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -69,11 +68,7 @@ func (w *workload) peak() (peak float64) {
 }
 
 func (w *workload) peakOf(node *local.Member) float64 {
-	process, err := procfs.NewProc(node.PID)
-	require.NoError(w, err)
-	status, err := process.NewStatus()
-	require.NoError(w, err)
-	return float64(status.VmHWM) / mebibyte
+	return float64(w.PeakMemory(node.Name)) / mebibyte
 }
 
 func (w *workload) do(statement string, args ...any) {

@@ -28,6 +28,11 @@ var constraints = []Mutation{
 var scripted = []Mutation{
 	{"no-check-of-lockers", "storage/txn/jobs.go", "lastLocked <= since", "lastLocked <= since || MUTATED"},
 	{"no-closing", "storage/txn/jobs.go", "len(is.Closing) > 0", "len(is.Closing) > 0 && !MUTATED"},
+	{"no-check-for-new-sharers", fenceDir + "sharing.go", "{ return sharersBy(tx.Scan,", "{ if MUTATED { return peekSharers(tx, table) }; return sharersBy(tx.Scan,"},
+	{"no-check-for-new-sharers", fenceDir + "sharing.go", "for _, entry := range tx.Scan(", "scan := tx.Scan\nif MUTATED { scan = tx.Peek }\nfor _, entry := range scan("},
+	{"no-seats-for-those-ahead", fenceDir + "backlog.go", "len(ahead) < min(freeSeats, FarBack)", "(len(ahead) < min(freeSeats, FarBack) || MUTATED)"},
+	{"no-check-for-other-waiters", fenceDir + "backlog.go", "tx.Get(otherJoinedKey, nil)", "if !MUTATED { tx.Get(otherJoinedKey, nil) }"},
+	{"no-order-of-early-claims", fenceDir + "backlog.go", "tx.AwaitDeletion(", "if MUTATED { break }\ntx.AwaitDeletion("},
 	{"no-kept-place", fenceDir + "giveway.go", "if keepsPlaces() {", "if keepsPlaces() && !MUTATED {"},
 	{"no-bound-on-overtaking", fenceDir + "giveway.go", "(sideBySide ||", "(sideBySide || MUTATED ||"},
 	{"no-falling-behind", fenceDir + "giveway.go", "err != nil || !slices.ContainsFunc(", "err != nil || MUTATED || !slices.ContainsFunc("},

@@ -80,6 +80,16 @@ func (q *groupQueues) remove(w *waiter) {
 	}
 }
 
+// fills reports whether the waiters are so many, or have so many bytes.
+func (q *groupQueues) fills(table schema.TableID, members int, room int64) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, w := range q.waiting[table] {
+		room -= w.Bytes
+	}
+	return len(q.waiting[table]) >= members || room <= 0
+}
+
 // firstOrClose gives nil if nobody waits. The queue is then no longer served.
 func (q *groupQueues) firstOrClose(table schema.TableID) *waiter {
 	q.mu.Lock()
@@ -146,22 +156,37 @@ func (s *Service) awaitTurnAlone(ctx context.Context, hold fence.Hold) error {
 // formGroups serves a queue until it is empty.
 func (s *Service) formGroups(table schema.TableID, shards int) {
 	const memoryShare = 32
+	room := min(worker.InlineLimit(shards), s.Memory/memoryShare)
 	var began time.Time
 	take := func() (members []*waiter, staged func()) {
 		s.queues.staging <- struct{}{}
 		began = time.Now()
-		members = s.queues.take(table, min(worker.InlineLimit(shards), s.Memory/memoryShare))
+		members = s.queues.take(table, room)
 		return members, sync.OnceFunc(func() { <-s.queues.staging })
 	}
-	for {
+	for since := time.Now(); ; {
 		testhook.Wait(s.life, "before-group")
 		first := s.queues.firstOrClose(table)
 		if first == nil {
 			return
 		}
+		if time.Since(since) < min(longestFilling, s.stallLimit()/8) && s.mayGrow(first, room) && wait.Sleep(s.life, fillingLook) {
+			continue
+		}
 		s.startGroup(first, take)
+		since = time.Now()
 		wait.Sleep(s.life, s.groupEvery(shards)-time.Since(began))
 	}
+}
+
+const longestFilling, fillingLook = 3 * time.Second, 20 * time.Millisecond
+
+// mayGrow reports whether the next group should wait for more of a backlog. Its batches claim one by one, and the more
+// slowly the busier the nodes are. A group for every few would keep the nodes busy, and so the groups small, for good.
+// It takes half of the seats, so that the next one fills while it is loaded.
+func (s *Service) mayGrow(first *waiter, room int64) bool {
+	job, known := s.Catalog.UnsettledJob(first.Hold.Job)
+	return known && s.Catalog.BacklogMoves(job.Name()) && !s.queues.fills(first.Table, s.Catalog.Seats()/2, room)
 }
 
 // groupEvery is the least time between the starts of two groups. Beside a long job it trades some of the batches'

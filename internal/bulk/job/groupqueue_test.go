@@ -26,6 +26,8 @@ func TestAQueueHasOneServerAndFillsGroupsInOrder(t *testing.T) {
 	third, _ := add("e", "f", 5)
 	last, _ := add("f", "", 1)
 	q.remove(gone)
+	require.True(t, q.fills(1, 4, 100) && q.fills(1, 5, 31))
+	require.False(t, q.fills(1, 5, 32))
 
 	for _, want := range [][]*waiter{{large}, {second, third}, {last}} {
 		require.Same(t, want[0], q.firstOrClose(1))

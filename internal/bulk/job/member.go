@@ -120,7 +120,10 @@ func isAtWork(job *fence.Job) bool { return job.Claimed && !job.Ended() && !job.
 // They take turns, or one of them would end its part of each night last.
 func (l *load) groupingNode(failed []placement.NodeID) placement.Node {
 	const jobsInATurn = 64
-	turn := uint64(l.job.Table)<<32 + l.job.ID/jobsInATurn
+	turn := uint64(l.job.Table) << 32
+	if jobs, _ := l.Catalog.Unsettled(); len(jobs) < jobsInATurn { // a backlog spans many turns, whose nodes would each get a few
+		turn += l.job.ID / jobsInATurn
+	}
 	layout, _ := l.Catalog.Map()
 	chosen, highest := layout.Nodes[l.Node], uint64(0)
 	for id, node := range layout.Nodes {

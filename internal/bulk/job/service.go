@@ -83,7 +83,11 @@ func (s *Service) Run(ctx context.Context) {
 		jobs, jobsChanged := s.Catalog.Unsettled()
 		layout, nodesChanged := s.Catalog.Map()
 		orphanedAt = s.adoptOrphans(jobs, layout, orphanedAt)
-		wait.Sleep(ctx, time.Duration(len(jobs))*catalog.RestPerJob)
+		rest := time.Duration(len(jobs)) * catalog.RestPerJob
+		if len(s.adopting) > 0 { // a round adopts only a few
+			rest /= 10
+		}
+		wait.Sleep(ctx, rest)
 		var again <-chan time.Time
 		if len(jobs) > 0 {
 			again = time.After(time.Second)
@@ -128,10 +132,10 @@ func (s *Service) Stopping() bool { return s.life.Err() != nil }
 // restarted is its own last successor, since it may well crash again.
 func (s *Service) adoptOrphans(jobs []*catalog.Job, layout *placement.Map, before map[uint64]time.Time) map[uint64]time.Time {
 	orphanedAt, now := map[uint64]time.Time{}, time.Now()
-	for _, job := range jobs {
+	for _, job := range s.inDoubt(jobs, layout) {
 		since := cmp.Or(before[job.ID], now)
 		switch {
-		case job.Paused && !job.Ended() || s.drives(job.ID):
+		case job.Paused && !job.Ended():
 		case job.Coordinator == s.Node && job.Incarnation == layout.Nodes[s.Node].Incarnation: // submitted here, or handed over
 			orphanedAt[job.ID] = since
 			if s.submitting.TryLock() {
@@ -191,10 +195,23 @@ func returns(job catalog.Job, process topology.Lease) bool {
 	return len(losses) == 1 && losses[0] != process
 }
 
-func (s *Service) drives(job uint64) bool {
+// inDoubt leaves out the jobs that this node drives, or that a sound one has. Every node looks at every job, so this copies none.
+func (s *Service) inDoubt(jobs []*catalog.Job, layout *placement.Map) (left []*catalog.Job) {
+	sound := map[topology.Lease]bool{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.driving[job]
+	for _, job := range jobs {
+		lease := topology.Lease{Node: job.Coordinator, Incarnation: job.Incarnation}
+		isSound, known := sound[lease]
+		if !known {
+			isSound = lease.Node != s.Node && !lease.Lapsed(layout) && !layout.Nodes[lease.Node].Slow
+			sound[lease] = isSound
+		}
+		if !isSound && !s.driving[job.ID] {
+			left = append(left, job)
+		}
+	}
+	return left
 }
 
 // drive takes a job as far as this node can, unless it is already at it. It leaves one that it must adopt to a later

@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"bulkhead/internal/base/batch"
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
@@ -104,9 +106,12 @@ type Catalog struct {
 	recollection kv.Recollection
 	// tableIDs and jobIDs are the lines of updateInLine.
 	tableIDs, jobIDs line
+	submissions      batch.Batcher[submission, submitted]
 	// Every call of commitRehearsed passes rehearsed, since each holds its own copy of the latest changes. Those that a
 	// whole backlog may make at once first pass joining or reporting, and so leave room for the jobs that are at work.
 	rehearsed, joining, reporting line
+	// early has a token for each claim that a meta may hold, so that those never fill rehearsed.
+	early *semaphore.Weighted
 	// silence ticks while no news comes.
 	silence *time.Ticker
 
@@ -133,7 +138,8 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	noted := metas.witness.get()
 	c := &Catalog{metas: metas, mirror: newMirror(), tableIDs: make(line, 1), jobIDs: make(line, 1), silence: time.NewTicker(patience)}
 	c.rehearsed, c.joining, c.reporting = make(line, 24), make(line, 1), make(line, 4)
-	c.stamps.Serve = c.fetchStamps
+	c.early = semaphore.NewWeighted(8)
+	c.stamps.Serve, c.submissions.Serve = c.fetchStamps, c.recordSubmissions
 	c.current, c.outdated = context.WithCancelCause(context.Background())
 	c.confirmed = confirmed.New()
 	c.startKeeper()
@@ -186,7 +192,10 @@ func (c *Catalog) update(ctx context.Context, transition func(*kv.Tx) error) err
 // updateInLine is update for a transition that takes the next id of some kind. Of those that run at once only one
 // wins, and another could lose until it timed out. So a node's go in turn.
 func (c *Catalog) updateInLine(ctx context.Context, l line, transition func(*kv.Tx) error) error {
-	return c.inLine(ctx, l, func() error { return c.updateRehearsed(ctx, transition) })
+	return c.inLine(ctx, l, func() error {
+		_, err := c.commitThrough(ctx, &prefetcher{Catalog: c, backsOff: l == c.jobIDs}, transition)
+		return err
+	})
 }
 
 func (c *Catalog) commit(ctx context.Context, transition func(*kv.Tx) error) (revision int64, err error) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -331,4 +332,33 @@ func BenchmarkJob(b *testing.B) {
 		require.NoError(b, err)
 		require.NoError(b, c.Settle(b.Context(), hold.Job))
 	}
+}
+
+func TestImportsThatANodeSubmitsTogetherEachGetTheirOwnAnswer(t *testing.T) {
+	t.Parallel()
+	c := catalogtest.Start(t, catalogtest.Options{}).Connect(t)
+	table := createTable(t, c)
+	before, _, err := c.Now(t.Context())
+	require.NoError(t, err)
+	const labels = 100
+	var made atomic.Int64
+	var all sync.WaitGroup
+	for i := range 3 * labels {
+		all.Go(func() {
+			label, name := fmt.Sprint(i/3), []string{table.Name, table.Name, "missing"}[i%3]
+			job, attached, err := c.Submit(t.Context(), catalog.Job{Kind: catalog.Import, Database: table.Database, TableName: name, Label: label})
+			if name == "missing" {
+				assert.True(t, fault.Is(err, fault.NotFound), err)
+			} else if assert.NoError(t, err) && assert.Equal(t, label, job.Label) && !attached {
+				made.Add(1)
+			}
+		})
+	}
+	all.Wait()
+	jobs, _ := c.Unsettled()
+	require.Len(t, jobs, labels)
+	require.EqualValues(t, labels, made.Load())
+	after, _, err := c.Now(t.Context())
+	require.NoError(t, err)
+	require.Less(t, after.Revision()-before.Revision(), int64(labels), "some must share a write")
 }

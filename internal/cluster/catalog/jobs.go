@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -20,6 +21,9 @@ import (
 // Submit records a running job at epoch 1. The caller fills in what it is, and its
 // Coordinator. If its label is taken, Submit returns that job instead, which may have ended.
 func (c *Catalog) Submit(ctx context.Context, job Job) (stored Job, attached bool, err error) {
+	if maySubmitTogether(job) {
+		return c.submitTogether(ctx, job)
+	}
 	return c.submit(ctx, func(tx *kv.Tx, token string) (Job, bool, error) { return fence.Submit(tx, token, job, time.Now()) })
 }
 
@@ -52,8 +56,12 @@ func (c *Catalog) ClaimWithPlan(ctx context.Context, hold Hold, claim Claim, pla
 	return c.claim(ctx, hold, claim, finishPlan)
 }
 
+// earlyFor is how long a batch tries to claim right behind those ahead, which may be stuck, before it waits for news again.
+const earlyFor = time.Second
+
 func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(*kv.Tx) error) (Job, *schema.Table, error) {
 	var got fence.Claimed
+	var earlyUntil time.Time
 	deadline := func() time.Time {
 		if claim.Wait == 0 || got.Since.IsZero() { // a job does not queue before its partners have their plans
 			return time.Time{}
@@ -64,12 +72,16 @@ func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(
 		if err := first(tx); err != nil {
 			return err
 		}
+		claim.Early = time.Now().Before(earlyUntil)
 		got, err = fence.ClaimTable(tx, hold, claim, time.Now())
 		return err
 	}
 	ask := func() error {
 		revision, err := c.commitRehearsed(ctx, transition)
 		got.Job.FillVersion(revision)
+		if got.Blocker != nil && got.Blocker.Waiters == fence.FarBack { // it may not have looked who has the table
+			got.Blocker = cmp.Or(c.mirror.state.Load().SureBlocker(hold), got.Blocker)
+		}
 		return err
 	}
 	err := c.takeTurnAs(ctx, hold.Ticket(), deadline, nil, func() (_ *fence.Blocker, err error) {
@@ -79,6 +91,10 @@ func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(
 			err = c.inLine(ctx, c.joining, ask)
 		} else if blocker := state.SureBlocker(hold); blocker == nil || isNext && state.Outdates(claim) {
 			err = ask()
+		} else if isNext && state.MayClaimEarly(hold) && c.early.TryAcquire(1) {
+			defer c.early.Release(1)
+			earlyUntil = time.Now().Add(earlyFor)
+			err, earlyUntil = ask(), time.Time{}
 		} else if got.Blocker = blocker; isNext {
 			got.Since = place.Since
 		}
@@ -240,7 +256,7 @@ func (c *Catalog) Unsettled() (jobs []*Job, changed <-chan struct{}) {
 }
 
 // RestPerJob spaces the rounds of a loop over jobs, so that it takes the same share of a core however many there are.
-const RestPerJob = 20 * time.Microsecond
+const RestPerJob = 200 * time.Microsecond
 
 // UnsettledJob finds one of Unsettled.
 func (c *Catalog) UnsettledJob(id uint64) (_ Job, found bool) { return c.mirror.state.Load().Job(id) }
@@ -257,6 +273,12 @@ func (c *Catalog) Batches(table schema.TableID) (ids []uint64) {
 	}
 	return ids
 }
+
+// BacklogMoves is fence.State.BacklogMoves.
+func (c *Catalog) BacklogMoves(table Name) bool { return c.mirror.state.Load().BacklogMoves(table) }
+
+// Seats is fence.State.Seats.
+func (c *Catalog) Seats() int { return c.mirror.state.Load().Seats() }
 
 // FallBehind is fence.FallBehind.
 func (c *Catalog) FallBehind(ctx context.Context, hold Hold, kinds ...fence.Kind) (bool, error) {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"slices"
+	"time"
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -13,10 +14,15 @@ import (
 // however long the queue is, and this node's copy of the jobs then shows their effect. A rehearsal may leave
 // nonsense in the variables that the transition sets, so the caller must not use them after an error.
 func (c *Catalog) commitRehearsed(ctx context.Context, transition func(*kv.Tx) error) (revision int64, err error) {
+	return c.commitThrough(ctx, &prefetcher{Catalog: c}, transition)
+}
+
+func (c *Catalog) commitThrough(ctx context.Context, p *prefetcher, transition func(*kv.Tx) error) (revision int64, err error) {
 	err = c.inLine(ctx, c.rehearsed, func() error {
 		known := c.mirror.state.Load()
-		wanted := c.recollection.Rehearse(known.Revision, known.Entries, transition)
-		revision, err = commitTo(ctx, &prefetcher{Catalog: c, wanted: wanted}, transition)
+		p.began = time.Now()
+		p.wanted = c.recollection.Rehearse(known.Revision, known.Entries, transition)
+		revision, err = commitTo(ctx, p, transition)
 		return err
 	})
 	return revision, err
@@ -37,6 +43,9 @@ func rehearsedResult[T any](ctx context.Context, c *Catalog, transition func(*kv
 type prefetcher struct {
 	*Catalog
 	wanted []kv.Span
+	// backsOff is set for a transition that every node may try at once.
+	backsOff bool
+	began    time.Time
 	// state and fetched are of one revision.
 	state   *fence.State
 	fetched map[kv.Span][]kv.Entry
@@ -104,6 +113,9 @@ func (p *prefetcher) Commit(ctx context.Context, c kv.Commit) (kv.Committed, err
 	request := metarpc.CloseRequest{After: p.mirror.state.Load().Revision, Commit: c}
 	closed, err := call(ctx, p.metas, metarpc.Close, request, hedgeAfter)
 	if err != nil || !closed.Committed.OK {
+		if err == nil && p.backsOff {
+			backOff(ctx, time.Since(p.began))
+		}
 		return closed.Committed, err
 	}
 	p.recollection.NoteCommit(c, closed.Committed.Revision)

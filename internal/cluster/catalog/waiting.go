@@ -40,6 +40,13 @@ func pauseAfterLosses(ctx context.Context, lost int) {
 	}
 }
 
+// backOff pauses a loser for up to as long as it has been losing. So however slow the metas are, a crowd of new jobs
+// leaves them time for those that are at work.
+func backOff(ctx context.Context, losing time.Duration) {
+	const longest = time.Second
+	wait.Sleep(ctx, rand.N(min(losing, longest)+1))
+}
+
 // Await returns a job once it has ended. Like any call, it gives up if it cannot reach the metas.
 func (c *Catalog) Await(ctx context.Context, id uint64) (Job, error) {
 	return c.AwaitThat(ctx, id, func(Job) bool { return false })

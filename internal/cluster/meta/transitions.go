@@ -2,7 +2,10 @@ package meta
 
 import (
 	"context"
+	"slices"
+	"time"
 
+	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
 )
 
@@ -18,6 +21,7 @@ func (t *term) open(ctx context.Context, request metarpc.OpenRequest) (opened me
 
 // close serves its commit.
 func (t *term) close(ctx context.Context, request metarpc.CloseRequest) (closed metarpc.Closed, err error) {
+	t.awaitDeletions(ctx, request.Commit)
 	closed.Committed, err = t.commit(ctx, request.Commit)
 	if err != nil || !closed.Committed.OK {
 		return closed, err
@@ -25,4 +29,25 @@ func (t *term) close(ctx context.Context, request metarpc.CloseRequest) (closed 
 	err = t.feed.reach(ctx, closed.Committed.Revision)
 	closed.Changes = t.feed.since(request.After)
 	return closed, err
+}
+
+// awaitDeletions holds a commit until the tickets ahead of it are gone, unless it has lost anyway.
+func (t *term) awaitDeletions(ctx context.Context, c kv.Commit) {
+	if len(c.Awaited) == 0 {
+		return
+	}
+	const longest = 300 * time.Millisecond // or the caller would try another meta too
+	ctx, cancel := context.WithTimeout(ctx, longest)
+	defer cancel()
+	for ctx.Err() == nil && !t.contention.hasLost(c) {
+		changed := t.feed.changed.Receive()
+		state, err := t.feed.state()
+		if err != nil || !slices.ContainsFunc(c.Awaited, state.Has) {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 }

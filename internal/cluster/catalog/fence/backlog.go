@@ -3,6 +3,7 @@ package fence
 import (
 	"slices"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/schema"
@@ -19,8 +20,7 @@ func (h Hold) Ticket() string { return jobTicket(h.Job) }
 
 // Pacemaker returns the ticket that is FarBack places ahead of a waiter, among those that ask for the very same.
 // Whatever holds that one up holds up the waiter, which so has nothing to try until one of the two tickets changes.
-// For a batch that has fewer ahead, it is the nearest of them, since batches never pass each other.
-func (s *State) Pacemaker(ticket string) (nearest string, found bool) {
+func (s *State) Pacemaker(ticket string) (_ string, found bool) {
 	own := len(s.Queue) - 1
 	for own >= 0 && s.Queue[own].ID != ticket {
 		own--
@@ -31,11 +31,9 @@ func (s *State) Pacemaker(ticket string) (nearest string, found bool) {
 		}
 		if ahead++; ahead == FarBack {
 			return s.Queue[i].ID, true
-		} else if !found && s.Queue[own].isBatch() && s.Queue[i].isBatch() {
-			nearest, found = s.Queue[i].ID, true
 		}
 	}
-	return nearest, found
+	return "", false
 }
 
 // AmongNextBatches returns the ticket of a batch that only a few others are ahead of, all of them batches.
@@ -48,8 +46,41 @@ func (s *State) AmongNextBatches(hold Hold) (_ *Ticket, is bool) {
 }
 
 func (t *Ticket) followsFewBatches(queue []*Ticket) bool {
-	ahead := t.ahead(queue, func(*Ticket) bool { return false })
-	return t.isBatch() && len(ahead) < FarBack && !slices.ContainsFunc(ahead, func(other *Ticket) bool { return !other.isBatch() })
+	return t.followsAtOnce(t.ahead(queue, func(*Ticket) bool { return false }), FarBack)
+}
+
+// batchesCommute is false while a node of 0.6.0 may use the fence. That knows nothing of announceStep, otherJoinedKey or newSharersOf.
+func batchesCommute() bool { return compat.Active() >= 6 }
+
+// BacklogMoves reports whether many batches are queued for a table, and the first of them is free to claim it.
+func (s *State) BacklogMoves(name Name) bool {
+	next := Ticket{Names: []Name{name}}.batchesAhead(s.Queue)
+	if len(next) < FarBack {
+		return false
+	}
+	first, _ := s.Job(next[0].Job)
+	return s.SureBlocker(first.Hold()) == nil
+}
+
+// Seats is how many batches may share a table now.
+func (s *State) Seats() int { return seats(len(s.Map.Shards), len(s.Queue)) }
+
+func (t Ticket) batchesAhead(queue []*Ticket) []*Ticket {
+	return t.ahead(queue, func(other *Ticket) bool { return !other.isBatch() })
+}
+
+// backlogAhead is blocker for a new batch that many others are ahead of. It must wait whoever has the table,
+// so its commit need not lose to each of their claims. Nor to other batches that join, which may get the same place.
+func (t Ticket) backlogAhead(tx *kv.Tx) *Blocker {
+	if !t.isBatch() || !batchesCommute() {
+		return nil
+	}
+	tx.Get(otherJoinedKey, nil)
+	ahead := t.batchesAhead(peekQueue(tx))
+	if len(ahead) < FarBack {
+		return nil
+	}
+	return &Blocker{Job: ahead[0].Job, Waiters: FarBack}
 }
 
 // Outdates reports whether some job has claimed a later definition of the table than the one planned on.
@@ -82,6 +113,35 @@ func (t *Ticket) asksLike(other *Ticket) bool {
 // Claimed returns those of the Jobs that have claimed their tables. It leaves out a backlog, however long.
 func (s *State) Claimed() []*Job { return s.claimed }
 
+// isQueuedBatch reports whether the ticket is that of a batch which has its place.
+func (t Ticket) isQueuedBatch(tx *kv.Tx) bool {
+	var stored Ticket
+	return t.isBatch() && tx.Get(ticketPrefix+t.ID, &stored) && stored.isBatch() && batchesCommute()
+}
+
+// followsAtOnce reports whether only a few batches are ahead of a batch, and all can have a seat.
+func (t Ticket) followsAtOnce(ahead []*Ticket, freeSeats int) bool {
+	return t.isBatch() && len(ahead) < min(freeSeats, FarBack) && !slices.ContainsFunc(ahead, func(other *Ticket) bool { return !other.isBatch() })
+}
+
+// takeTable is lock for a job's claim. That of a queued batch writes nothing on which another's depends.
+func (j *Job) takeTable(tx *kv.Tx, t Ticket, table *schema.Table) {
+	if !t.isQueuedBatch(tx) || !tx.Get(sharersKey(table.ID), nil) {
+		j.Confirms = leftToConfirm(tx, table)
+		j.lock(tx)
+		return
+	}
+	tx.Get(ticketPrefix+t.ID, &t)
+	ahead := t.batchesAhead(peekQueue(tx))
+	for _, other := range ahead {
+		tx.AwaitDeletion(ticketPrefix + other.ID)
+	}
+	if ahead == nil { // or all that claim from one snapshot would confirm the same
+		j.Confirms = leftToConfirm(tx, table)
+	}
+	tx.Put(newSharersOf(table.ID)+kv.Number(j.ID), j.ID)
+}
+
 // isBatch reports whether the ticket is that of a brief load that only adds rows. No later one passes it.
 func (t *Ticket) isBatch() bool { return t.Brief && t.PassesBuild && !t.Corrects && t.GaveWayAt == 0 }
 
@@ -94,7 +154,9 @@ func (t *Ticket) readQueueAhead(tx *kv.Tx) []*Ticket {
 		return readQueue(tx)
 	}
 	for _, other := range ahead {
-		tx.Get(ticketPrefix+other.ID, nil)
+		if !other.isBatch() {
+			tx.Get(ticketPrefix+other.ID, nil)
+		}
 	}
 	return queue
 }
@@ -126,7 +188,8 @@ func (t *Ticket) announceStep(tx *kv.Tx) {
 
 // checkBacklog refuses a new job if the cluster has as many as it may. One that is a part of another is always taken.
 func (j Job) checkBacklog(tx *kv.Tx) error {
-	if j.MostJobs == 0 || j.Parent != 0 || len(tx.Peek(activePrefix)) < j.MostJobs {
+	stored, last := takenIDs(tx)
+	if j.MostJobs == 0 || j.Parent != 0 || len(tx.Peek(activePrefix))+int(last-stored) < j.MostJobs {
 		return nil
 	}
 	return fault.New(fault.LockWait, "the cluster already has %d unfinished jobs, which is this node's limit; try again later", j.MostJobs)

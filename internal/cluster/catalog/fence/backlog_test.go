@@ -2,14 +2,12 @@ package fence
 
 import (
 	"context"
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
-	"bulkhead/test/knownbug"
 )
 
 func TestOnlyTheHeadOfABacklogNeedsToAskForAFreeSeat(t *testing.T) {
@@ -164,10 +162,154 @@ func TestABacklogPlansAgainAllAtOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, got.Stale)
 	require.Equal(t, before.Revision, w.state().Revision, "a write would lose to each claim ahead")
-	knownbug.Open(t, "a backlog of batches on a fleet clears one claim at a time", func() error {
-		if !w.claim(last).Job.Claimed {
-			return errors.New("a batch waits for each claim ahead of it, though there are seats for all")
+}
+
+func (w *world) batch() Hold {
+	job, _, err := w.trySubmit(Job{Kind: Import, Coordinator: 1, Shared: true})
+	require.NoError(w, err)
+	return job.Hold()
+}
+
+// backlog returns a batch that shares the table, and those that are still queued though nothing else holds it.
+func (w *world) backlog(length int) (sharer Hold, queued []Hold) {
+	holder := w.submit(Import)
+	w.claim(holder)
+	for i := range length + 1 {
+		queued = append(queued, w.batch())
+		require.NotNil(w, w.claim(queued[i]).Blocker)
+	}
+	require.NoError(w, w.cancel(holder))
+	require.True(w, w.claim(queued[0]).Job.Claimed)
+	return queued[0], queued[1:]
+}
+
+// losesTo reports whether a transition tries again for a write that commits during its first try.
+func (w *world) losesTo(write func(), transition func(*kv.Tx) error) bool {
+	tries := 0
+	_, err := kv.Update(w.Context(), w.store, func(tx *kv.Tx) error {
+		err := transition(tx)
+		if tries++; tries == 1 {
+			write()
 		}
+		return err
+	})
+	require.NoError(w, err)
+	return tries > 1
+}
+
+func (w *world) claiming(hold Hold) func(*kv.Tx) error {
+	claim := Claim{Table: w.id, Generation: w.table().Generation}
+	return func(tx *kv.Tx) error {
+		_, err := ClaimTable(tx, hold, claim, now)
+		return err
+	}
+}
+
+// claimsEarly reports whether a batch's early claim commits, if some writes come between its snapshot and its commit.
+func (w *world) claimsEarly(hold Hold, meanwhile func()) bool {
+	claim := Claim{Table: w.id, Generation: w.table().Generation, Early: true}
+	return !w.losesTo(meanwhile, func(tx *kv.Tx) error {
+		_, err := ClaimTable(tx, hold, claim, now)
+		claim.Early = false
+		return err
+	}) && w.job(hold).Claimed
+}
+
+func (w *world) sharers() []uint64 {
+	return get(w, func(tx *kv.Tx) []uint64 { return Sharers(tx, w.id) })
+}
+
+func TestQueuedBatchesClaimFromOneSnapshotInTheirOrder(t *testing.T) {
+	w := newWorld(t)
+	sharer, queued := w.backlog(3)
+	require.False(t, w.claimsEarly(queued[2], func() { require.NoError(t, w.cancel(queued[0])) }))
+	require.True(t, w.claimsEarly(queued[2], func() { w.claim(queued[1]) }))
+	require.Equal(t, []uint64{sharer.Job, queued[1].Job, queued[2].Job}, w.sharers())
+	require.NotEqual(t, w.job(queued[1]).Version, w.job(queued[2]).Version)
+
+	for _, hold := range []Hold{sharer, queued[1], queued[2]} {
+		require.NotNil(t, w.migrate("alter", w.comment("changed")))
+		require.NoError(t, w.publish(hold, Publication{}))
+	}
+	require.Nil(t, w.migrate("alter", w.comment("changed")))
+	next := w.batch()
+	w.claim(next)
+	require.Equal(t, []uint64{next.Job}, w.sharers())
+}
+
+func TestTheLastSharerDoesNotLeaveUnderAQueuedBatchsClaim(t *testing.T) {
+	for _, claimWins := range []bool{true, false} {
+		w := newWorld(t)
+		sharer, queued := w.backlog(1)
+		winner, loser := w.claiming(queued[0]), func(tx *kv.Tx) error { return Publish(tx, sharer, Publication{}, now) }
+		if !claimWins {
+			winner, loser = loser, winner
+		}
+		require.True(t, w.losesTo(func() { w.must(winner) }, loser))
+		require.Equal(t, []uint64{queued[0].Job}, w.sharers())
+		require.NotEqual(t, w.job(sharer).Version, w.job(queued[0]).Version)
+	}
+}
+
+func TestAQueuedBatchLeavesSeatsForThoseAheadAndPassesNoMigration(t *testing.T) {
+	w := newWorld(t)
+	_, queued := w.backlog(maxSharers(1))
+	last := len(queued) - 1
+	require.True(t, w.state().MayClaimEarly(queued[last-1]))
+	require.False(t, w.state().MayClaimEarly(queued[last]))
+
+	w = newWorld(t)
+	_, queued = w.backlog(1)
+	require.NotNil(t, w.migrate("alter", w.comment("changed")))
+	late := w.batch()
+	require.NotNil(t, w.claim(late).Blocker)
+	require.False(t, w.claimsEarly(late, func() { w.claim(queued[0]) }))
+}
+
+func TestOfBatchesThatClaimAtOnceOnlyTheFirstConfirms(t *testing.T) {
+	w := newWorld(t)
+	sharer, queued := w.backlog(3)
+	w.claim(queued[0])
+	require.NoError(t, w.publish(sharer, Publication{Provenance: Provenance{Sealed: true}}))
+	require.True(t, w.claimsEarly(queued[2], func() { w.claim(queued[1]) }))
+	require.Equal(t, []uint64{sharer.Job}, w.job(queued[1]).Confirms)
+	require.Empty(t, w.job(queued[2]).Confirms)
+}
+
+func TestABatchThatJoinsABacklogLosesOnlyToOtherKindsOfWaiter(t *testing.T) {
+	w := newWorld(t)
+	_, queued := w.backlog(FarBack + 1)
+	require.True(t, w.state().BacklogMoves(NameOf(w.table())))
+	first, second := w.batch(), w.batch()
+	require.False(t, w.losesTo(func() {
+		w.claim(second)
+		w.claim(queued[0])
+	}, w.claiming(first)))
+	tied := w.state().Queue[FarBack:]
+	require.Equal(t, tied[0].Place, tied[1].Place)
+	require.True(t, tied[0].precedes(tied[1]) && !tied[1].precedes(tied[0]))
+
+	require.True(t, w.losesTo(func() { w.migrate("alter", w.comment("changed")) }, w.claiming(w.batch())))
+}
+
+func TestImportsThatOneWriteSubmitsSeeEachOther(t *testing.T) {
+	w := newWorld(t)
+	table := w.table()
+	_, err := kv.Update(t.Context(), w.store, func(tx *kv.Tx) error {
+		submit := func(token, label string) (Job, bool, error) {
+			return Submit(tx, token, Job{Kind: Import, Database: table.Database, TableName: table.Name, Label: label, MostJobs: 2}, now)
+		}
+		first, _, err := submit("a", "first")
+		require.NoError(t, err)
+		again, attached, err := submit("b", "first")
+		require.NoError(t, err)
+		require.True(t, attached && again.ID == first.ID)
+		_, _, err = submit("c", "second")
+		require.NoError(t, err)
+		_, _, err = submit("d", "third")
+		w.refused(err, fault.LockWait)
 		return nil
 	})
+	require.NoError(t, err)
+	require.Len(t, w.state().Jobs, 2)
 }

@@ -39,6 +39,9 @@ type Claim struct {
 	// Bytes is the size of a load's input. Throttled says that a rate limit will draw it out.
 	Bytes     int64
 	Throttled bool
+	// Early lets a queued batch send its claim while a few others are ahead. It commits only once they have left the
+	// queue, so the caller must drop this if it keeps losing.
+	Early bool
 	// Wait limits the time in the queue, under all the job's coordinators together, unless it is zero.
 	Wait time.Duration
 }
@@ -84,6 +87,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 	ticket := job.ticket(now)
 	ticket.Removes = ticket.Removes || claim.Removes != nil
 	ticket.Brief = claim.IsBrief() && ticket.Shares && job.Kind != Insert && !ticket.Removes
+	ticket.early = claim.Early
 	if blocker := ticket.blocker(tx); blocker != nil {
 		if table := job.changedBeforeTurn(tx, claim); table != nil { // a write would lose to each claim ahead
 			return Claimed{Job: job, Table: table, Stale: true}, nil
@@ -118,7 +122,6 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 	}
 	job.Claimed, job.Table, job.Generation = true, table.ID, claim.Generation
 	job.WasLetBy = job.Shared && letsImportsBy(tx, job.Name())
-	job.Confirms = leftToConfirm(tx, table)
 	if claim.During != nil {
 		table = nextGeneration(tx, table, claim.During)
 		job.Generation = table.Generation
@@ -128,8 +131,8 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 		table.Removing = &schema.Removal{Job: job.ID, OnlyStored: job.Kind == Update, Condition: *claim.Removes}
 		putTable(tx, table)
 	}
+	job.takeTable(tx, ticket, table)
 	tx.Delete(ticketPrefix + ticket.ID)
-	job.lock(tx)
 	tx.Put(activeKey(job.ID), job)
 	return Claimed{Job: job, Table: table}, nil
 }

@@ -93,6 +93,11 @@ func sameLabel(tx *kv.Tx, job Job, table schema.TableID) (Job, bool) {
 	if earlier, found := loadedUnderLabel(tx, job, table); found || !job.labelled() {
 		return earlier, found
 	}
+	var others []Job
+	for id, last := takenIDs(tx); id < last; id++ {
+		others = append(others, Job{})
+		tx.Get(activeKey(id+1), &others[len(others)-1])
+	}
 	// The commit need not fail whenever some job moves on. A new one fails it anyway, by taking the next id.
 	for _, entry := range tx.Peek(activePrefix) {
 		if !bytes.Contains(entry.Value, []byte(job.Label)) { // to decode a backlog would take each job milliseconds
@@ -100,11 +105,21 @@ func sameLabel(tx *kv.Tx, job Job, table schema.TableID) (Job, bool) {
 		}
 		var other Job
 		tx.Decode(entry, &other)
+		others = append(others, other)
+	}
+	for _, other := range others {
 		if !other.Ended() && other.labelled() && other.Label == job.Label && other.Name().overlaps(job.Name()) {
 			return other, true
 		}
 	}
 	return Job{}, false
+}
+
+// takenIDs returns the last job's id in the snapshot, and with the jobs that this write has submitted. No list has those.
+func takenIDs(tx *kv.Tx) (stored, last uint64) {
+	tx.GetStored(lastJobKey, &stored)
+	tx.Get(lastJobKey, &last)
+	return stored, last
 }
 
 // summary is what a label keeps of its job, beyond the history.

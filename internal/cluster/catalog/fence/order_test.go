@@ -51,6 +51,29 @@ func TestWhatTheGuardsOfTheOrderStop(t *testing.T) {
 			require.NoError(w, w.abort(build))
 			return w.migrate("later", w.comment("later")) == nil
 		},
+		"no-check-for-new-sharers": func(w *world) bool { // a migration would run under a batch
+			sharer, queued := w.backlog(1)
+			w.losesTo(func() { w.claim(queued[0]) }, func(tx *kv.Tx) error { return Cancel(tx, sharer.Job, now) })
+			return w.migrate("later", w.comment("later")) == nil
+		},
+		"no-seats-for-those-ahead": func(w *world) bool {
+			_, queued := w.backlog(maxSharers(1))
+			return w.claimsEarly(queued[len(queued)-1], func() {
+				for _, hold := range queued[:len(queued)-1] {
+					w.claim(hold)
+				}
+			})
+		},
+		"no-order-of-early-claims": func(w *world) bool {
+			_, queued := w.backlog(2)
+			return w.claimsEarly(queued[1], func() {})
+		},
+		"no-check-for-other-waiters": func(w *world) bool { // a batch would get a migration's place
+			w.backlog(FarBack)
+			w.losesTo(func() { w.migrate("earlier", w.comment("earlier")) }, w.claiming(w.batch()))
+			last := w.state().Queue[FarBack:]
+			return last[0].Place == last[1].Place
+		},
 		"no-bound-on-overtaking": func(w *world) bool {
 			w.build()
 			first, second := w.arrive(deletion), w.arrive(correction)

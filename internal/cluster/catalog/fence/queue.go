@@ -3,11 +3,9 @@ package fence
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/topology"
@@ -50,8 +48,10 @@ type Ticket struct {
 	Paused bool `cbor:",omitempty" since:"6"`
 	// Queued is set by a waiter that has been told of a blocker. It is not stored.
 	Queued bool `cbor:"-"`
-	// queueLength is set by blocker, for a batch.
+	// queueLength is set by blocker, for a batch that has its place.
 	queueLength int
+	// early is as in Claim.
+	early bool
 }
 
 // Blocker is what a waiter waits for: the holder of a table, or else a waiter ahead of it.
@@ -94,17 +94,23 @@ type occupancy struct {
 	sharers         []uint64
 	// closed says that no more may share the tables.
 	closed bool
+	// free counts the seats, for a batch that claims early.
+	free int
 }
 
 // blocker is nil if it is the ticket's turn.
 func (t Ticket) blocker(tx *kv.Tx) *Blocker {
 	var stored Ticket
-	tx.Get(ticketPrefix+t.ID, &stored) // a list would not notice that the place is lost before the commit
+	if !tx.Get(ticketPrefix+t.ID, &stored) { // a list would not notice that the place is lost before the commit
+		if blocker := t.backlogAhead(tx); blocker != nil {
+			return blocker
+		}
+	}
 	t.displaceHeirs(tx)
 	if cmp.Or(stored.Place, t.Place) == stepPlace { // nobody can be ahead, so it need not lose to those who join
 		return t.blockerIn(nil, t.occupancy(tx))
 	}
-	if stored.isBatch() && compat.Active() >= 6 { // 0.6.0 does not call announceStep
+	if t.isQueuedBatch(tx) {
 		queue := stored.readQueueAhead(tx)
 		t.queueLength = len(queue)
 		return t.blockerIn(queue, t.occupancy(tx))
@@ -114,6 +120,9 @@ func (t Ticket) blocker(tx *kv.Tx) *Blocker {
 
 // joinedKey is written with every ticket. To depend on it costs the metas less than to depend on each of them.
 const joinedKey = "queue-joined"
+
+// otherJoinedKey is written with every ticket but a batch's.
+const otherJoinedKey = "queue-joined-other"
 
 // readQueue returns the tickets. The commit fails if one is added meanwhile.
 func readQueue(tx *kv.Tx) []*Ticket {
@@ -139,17 +148,24 @@ func peekQueue(tx *kv.Tx) []*Ticket {
 func (t Ticket) put(tx *kv.Tx) {
 	tx.Put(ticketPrefix+t.ID, t)
 	tx.Put(joinedKey, true)
+	if !t.isBatch() {
+		tx.Put(otherJoinedKey, true)
+	}
 	if t.Place == stepPlace {
 		t.announceStep(tx)
 	}
 }
 
 func (t Ticket) occupancy(tx *kv.Tx) (o occupancy) {
+	sharersOf := Sharers
+	if t.queueLength > 0 {
+		sharersOf = peekSharers
+	}
 	for _, name := range t.Names {
 		for _, id := range resolve(tx, name) {
 			tx.Get(claimKey(id), &o.holder)
 			tx.Get(reservationKey(id), &o.builder)
-			o.sharers = append(o.sharers, Sharers(tx, id)...)
+			o.sharers = append(o.sharers, sharersOf(tx, id)...)
 			if len(o.sharers) == 0 || !t.Shares || t.Job == o.builder {
 				continue
 			}
@@ -158,6 +174,9 @@ func (t Ticket) occupancy(tx *kv.Tx) (o occupancy) {
 			// A brief load does not put that off while one from the build's time is still there.
 			draining := o.builder == 0 && table.IsUnfinished() && (!t.Brief || !t.PassesBuild || !outlastedBuild(tx, id, o.sharers[0]))
 			o.closed = len(o.sharers) >= seats(table.Shards, t.queueLength) || draining || t.readsRowsBeside(tx, table, o.sharers)
+			if t.queueLength > 0 && t.early {
+				o.free = seats(table.Shards, t.queueLength) - len(o.sharers)
+			}
 		}
 	}
 	return o
@@ -184,8 +203,9 @@ func (t Ticket) blockerIn(queue []*Ticket, o occupancy) *Blocker {
 	waitsAnyway := func(other *Ticket) bool {
 		return other.WaitsElsewhere || slices.ContainsFunc(other.Behind, func(job uint64) bool { return slices.Contains(o.sharers, job) })
 	}
-	pausedFrom := t.firstPausedIn(queue)
-	waitsForBuild := func(other *Ticket) bool { return !other.PassesBuild && (o.builder != 0 || other.Place >= pausedFrom) }
+	waitsForBuild := func(other *Ticket) bool {
+		return !other.PassesBuild && (o.builder != 0 || t.passesPausedUpTo(queue, other.Place))
+	}
 	ahead := t.ahead(queue, func(other *Ticket) bool {
 		slipsBy := t.Brief && (!other.Brief || other.Corrects) && waitsAnyway(other)
 		if other.GaveWayAt != 0 {
@@ -203,31 +223,35 @@ func (t Ticket) blockerIn(queue []*Ticket, o occupancy) *Blocker {
 	if len(o.sharers) > 0 && (!t.Shares || o.closed) {
 		return behind(o.sharers[0], "")
 	}
-	if ahead != nil {
+	if ahead != nil && !t.followsAtOnce(ahead, o.free) {
 		return behind(ahead[0].Job, ahead[0].What)
 	}
 	return nil
 }
 
-// firstPausedIn returns the place of the first paused build that t may pass. With none, it is past all places.
-func (t Ticket) firstPausedIn(queue []*Ticket) int64 {
-	first := int64(math.MaxInt64)
-	for i := range queue {
+// passesPausedUpTo reports whether a paused build that t may pass has a place, or an earlier one.
+func (t Ticket) passesPausedUpTo(queue []*Ticket, place int64) bool {
+	for i := 0; i < len(queue) && queue[i].Place <= place; i++ {
 		if queue[i].Paused && t.PassesBuild && queue[i].Names[0].overlaps(t.Names...) {
-			first = min(first, queue[i].Place)
+			return true
 		}
 	}
-	return first
+	return false
 }
 
 func byPlace(a, b *Ticket) int {
 	return cmp.Or(cmp.Compare(a.Place, b.Place), cmp.Compare(a.GaveWayAt, b.GaveWayAt))
 }
 
+func (t *Ticket) precedes(other *Ticket) bool {
+	order := byPlace(t, other)
+	return order < 0 || order == 0 && t.isBatch() && other.isBatch() && t.ID < other.ID
+}
+
 // ahead returns up to FarBack tickets of the queue that are served before t, other than those that it passes.
 func (t Ticket) ahead(queue []*Ticket, passes func(*Ticket) bool) (ahead []*Ticket) {
 	for _, other := range queue {
-		if len(ahead) == FarBack || t.Place != 0 && byPlace(other, &t) >= 0 {
+		if len(ahead) == FarBack || t.Place != 0 && !other.precedes(&t) {
 			break
 		}
 		overlaps := func(name Name) bool { return name.overlaps(other.Names...) }
@@ -239,11 +263,11 @@ func (t Ticket) ahead(queue []*Ticket, passes func(*Ticket) bool) (ahead []*Tick
 }
 
 // wait joins the queue, or keeps the place. Places differ, since blocker read
-// the queue, and of two that join from one snapshot only one commits.
+// the queue, and of two that join from one snapshot only one commits. For batches, see backlogAhead.
 func (t Ticket) wait(tx *kv.Tx) (since time.Time) {
 	var stored Ticket
 	if !tx.Get(ticketPrefix+t.ID, &stored) {
-		if t.Patient {
+		if t.Patient && !t.isBatch() {
 			t.Behind = t.occupancy(tx).sharers
 		}
 		t.Place = cmp.Or(t.Place, tx.Revision())

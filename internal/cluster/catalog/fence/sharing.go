@@ -26,13 +26,15 @@ func maxSharers(shards int) int { return min(max(shards/3, 16), 128) }
 // write one key, so that one of them had to begin again. That is all, so the commit need not depend on the sharers.
 func leftToConfirm(tx *kv.Tx, table *schema.Table) (jobs []uint64) {
 	var taken []uint64
-	sharers, active := Sharers(tx, table.ID), tx.Peek(activePrefix)
-	for _, id := range sharers {
-		if i, found := searchEntries(active, activeKey(id)); found {
-			var sharer Job
+	active, decoded := tx.PeekDecoded(activePrefix)
+	for _, id := range peekSharers(tx, table.ID) {
+		var sharer Job
+		if state, mirrored := decoded.(*State); mirrored {
+			sharer, _ = state.Job(id)
+		} else if i, found := searchEntries(active, activeKey(id)); found {
 			tx.Decode(active[i], &sharer)
-			taken = append(taken, sharer.Confirms...)
 		}
+		taken = append(taken, sharer.Confirms...)
 	}
 	for _, earlier := range table.RecentImports() {
 		if !slices.Contains(taken, earlier.Job) {
@@ -44,10 +46,39 @@ func leftToConfirm(tx *kv.Tx, table *schema.Table) (jobs []uint64) {
 
 func sharersKey(id schema.TableID) string { return "sharers/" + kv.Number(id) }
 
+// newSharersOf has a key for each queued batch that has claimed the table since its sharersKey was written, so that
+// such claims don't fail each other. There are none without a sharersKey, and its next write takes them in.
+func newSharersOf(id schema.TableID) string { return "new-sharer/" + kv.Number(id) + "/" }
+
 // Sharers lists the jobs that share a table, in the order of their claims.
-func Sharers(tx *kv.Tx, table schema.TableID) (jobs []uint64) {
-	tx.Get(sharersKey(table), &jobs)
+func Sharers(tx *kv.Tx, table schema.TableID) []uint64 { return sharersBy(tx.Scan, tx, table) }
+
+// peekSharers is Sharers for a commit that need not fail if a queued batch claims the table meanwhile.
+func peekSharers(tx *kv.Tx, table schema.TableID) []uint64 { return sharersBy(tx.Peek, tx, table) }
+
+func sharersBy(read func(prefix string) []kv.Entry, tx *kv.Tx, table schema.TableID) (jobs []uint64) {
+	if !tx.Get(sharersKey(table), &jobs) || tx.HasWritten(sharersKey(table)) {
+		return jobs
+	}
+	byClaim := func(a, b kv.Entry) int { return cmp.Compare(a.Revision, b.Revision) }
+	for _, entry := range slices.SortedFunc(slices.Values(read(newSharersOf(table))), byClaim) {
+		jobs = append(jobs, 0)
+		tx.Decode(entry, &jobs[len(jobs)-1])
+	}
 	return jobs
+}
+
+func setSharers(tx *kv.Tx, table schema.TableID, jobs []uint64) {
+	if key := sharersKey(table); !tx.HasWritten(key) && tx.Get(key, nil) {
+		for _, entry := range tx.Scan(newSharersOf(table)) {
+			tx.Delete(entry.Key)
+		}
+	}
+	if len(jobs) > 0 {
+		tx.Put(sharersKey(table), jobs)
+	} else {
+		tx.Delete(sharersKey(table))
+	}
 }
 
 // outlastersKey has the sharers that a table had when its build failed, until the unfinished indexes are removed.
@@ -65,19 +96,17 @@ func sharersExcept(tx *kv.Tx, job Job) []uint64 {
 // lock names the job as a holder of its table, until unlock.
 func (j Job) lock(tx *kv.Tx) {
 	if j.Shared {
-		tx.Put(sharersKey(j.Table), append(Sharers(tx, j.Table), j.ID))
+		setSharers(tx, j.Table, append(Sharers(tx, j.Table), j.ID))
 	} else {
 		tx.Put(j.lockKey(), j.ID)
 	}
 }
 
 func (j Job) unlock(tx *kv.Tx) {
-	if !j.Shared {
-		tx.Delete(j.lockKey())
-	} else if others := sharersExcept(tx, j); len(others) > 0 {
-		tx.Put(sharersKey(j.Table), others)
+	if j.Shared {
+		setSharers(tx, j.Table, sharersExcept(tx, j))
 	} else {
-		tx.Delete(sharersKey(j.Table))
+		tx.Delete(j.lockKey())
 	}
 }
 
@@ -85,7 +114,7 @@ func (j Job) unlock(tx *kv.Tx) {
 func (j *Job) takeVersion(tx *kv.Tx) {
 	j.Version = 0
 	if j.SharesTable() {
-		tx.Put(sharersKey(j.Table), Sharers(tx, j.Table))
+		setSharers(tx, j.Table, Sharers(tx, j.Table))
 	}
 }
 

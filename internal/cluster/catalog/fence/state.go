@@ -209,8 +209,11 @@ func (s *State) Job(id uint64) (_ Job, found bool) {
 }
 
 // IsQueued reports whether a job has a ticket.
-func (s *State) IsQueued(job uint64) bool {
-	_, found := s.find(ticketPrefix + jobTicket(job))
+func (s *State) IsQueued(job uint64) bool { return s.Has(ticketPrefix + jobTicket(job)) }
+
+// Has reports whether an unsettled job or a ticket has the key.
+func (s *State) Has(key string) bool {
+	_, found := s.find(key)
 	return found
 }
 
@@ -259,13 +262,21 @@ func (s *State) tableBlocker(id uint64) *Blocker {
 // SureBlocker is Blocker for a queued job whose claim would surely be refused in this state, and otherwise nil.
 // One that waits for a build must ask all the same, since its claim does more than wait if that build is paused.
 // So must one that lets others pass, since only its claim ends that.
-func (s *State) SureBlocker(hold Hold) *Blocker {
+func (s *State) SureBlocker(hold Hold) *Blocker { return s.sureBlocker(hold, false) }
+
+// MayClaimEarly reports whether a job that has a SureBlocker would have none for a claim that is Early.
+func (s *State) MayClaimEarly(hold Hold) bool { return s.sureBlocker(hold, batchesCommute()) == nil }
+
+func (s *State) sureBlocker(hold Hold, early bool) *Blocker {
 	i := slices.IndexFunc(s.Queue, func(t *Ticket) bool { return t.Job == hold.Job && t.PassesBuild && !t.WaitsElsewhere })
 	if job, _ := s.Job(hold.Job); i < 0 || job.Hold() != hold {
 		return nil
 	}
 	o := s.occupancy(s.Queue[i].Names...)
-	o.closed = len(o.sharers) >= seats(len(s.Map.Shards), len(s.Queue))
+	o.closed = len(o.sharers) >= s.Seats()
+	if len(o.sharers) > 0 && early {
+		o.free = s.Seats() - len(o.sharers)
+	}
 	return s.Queue[i].blockerIn(s.Queue, o)
 }
 
