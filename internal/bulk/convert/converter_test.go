@@ -105,8 +105,8 @@ func TestADefaultThatIsSeldomLongCountsAsLong(t *testing.T) {
 		schema.Column{Name: "id", Type: bigint},
 		schema.Column{Name: "note", Type: schema.Type{Kind: schema.Text, Length: 9000}, Default: "(IF(RAND() < 0.2, REPEAT('x', 9000), ''))"},
 	)
-	for job := range time.Duration(20) {
-		c, err := New(table, []int{0}, Settings{Now: now.Add(job * time.Second)})
+	for job := range 20 {
+		c, err := New(table, []int{0}, Settings{Now: now.Add(time.Duration(job) * time.Second)})
 		require.NoError(t, err)
 		require.Equal(t, 9000, c.DefaultBytes())
 	}
