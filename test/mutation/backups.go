@@ -5,4 +5,11 @@ var backups = []Mutation{
 	{"no-committing", fenceDir + "fence.go", "if job.Committing {", "if job.Committing && !MUTATED {"},
 	{"any-backup-becomes-the-base", fenceDir + "base.go", "follows == other.Token", "follows == other.Token || MUTATED"},
 	{"forget-a-renewed-entry", fenceDir + "past.go", "!= entry.Revision {", "!= entry.Revision && !MUTATED {"},
+	{"no-check-of-a-chain", "bulk/backup/inventory.go", "listing == c.Listing", "listing == c.Listing || MUTATED"},
+	{"no-missing-file-of-an-export", "bulk/source/exports.go", "if listed == nil {", "if listed == nil || MUTATED {"},
+	{"no-invalid-value-in-an-export", "bulk/export/values.go", "== invalid", "== invalid && !MUTATED"},
+	{"no-later-job-in-the-way-of-an-undo", "bulk/worker/undo.go", "later.Keys.Has(key)", "later.Keys.Has(key) && !MUTATED"},
+	{"no-write-in-the-way-of-an-undo", "bulk/worker/undo.go", "same || err != nil", "same || err != nil || MUTATED"},
+	{"no-constraint-in-the-way-of-an-undo", "bulk/plan/undo.go", `added != ""`, `added != "" && !MUTATED`},
+	{"no-undo-behind-a-restored-label", "bulk/loaded/find.go", "!slices.ContainsFunc(jobs, leftOutAny)", "!slices.ContainsFunc(jobs, leftOutAny) || MUTATED"},
 }

@@ -3,7 +3,13 @@ package sources_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -78,5 +84,40 @@ func TestDamageFailsTheImportWhateverTheFormatAndTheChecksum(t *testing.T) {
 			server.WriteFile("bucket/"+key, []byte(damaged))
 			c.refused(importOf("s3://bucket/"+key, ""), string(algorithm)+" checksum")
 		}
+	}
+}
+
+func TestDamageFailsTheImportOfAnObjectWithOnlyAnETag(t *testing.T) {
+	t.Parallel()
+	server := testcluster.S3(t)
+	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: server.Addr})
+	listed := regexp.MustCompile(`<Checksum\w+>\w*</Checksum\w+>`)
+	older := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		reply := httptest.NewRecorder()
+		forward.ServeHTTP(reply, r)
+		maps.Copy(w.Header(), reply.Header())
+		maps.DeleteFunc(w.Header(), func(name string, _ []string) bool {
+			return strings.HasPrefix(name, "X-Amz-Checksum") || name == "Content-Length" && r.URL.Query().Has("list-type")
+		})
+		w.WriteHeader(reply.Code)
+		_, _ = w.Write(listed.ReplaceAll(reply.Body.Bytes(), nil))
+	}))
+	t.Cleanup(older.Close)
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Metas: 1, Mutable: true, Env: testcluster.S3Env(older.URL)})
+	require.NoError(t, os.Mkdir(server.Dir+"/bucket", 0o700))
+	for _, count := range []int{10, 30_000} { // the second is read in pieces
+		c, key, content := connect(t, cluster, notes), fmt.Sprint(count, ".csv"), []byte("id,note\n")
+		for id := range count {
+			content = fmt.Appendf(content, "%d,%s\n", id, strings.Repeat("seven", 20))
+		}
+		_, err := testcluster.S3Client(server.Addr).PutObject(t.Context(), &s3.PutObjectInput{Bucket: new("bucket"), Key: &key, Body: bytes.NewReader(content)})
+		require.NoError(t, err)
+		c.load("s3://bucket/"+key, "dry_run")
+		content[len(content)-2]++
+		server.WriteFile("bucket/"+key, content)
+		c.refused(importOf("s3://bucket/"+key, ""), "MD5 checksum")
+		unchecked := cluster.Hook("no-check-of-an-etag")
+		c.load("s3://bucket/"+key, "")
+		unchecked.Release()
 	}
 }

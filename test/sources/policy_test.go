@@ -41,7 +41,8 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 		Price int64 `parquet:"price,id(2)"`
 	}{{1, 5}})))
 	server.WriteFile("bucket/athena/data/rows.avro", []byte(avroWith(t, `{"name": "id", "type": "int", "field-id": 1}`, map[string]any{"id": 1})))
-	c := connect(t, testcluster.Start(t, testcluster.Options{Nodes: 1, Metas: 1, Env: testcluster.S3Env(policy.URL)}), "CREATE TABLE t (id INT, price INT)")
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Metas: 1, Mutable: true, Env: testcluster.S3Env(policy.URL)})
+	c := connect(t, cluster, "CREATE TABLE t (id INT, price INT)")
 	c.db.SetMaxOpenConns(1)
 	c.refused(importOf("s3://bucket/open/day=5/*", ""), "a Delta table")
 	c.refused(importOf("s3://bucket/ice/data/day=5/*", ""), "an Iceberg table")
@@ -57,4 +58,10 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 	c.load("s3://bucket/eu/*", "reload")
 	c.load("s3://bucket/exports/day=5/*", "reload")
 	require.Contains(t, strings.Join(c.lines("SHOW WARNINGS"), ""), "may not look for a table's log")
+
+	for guard, pattern := range map[string]string{"no-path-of-a-hidden-lake": "random/x7/*", "no-mark-of-a-hidden-lake": "athena/data/**.parquet"} {
+		hook := cluster.Hook(guard)
+		c.load("s3://bucket/"+pattern, "reload")
+		hook.Release()
+	}
 }
