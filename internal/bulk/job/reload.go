@@ -56,7 +56,7 @@ func (c *coordinator) withoutLoaded(ctx context.Context, recipe *plan.Recipe, ob
 	skipped, err := history.Loaded(ctx, loaded.Input{Files: objects, Filter: filter})
 	// Under a SET, a like file in another folder may well be another night.
 	plain := recipe.Transform == nil || recipe.Transform.Set == nil
-	if err == nil && c.spec.IsLoadData && plain && len(objects) == 1 && len(skipped) == 0 {
+	if err == nil && c.spec.Options.Dialect.IsLoadData() && plain && len(objects) == 1 && len(skipped) == 0 {
 		skipped[objects[0].URL], err = history.LoadedWithoutFolders(ctx, objects[0])
 	}
 	if err == nil && len(skipped) > 0 && !c.spec.Options.DryRun {
