@@ -11,3 +11,5 @@
 **Cost** A copy looks for one row of each of its source's loads.
 
 **Test** `TestANightThatWasNeverCopiedDoesNotPassForLoaded`.
+
+**Open** if other rows lie among the night's keys and the source was never empty: `TestANightThatLeftFromAmongAnothersKeysDoesNotPassForLoaded`. No row says which file it came from, and to doubt every file after any DELETE would stop each staging table that drops bad rows.

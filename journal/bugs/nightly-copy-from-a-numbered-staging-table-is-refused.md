@@ -11,3 +11,5 @@
 **Cost** A source that keeps its rows, and that transactions write, still needs `reload` unless those columns are in a unique key or the copy replaces every row.
 
 **Test** `TestAStandingCopyGoesOnWhileItsSourceKeepsItsKeys`.
+
+**Open** for that source: `TestAStandingCopyByAColumnWithNoKeyGoesOnBesideInserts`. [The design](../is-it-already-loaded.md#a-source-that-changes) has the options.

@@ -11,3 +11,5 @@
 **Cost** About ten bytes for each entry and restored mark.
 
 **Test** `TestARestoredTableTakesAFileWhoseRowsWereDeleted`.
+
+**Open** for a table with no key: `TestARestoredTableWithNoKeyTakesAFileWhoseRowsWereDeleted`. The first fix kept its ranges too, but a restore numbers its rows anew. A tester's comparison of restored tables with their originals then loaded a file twice.

@@ -11,3 +11,5 @@
 **Cost** The next copy needs `reload`.
 
 **Test** `TestOnlyARenumberingSinceTheLastCopyStopsTheNext`.
+
+**Open** by way of another table: `TestASourceThatWasRenumberedByWayOfAnotherTableIsNotCopiedTwice`. To count every INSERT … SELECT would stop each staging table that a query fills.

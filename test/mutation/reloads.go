@@ -22,6 +22,7 @@ var reloads = []Mutation{
 	{"no-notice-of-two-links", "bulk/loaded/judge.go", "case names[inode] != \"\":", "case names[inode] != \"\" && !MUTATED:"},
 	{"no-mark-of-a-lake", "bulk/loaded/input.go", "if in.Lake != \"\" &&", "if !MUTATED && in.Lake != \"\" &&"},
 	{"no-repeaters-of-a-copy", "bulk/loaded/save.go", "if job == repeater ||", "if MUTATED || job == repeater ||"},
+	{"no-doubt-of-restored-numbers", "bulk/loaded/spans.go", "== schema.RowID ||", "== schema.RowID && !MUTATED ||"},
 	{"no-record-of-generated-keys", "bulk/loaded/reader.go", "load.Generated ||", "load.Generated && !MUTATED ||"},
 	{"no-filter-of-a-copy", "bulk/loaded/inherit.go", "if in.Filter != 0 {", "if in.Filter != 0 && !MUTATED {"},
 	{"no-doubt-after-an-undo", "bulk/loaded/reader.go", "own.Keys != nil ||", "own.Keys != nil || MUTATED ||"},

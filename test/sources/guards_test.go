@@ -159,6 +159,13 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 			c.run(fromStaging+" WITH reload", "UNDO IMPORT JOB "+first)
 			return importOf(url, "")
 		},
+		"no-doubt-of-restored-numbers": func(c *client) string {
+			load, place := importOf(c.write("a.csv", numbered(1, 3)), ""), "'"+c.url("backup")+"'"
+			c.run(keyless, load, "DELETE FROM t")
+			load = importOf(c.write("b.csv", numbered(3, 5)), "")
+			c.run(load, "BACKUP TABLE t TO "+place, "DROP TABLE t", "RESTORE TABLE "+c.name+".t FROM "+place)
+			return load
+		},
 		"no-filter-of-a-copy": func(c *client) string {
 			url := c.write("a.csv", numbered(0, 2))
 			c.run(keyless, "CREATE TABLE whole LIKE t", "IMPORT INTO whole FROM '"+url+"'", "IMPORT INTO t FROM TABLE whole WHERE id > 0")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -148,4 +149,23 @@ func TestAnUndoInItsSourceStopsASecondCopy(t *testing.T) {
 	c.refused(upsert, "reload")
 	c.run(undoOf(c, "DELETE FROM staging"))
 	c.refused(upsert, "reload")
+}
+
+func TestAStandingCopyByAColumnWithNoKeyGoesOnBesideInserts(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, ownRow, numberedStaging, "INSERT INTO staging (id) VALUES (1)", upsert, "INSERT INTO staging (id) VALUES (2)")
+	knownbug.Open(t, "nightly-copy-from-a-numbered-staging-table-is-refused", func() error {
+		_, err := c.query(upsert)
+		return err
+	})
+}
+
+func TestASourceThatWasRenumberedByWayOfAnotherTableIsNotCopiedTwice(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, keyedStaging, "INSERT INTO staging VALUES (1, 'a')", upsert,
+		"CREATE TABLE aside SELECT id + 10 AS id, note FROM staging", "DELETE FROM staging", "INSERT INTO staging SELECT * FROM aside")
+	knownbug.Open(t, "source-renumbered-by-insert-and-delete-is-copied-twice", func() error {
+		if _, refusal := c.query(upsert); refusal == nil {
+			return fmt.Errorf("one row became %v", c.lines("SELECT id FROM t"))
+		}
+		return nil
+	})
 }

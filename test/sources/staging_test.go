@@ -2,10 +2,13 @@ package sources_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/knownbug"
 )
 
 const fromStaging = "IMPORT INTO t FROM TABLE staging"
@@ -106,16 +109,23 @@ func TestARemovalIsUndoneAfterAnotherNightWasLoadedAgain(t *testing.T) {
 func TestANightThatWasNeverCopiedDoesNotPassForLoaded(t *testing.T) {
 	for name, steps := range map[string][]string{
 		"emptied":            {"DELETE FROM staging WHERE id > 0", "inside"},
+		"restored":           {"backup", "DELETE FROM staging", "inside", "backup", "DROP TABLE staging", "restore", "skip"},
 		"after the next":     {"beyond", "DELETE FROM staging WHERE id < 4"},
 		"with nothing to go": {"DELETE FROM staging WHERE id > 0"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := connect(t, shared.Get(t), notes, "CREATE TABLE staging LIKE t")
 			url := c.write("a.csv", numbered(1, 4))
-			loads := map[string]string{"inside": intoStaging(c.write("b.csv", numbered(2, 3))), "beyond": intoStaging(c.write("c.csv", numbered(5, 6)))}
+			named := map[string]string{
+				"inside":  intoStaging(c.write("b.csv", numbered(2, 3))),
+				"beyond":  intoStaging(c.write("c.csv", numbered(5, 6))),
+				"skip":    intoStaging(url) + " WITH skip_loaded",
+				"backup":  "BACKUP TABLE staging TO '" + c.url("backup") + "'",
+				"restore": "RESTORE TABLE " + c.name + ".staging FROM '" + c.url("backup") + "'",
+			}
 			c.run(intoStaging(url))
 			for _, step := range steps {
-				c.run(cmp.Or(loads[step], step))
+				c.run(cmp.Or(named[step], step))
 			}
 			c.run(fromStaging)
 			if _, refusal := c.query(importOf(url, "skip_loaded")); refusal != nil {
@@ -139,4 +149,16 @@ func TestADeletedNightStaysLoadedIfItWasCopiedOrItsTableIsReplaced(t *testing.T)
 		c.run("CREATE TABLE fresh LIKE t", copyToFresh, swapInFresh, "DROP TABLE old")
 		require.Equal(t, "0", c.load(c.url("*.csv"), "skip_loaded")["rows"])
 	}
+}
+
+func TestANightThatLeftFromAmongAnothersKeysDoesNotPassForLoaded(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, keyedStaging)
+	url := c.write("a.csv", "id\n1\n3\n")
+	c.run(intoStaging(url), intoStaging(c.write("b.csv", "id\n2\n")), "DELETE FROM staging WHERE id <> 2", fromStaging)
+	knownbug.Open(t, "night-that-was-never-copied-counts-as-loaded", func() error {
+		if _, refusal := c.query(importOf(url, "skip_loaded")); refusal == nil && len(c.lines("SELECT id FROM t")) < 3 {
+			return errors.New("skip_loaded left out a night that the table never had")
+		}
+		return nil
+	})
 }

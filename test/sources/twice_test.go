@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -394,6 +395,17 @@ func TestALabelDoesNotVouchForAFileThatWasOverwrittenOrCameLate(t *testing.T) {
 	c.requireCount(2)
 }
 
+func TestALabelDoesNotVouchForALateFileThatAGapMayHide(t *testing.T) {
+	c := connect(t, shared.Get(t))
+	c.db.SetMaxOpenConns(1)
+	nightly := importOf(c.url("*.csv"), "label = 'n'")
+	c.write("a.csv", numbered(1, 2))
+	c.run("SET @OLD_TIME_ZONE = @@TIME_ZONE", "SET UNIQUE_CHECKS = 0", notes, ownRow, "SET UNIQUE_CHECKS = 1", nightly, nightly)
+	c.write("b.csv", numbered(2, 3))
+	require.NoError(t, os.Chtimes(c.path("b.csv"), time.Time{}, time.Unix(1, 0)))
+	c.refused(nightly, "b.csv as it is now")
+}
+
 func TestALabelAttachesAfterItsFileWasRenamed(t *testing.T) {
 	c := connect(t, shared.Get(t), keyless)
 	nightly := importOf(c.url("**/*.csv"), "label = 'n'")
@@ -418,10 +430,11 @@ func TestALabelDoesNotVouchForALakesLaterFiles(t *testing.T) {
 }
 
 func TestALabelDoesNotVouchForTheNextNightOfAStagingTable(t *testing.T) {
-	const nightly = fromStaging + " WITH label = 'n'"
+	const earlier, nightly = fromStaging + " WITH label = 'm'", fromStaging + " WITH label = 'n'"
 	for _, empty := range []string{"TRUNCATE staging", "DELETE FROM staging"} {
 		c := connect(t, shared.Get(t), notes, keyedStaging)
 		stage := intoStaging(c.write("a.csv", numbered(1, 2)))
+		c.run("INSERT INTO staging (id) VALUES (9)", empty, "INSERT INTO staging (id) VALUES (8)", earlier, earlier, empty)
 		c.run(stage, nightly, "INSERT INTO staging (id) VALUES (7)", nightly, empty, nightly, stage, nightly)
 		for _, next := range []string{intoStaging(c.write("b.csv", numbered(2, 3))), "INSERT INTO staging (id) VALUES (3)"} {
 			c.run(empty, next)
@@ -443,4 +456,14 @@ func TestAFileWithNoHeaderIsRefusedOnceItsKeyComesFromAnotherField(t *testing.T)
 	statement := importOf(c.write("a.csv", "1,101,500\n"), "header = false")
 	c.run(statement, "ALTER TABLE t DROP legacy, ADD cents INT")
 	c.refused(statement, "already loaded", "reload")
+}
+
+func TestARestoredTableWithNoKeyTakesAFileWhoseRowsWereDeleted(t *testing.T) {
+	c := connect(t, shared.Get(t), keyless, ownRow)
+	load, place := importOf(c.write("a.csv", numbered(1, 3)), ""), "'"+c.url("backup")+"'"
+	c.run(load, "DELETE FROM t WHERE id > 0", "BACKUP TABLE t TO "+place, "DROP TABLE t", "RESTORE TABLE "+c.name+".t FROM "+place)
+	knownbug.Open(t, "restored-table-refuses-a-file-whose-rows-were-deleted", func() error {
+		_, err := c.query(load)
+		return err
+	})
 }

@@ -3,6 +3,7 @@ package job
 import (
 	"context"
 	"slices"
+	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
@@ -48,7 +49,13 @@ func (s *Service) checkAttachIn(ctx context.Context, history loaded.History, sta
 	if err != nil || len(listed) == 0 {
 		return err
 	}
-	files, err := history.NeverLoaded(ctx, earlier.ID, earlier.Created, listed)
+	// A file that was moved here later may have an old time too.
+	sent := time.Unix(0, 0)
+	if couldBeAllOf(earlier.Progress, listed) {
+		sent = earlier.Created
+	}
+	listed = slices.DeleteFunc(listed, func(o source.Object) bool { return o.Size == 0 })
+	files, err := history.NeverLoaded(ctx, earlier.ID, sent, listed)
 	if err != nil {
 		return err
 	}
@@ -56,7 +63,7 @@ func (s *Service) checkAttachIn(ctx context.Context, history loaded.History, sta
 		if file, err = s.withSum(ctx, file); err != nil { // it may only have been touched
 			return err
 		}
-		other, err := history.NeverLoaded(ctx, earlier.ID, earlier.Created, []source.Object{file})
+		other, err := history.NeverLoaded(ctx, earlier.ID, sent, []source.Object{file})
 		known := len(other) == 0
 		// Or it was renamed. If there are more files than before, it may be a twin that came late.
 		if err == nil && !known && int64(len(listed)) <= earlier.Progress.Files+earlier.Progress.SkippedFiles {
@@ -71,6 +78,15 @@ func (s *Service) checkAttachIn(ctx context.Context, history loaded.History, sta
 		}
 	}
 	return nil
+}
+
+// couldBeAllOf reports whether some files have the number and the size of those that a job listed.
+func couldBeAllOf(p catalog.Progress, files []source.Object) bool {
+	var size int64
+	for _, file := range files {
+		size += file.Size
+	}
+	return int64(len(files)) == p.Files+p.SkippedFiles && (size == p.Bytes || p.SkippedFiles > 0)
 }
 
 // filesAtHand lists a statement's files on the server. Loaded files are often cleared away, so none need be left.
@@ -95,7 +111,7 @@ func (s *Service) filesAtHand(ctx context.Context, statement Import) (files []so
 			return nil, err
 		}
 		for _, file := range matched {
-			if file.Size > 0 && !seen[file.URL] {
+			if !seen[file.URL] {
 				files, seen[file.URL] = append(files, file), true
 			}
 		}

@@ -232,6 +232,9 @@ func (b *backingUp) describe(ctx context.Context, table *schema.Table, base pinn
 	}
 	p.Since = &shard.Since{Snapshot: earlier.Definition.Snapshot(base.Snapshot), Settled: base.Settled}
 	changed, err := b.Catalog.HistoryChanged(ctx, table.ID, base.Snapshot)
+	if err == nil && !changed && table.LastImport != 0 {
+		changed, err = b.historyOf(table.ID).EmptiedSince(ctx, base.Snapshot, at)
+	}
 	switch {
 	case err != nil:
 		return p, err

@@ -25,14 +25,16 @@ type Entry struct {
 	Lost bool `cbor:",omitempty"`
 	// OfRows is as in a mark.
 	OfRows bool `cbor:",omitempty"`
+	// Absent is set if the table is known to have deleted all of the rows.
+	Absent bool `cbor:",omitempty"`
 	// Span, unless 0, is the id of one that has the keys of all the rows. Some entry with that id has it as Keys.
 	Span uint64    `cbor:",omitempty"`
 	Keys *txn.Span `cbor:",omitempty"`
 
 	// moved is set if rows of the table may have got other primary keys since the load.
 	moved bool
-	// emptied is set if the table has been emptied since. Absent is as in a mark.
-	emptied, absent bool
+	// emptied is set if the table has been emptied since.
+	emptied bool
 	// keys, unless nil, spans all of its rows. NoRows is set if the load had none.
 	keys   *txn.Span
 	noRows bool
@@ -82,11 +84,11 @@ func (h History) Inherit(ctx context.Context, job uint64, in Input, at mvcc.Time
 					if in.Filter != 0 {
 						e.Filter = copiedInPart
 					}
-					if e.absent, err = isAbsent(e); err != nil {
+					if e.Absent, err = isAbsent(e); err != nil {
 						return err
 					}
 					e.Reading, e.Lost = e.readingFor(in), e.Lost || e.version < doubted
-					e.Span, e.Keys, e.absent = 0, nil, e.absent && compat.Active() >= 6
+					e.Span, e.Keys = 0, nil
 					return add(e)
 				})
 			})
@@ -99,7 +101,7 @@ func (r *reader) absence(ctx context.Context) (func(Entry) (bool, error), error)
 	rows, err := r.spanOfRows(ctx)
 	remain := map[*txn.Span]bool{} // the entries of a job share theirs
 	return func(e Entry) (_ bool, err error) {
-		if gone := e.absent || e.emptied || rows.Hi == nil; e.noRows || gone || e.keys == nil {
+		if gone := e.Absent || rows.Hi == nil; e.noRows || gone || e.keys == nil {
 			return gone && !e.noRows, nil
 		}
 		if _, known := remain[e.keys]; !known && bytes.Compare(e.keys.Hi, rows.Lo) > 0 {
@@ -387,16 +389,18 @@ func (r *reader) entriesOf(ctx context.Context, emptied emptying, visit func(Ent
 			load := r.records[m.Job]
 			e := Entry{
 				Digest: Digest(digest), Job: cmp.Or(m.Origin, m.Job), Reading: r.readingOf(m), Filter: m.Filter,
-				Lost: r.isLost(m), OfRows: m.OfRows && !noRows, moved: moved[m.Job], version: load.Version, absent: m.Absent, noRows: noRows,
+				Lost: r.isLost(m), OfRows: m.OfRows && !noRows, moved: moved[m.Job], version: load.Version, noRows: noRows,
 				emptied: !m.Folded && len(load.Repeaters) == 0 && emptied.took(m.Job, load.Version),
 			}
+			e.Absent = (m.Absent || e.emptied) && !noRows
 			keys, err := r.loadedKeys(ctx, m)
 			if err != nil {
 				return err
 			} else if keys != nil && !e.moved && compat.Active() >= 6 {
 				e.keys = keys
 			}
-			if e.keys != nil && (m.Origin == 0 || m.Span != 0) { // a later copy may come to rely on any other mark
+			// A later copy may come to rely on any other mark.
+			if e.keys != nil && (m.Origin == 0 || m.Span != 0) && restoreKeepsKeys(r.table) {
 				if e.Span = idOfSpan(*keys); !told[e.Span] {
 					e.Keys, told[e.Span] = keys, true
 				}
@@ -420,7 +424,7 @@ func (h History) Adopt(ctx context.Context, job uint64, export func(add func(Ent
 		var spans []txn.Span
 		summary, err = export(func(e Entry) error {
 			if compat.Active() < 6 {
-				e.Span, e.Keys = 0, nil
+				e.Span, e.Keys, e.Absent = 0, nil, false
 			}
 			if e.Keys != nil {
 				spans = append(spans, *e.Keys)
@@ -432,7 +436,7 @@ func (h History) Adopt(ctx context.Context, job uint64, export func(add func(Ent
 				spans = nil
 			}
 			return add(e.Digest, mark{
-				Job: job, Reading: e.Reading, Filter: e.Filter, Origin: e.Job, Lost: e.Lost, OfRows: e.OfRows, Absent: e.absent, Span: e.Span,
+				Job: job, Reading: e.Reading, Filter: e.Filter, Origin: e.Job, Lost: e.Lost, OfRows: e.OfRows, Absent: e.Absent, Span: e.Span,
 			})
 		})
 		if err != nil {

@@ -249,8 +249,9 @@ func (r *reader) isPublished(job uint64) bool {
 // or if it counts although its job has been undone. Rows that a source had deleted count as deleted here only
 // once the table has taken that source's place.
 func (r *reader) isLost(m mark) bool {
-	replaced := func(s schema.Source) bool { return s.Replaced && s.ID == r.records[m.Job].From }
-	if m.Absent && !slices.ContainsFunc(r.table.Lineage.Sources, replaced) {
+	from := r.records[m.Job].From
+	replaced := func(s schema.Source) bool { return s.Replaced && s.ID == from }
+	if m.Absent && from != 0 && !slices.ContainsFunc(r.table.Lineage.Sources, replaced) {
 		return true
 	}
 	return m.Lost || r.tx.View().Losses.LostJob(r.id, m.Job) || r.isUndone(m.Job)

@@ -13,7 +13,7 @@ import (
 )
 
 // Between two snapshots, what Export gives usually only grows, by the marks and labels of the jobs that were
-// published. It also changes with LastNote, and with what fence.HistoryChanged reports.
+// published. It also changes with LastNote and EmptiedSince, and with what fence.HistoryChanged reports.
 
 // LastNote returns the version of the last load whose rows may have got other keys, as of a timestamp that the Floor
 // has not passed.
@@ -39,6 +39,18 @@ func (r *reader) lastNote(ctx context.Context, kinds ...Note) (last mvcc.Timesta
 		}
 	}
 	return last, nil
+}
+
+// EmptiedSince reports whether the table was emptied between two timestamps, of which the Floor has not passed the later.
+func (h History) EmptiedSince(ctx context.Context, since, at mvcc.Timestamp) (emptied bool, _ error) {
+	err := persist(ctx, func() error {
+		return h.viewAt(ctx, at, func(r *reader) error {
+			last, err := h.lastEmptying(ctx, r)
+			emptied = last.Of.At > since
+			return err
+		})
+	})
+	return emptied, err
 }
 
 // Summarize is Export without the entries. Statements change the Summary too.

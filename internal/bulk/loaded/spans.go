@@ -2,9 +2,11 @@ package loaded
 
 import (
 	"context"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/txn"
 )
 
@@ -12,6 +14,14 @@ import (
 
 // spansAtOnce fit one transaction, even with the longest keys.
 const spansAtOnce = 256
+
+// restoreKeepsKeys is false for a table with no key, whose rows a restore numbers anew, and for a key that it may work out again.
+func restoreKeepsKeys(t *schema.Table) bool {
+	return !slices.ContainsFunc(t.Indexes[0].Columns, func(position int) bool {
+		c := t.Columns[position]
+		return c.Type.Kind == schema.RowID || c.Generated != nil
+	})
+}
 
 func idOfSpan(s txn.Span) uint64 { return xxh3.HashSeed(s.Hi, xxh3.Hash(s.Lo)) }
 
