@@ -3,6 +3,7 @@ package fence
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -205,4 +206,34 @@ func TestOnlyBatchesThatItAffectsWaitBehindACorrectionThatGaveWay(t *testing.T) 
 			f.requireLoaded()
 		})
 	}
+}
+
+func TestAWriteWhoseNodeIsLostBeforeItsClaimKeepsItsPlace(t *testing.T) {
+	t.Parallel()
+	for _, statement := range []string{"DELETE FROM t WHERE zone = 1", "UPDATE t SET zone = 2 WHERE zone = 1", "UNDO IMPORT JOB 1"} {
+		t.Run(statement, func(t *testing.T) {
+			f := start(t, testcluster.Options{}, 0)
+			f.Hook("delete-as-job")
+			f.Hook("write-as-job")
+			f.exec(f.batch(newRow(1)))
+			held := f.Hook("before-claim", "node-3")
+			f.on(3).background(statement)
+			held.Reached()
+			later := f.background(f.batch(newRow(2)))
+			f.awaitWait("3", "2")
+			f.Kill("node-3")
+			succeeds(t, later)
+			f.awaitJob("2", func(job map[string]string) bool { return job["state"] == "succeeded" })
+			left, err := testcluster.Query(t.Context(), f.db, "SELECT id FROM t WHERE zone = 1")
+			require.NoError(t, err)
+			require.Equal(t, []string{"2"}, left.Lines(",", ""))
+		})
+	}
+}
+
+func TestAJobThatHasItsTableIsNotSaidToWaitForIt(t *testing.T) {
+	_, held, night := heldNight(t, "after-claim")
+	time.Sleep(3 * time.Second)
+	held.Release()
+	require.NotRegexp(t, `waited ([3-9]|\d\d+) s for its table`, succeeds(t, night)["slowed_by"])
 }

@@ -44,6 +44,9 @@ func (c *coordinator) claim(ctx context.Context, p *plan.Plan, replan func(*sche
 			return err
 		}
 	}
+	if c.job.Kind == catalog.Import { // whose first look at its files is no wait for the table
+		c.progress.enter(phaseEncode)
+	}
 	testhook.Wait(ctx, "after-claim")
 	return nil
 }

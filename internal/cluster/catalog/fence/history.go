@@ -49,12 +49,8 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 	job.ID = nextJobID(tx)
 	tx.Put(activeKey(job.ID), job)
 	tx.Put(receiptPrefix+token, job.ID)
-	if held, found := job.Turn.pass(tx); found {
-		ticket := job.ticket(held.Since)
-		ticket.Place = held.Place
-		ticket.wait(tx)
-	} else if job.Turn != "" {
-		return Job{}, false, errLostPlace
+	if err := job.takePlace(tx); err != nil {
+		return Job{}, false, err
 	}
 	return job, false, nil
 }

@@ -1,6 +1,11 @@
 package fence
 
-import "bulkhead/internal/cluster/catalog/kv"
+import (
+	"slices"
+	"time"
+
+	"bulkhead/internal/cluster/catalog/kv"
+)
 
 // Turn is the ID of a ticket that stays at the head of the queue while its statement reads the table and decides what to
 // do. A Migration or a Job takes the place over. They are refused if it has been dropped. The zero Turn has no place.
@@ -33,4 +38,21 @@ func (t Turn) pass(tx *kv.Tx) (ticket Ticket, found bool) {
 		tx.Delete(ticketPrefix + string(t))
 	}
 	return ticket, found
+}
+
+// takePlace queues a new job in the place of its turn or, if it is a statement that writes rows, at the end. Its node
+// may be lost before it asks for the table, and it would then change rows that came after it was seen running.
+// Other jobs queue once they have a plan, which may take minutes.
+func (j Job) takePlace(tx *kv.Tx) error {
+	if held, found := j.Turn.pass(tx); found {
+		ticket := j.ticket(held.Since)
+		ticket.Place = held.Place
+		ticket.wait(tx)
+	} else if j.Turn != "" {
+		return errLostPlace
+	} else if j.Parent == 0 && slices.Contains([]Kind{Delete, Update, Insert, Undo, Rewrite}, j.Kind) {
+		readQueue(tx) // so that no other gets the same place
+		j.ticket(time.Time{}).wait(tx)
+	}
+	return nil
 }
