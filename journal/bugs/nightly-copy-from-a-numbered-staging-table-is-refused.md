@@ -8,7 +8,7 @@
 
 **Fix** It passes if the source was emptied, has lost the range of keys that it had, or has only been loaded into. Its note now counts only for files.
 
-**Cost** A source that keeps its rows, and that transactions write, still needs `reload` unless those columns are in a unique key or the copy replaces every row.
+**Cost** A source that keeps its rows, and that transactions write, still needs `reload` unless those columns are in a unique key or the copy replaces every row. So does a file that comes through it a second time beside new rows.
 
 **Test** `TestAStandingCopyGoesOnWhileItsSourceKeepsItsKeys`.
 

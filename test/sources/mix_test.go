@@ -25,7 +25,11 @@ type mixedNight struct {
 }
 
 // doubts are the grounds that a table has had, since its last TRUNCATE, to refuse a load that would do no harm.
-type doubts struct{ moved, undone, copied bool }
+type doubts struct {
+	moved, undone, copied bool
+	// direct says, by night, that the table itself has read the file.
+	direct [2]bool
+}
 
 func (d *doubts) note(statement string) {
 	switch begins := func(text string) bool { return strings.HasPrefix(statement, text) }; {
@@ -47,8 +51,8 @@ func (n *mixedNight) mayRefuse(load string, isStored bool) bool {
 		return n.undone
 	case strings.Contains(load, "replace_where"):
 		return false
-	case load == fromStaging && n.givesKeys: // the nights' ranges overlap, and the staging table lacks the key
-		return true
+	case load == fromStaging && n.givesKeys && n.deleted && n.direct[n.number]:
+		return true // the other night lies among its keys, and a table with no key reads a file under another Reading
 	case isStored:
 		return n.moved || !n.givesKeys || !strings.Contains(load, "on_duplicate") || n.copied
 	}
@@ -70,6 +74,7 @@ func TestNoMixOfOperationsDoublesOrOmitsANight(t *testing.T) {
 					content += strings.ReplaceAll(id+",CODE,", "CODE", fmt.Sprint(code)) + fmt.Sprintln(i)
 				}
 				nights[i] = mixedNight{client: c, number: i, url: c.write(fmt.Sprint(i, ".csv"), content), givesKeys: id != "", doubts: doubted}
+				doubted.direct[i] = true
 				nights[i].lastLoad = c.load(nights[i].url, "")["job_id"]
 			}
 			for step := range steps {
@@ -133,7 +138,7 @@ func (n *mixedNight) try(statements []string) {
 		require.True(n.t, n.mayRefuse(last, slices.Contains(stored, fmt.Sprint(n.number))), err)
 		require.Regexp(n.t, "^Error 1062|option reload|or reload", err.Error())
 	default:
-		n.copied = n.copied || last == fromStaging
+		n.copied, n.direct[n.number] = n.copied || last == fromStaging, n.direct[n.number] || last != fromStaging
 		require.True(n.t, slices.Contains(stored, fmt.Sprint(n.number)) || skips && n.deleted, "the night is missing")
 		if job := result.Records(null)[0]; job["rows"] != "0" {
 			n.lastLoad = job["job_id"]

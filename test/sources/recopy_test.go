@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -103,6 +104,29 @@ func TestARenumberingThatACopyDidNotSeeStopsTheNext(t *testing.T) {
 	require.NoError(t, tx.Commit())
 	c.refused(upsert, "reload")
 	c.run(fromStaging+" WHERE id = 9", fromStaging+" WHERE id = 9 WITH replace_where = 'id = 9'")
+	c.refused(upsert, "reload")
+}
+
+func TestAJobThatRenumbersItsSourceDuringACopyStopsTheNext(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Hooks: true})
+	defer cluster.Hook("write-as-job").Release()
+	c := connect(t, cluster, notes, keyedStaging, "INSERT INTO staging (id) VALUES (1)")
+	publishing, updated := cluster.Hook("before-publish"), make(chan error, 1)
+	go func() {
+		_, err := c.query("UPDATE staging SET id = 2")
+		updated <- err
+	}()
+	publishing.Reached()
+	id := c.job(upsert + ", detached")["job_id"]
+	has := func(column, value string) func() bool {
+		return func() bool { return c.job("SHOW IMPORT JOB %s", id)[column] == value }
+	}
+	require.Eventually(t, has("rows", "1"), time.Minute, 10*time.Millisecond)
+	publishing.Release()
+	require.NoError(t, <-updated)
+	require.Eventually(t, has("state", "succeeded"), time.Minute, 10*time.Millisecond)
+	require.Equal(t, []string{"1"}, c.lines("SELECT id FROM t"))
 	c.refused(upsert, "reload")
 }
 
