@@ -240,6 +240,7 @@ func (a *actor) checkTurn(was, is fenceState, claimed, changed bool) {
 	claimedByLoad := slices.ContainsFunc(is.unsettled, func(job fence.Job) bool {
 		return job.Claimed && !was.jobs[job.ID].Claimed && job.Kind != fence.IndexBuild && job.Kind != fence.Rewrite
 	})
+	claimedBySharer := slices.ContainsFunc(is.unsettled, func(job fence.Job) bool { return job.SharesTable() && !was.jobs[job.ID].Claimed })
 	awaitsBuild := builder >= 0 // or, from some ticket on, one that was paused before its claim
 	awaitsRival := false        // a load that gave way behind one that waits for the build must wait with it
 	head := slices.IndexFunc(was.queue, func(t *fence.Ticket) bool {
@@ -252,7 +253,8 @@ func (a *actor) checkTurn(was, is fenceState, claimed, changed bool) {
 		}
 		awaitsBuild = awaitsBuild || t.Paused && was.jobs[t.Job].Paused && claimedByLoad
 		awaitsRival = t.GaveWayAt != 0 && (awaitsRival || builder >= 0 && !t.PassesBuild)
-		return (!awaitsBuild || t.PassesBuild) && !awaitsRival
+		mayStillJoin := t.GaveWayAt != 0 && builder >= 0 && t.Shares && claimedBySharer
+		return (!awaitsBuild || t.PassesBuild) && !awaitsRival && !mayStillJoin
 	})
 	if head >= 0 && (claimed || changed) && slices.ContainsFunc(is.queue, func(t *fence.Ticket) bool { return t.ID == was.queue[head].ID }) {
 		a.fail("one fence: %s was first in the queue, and was passed over", was.queue[head].ID)
