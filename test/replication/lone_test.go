@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
@@ -73,7 +74,10 @@ func TestALoadWhoseOnlyFilesAreDamagedBeforeTheLinkStopsNoOtherTable(t *testing.
 	}, patience, 20*time.Millisecond)
 
 	for range 2 {
-		c.exec(1, "REPLACE INTO other VALUES (1)")
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		_, err := c.DB(1).ExecContext(ctx, "REPLACE INTO other VALUES (1)")
+		cancel()
+		require.NoError(t, err)
 		c.Restart("node-1")
 	}
 	c.flip(files, inTheFooter)
