@@ -1,12 +1,12 @@
-# An ENUM lost its number in IF and CASE
+# An ENUM loses its place in IF and CASE
 
 **Found by** a tester (a model), part "clients".
 
-**Showed** `IF(id, tier, 0) + 0` was 0, where MySQL gives the label's place.
+**Showed** `IF(id, tier, 0) + 0` is the label's number, where MySQL gives the label's place.
 
-**Cause.** The choice made text of its results before anything asked for a number.
+**Cause.** The choice makes text of its results before anything asks for a number.
 
-**Fix.** The request for a number goes on to the results, as it did for hexadecimal constants. Generated columns keep the old meaning, since stored rows and indexes hold its values.
-The script's two other cases stay, since MySQL 8.4.2 has no one answer. `CAST(AVG(id) AS SIGNED)` of 2.5 is 2, but 3 under `ORDER BY SUM(id)`. `MAX(tier) + 0` is 2 if it groups in a temporary table, and 0 by an index.
+**Fix.** None. 5267e0a7 passed the request for a number on to the results, and was undone. Another tester (a model) showed that MySQL takes the label in windows, HAVING and IN. There `ENUM('0','12','25')` then summed to 3 for 25, which is worse.
+For the script's two other cases MySQL 8.4.2 has no one answer. `CAST(AVG(id) AS SIGNED)` of 2.5 is 2, but 3 under `ORDER BY SUM(id)`. `MAX(tier) + 0` is 2 if it groups in a temporary table, and 0 by an index.
 
-**Test.** test/sql/testdata/chosen-enums.txt.
+**Test.** `TestAChosenEnumKeepsItsPlace`, which is expected to fail.

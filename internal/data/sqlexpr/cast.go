@@ -55,8 +55,7 @@ func cast(ctx *sql.Context, e sql.Expression, to *sqlparser.ConvertType) (sql.Ex
 	switch kind {
 	case "signed", "unsigned":
 		typ := map[string]sql.Type{"signed": types.Int64, "unsigned": types.Uint64}[kind]
-		e = asReadable(WithFormerOperands(ctx), e) // MySQL reads a chosen ENUM's label here
-		return operator(format, typ, func(a *arguments) any { return castToInteger(a.ctx, a.values[0], typ == types.Uint64) }, e), nil
+		return operator(format, typ, func(a *arguments) any { return castToInteger(a.ctx, a.values[0], typ == types.Uint64) }, asReadable(ctx, e)), nil
 	case "decimal":
 		return castToDecimal(format, asReadable(ctx, e), cmp.Or(size(to.Length, 0), 10), size(to.Scale, 0))
 	case "double":

@@ -9,18 +9,17 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-type formerOperandsKey struct{}
+type orderOfJSONKey struct{}
 
-// WithFormerOperands binds as 0.6.0 did: BETWEEN and CASE compare JSON as = and < do, and an ENUM that IF or CASE
-// has chosen is only its label. Generated columns and indexes hold such values.
-func WithFormerOperands(ctx *sql.Context) *sql.Context {
-	return ctx.WithContext(context.WithValue(ctx.Context, formerOperandsKey{}, true))
+// WithOrderOfJSON binds BETWEEN and CASE as 0.6.0 did, to compare JSON as = and < do. Generated columns and indexes hold such values.
+func WithOrderOfJSON(ctx *sql.Context) *sql.Context {
+	return ctx.WithContext(context.WithValue(ctx.Context, orderOfJSONKey{}, true))
 }
 
 // withoutJSON is for the comparisons in which MySQL takes JSON for its text, or beside a number for a DOUBLE.
 func withoutJSON(ctx *sql.Context, sides ...sql.Expression) []sql.Expression {
 	switch {
-	case !hasType(ctx, sides, types.IsJSON) || hasType(ctx, sides, isTemporal) || ctx.Value(formerOperandsKey{}) != nil:
+	case !hasType(ctx, sides, types.IsJSON) || hasType(ctx, sides, isTemporal) || ctx.Value(orderOfJSONKey{}) != nil:
 		return sides
 	case hasType(ctx, sides, isNumber):
 		return mapped(ctx, sides, asDouble)

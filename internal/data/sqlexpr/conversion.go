@@ -36,7 +36,7 @@ func Constant(value any, typ sql.Type) sql.Expression {
 func asNumeric(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if number := hexNumber(e); number != nil {
 		return expression.NewLiteral(number.Uint64(), types.Uint64)
-	} else if choosesNumber(ctx, e) {
+	} else if choosesHex(e) {
 		return choosingDoubles(ctx, e.(*call))
 	}
 	switch t := e.Type(ctx); {
@@ -66,7 +66,7 @@ func ParsesText(ctx *sql.Context, e sql.Expression) (asNumber, asDate bool) {
 
 // asReadable is for what reads its operand with doubleOf, decimalOf or bitsOf, to which most values tell all that they need.
 func asReadable(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if t := e.Type(ctx); types.IsDateType(t) || isBytes(t) && isA[*expression.Literal](e) || choosesNumber(ctx, e) {
+	if t := e.Type(ctx); types.IsDateType(t) || isBytes(t) && isA[*expression.Literal](e) || choosesHex(e) {
 		return asNumeric(ctx, e)
 	}
 	return e
@@ -100,7 +100,7 @@ func AsCondition(ctx *sql.Context, e sql.Expression) sql.Expression {
 		return wrap("truth", e, types.Boolean, func(_ *sql.Context, value any) (any, error) {
 			return sqljson.OrderKey(sqljson.ValueOf(value)) != sqljson.OrderKey(0), nil
 		})
-	} else if !isTemporal(t) && !isBytes(t) && !choosesNumber(ctx, e) {
+	} else if !isTemporal(t) && !isBytes(t) && !choosesHex(e) {
 		return e
 	}
 	return asDouble(ctx, e)

@@ -71,30 +71,6 @@ func firstTrue(ctx *sql.Context, args []sql.Expression) *call {
 	}}
 }
 
-// choosesNumber reports whether e is an IF or a CASE that may give a string whose number is not its text's: a hexadecimal
-// constant or an ENUM. Unlike COALESCE, they pass on the request for a number.
-func choosesNumber(ctx *sql.Context, e sql.Expression) bool {
-	c, ok := e.(*call)
-	return ok && (c.name == "if" || c.name == "case") && isString(c.typ) && slices.ContainsFunc(resultsOf(c.args), func(result sql.Expression) bool {
-		return IsHex(result) || types.IsEnum(unlabelled(ctx, result).Type(ctx)) || choosesNumber(ctx, result)
-	})
-}
-
-// unlabelled undoes asLabel.
-func unlabelled(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if c, ok := e.(*call); ok && c.hidden && c.name == "text" && types.IsEnum(c.args[0].Type(ctx)) && ctx.Value(formerOperandsKey{}) == nil {
-		return c.args[0]
-	}
-	return e
-}
-
-// choosingDoubles has an IF or a CASE read each of its results as a number.
-func choosingDoubles(ctx *sql.Context, c *call) sql.Expression {
-	numeric := firstTrue(ctx, withResults(c.args, mapped(ctx, mapped(ctx, resultsOf(c.args), unlabelled), asDouble)))
-	numeric.name, numeric.format = c.name, c.format
-	return numeric
-}
-
 // Case makes a CASE of firstTrue's arguments.
 func Case(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
 	c := firstTrue(ctx, args)

@@ -3,6 +3,7 @@ package sqlexpr
 import (
 	"encoding/hex"
 	"math/big"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -23,6 +24,20 @@ func hexNumber(e sql.Expression) *big.Int {
 		}
 	}
 	return nil
+}
+
+// choosesHex reports whether e is an IF or a CASE that may give such a constant. Unlike COALESCE, they pass on the request for a number.
+func choosesHex(e sql.Expression) bool {
+	c, ok := e.(*call)
+	return ok && (c.name == "if" || c.name == "case") && isString(c.typ) &&
+		slices.ContainsFunc(resultsOf(c.args), func(result sql.Expression) bool { return IsHex(result) || choosesHex(result) })
+}
+
+// choosingDoubles has an IF or a CASE read each of its results as a number.
+func choosingDoubles(ctx *sql.Context, c *call) sql.Expression {
+	numeric := firstTrue(ctx, withResults(c.args, mapped(ctx, resultsOf(c.args), asDouble)))
+	numeric.name, numeric.format = c.name, c.format
+	return numeric
 }
 
 // plainBytes is for _binary X'31', which is no number. Only a hexadecimal constant holds a []byte.

@@ -16,7 +16,7 @@ import (
 // GeneratingSession returns the session in which generated columns are worked out, whoever writes or reads the row.
 func GeneratingSession() *sql.Context {
 	ctx, _ := NewSession("UTC", time.Unix(0, 0), nil) // it fails only for settings that it does not know
-	return sqlexpr.WithFormerOperands(ctx)
+	return sqlexpr.WithOrderOfJSON(ctx)
 }
 
 // BindGenerated is Bind for one of t's generated columns, in a new GeneratingSession.

@@ -67,8 +67,8 @@ func TestWhatAnExpressionReadsOfItsSessionIsKnown(t *testing.T) {
 		require.NoError(t, err)
 		return ctx
 	}
-	abroad := sqlexpr.WithFormerOperands(session("+05:30", own.QueryTime(), "utf8mb4_0900_bin"))
-	later := sqlexpr.WithFormerOperands(session("UTC", time.Date(2027, 3, 3, 0, 0, 0, 0, time.UTC), "utf8mb4_0900_bin"))
+	abroad := sqlexpr.WithOrderOfJSON(session("+05:30", own.QueryTime(), "utf8mb4_0900_bin"))
+	later := sqlexpr.WithOrderOfJSON(session("UTC", time.Date(2027, 3, 3, 0, 0, 0, 0, time.UTC), "utf8mb4_0900_bin"))
 	folding := session("UTC", own.QueryTime(), "utf8mb4_0900_ai_ci")
 	evaluate := func(ctx *sql.Context, text string) (sql.Expression, string) {
 		defer ctx.ClearWarnings()

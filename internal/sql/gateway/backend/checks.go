@@ -23,7 +23,7 @@ type check struct {
 	restores, dependsOnZone bool
 	byOldWeights            sql.Expression
 	// These are set only if the CHECK has come with the rows.
-	withoutBinary, byFormerOperands sql.Expression
+	withoutBinary, byOrderOfJSON sql.Expression
 }
 
 // enforce binds the table's CHECKs. A restore's have a session of their own, whose warnings fail nothing:
@@ -45,7 +45,7 @@ func (e *editor) enforce(ctx *sql.Context, restores bool) (err error) {
 		}
 		if err == nil && made {
 			c.withoutBinary, _ = sqltype.BindWithoutBinary(sqlexpr.WithOldEquality(ctx), e.stored.WithOldWeights(), stored.Expression) // one that needs its BINARY excuses nothing
-			c.byFormerOperands, err = sqltype.BindCondition(sqlexpr.WithFormerOperands(ctx), e.stored, stored.Expression)
+			c.byOrderOfJSON, err = sqltype.BindCondition(sqlexpr.WithOrderOfJSON(ctx), e.stored, stored.Expression)
 		}
 		if err != nil {
 			return err
@@ -80,7 +80,7 @@ func (e *editor) mayHavePassed(ctx *sql.Context, c check, stored []codec.Value, 
 		violated, err := sqltype.Violates(judge, earlier, row)
 		return err == nil && !violated
 	}
-	return c.dependsOnZone || meets(e.checksOwn, c.byOldWeights) || meets(e.checksOwn, c.byFormerOperands) ||
+	return c.dependsOnZone || meets(e.checksOwn, c.byOldWeights) || meets(e.checksOwn, c.byOrderOfJSON) ||
 		meets(sqlexpr.WithFlatContains(e.checksOwn), c.withoutBinary)
 }
 
