@@ -36,8 +36,8 @@ type download struct {
 	parts       *assumedParts
 	// partEnds is what askPartEnds has found, or nil.
 	partEnds []int64
-	// isRepeated is set if the ETag is no sum, as far as two downloads can tell, and in the second of those.
-	isRepeated bool
+	// mayMismatch is set once no witness has shown the ETag to be a sum, and in the downloads of those witnesses.
+	mayMismatch bool
 	// ignoresETag is for a backup's files. Their own sums tell a damaged chain from a store that is down.
 	ignoresETag bool
 	// byRange is set if a reply came without its length, so that only a Content-Range can show that it is all there.
@@ -173,7 +173,7 @@ func (d *download) send(acceptGzip bool) error {
 			d.whole.hash = d.whole.new()
 		}
 		if d.whole.isETag && promisesMD5(d.bucket, reply.Header) {
-			d.store.summingETags.LoadOrStore(d.etagKind(), nil)
+			d.store.summingETags.Store(d.etagKind(), true)
 		}
 	}
 	// Not every server honours If-Match or Range, so the reply is checked too.

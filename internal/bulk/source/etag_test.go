@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -25,6 +26,8 @@ type taggedStore struct {
 	object source.Object
 	// damages is how many more downloads of the middle byte get another.
 	damages atomic.Int64
+	// hasTwin gives the bucket a sound copy of it.
+	hasTwin atomic.Bool
 }
 
 const always = 1000
@@ -49,6 +52,14 @@ func startTagged(t *testing.T, header map[string]string, partEnds ...int) *tagge
 	}
 	store := &taggedStore{object: source.Object{URL: "s3://bucket/a", Size: int64(len(content)), Version: etag}}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("list-type") {
+			twin := ""
+			if store.hasTwin.Load() {
+				twin = fmt.Sprintf("<Contents><Key>twin</Key><ETag>%s</ETag><Size>%d</Size></Contents>", etag, len(content))
+			}
+			_, _ = fmt.Fprintf(w, "<ListBucketResult>%s</ListBucketResult>", twin)
+			return
+		}
 		w.Header().Set("ETag", etag)
 		for name, value := range header {
 			w.Header().Set(name, value)
@@ -58,7 +69,7 @@ func startTagged(t *testing.T, header map[string]string, partEnds ...int) *tagge
 		if part, err := strconv.Atoi(r.URL.Query().Get("partNumber")); err == nil {
 			w.Header().Set("X-Amz-Mp-Parts-Count", fmt.Sprint(len(bounds)-1))
 			body = content[bounds[part-1]:bounds[part]]
-		} else if first <= middle && middle <= last && store.damages.Add(-1) >= 0 {
+		} else if r.URL.Path == "/bucket/a" && first <= middle && middle <= last && store.damages.Add(-1) >= 0 {
 			body = damaged
 		}
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(body))
@@ -83,12 +94,19 @@ func TestAnETagThatIsAnMD5SumIsChecked(t *testing.T) {
 	sound, damaged := []bool{false, false, false}, []bool{true, true, true}
 	for _, partEnds := range [][]int{nil, {}, {1_000_000, 2_000_000}, {1_200_000, 1_300_000}, {7, 2_000_000}} {
 		require.Equal(t, damaged, startTagged(t, map[string]string{"Server": "AmazonS3"}, partEnds...).verdicts(t, always), partEnds)
+		witnessed := startTagged(t, nil, partEnds...)
+		witnessed.hasTwin.Store(true)
+		require.Equal(t, damaged, witnessed.verdicts(t, always), "a node that has read nothing else asks a neighbour: %v", partEnds)
 		other := startTagged(t, nil, partEnds...)
 		require.Equal(t, damaged, other.verdicts(t, 1), "a second download is the witness: %v", partEnds)
 		require.Equal(t, sound, other.verdicts(t, 0), partEnds)
 		require.Equal(t, damaged, other.verdicts(t, always), "the bucket's ETags have proved to be sums: %v", partEnds)
+		_, err := read(t, other.Sources, other.object, source.Span{End: other.object.Size})
+		require.True(t, fault.Is(err, fault.BadInput), "the task must not move to a node with no witness: %v", err)
 	}
 	opaque := `"` + strings.Repeat("1f", 16) + `"`
-	require.Equal(t, sound, startTagged(t, map[string]string{"ETag": opaque}).verdicts(t, 0))
+	unlike := startTagged(t, map[string]string{"ETag": opaque})
+	unlike.hasTwin.Store(true)
+	require.Equal(t, sound, unlike.verdicts(t, 0))
 	require.Equal(t, sound, startTagged(t, map[string]string{"ETag": opaque, "Server": "AmazonS3", "X-Amz-Server-Side-Encryption": "aws:kms"}).verdicts(t, 0))
 }
