@@ -15,4 +15,4 @@
 **BINARY.** 0.4 let a column's collation outrank BINARY before a constant, and so stored `'A'` under `CHECK (d = BINARY 'a')`. A table that the restore has made now takes a row that meets its CHECK without that word, with a warning. An edited dump can store such a row too. The script passes.
 
 **JSON.** Of 23 conditions that were tried on both releases, one more stopped a restore: 0.4's JSON_CONTAINS missed nested arrays. A table that the restore has made now also takes a row that meets its CHECK by that reading, or by 0.6's of [BETWEEN over JSON](json-between-picks-other-rows-than-mysql.md). A row that no release would have taken still stops it (`TestARestoreTakesBackARowThatAnEarlierReleaseMisjudged`).
-Each corrected function needs such a case. Marking old CHECKs in SHOW CREATE TABLE would cover them all, but it would change every upgraded definition, and the dumps that 0.4 made have no mark.
+43 conditions and their negations were then tried over ten types on 0.4.0, 0.5.0 and 0.6.0. Each took rows under about 450 of those CHECKs, and all of them restore. A function that is corrected later needs a case of its own. Marking old CHECKs in SHOW CREATE TABLE would cover them all, but it would change every upgraded definition, and the dumps that 0.4 made have no mark.

@@ -12,9 +12,6 @@ import (
 // mostLists bounds the lists of positions that may be for one data file, since its reader reads them all.
 const mostLists = 100
 
-// firstSequence is the number of a table's first commit.
-const firstSequence = 1
-
 // The values of an entry's status and of a file's content.
 const (
 	statusDeleted                      = 2
@@ -207,7 +204,7 @@ func (s *scan) readManifest(ctx context.Context, manifest source.Object, listed 
 		case content == contentData:
 			live := liveFile{Named: source.Named{URL: s.urlOf(file.Path), Size: &file.Size}, age: age}
 			rewrites, isKnown := s.rewrites[orZero(cmp.Or(entry.Snapshot, listed.Snapshot))]
-			if live.doubt = doubtOfRewrite(rewrites || orZero(entry.FileSequence) > max(age, 0)); !isKnown && age != firstSequence {
+			if live.doubt = doubtOfRewrite(rewrites || orZero(entry.FileSequence) > max(age, 0)); !isKnown { // even the number 1 may follow an upgrade from version 1
 				live.doubt = doubtOfExpired()
 			}
 			if live.Partition, err = spec.identityValues(file.Partition); err != nil {

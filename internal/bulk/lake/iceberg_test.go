@@ -144,3 +144,14 @@ func TestAnIcebergCompactionLeavesTheOrderOpenUpToItsFiles(t *testing.T) {
 		require.Equal(t, "d", path.Base(table.LastUnordered))
 	}
 }
+
+func TestTheFirstSequenceNumberMayBeThatOfACompaction(t *testing.T) {
+	compat.Reach(compat.Newest)
+	files := icebergOf(t, 1, icebergFile{name: "a"}, icebergFile{name: "b"})
+	files["list.avro"] = avroOf(t, `{"name": "manifest_path", "type": "string"}, {"name": "added_snapshot_id", "type": "long"}, {"name": "sequence_number", "type": "long"}`,
+		map[string]any{"manifest_path": icebergPlace + "a.avro", "added_snapshot_id": 1000, "sequence_number": 1},
+		map[string]any{"manifest_path": icebergPlace + "b.avro", "added_snapshot_id": 999, "sequence_number": 2})
+	table, err := open(t, Iceberg, files)
+	require.NoError(t, err)
+	require.Equal(t, "a", path.Base(table.LastUnordered))
+}

@@ -62,7 +62,7 @@ func doubtOfRewrite(mayBeRewritten bool) string {
 	return "may hold older rows, which a compaction or a change has rewritten"
 }
 
-// doubtOfExpired is that of a file whose commit is no longer known, and was not the table's first.
+// doubtOfExpired is that of a file whose commit is no longer known.
 func doubtOfExpired() string {
 	if doubtOfRewrite(true) == "" {
 		return ""
