@@ -36,3 +36,24 @@ func TestAllTheConnectionsThatANodeAllowsCanSendAtOnce(t *testing.T) {
 	t.Log(w.peak())
 	require.Less(t, w.peak(), float64(mebibytes))
 }
+
+func TestAFullQueueOfJobsLeavesMemoryToRunThem(t *testing.T) {
+	t.Parallel()
+	const mebibytes, toRunThem = 256, 40
+	w := startWith(t, mebibytes, 1, 4)
+	night := []byte("id,n\n")
+	for id := range 100_000 {
+		night = fmt.Appendf(night, "%d,0\n", id)
+	}
+	w.do("SET GLOBAL bulk_rate_limit = 1024")
+	w.do("SET GLOBAL bulk_stall_seconds = 3600")
+	w.do("IMPORT INTO t FROM '" + w.WriteFile("night.csv", night) + "' WITH detached, replace_where = 'id >= 0'")
+	batch := "IMPORT INTO t FROM '" + w.WriteFile("batch.csv", []byte("id,n\n-1,0\n")) + "' WITH detached"
+	var err error
+	for err == nil {
+		_, err = w.dbs[0].ExecContext(w.ctx, batch)
+	}
+	require.ErrorContains(t, err, "unfinished jobs")
+	t.Log(w.peak(), err)
+	require.Less(t, w.peak(), float64(mebibytes-toRunThem))
+}

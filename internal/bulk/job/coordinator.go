@@ -70,13 +70,12 @@ type coordinator struct {
 	resumed bool
 }
 
-// coordinate runs the job until it ends or another node has it.
-func (s *Service) coordinate(life context.Context, job catalog.Job) {
+// newCoordinator is apart from coordinate, so that its copies of the record are not on the stack of each job that waits.
+func (s *Service) newCoordinator(record *catalog.Job) *coordinator {
+	job := *record
 	log := slog.With("job", job.ID, "kind", job.Kind, "table", job.Database+"."+job.TableName)
 	log.Info("coordinating", "epoch", job.Epoch)
 
-	ctx, cancel := context.WithCancelCause(life)
-	defer cancel(nil)
 	c := &coordinator{Service: s, job: job, hold: job.Hold(), name: job.Name(), progress: newProgress(job, s.probation(job)), log: log, resumed: job.Epoch > 1, slowRounds: map[int]bool{}}
 	c.fleet, c.meter = s.newFleet(), &taskMeter{progress: c.progress}
 	c.participants = s.participantsOf(c.fleet)
@@ -86,34 +85,43 @@ func (s *Service) coordinate(life context.Context, job catalog.Job) {
 	if c.mayBeBatch() && job.Epoch == 1 {
 		c.progress.quiet = c.batchReportEvery()
 	}
+	return c
+}
+
+// coordinate runs the job until it ends or another node has it.
+func (c *coordinator) coordinate(life context.Context) {
+	ctx, cancel := context.WithCancelCause(life)
+	defer cancel(nil)
+	hold := c.hold
 	reporting, stopReports := context.WithCancel(ctx)
 	defer stopReports()
 	go func() {
-		if err := c.progress.report(reporting, s.Catalog, job.Hold()); reporting.Err() == nil {
+		if err := c.progress.report(reporting, c.Catalog, hold); reporting.Err() == nil {
 			cancel(err)
 		}
 	}()
 	go func() {
-		_, err := s.Catalog.Await(ctx, job.ID)
+		c.Catalog.WhileRunning(ctx, hold.Job)
+		_, err := c.Catalog.Await(ctx, hold.Job)
 		for fault.Is(err, fault.Unavailable) && ctx.Err() == nil {
-			_, err = s.Catalog.Await(ctx, job.ID)
+			_, err = c.Catalog.Await(ctx, hold.Job)
 		}
 		if err == nil {
-			cancel(fault.New(fault.Fenced, "job %d has ended", job.ID))
+			cancel(fault.New(fault.Fenced, "job %d has ended", hold.Job))
 		}
 	}()
 
 	switch err := c.runWatched(ctx); {
 	case err == nil:
-		log.Info("published")
+		c.log.Info("published")
 	case ctx.Err() != nil || fault.Is(err, fault.Fenced):
 		// The message of err may quote the user's data.
-		log.Info("no longer coordinating", "cause", context.Cause(ctx), "error", fault.From(err).Kind)
+		c.log.Info("no longer coordinating", "cause", context.Cause(ctx), "error", fault.From(err).Kind)
 	case errors.Is(err, errCutOff):
 		stopReports() // each would make the handover's write begin again
 		c.handOver(ctx)
 	default:
-		layout, _ := s.Catalog.Map()
+		layout, _ := c.Catalog.Map()
 		c.abort(ctx, explainOutage(layout, c.blameDisks(ctx, err)))
 	}
 }

@@ -118,10 +118,12 @@ func (s *Service) mostJobs() int {
 		// most is a quarter of an hour at five batches a second.
 		most = 5000
 		// These make up what a waiting job takes.
-		bytesEach, bytesPerNode, bytesPerShard = 64 << 10, 256, 32
+		bytesEach, bytesPerNode, bytesPerShard = 96 << 10, 256, 32
+		// atWork is left to those that run.
+		atWork = 24 << 20
 	)
 	layout, _ := s.Catalog.Map()
-	return min(most, int(s.Memory)/(bytesEach+bytesPerNode*len(layout.Nodes)+bytesPerShard*len(layout.Shards)))
+	return min(most, int(s.Memory-min(atWork, s.Memory/2))/(bytesEach+bytesPerNode*len(layout.Nodes)+bytesPerShard*len(layout.Shards)))
 }
 
 // Stopping reports whether Run has returned.
@@ -222,7 +224,8 @@ func (s *Service) drive(job catalog.Job, adopt bool) {
 	if s.driving[job.ID] {
 		return
 	}
-	if adopt = adopt && !job.Ended(); adopt {
+	runs := !job.Ended()
+	if adopt = adopt && runs; adopt {
 		select {
 		case s.adopting <- struct{}{}:
 		default:
@@ -232,9 +235,10 @@ func (s *Service) drive(job catalog.Job, adopt bool) {
 	s.driving[job.ID] = true
 	go func() {
 		if adopt {
-			s.adopt(job)
-		} else if !job.Ended() {
-			s.coordinate(s.life, job)
+			runs = s.adopt(&job)
+		}
+		if runs {
+			s.newCoordinator(&job).coordinate(s.life)
 		}
 		s.link(s.life, job.ID)
 		s.mu.Lock()
@@ -243,16 +247,18 @@ func (s *Service) drive(job catalog.Job, adopt bool) {
 	}()
 }
 
-func (s *Service) adopt(seen catalog.Job) {
+// adopt reports whether the job is now this node's to coordinate, and then brings its record up to date.
+func (s *Service) adopt(seen *catalog.Job) bool {
 	job, err := s.Catalog.Adopt(s.life, seen.ID, seen.Epoch, s.Node)
 	<-s.adopting
 	if err != nil {
 		slog.Debug("not adopted", "job", seen.ID, "error", err)
-		return
+		return false
 	}
 	if wait.Nudge(s.adopted); job.Ended() {
 		slog.Warn("aborted a job whose coordinators keep crashing", "job", job.ID)
-		return
+		return false
 	}
-	s.coordinate(s.life, job)
+	*seen = job
+	return true
 }

@@ -47,6 +47,16 @@ func backOff(ctx context.Context, losing time.Duration) {
 	wait.Sleep(ctx, rand.N(min(losing, longest)+1))
 }
 
+// WhileRunning sleeps for as long as this node's copy shows a job as running. That takes a quarter of Await's stack.
+func (c *Catalog) WhileRunning(ctx context.Context, id uint64) {
+	for state := c.mirror.state.Load(); ctx.Err() == nil && state.Runs(id); state = c.mirror.state.Load() {
+		select {
+		case <-c.mirror.changeOf(fence.JobKey(id), state):
+		case <-ctx.Done():
+		}
+	}
+}
+
 // Await returns a job once it has ended. Like any call, it gives up if it cannot reach the metas.
 func (c *Catalog) Await(ctx context.Context, id uint64) (Job, error) {
 	return c.AwaitThat(ctx, id, func(Job) bool { return false })

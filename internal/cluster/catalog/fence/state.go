@@ -208,6 +208,12 @@ func (s *State) Job(id uint64) (_ Job, found bool) {
 	return *s.Jobs[i], true
 }
 
+// Runs reports whether the state has a job that has not ended.
+func (s *State) Runs(id uint64) bool {
+	i, found := searchJobs(s.Jobs, id)
+	return found && s.Jobs[i].State == Running
+}
+
 // IsQueued reports whether a job has a ticket.
 func (s *State) IsQueued(job uint64) bool { return s.Has(ticketPrefix + jobTicket(job)) }
 
