@@ -62,6 +62,7 @@ const earlyFor = time.Second
 func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(*kv.Tx) error) (Job, *schema.Table, error) {
 	var got fence.Claimed
 	var earlyUntil time.Time
+	runs := 0
 	deadline := func() time.Time {
 		if claim.Wait == 0 || got.Since.IsZero() { // a job does not queue before its partners have their plans
 			return time.Time{}
@@ -72,6 +73,9 @@ func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(
 		if err := first(tx); err != nil {
 			return err
 		}
+		const rehearsalAndFirstTry = 2
+		runs++
+		claim.Crowded = runs > rehearsalAndFirstTry && len(c.mirror.state.Load().Jobs) >= fence.Backlog
 		claim.Early = time.Now().Before(earlyUntil)
 		got, err = fence.ClaimTable(tx, hold, claim, time.Now())
 		return err
@@ -157,7 +161,8 @@ func (c *Catalog) ReserveIDs(ctx context.Context, hold Hold, count, above uint64
 
 // Publish is the commit point. A dry run just succeeds.
 func (c *Catalog) Publish(ctx context.Context, hold Hold, p Publication) error {
-	err := c.updateRehearsed(ctx, func(tx *kv.Tx) error { return fence.Publish(tx, hold, p, time.Now()) })
+	store := &prefetcher{Catalog: c, insists: len(p.Members) > 0}
+	_, err := c.commitThrough(ctx, store, func(tx *kv.Tx) error { return fence.Publish(tx, hold, p, time.Now()) })
 	if err == nil {
 		_ = c.keepAllSeen(ctx) // it is published either way, and Await tries again
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -46,6 +47,8 @@ type prefetcher struct {
 	// backsOff is set for a transition that every node may try at once.
 	backsOff bool
 	began    time.Time
+	// insists is set for those of a group, on which many batches wait.
+	insists bool
 	// state and fetched are of one revision.
 	state   *fence.State
 	fetched map[kv.Span][]kv.Entry
@@ -110,7 +113,7 @@ func (p *prefetcher) open(ctx context.Context) error {
 }
 
 func (p *prefetcher) Commit(ctx context.Context, c kv.Commit) (kv.Committed, error) {
-	request := metarpc.CloseRequest{After: p.mirror.state.Load().Revision, Commit: c}
+	request := metarpc.CloseRequest{After: p.mirror.state.Load().Revision, Commit: c, Insists: p.insists && compat.Active() >= 6}
 	closed, err := call(ctx, p.metas, metarpc.Close, request, hedgeAfter)
 	if err != nil || !closed.Committed.OK {
 		if err == nil && p.backsOff {

@@ -41,7 +41,7 @@ func (c *Catalog) Contend(ctx context.Context, hold Hold, rivals []uint64, limit
 // OpenGroup is fence.OpenGroup, and returns the job with its Version.
 func (c *Catalog) OpenGroup(ctx context.Context, member Hold, coordinator placement.NodeID) (group Job, _ error) {
 	token := rand.Text()
-	revision, err := c.commitRehearsed(ctx, func(tx *kv.Tx) (err error) {
+	revision, err := c.commitThrough(ctx, &prefetcher{Catalog: c, insists: true}, func(tx *kv.Tx) (err error) {
 		group, err = fence.OpenGroup(tx, token, member, coordinator, time.Now())
 		return err
 	})

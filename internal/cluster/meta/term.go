@@ -52,6 +52,7 @@ type term struct {
 
 	rows       rowqueue.Queues
 	contention contention
+	rightOfWay rightOfWay
 
 	idsMu sync.Mutex
 	ids   map[schema.TableID]*fence.IDBlock

@@ -22,7 +22,13 @@ func (t *term) open(ctx context.Context, request metarpc.OpenRequest) (opened me
 // close serves its commit.
 func (t *term) close(ctx context.Context, request metarpc.CloseRequest) (closed metarpc.Closed, err error) {
 	t.awaitDeletions(ctx, request.Commit)
+	if !request.Insists {
+		t.rightOfWay.yield(request.Commit)
+	}
 	closed.Committed, err = t.commit(ctx, request.Commit)
+	if request.Insists {
+		t.rightOfWay.note(request.Commit, err == nil && !closed.Committed.OK)
+	}
 	if err != nil || !closed.Committed.OK {
 		return closed, err
 	}

@@ -9,6 +9,9 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
+// Backlog is the number of jobs from which they count as one.
+const Backlog = 64
+
 // JobKey is the key that changes whenever an unsettled job does.
 func JobKey(job uint64) string { return activeKey(job) }
 
@@ -69,7 +72,7 @@ func (t Ticket) batchesAhead(queue []*Ticket) []*Ticket {
 	return t.ahead(queue, func(other *Ticket) bool { return !other.isBatch() })
 }
 
-// backlogAhead is blocker for a new batch that many others are ahead of. It must wait whoever has the table,
+// backlogAhead is blocker for a new batch in a crowd. It must wait whoever has the table,
 // so its commit need not lose to each of their claims. Nor to other batches that join, which may get the same place.
 func (t Ticket) backlogAhead(tx *kv.Tx) *Blocker {
 	if !t.isBatch() || !batchesCommute() {
@@ -77,10 +80,12 @@ func (t Ticket) backlogAhead(tx *kv.Tx) *Blocker {
 	}
 	tx.Get(otherJoinedKey, nil)
 	ahead := t.batchesAhead(peekQueue(tx))
-	if len(ahead) < FarBack {
-		return nil
+	if len(ahead) == FarBack {
+		return &Blocker{Job: ahead[0].Job, Waiters: FarBack}
+	} else if t.crowded {
+		return &Blocker{What: t.What, Waiters: len(ahead)}
 	}
-	return &Blocker{Job: ahead[0].Job, Waiters: FarBack}
+	return nil
 }
 
 // Outdates reports whether some job has claimed a later definition of the table than the one planned on.
@@ -164,8 +169,8 @@ func (t *Ticket) readQueueAhead(tx *kv.Tx) []*Ticket {
 // seats is maxSharers for a batch. To queue costs each two writes, so a backlog would clear slowly or never.
 // More sharers make larger groups, which wins that back.
 func seats(shards, queued int) int {
-	const backlog, least = 64, 48
-	if queued < backlog {
+	const least = 48
+	if queued < Backlog {
 		return maxSharers(shards)
 	}
 	return max(maxSharers(shards), least)

@@ -313,3 +313,17 @@ func TestImportsThatOneWriteSubmitsSeeEachOther(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, w.state().Jobs, 2)
 }
+
+func TestACrowdQueuesForAFreeTableWithoutARace(t *testing.T) {
+	w := newWorld(t)
+	first, second := w.batch(), w.batch()
+	crowded := Claim{Table: w.id, Generation: w.table().Generation, Crowded: true}
+	require.False(t, w.losesTo(func() { w.claim(first) }, func(tx *kv.Tx) error {
+		_, err := ClaimTable(tx, second, crowded, now)
+		return err
+	}))
+	require.True(t, w.state().IsQueued(second.Job))
+	got, err := w.tryClaim(second, crowded)
+	require.NoError(t, err)
+	require.True(t, got.Job.Claimed)
+}

@@ -42,6 +42,8 @@ type Claim struct {
 	// Early lets a queued batch send its claim while a few others are ahead. It commits only once they have left the
 	// queue, so the caller must drop this if it keeps losing.
 	Early bool
+	// Crowded has a batch join the queue even if the table is free. A crowd gets through that sooner than through a race.
+	Crowded bool
 	// Wait limits the time in the queue, under all the job's coordinators together, unless it is zero.
 	Wait time.Duration
 }
@@ -87,7 +89,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 	ticket := job.ticket(now)
 	ticket.Removes = ticket.Removes || claim.Removes != nil
 	ticket.Brief = claim.IsBrief() && ticket.Shares && job.Kind != Insert && !ticket.Removes
-	ticket.early = claim.Early
+	ticket.early, ticket.crowded = claim.Early, claim.Crowded
 	if blocker := ticket.blocker(tx); blocker != nil {
 		if table := job.changedBeforeTurn(tx, claim); table != nil { // a write would lose to each claim ahead
 			return Claimed{Job: job, Table: table, Stale: true}, nil

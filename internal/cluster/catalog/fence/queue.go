@@ -50,8 +50,8 @@ type Ticket struct {
 	Queued bool `cbor:"-"`
 	// queueLength is set by blocker, for a batch that has its place.
 	queueLength int
-	// early is as in Claim.
-	early bool
+	// early and crowded are as in Claim.
+	early, crowded bool
 }
 
 // Blocker is what a waiter waits for: the holder of a table, or else a waiter ahead of it.

@@ -24,6 +24,8 @@ type Opened struct {
 type CloseRequest struct {
 	After  int64
 	Commit kv.Commit
+	// Insists asks that others wait for its next try, if it loses.
+	Insists bool `cbor:",omitempty"`
 }
 
 // Closed has the Changes if the commit went through. They include it.
