@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/storage/health"
 	"bulkhead/test/testcluster"
 )
@@ -94,6 +96,38 @@ func TestOneOfTwoNodesThatCrashedTogetherIsEnough(t *testing.T) {
 	c.Restart("node-1")
 	c.awaitRest(3)
 	c.verify(1)
+}
+
+func TestAWaitingNodeKeepsItsMarksThroughACleanStop(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	c.insertRows(1)
+	c.awaitRest(1)
+	c.Pause(threeNodes...)
+	c.Kill(threeNodes...)
+	c.Restart("node-2")
+	c.Stop("node-2")
+	c.Restart("node-2", "node-3")
+	c.verify(3)
+}
+
+func TestAnOldDiskGetsNoMarkFromARestart(t *testing.T) {
+	c := start(t, testcluster.Options{Shards: 1})
+	c.awaitRest(1)
+	putBack := c.snapshotFolders("node-2")
+	c.Pause("node-3")
+	c.insertRows(1)
+	c.Freeze("node-2")
+	c.Kill("node-1")
+	putBack()
+	c.Resume("node-3")
+	for range 2 {
+		c.awaitProblem(2, "waits for [node-1]")
+		c.Kill("node-2")
+		marks := volatile.Open(filepath.Join(c.Node(2).DataDir, "store", "raft"))
+		require.Equal(t, make([]byte, 32), marks.Read())
+		marks.Close()
+		c.Launch("node-2")
+	}
 }
 
 func TestLastNodeCarriesOnOnceTheOthersAreGivenUp(t *testing.T) {

@@ -212,7 +212,8 @@ func (h *Host) Close() error {
 	}
 	h.stop()
 	h.tasks.Wait()
-	return errors.Join(h.logs.Close(), h.closeMarks())
+	defer h.marks.Close()
+	return h.logs.Close()
 }
 
 // enter admits a task that Close must wait for. The task ends with h.tasks.Done.

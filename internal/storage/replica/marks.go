@@ -32,12 +32,6 @@ func (h *Host) openMarks() error {
 	return nil
 }
 
-// closeMarks leaves none, since this process may yet change the logs without them.
-func (h *Host) closeMarks() error {
-	defer h.marks.Close()
-	return h.marks.Clear()
-}
-
 // mark comes before any peer hears of a write of the log, which has stored the term.
 func (g *group) mark(term uint64) {
 	var encoded [markBytes]byte
