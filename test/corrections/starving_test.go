@@ -43,28 +43,3 @@ func TestAWriteReservesItsRowsBeforeItGivesUp(t *testing.T) {
 	own, rivals, _ = run(update)
 	require.Equal(t, []int{1213, 0}, []int{own, rivals})
 }
-
-func TestAJobFromAQueryReservesItsRowsBeforeItGivesUp(t *testing.T) {
-	t.Parallel()
-	f := fixtureOn(t, diverting(t), "id INT PRIMARY KEY, v INT")
-	f.exec("INSERT INTO t VALUES (1, 0), (2, 0), (3, 0)")
-	held, other := f.Hook("after-diversion"), f.through(2)
-	done := f.session(1, "SET innodb_lock_wait_timeout = 1").begin("UPDATE t SET v = v + 10 ORDER BY id LIMIT 2")
-	held.Reached()
-	time.Sleep(time.Second)
-	for range 3 {
-		other.exec("UPDATE t SET v = v + 1 WHERE id = 1")
-		between := f.Hook("between-diversions")
-		held.Release()
-		between.Reached()
-		held = f.Hook("after-diversion")
-		between.Release()
-		held.Reached()
-	}
-	require.Equal(t, 1213, testcluster.ErrorCode(other.commit("UPDATE t SET v = 0 WHERE id = 1")))
-	require.NoError(t, other.commit("UPDATE t SET v = 5 WHERE id = 3"))
-	held.Release()
-	require.NoError(t, <-done)
-	other.exec("UPDATE t SET v = v + 100 WHERE id = 1")
-	require.Equal(t, []string{"113", "10", "5"}, f.lines("SELECT v FROM t ORDER BY id"))
-}

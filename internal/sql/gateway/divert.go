@@ -66,17 +66,11 @@ func (g *Gateway) divert(ctx *sql.Context, stmt Statement, creates ddl.Definitio
 	if release, err := g.keepVersions(ctx); err == nil { // without them a later try may give errImportedMeanwhile
 		defer release()
 	}
-	var starved *txn.Precedence
 	for try := 1; ; try++ {
-		release := g.reserveForJob(ctx, starved)
-		if starved = nil; try == leastDivertedTries {
-			starved = new(txn.Precedence)
-		}
-		schema, rows, err := g.tryDiverted(ctx, stmt, kind, creates, since, starved)
-		release()
+		schema, rows, err := g.tryDiverted(ctx, stmt, kind, creates, since)
 		since = cmp.Or(since, overtakenSince(err))
 		again := lost(err) && codeOf(err) != fault.CodeUnknownOutcome || mayWait(stmt, err) || errors.Is(err, memory.ErrEvicted)
-		givesUp := errors.Is(err, errImportedMeanwhile) || try >= leastDivertedTries && time.Now().After(deadline) && !starved.HasRows()
+		givesUp := errors.Is(err, errImportedMeanwhile) || try >= leastDivertedTries && time.Now().After(deadline)
 		if again && !givesUp && wait.Sleep(ctx, longestPause) {
 			testhook.Wait(ctx, "between-diversions")
 			continue
@@ -98,9 +92,7 @@ func (g *Gateway) keepVersions(ctx *sql.Context) (release func(), _ error) {
 	return keeper.Rollback, nil
 }
 
-// tryDiverted gives starved, unless that is nil, the rows of a job that loses to another write of one.
 func (g *Gateway) tryDiverted(ctx *sql.Context, stmt Statement, kind fence.Kind, creates ddl.Definition, since mvcc.Timestamp,
-	starved *txn.Precedence,
 ) (sql.Schema, sql.RowIter, error) {
 	if since != 0 { // no transaction can take the job's place any more
 		ctx = session.WaitingFor(ctx, session.LockWaitTimeout(ctx))
@@ -144,12 +136,6 @@ func (g *Gateway) tryDiverted(ctx *sql.Context, stmt Statement, kind fence.Kind,
 	if fault.Is(err, fault.Duplicate) && d.Target.ID != 0 {
 		err = cmp.Or(g.checkKeysUnwritten(ctx, d, file), err)
 	}
-	if starved != nil && mayReserve(d, err) {
-		_ = g.checkChangedKeys(ctx, d, file, changes.Remove, func(keys [][]byte) error { // at worst, the next try loses too
-			starved.NoteRows(d.Snapshot.At, onlyPrimary(keys))
-			return nil
-		})
-	}
 	return heading, rows, err
 }
 
@@ -173,16 +159,13 @@ func (g *Gateway) checkSparesLoads(ctx *sql.Context, d *backend.Diversion, file 
 		return nil
 	}
 	err := g.checkChangedKeys(ctx, d, file, changes.Remove, func(keys [][]byte) error {
-		return g.config.Txns.CheckUnloaded(ctx, onlyPrimary(keys), since, d.Snapshot)
+		keys = slices.DeleteFunc(keys, func(key []byte) bool { return codec.IndexOf(key) != schema.PrimaryID })
+		return g.config.Txns.CheckUnloaded(ctx, keys, since, d.Snapshot)
 	})
 	if fault.Is(err, fault.Conflict, fault.TooOld) {
 		return errImportedMeanwhile
 	}
 	return err
-}
-
-func onlyPrimary(keys [][]byte) [][]byte {
-	return slices.DeleteFunc(keys, func(key []byte) bool { return codec.IndexOf(key) != schema.PrimaryID })
 }
 
 // checkChangedKeys gives check the primary and unique keys of the rows that a statement adds or removes, some at a time.

@@ -1,17 +1,13 @@
 package gateway
 
 import (
-	"context"
-	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/testhook"
-	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/session"
-	"bulkhead/internal/storage/store"
 	"bulkhead/internal/storage/txn"
 )
 
@@ -46,20 +42,4 @@ func (g *Gateway) tryFirst(ctx *sql.Context, stmt Statement, kind session.Kind, 
 	defer g.config.Txns.Reserve(ctx, &o.Precedence)()
 	testhook.Wait(ctx, "after-reserving")
 	return g.tryInTurn(ctx, stmt, kind)
-}
-
-// mayReserve takes the error of a diverted statement's job.
-func mayReserve(d *backend.Diversion, err error) bool {
-	const mostRows = 500_000 // the meta is sent their hashes every second
-	return err != nil && strings.Contains(err.Error(), store.ErrRowWritten.Error()) && d.Removed <= mostRows && compat.Active() >= 6
-}
-
-// reserveForJob does nothing if starved has no rows.
-func (g *Gateway) reserveForJob(ctx context.Context, starved *txn.Precedence) (release func()) {
-	// A job may queue for hours, and the writers that give way retry for 50 s by default.
-	ctx, release = context.WithTimeout(ctx, 30*time.Second)
-	if starved.HasRows() {
-		g.config.Txns.Reserve(ctx, starved)
-	}
-	return release
 }

@@ -52,18 +52,7 @@ func (p *Precedence) note(commit *Protocol, err error) {
 	}
 }
 
-// NoteRows adds the keys of rows that a job has lost for, which its statement read at a time.
-func (p *Precedence) NoteRows(readAt mvcc.Timestamp, keys [][]byte) {
-	p.first = cmp.Or(p.first, readAt)
-	for _, key := range keys {
-		p.rows = append(p.rows, hashOf(key))
-	}
-}
-
-// HasRows reports whether there are any to reserve. p may be nil.
-func (p *Precedence) HasRows() bool { return p != nil && len(p.rows) > 0 }
-
-// Reserve has small commits fail until release or the end of ctx, if they write a row of the statement's last lost try.
+// Reserve has small commits fail until release, if they write a row of the statement's last try that WasOverwritten.
 func (c *Client) Reserve(ctx context.Context, p *Precedence) (release func()) {
 	p.owner = p.first
 	return c.catalog.Reserve(ctx, precedence.Reservation{Owner: p.owner, Rows: slices.Sorted(slices.Values(p.rows))})
