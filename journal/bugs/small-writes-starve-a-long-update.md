@@ -15,6 +15,6 @@
 | Lock the contested rows before the statement runs | Readers wait for a lock, so they would wait for the whole statement. A lock that lets them pass is a new record in the shards' logs. |
 | Claim the table, as a starved DELETE does | A claim belongs to a job, and the workers cannot run a join, a subquery or a LIMIT. |
 
-**Cost.** Open transactions that write a reserved row get 1213. A statement may run once more after `innodb_lock_wait_timeout`. It can still lose to large writes, or if it picks other rows in each try, and a job from a query reserves nothing. The fix waits for cluster version 6.
+**Cost.** Open transactions that write a reserved row get 1213. A statement may run once more after `innodb_lock_wait_timeout`. It can still lose to large writes, or if it picks other rows in each try, and a job from a query reserves nothing. That was built too, and let an UPDATE of 160,000 busy rows through. It was taken back, since the manual promises that no writer waits for such a job before it stages. The fix waits for cluster version 6.
 
 **Test.** `TestSmallWritesDoNotStarveAnUpdate` in test/sql, and `TestAWriteReservesItsRowsBeforeItGivesUp` in test/corrections, with the mutation `no-reserved-rows`.

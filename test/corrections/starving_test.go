@@ -43,3 +43,21 @@ func TestAWriteReservesItsRowsBeforeItGivesUp(t *testing.T) {
 	own, rivals, _ = run(update)
 	require.Equal(t, []int{1213, 0}, []int{own, rivals})
 }
+
+func TestAReservationEndsBeforeASlowTryDoes(t *testing.T) {
+	t.Parallel()
+	f := fixtureOn(t, withHooks(t), "id INT PRIMARY KEY, v INT")
+	f.exec("INSERT INTO t VALUES (1, 0)")
+	f.Hook("short-reservation")
+	first, reserved := f.Hook("before-prewrite", "node-1"), f.Hook("after-reserving")
+	done := f.session(1, "SET innodb_lock_wait_timeout = 1").begin("UPDATE t SET v = v + 10")
+	first.Reached()
+	f.through(2).exec("UPDATE t SET v = v + 1")
+	time.Sleep(time.Second)
+	first.Release()
+	reserved.Reached()
+	f.through(2).exec("UPDATE t SET v = v + 1")
+	reserved.Release()
+	require.NoError(t, <-done)
+	require.Equal(t, []string{"12"}, f.lines("SELECT v FROM t"))
+}

@@ -218,7 +218,7 @@ func TestADateTakesTheWholePartOfATextParameter(t *testing.T) {
 	w := connect(t, "CREATE TABLE w (d DATE, at DATETIME, n DECIMAL(20, 1))", "INSERT INTO w VALUES ('2027-01-01', '2027-01-01', 0)").wire()
 	for expression, want := range map[string]string{
 		"d + ?": "20270108", "? - d": "-20270094", "d * ?": "141890707", "d % ?": "5", "d + -?": "20270094",
-		"d / ?": "2702680.1333", "d DIV ?": "2702680", "at + ? = 20270101000007.5": "1",
+		"d + CEIL(?)": "20270109", "d / ?": "2702680.1333", "d DIV ?": "2702680", "at + ? = 20270101000007.5": "1",
 	} {
 		w.is(want, w.execute(w.prepare("SELECT CONCAT("+expression+") FROM w"), text("7.5")))
 	}
@@ -226,6 +226,7 @@ func TestADateTakesTheWholePartOfATextParameter(t *testing.T) {
 	update := w.prepare("UPDATE w SET n = d + ?")
 	w.is("error 1292", w.execute(update, text("7.5")))
 	require.Zero(t, w.execute(update, text("7")).code)
+	require.Zero(t, w.execute(w.prepare("UPDATE w SET n = d + ABS(?)"), text("7.0")).code)
 }
 
 func TestEveryConnectionDefinesExpressionsThatWork(t *testing.T) {

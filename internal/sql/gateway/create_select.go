@@ -36,7 +36,7 @@ func (g *Gateway) createAndFill(ctx *sql.Context, stmt Statement, create *ddl.Cr
 	}
 	// Only the gateway numbers rows in their order, and from the table's option on.
 	_, numbered := def.Table.AutoIncrementColumn()
-	if job, err := g.admin.SelectJob(ctx, insert, stmt.Bindings); err == nil && !numbered {
+	if job, err := g.admin.SelectJob(ctx, insert, stmt.Bindings); err == nil && !numbered && !stmt.cutsBlobs {
 		if testhook.On("write-as-job") || job.HasRows(ctx, manyRows) {
 			job.Creates = def.Table
 			if heading, rows, err = g.runAsJob(ctx, stmt, job.Statement()); !fault.Is(err, fault.Unsupported) {

@@ -177,13 +177,13 @@ func fill(text string, value func(n int) string) (_ string, count int) {
 // bind gives a prepared statement its values.
 func (g *Gateway) bind(ctx *sql.Context, p *session.Prepared, values []sqltypes.Value) (stmt Statement, err error) {
 	if slices.ContainsFunc(values, sqlexpr.IsAmbiguousBlob) {
-		g.typeBlobs(ctx, p, values)
+		stmt = g.typeBlobs(ctx, p, values)
 	}
 	if p.Spelled {
 		text, _ := fill(p.Text, func(n int) string { return spell(values[n-1]) })
 		stmt, err = g.parsePrepared(ctx, p, text)
 		values = nil
-	} else {
+	} else if !stmt.cutsBlobs {
 		stmt, err = g.treeOf(ctx, p)
 	}
 	stmt.prepared, stmt.Bindings = p, make(map[string]sqlparser.Expr, len(values))
@@ -194,13 +194,14 @@ func (g *Gateway) bind(ctx *sql.Context, p *session.Prepared, values []sqltypes.
 }
 
 // typeBlobs leaves them text in a statement that can be read only once its values are spelled.
-func (g *Gateway) typeBlobs(ctx *sql.Context, p *session.Prepared, values []sqltypes.Value) {
+func (g *Gateway) typeBlobs(ctx *sql.Context, p *session.Prepared, values []sqltypes.Value) Statement {
 	stmt, err := g.parsePrepared(ctx, p, p.Text)
-	if create, ok := stmt.Parsed.(*ddl.CreateSelect); ok {
-		sqlexpr.TypeBlobs(create.Query(), values)
+	if create, ok := stmt.Parsed.(*ddl.CreateSelect); ok && err == nil {
+		stmt.cutsBlobs = sqlexpr.TypeBlobs(create.Query(), values)
 	} else if err == nil {
-		sqlexpr.TypeBlobs(stmt.Parsed, values)
+		stmt.cutsBlobs = sqlexpr.TypeBlobs(stmt.Parsed, values)
 	}
+	return stmt
 }
 
 // treeOf reuses the tree of a statement's last run, unless the engine plans it, which changes the tree.

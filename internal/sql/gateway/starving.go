@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -10,6 +11,9 @@ import (
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/storage/txn"
 )
+
+// longestReservation is well within the time for which the writers that give way are retried by default.
+const longestReservation = 20 * time.Second
 
 // overwrites are the tries that a statement has lost to others' writes of its rows.
 type overwrites struct {
@@ -39,7 +43,13 @@ func (s *streak) lengthen() bool {
 // tryFirst is tryInTurn while the other writers of the last try's rows give way.
 func (g *Gateway) tryFirst(ctx *sql.Context, stmt Statement, kind session.Kind, o *overwrites) (sql.Schema, sql.RowIter, error) {
 	o.count = 0 // should this not help, they have their turn again
-	defer g.config.Txns.Reserve(ctx, &o.Precedence)()
+	longest := longestReservation
+	if testhook.On("short-reservation") {
+		longest = time.Second
+	}
+	limited, cancel := context.WithTimeout(ctx, longest)
+	defer cancel()
+	defer g.config.Txns.Reserve(limited, &o.Precedence)()
 	testhook.Wait(ctx, "after-reserving")
 	return g.tryInTurn(ctx, stmt, kind)
 }

@@ -38,6 +38,8 @@ type Statement struct {
 	Bindings map[string]sqlparser.Expr // the values of its placeholders
 	prepared *session.Prepared         // or nil
 	kept     *session.Tree             // or nil, if prepared is not to keep Parsed
+	// cutsBlobs is set if sqlexpr.TypeBlobs has changed Parsed, in a way that cannot be spelled for workers.
+	cutsBlobs bool
 }
 
 // Run executes a statement in ctx's session, which NewSession made. An autocommit

@@ -61,7 +61,9 @@ func writesSelection(stmt sqlparser.Statement) bool {
 
 // workersJobOf returns nil for a statement that can only be diverted.
 func (g *Gateway) workersJobOf(ctx *sql.Context, stmt Statement) (_ workersJob, forced bool) {
-	if deletion, ok := stmt.Parsed.(*sqlparser.Delete); ok {
+	if stmt.cutsBlobs {
+		return nil, false
+	} else if deletion, ok := stmt.Parsed.(*sqlparser.Delete); ok {
 		if job, err := g.admin.DeleteJob(ctx, deletion, stmt.Bindings); err == nil {
 			return job, testhook.On("delete-as-job")
 		}
