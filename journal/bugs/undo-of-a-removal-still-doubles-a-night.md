@@ -11,3 +11,5 @@
 **Cost** The coordinator then reads the newer rows, by whole shards until it has ten million. Past about 16,000 removed rows it has only a sample, so a few rows of a large night can pass.
 
 **Test** `TestARemovalIsNotUndoneOnceItsRowsHaveComeBackAndMoved` and `TestARemovalIsNotUndoneOnceAQueryHasBroughtItsRowsBack`.
+
+**Open** for rows that a client inserts again: `TestARemovalIsNotUndoneOnceAClientHasInsertedItsRowsAgain`. To compare after every INSERT would refuse the undo wherever new rows may equal old ones.

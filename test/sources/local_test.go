@@ -172,6 +172,17 @@ func TestLoadDataTakesAnImportsOptions(t *testing.T) {
 	c.requireCount(10)
 }
 
+func TestTheFileOfALoadDataJobIsNotImportedAgain(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t), keyless)
+	c.db.SetMaxOpenConns(1)
+	url := c.write("a.csv", numbered(0, 230_000)) // over one block of a sum
+	mysql.RegisterLocalFile(c.path("a.csv"))
+	c.run("LOAD DATA LOCAL INFILE '"+c.path("a.csv")+"' "+asCSV, "SEND LOCAL INFILE '"+c.path("a.csv")+"' AS 'a.csv' FOR TABLE t")
+	c.refused(importOf("local://a.csv", ""), "already loaded")
+	c.refused(importOf(url, "skip_loaded"), "already loaded")
+}
+
 func TestLoadDataNeedsOnlyInsert(t *testing.T) {
 	t.Parallel()
 	c := connect(t, shared.Get(t), notes, "CREATE TABLE other (id INT)")

@@ -80,6 +80,7 @@ func TestOnlyARenumberingSinceTheLastCopyStopsTheNext(t *testing.T) {
 			"an update":       {"UPDATE staging SET id = id + 10"},
 			"an insert":       {"INSERT INTO staging (id, note) SELECT id + 10, note FROM staging", first},
 			"a derived table": {"INSERT INTO staging (id) SELECT * FROM (SELECT id + 10 FROM staging UNION SELECT 12) d", first},
+			"groups":          {"INSERT INTO staging (id) SELECT MIN(id) + 10 FROM staging GROUP BY note", first},
 			"a copy":          {"IMPORT INTO staging (id, note) SET id = id + 10 FROM TABLE staging", first},
 		} {
 			t.Run(name, func(t *testing.T) {
@@ -140,6 +141,32 @@ func TestACorrectionOfItsSourceStopsASecondCopyUnderAnotherKey(t *testing.T) {
 	c := connect(t, shared.Get(t), notes, uniqueStaging, "INSERT INTO staging (k, id) VALUES (1, 1)", upsert)
 	c.run(intoStaging(c.write("a.csv", "k,id\n1,2\n")) + " WITH on_duplicate = 'replace'")
 	c.refused(upsert, "reload")
+}
+
+func TestARenumberingOutlastsARestoreAndARepair(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, uniqueStaging, "INSERT INTO staging (id) VALUES (1)", upsert, "UPDATE staging SET id = 2")
+	place := "'" + c.url("backup") + "'"
+	c.run("BACKUP DATABASE " + c.name + " TO " + place)
+	then := c.lines("SELECT CAST(NOW(6) AS CHAR)")[0]
+	c.run("SELECT SLEEP(0.2)", "DELETE FROM staging", "INSERT INTO staging SELECT * FROM staging AS OF TIMESTAMP '"+then+"'")
+	c.refused(upsert, "reload")
+	for _, table := range []string{"t", "staging"} {
+		c.run("DROP TABLE "+table, "RESTORE TABLE "+c.name+"."+table+" FROM "+place)
+	}
+	c.refused(upsert, "reload")
+}
+
+func TestAFileIsRefusedOnceItsTableHasRenumberedItByAQuery(t *testing.T) {
+	c := connect(t, shared.Get(t), notes)
+	standing := importOf(c.write("a.csv", numbered(1, 3)), "on_duplicate = 'skip'")
+	c.run(standing, "INSERT INTO t SELECT id + 100, note FROM t", standing, "DELETE FROM t WHERE id < 100")
+	c.refused(standing, "already loaded", "reload")
+}
+
+func TestAReplaceThatKeepsItsKeysStopsNoCopy(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, ownRow, keyedStaging, "INSERT INTO staging (id) VALUES (1)", upsert)
+	c.run("REPLACE INTO staging SELECT id, 'new' FROM staging", upsert)
+	require.Equal(t, []string{"-1|own", "1|new"}, c.lines("SELECT * FROM t ORDER BY id"))
 }
 
 func TestCountlessRenumberingsProveNothing(t *testing.T) {

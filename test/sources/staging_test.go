@@ -84,12 +84,13 @@ func TestARemovalIsNotUndoneOnceItsRowsHaveComeBackAndMoved(t *testing.T) {
 }
 
 func TestARemovalIsNotUndoneOnceAQueryHasBroughtItsRowsBack(t *testing.T) {
-	for _, table := range []string{keyless, generatedKey} {
+	for _, table := range []string{keyless, generatedKey, "CREATE TABLE t (k INT AUTO_INCREMENT, id INT, note TEXT, PRIMARY KEY (id, k), KEY (k))"} {
 		c := connect(t, shared.Get(t), table, bareStaging)
 		url := c.write("a.csv", numbered(1, 3))
 		c.run(importOf(url, ""), intoStaging(url))
 		undo := "UNDO IMPORT JOB " + c.load(c.write("half.csv", numbered(2, 3)), "replace_where = 'id < 9'")["job_id"]
 		c.run("INSERT INTO t (id, note) SELECT id + 10, note FROM staging", "INSERT INTO t (id, note) SELECT * FROM staging WHERE id = 1")
+		c.run("ALTER TABLE t ADD hub INT", "UPDATE t SET hub = 1 WHERE id = 1")
 		c.refused(undo, "stored again under other keys")
 		c.run("DELETE FROM t WHERE id = 1", undo)
 		require.Equal(t, []string{"1", "2", "11", "12"}, c.lines("SELECT id FROM t ORDER BY id"))
@@ -100,7 +101,7 @@ func TestARemovalIsUndoneAfterAnotherNightWasLoadedAgain(t *testing.T) {
 	c := connect(t, shared.Get(t), keyless)
 	c.load(c.write("a.csv", numbered(1, 3)), "")
 	other := c.write("b.csv", numbered(3, 5))
-	c.load(other, "")
+	c.run(importOf(other, ""), "INSERT INTO t (id) SELECT 9")
 	removal := c.load(c.write("wrong.csv", numbered(0, 1)), "replace_where = 'id < 3'")["job_id"]
 	c.run(importOf(other, "replace_where = 'id > 2'"), "UNDO IMPORT JOB "+removal)
 	require.Equal(t, []string{"1", "2", "3", "4"}, c.lines("SELECT id FROM t ORDER BY id"))
@@ -158,6 +159,19 @@ func TestANightThatLeftFromAmongAnothersKeysDoesNotPassForLoaded(t *testing.T) {
 	knownbug.Open(t, "night-that-was-never-copied-counts-as-loaded", func() error {
 		if _, refusal := c.query(importOf(url, "skip_loaded")); refusal == nil && len(c.lines("SELECT id FROM t")) < 3 {
 			return errors.New("skip_loaded left out a night that the table never had")
+		}
+		return nil
+	})
+}
+
+func TestARemovalIsNotUndoneOnceAClientHasInsertedItsRowsAgain(t *testing.T) {
+	c := connect(t, shared.Get(t), keyless)
+	c.load(c.write("a.csv", numbered(1, 2)), "")
+	undo := "UNDO IMPORT JOB " + c.load(c.write("wrong.csv", numbered(5, 6)), "replace_where = 'id < 9'")["job_id"]
+	c.run("INSERT INTO t VALUES (1, 'parcel 1')")
+	knownbug.Open(t, "undo-of-a-removal-still-doubles-a-night", func() error {
+		if _, refusal := c.query(undo); refusal == nil {
+			return fmt.Errorf("one row became %v", c.lines("SELECT id FROM t"))
 		}
 		return nil
 	})

@@ -443,6 +443,16 @@ func TestALabelDoesNotVouchForTheNextNightOfAStagingTable(t *testing.T) {
 	}
 }
 
+func TestALabelDoesNotVouchForOtherRowsOfItsSource(t *testing.T) {
+	const first, second = fromStaging + " WITH label = 'm'", fromStaging + " WITH label = 'n'"
+	c := connect(t, shared.Get(t), notes, keyedStaging, "INSERT INTO staging (id) VALUES (8)", first)
+	c.run("DELETE FROM staging WHERE id > 0", "INSERT INTO staging (id) VALUES (9)")
+	c.refused(first, "other rows since")
+	stage := intoStaging(c.write("a.csv", numbered(1, 3)))
+	c.run("TRUNCATE staging", stage+" WHERE id = 1", second, second, "TRUNCATE staging", stage+" WHERE id = 2")
+	c.refused(second, "other rows since")
+}
+
 func TestAPartitionsFileIsKnownElsewhereAfterAMigration(t *testing.T) {
 	for columns, migration := range map[string]string{"": "ADD day INT", ", hub INT": "ADD day INT", ", day INT": "DROP day"} {
 		c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, note TEXT"+columns+")")

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/schema"
 )
 
 // checkAttach keeps the label of a job that has succeeded from vouching for rows that the table never got, or has lost by an undo.
@@ -20,9 +21,9 @@ func (s *Service) checkAttach(ctx context.Context, statement Import, earlier cat
 		return nil
 	}
 	testhook.Wait(ctx, "before-checking-label")
-	// No claim keeps a rewrite from putting another table in this one's place, with its labels and its history.
-	for table := statement.Table; ; {
-		verdict := s.checkAttachIn(ctx, s.historyOf(table.ID), statement, earlier)
+	// No claim keeps a rewrite from putting another table in the place of this one or its source, with its labels and its history.
+	for {
+		verdict := s.checkAttachIn(ctx, s.historyOf(statement.Table.ID), statement, earlier)
 		if verdict == nil {
 			return nil
 		}
@@ -30,12 +31,22 @@ func (s *Service) checkAttach(ctx context.Context, statement Import, earlier cat
 		if err != nil {
 			return err
 		}
-		heir, err := view.Find(fence.NameOf(table))
-		if err != nil || heir.ID == table.ID {
+		table, from := heirOf(view, statement.Table), heirOf(view, statement.From)
+		if table == statement.Table && from == statement.From {
 			return verdict
 		}
-		table = heir
+		statement.Table, statement.From = table, from
 	}
+}
+
+// heirOf returns the table that has taken another's name, or else that other, which may be nil.
+func heirOf(view *catalog.View, t *schema.Table) *schema.Table {
+	if t != nil {
+		if heir, found := view.Table(t.Database, t.Name); found && heir.ID != t.ID {
+			return heir
+		}
+	}
+	return t
 }
 
 func (s *Service) checkAttachIn(ctx context.Context, history loaded.History, statement Import, earlier catalog.Job) error {

@@ -296,6 +296,9 @@ func (g *reloadGuard) settleInput(ctx context.Context, filter uint64) (err error
 		return err
 	}
 	g.input.Listing, g.input.Filter = p.Listing, filter
+	if len(g.input.Files) > 0 {
+		g.input.Originals = g.spec.Originals
+	}
 	if p.Source() != nil {
 		g.input.From = p.Source().Table
 	} else if p.Options.Dialect.Kind.IsLake() {

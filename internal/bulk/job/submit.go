@@ -46,6 +46,8 @@ type Import struct {
 	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
 	KeepZeroID bool
 	IsLoadData bool
+	// Originals are as in plan.Spec.
+	Originals []source.Object
 	// Former, if set, is the statement as 0.6 would have prepared it.
 	Former *Import
 }
@@ -103,7 +105,9 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	spec.IsLoadData = i.IsLoadData && compat.Active() >= 6
 	spec.TimeZone, spec.LockWait, spec.KeepZeroID = i.TimeZone, i.LockWait, i.KeepZeroID
 	spec.Removes, spec.Connection, spec.Rules = i.Removes, i.Connection, rules()
-	spec.Sent = i.Sent
+	if spec.Sent = i.Sent; spec.IsLoadData {
+		spec.Originals = i.Originals
+	}
 	spec.NoteOrder(i.Table)
 	job := catalog.Job{Kind: catalog.Import, Access: i.Access, Source: url, Label: options.Label, Fingerprint: current, FormerFingerprint: former}
 	sent := fingerprintOfBytes(i.Sent)

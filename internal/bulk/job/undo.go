@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
@@ -107,6 +108,9 @@ func (s *Service) planUndo(ctx context.Context, load fence.PastLoad, table *sche
 		return nil, err
 	}
 	undo := plan.UndoLoad{Load: load}
+	if compat.Active() >= 6 {
+		undo.Columns = len(then.Columns)
+	}
 	if load.Replaced != 0 {
 		undo.New = then
 		if undo.Old, err = s.tableBefore(ctx, load, load.Replaced); err != nil {
@@ -185,7 +189,8 @@ func (l *load) guardBringingBack(ctx context.Context, undone fence.PastLoad) err
 		if err := history.CheckBringingBack(ctx, undone.Job, undone.Version, keys); err != nil {
 			return err
 		}
-		if err := history.CheckTwins(ctx, undone, keys, l.totals.Corrected.Returning); err != nil {
+		undo, _ := l.plan.Correction.Kind.(plan.UndoLoad)
+		if err := history.CheckTwins(ctx, undone, keys, undo.Columns, l.totals.Corrected.Returning); err != nil {
 			return err
 		}
 	}

@@ -18,6 +18,8 @@ import (
 const (
 	// AllColumns stands for every position. Rows that were made of the table's own may differ from those in any column.
 	AllColumns = math.MaxUint16 - 1
+	// PastRows, among the columns, says that they were made of rows as the table had them earlier.
+	PastRows = AllColumns - 1
 	// maxEdits of one column are recorded. From then on its count proves nothing.
 	maxEdits = 256
 )
@@ -80,7 +82,7 @@ func AddEdits(ctx context.Context, tx *txn.Txn, id schema.TableID, columns []int
 	if err != nil {
 		return err
 	}
-	return r.addEdits(ctx, columns, uint64(tx.ReadAt()), 0)
+	return r.noteWrite(ctx, columns, uint64(tx.ReadAt()), 0)
 }
 
 // AddEdits is for a job that holds the table, before it publishes.
@@ -88,12 +90,35 @@ func (h History) AddEdits(ctx context.Context, job uint64, columns []int) error 
 	if len(columns) == 0 {
 		return nil
 	}
-	return h.update(ctx, func(r *reader) error { return r.addEdits(ctx, columns, job, job) })
+	return h.update(ctx, func(r *reader) error { return r.noteWrite(ctx, columns, job, job) })
+}
+
+func (r *reader) noteWrite(ctx context.Context, columns []int, writer, job uint64) error {
+	if slices.Contains(columns, AllColumns) && r.table.LastLoad != 0 && compat.Active() >= 6 {
+		if err := r.addNote(ctx, recopied, r.table.LastLoad); err != nil {
+			return err
+		}
+	}
+	if slices.Contains(columns, PastRows) {
+		if err := r.putEmptying(r.tx.ReadAt(), emptying{}); err != nil {
+			return err
+		}
+	}
+	return r.addEdits(ctx, columns, writer, job)
+}
+
+// editedColumns has a bit for each, by its position modulo 64.
+func (r *reader) editedColumns(ctx context.Context) (bits uint64, _ error) {
+	edits, err := r.editsOf(ctx, r.table.Visible)
+	for position := range edits {
+		bits |= 1 << (position % 64)
+	}
+	return bits, err
 }
 
 // addEdits writes keys of the writer's own, so that two don't conflict.
 func (r *reader) addEdits(ctx context.Context, columns []int, writer, job uint64) error {
-	if compat.Active() < 6 {
+	if compat.Active() < 6 || len(columns) == 0 {
 		return nil
 	}
 	edits, err := r.editsOf(ctx, columns)

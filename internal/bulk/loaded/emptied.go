@@ -35,30 +35,31 @@ func NoteEmptied(tx *txn.Txn, t *schema.Table, at mvcc.Timestamp) error {
 	if err != nil {
 		return err
 	}
-	return r.putEmptying(emptying{Of: t.Snapshot(at)})
+	return r.putEmptying(at, emptying{Of: t.Snapshot(at)})
 }
 
 // NoteEmptied is for a job that removes all rows, before it publishes.
 func (h History) NoteEmptied(ctx context.Context, job catalog.Job) error {
-	table, err := h.Catalog.TableAt(ctx, h.Table, job.FirstVersion())
+	at := job.FirstVersion()
+	table, err := h.Catalog.TableAt(ctx, h.Table, at)
 	if err != nil || table == nil {
 		return err
 	}
-	return h.update(ctx, func(r *reader) error { return r.putEmptying(emptying{table.Snapshot(job.FirstVersion()), job.ID}) })
+	return h.update(ctx, func(r *reader) error { return r.putEmptying(at, emptying{table.Snapshot(at), job.ID}) })
 }
 
-func (r *reader) putEmptying(e emptying) error {
+func (r *reader) putEmptying(at mvcc.Timestamp, e emptying) error {
 	if compat.Active() < 6 {
 		return nil
 	}
-	return r.put(appendVersion(r.key(0, kindEmptied), e.Of.At), e)
+	return r.put(appendVersion(r.key(0, kindEmptied), at), e)
 }
 
 func (r *reader) noteIfEmpty(ctx context.Context) error {
 	if occupied, err := r.hasRowsQuickly(ctx); occupied || err != nil {
 		return err
 	}
-	return r.putEmptying(emptying{Of: r.tx.Snapshot(r.table)})
+	return r.putEmptying(r.tx.ReadAt(), emptying{Of: r.tx.Snapshot(r.table)})
 }
 
 // lastEmptying returns the latest, unless its rows may have come back: by an undo, or by a query and under new keys.

@@ -180,8 +180,9 @@ func (h History) CheckCopyAttach(ctx context.Context, job catalog.Job, from *sch
 			return err
 		}
 		hasLoads := false
-		err := h.lookUpEntries(ctx, source, r.tx.ReadAt(), func(e Entry) bool { return e.OfRows && !e.emptied }, func(_ Entry, marks []mark) error {
-			if hasLoads = true; len(marks) == 0 {
+		err := h.lookUpEntries(ctx, source, r.tx.ReadAt(), func(e Entry) bool { return e.OfRows && !e.emptied }, func(e Entry, marks []mark) error {
+			covers := func(m mark) bool { return m.Filter == 0 || m.Filter == e.Filter || m.Filter == copiedInPart }
+			if hasLoads = true; !slices.ContainsFunc(marks, covers) {
 				return refusal
 			}
 			return nil
@@ -194,10 +195,19 @@ func (h History) CheckCopyAttach(ctx context.Context, job catalog.Job, from *sch
 			return err
 		}
 		copies, err := h.Find(ctx, Input{From: from})
-		if err == nil && (copies.IsNew() && hasAllEdits(from) || emptied.Of.At > cmp.Or(job.Draft, job.Version)) {
+		if err != nil {
+			return err
+		} else if copies.IsNew() && hasAllEdits(from) || emptied.Of.At > cmp.Or(job.Draft, job.Version) {
 			return refusal
 		}
-		return err
+		own, err := h.earlierCopies(ctx, from.ID, []mark{{Job: job.ID}})
+		if err != nil || own.last == nil || own.last.FirstID != from.FirstID() || own.last.Keys.Hi == nil {
+			return err
+		}
+		if remain, err := r.hasRows(ctx, own.last.Keys); remain || err != nil {
+			return err
+		}
+		return refusal
 	})
 }
 

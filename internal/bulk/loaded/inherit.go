@@ -59,6 +59,8 @@ type Summary struct {
 	Converted bool `cbor:",omitempty"`
 	// Renumbered is set if two copies of the table may have given one row different keys.
 	Renumbered bool `cbor:",omitempty"`
+	// Edited is as editedColumns returns it.
+	Edited uint64 `cbor:",omitempty"`
 }
 
 // copiedInPart is the Filter of what a copy with a WHERE inherits. No import is known to keep the same rows.
@@ -79,7 +81,7 @@ func (h History) Inherit(ctx context.Context, job uint64, in Input, at mvcc.Time
 				return err
 			}
 			return quiet.Adopt(ctx, job, func(add func(Entry) error) (Summary, error) {
-				return source.Export(ctx, at, func(e Entry) (err error) {
+				summary, err := source.Export(ctx, at, func(e Entry) (err error) {
 					step()
 					if in.Filter != 0 {
 						e.Filter = copiedInPart
@@ -91,6 +93,8 @@ func (h History) Inherit(ctx context.Context, job uint64, in Input, at mvcc.Time
 					e.Span, e.Keys = 0, nil
 					return add(e)
 				})
+				summary.Edited = 0 // those are not this table's columns
+				return summary, err
 			})
 		})
 	})
@@ -341,8 +345,12 @@ func (h History) summarize(ctx context.Context, r *reader) (Summary, []formerRec
 	if err != nil {
 		return Summary{}, nil, err
 	}
+	edited, err := r.editedColumns(ctx)
+	if err != nil {
+		return Summary{}, nil, err
+	}
 	gap, err := r.gap(ctx)
-	return Summary{Gap: gap, Converted: converted || len(former) > 0, Renumbered: renumbered && compat.Active() >= 6}, former, err
+	return Summary{Gap: gap, Converted: converted || len(former) > 0, Renumbered: renumbered && compat.Active() >= 6, Edited: edited}, former, err
 }
 
 // wasRenumbered reports whether a row may ever have got another primary key or, with no key, any other value.
@@ -452,10 +460,12 @@ func (h History) Adopt(ctx context.Context, job uint64, export func(add func(Ent
 		return err
 	}
 	return h.update(ctx, func(r *reader) error {
+		edited := slices.DeleteFunc(slices.Clone(r.table.Visible), func(position int) bool { return summary.Edited&(1<<(position%64)) == 0 })
 		if summary.Renumbered {
-			if err := r.addEdits(ctx, []int{AllColumns}, 0, 0); err != nil {
-				return err
-			}
+			edited = append(edited, AllColumns)
+		}
+		if err := r.addEdits(ctx, edited, 0, 0); err != nil {
+			return err
 		}
 		if summary.Converted {
 			if err := r.put(r.key(0, kindConverted), true); err != nil {

@@ -18,6 +18,8 @@ import (
 // Input is what a job reads: files, or the rows of a table.
 type Input struct {
 	Files []source.Object
+	// Originals have other bytes for the same rows. They are marked, but not looked for.
+	Originals []source.Object
 	// FolderValues spells the values that a file's folders give to its rows.
 	FolderValues func(url string) string
 	// Heads has the hash of each file's first bytes, by URL.
@@ -157,6 +159,9 @@ func (in Input) digests() []Digest {
 	digests := make([]Digest, 0, 3*len(in.Files))
 	for _, o := range in.Files {
 		digests = append(digests, in.digestsOf(o)...)
+	}
+	for _, o := range in.Originals {
+		digests = append(digests, byBytesWith(o, ""))
 	}
 	if in.Lake != "" && len(in.Files) > 0 {
 		digests = append(digests, byLake(in.Lake))

@@ -11,7 +11,6 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
-	"bulkhead/internal/storage/txn"
 )
 
 // Attempt is what Judge must know of the job that wants to load an input.
@@ -247,17 +246,6 @@ func (j *judge) wasRecopied(ctx context.Context, m mark) (_ bool, err error) {
 	return j.recopied[m.Job], err
 }
 
-// keysOf returns a span that has all that is left of a load's rows, or nil if none is known.
-func (j *judge) keysOf(ctx context.Context, m mark) (*txn.Span, error) {
-	if moved, err := j.hasMoved(ctx, m); moved || err != nil {
-		return nil, err
-	}
-	if moved, err := j.wasRecopied(ctx, m); moved || err != nil {
-		return nil, err
-	}
-	return j.loadedKeys(ctx, m)
-}
-
 // isHarmless looks for one of the proofs that Judge lists, the cheapest first.
 func (j *judge) isHarmless(ctx context.Context, m mark) (bool, error) {
 	if err := j.readRecords(ctx, []mark{m}); err != nil {
@@ -273,9 +261,13 @@ func (j *judge) isHarmless(ctx context.Context, m mark) (bool, error) {
 	if collides, err := j.collides(ctx, m); collides || err != nil {
 		return err == nil, err
 	}
-	if keys, err := j.keysOf(ctx, m); err != nil {
+	keys, err := j.loadedKeys(ctx, m)
+	if err != nil {
 		return false, err
-	} else if keys != nil {
+	}
+	if recopied, err := j.wasRecopied(ctx, m); err != nil {
+		return false, err
+	} else if keys != nil && !recopied && !j.moved[m.Job] {
 		remain, err := j.hasRows(ctx, *keys)
 		return !remain, err
 	}
@@ -306,8 +298,7 @@ func (j *judge) fileHasRows(ctx context.Context, file source.Object) (bool, erro
 	if j.rowless[j.byBytes(file)] {
 		return false, nil
 	}
-	moved := slices.AppendSeq(slices.Collect(maps.Values(j.moved)), maps.Values(j.recopied))
-	hasRows, err := j.HasRows(ctx, file, slices.Contains(moved, true))
+	hasRows, err := j.HasRows(ctx, file, slices.Contains(slices.Collect(maps.Values(j.moved)), true))
 	j.rowless[j.byBytes(file)] = !hasRows
 	return hasRows, err
 }

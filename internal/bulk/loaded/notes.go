@@ -28,7 +28,7 @@ const (
 	Rekeyed Note = kindRekeyed
 	// Copied rows may have been stored again under a generated key.
 	Copied Note = kindCopied
-	// recopied rows may have come back under other keys, if a query took them to the source of a copy.
+	// recopied rows may have come back under keys that were not generated: by the table's own query, or by a copy.
 	// That is no ground to doubt the table's other copies, or no standing copy could make its own keys.
 	recopied Note = kindRecopied
 	// broughtBack rows had been deleted.

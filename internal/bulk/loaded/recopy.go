@@ -134,9 +134,8 @@ func (s sourceReader) keepsKeys(ctx context.Context, c earlierCopies) (bool, err
 			return neverEdited, nil
 		}
 		return s.isUnchanged(ctx, *c.first)
-	case last.FirstID != s.FirstID: // a backup tells only whether its primary key was ever changed
-		others := slices.ContainsFunc(s.Watchers, func(index schema.IndexID) bool { return index != schema.PrimaryID })
-		return s.isWatched() && !others && s.Edits == 0 && last.Edits == 0 && s.Queries == 0, nil
+	case last.FirstID != s.FirstID: // a backup tells only whether a column was ever changed
+		return s.isWatched() && slices.Equal(last.Columns, s.Columns) && last.isWatched() && s.Edits == 0 && last.Edits == 0 && s.Queries == 0, nil
 	case last.Queries != s.Queries:
 		return false, nil
 	}

@@ -48,7 +48,7 @@ func (h History) NoteRepeat(ctx context.Context, job uint64, found Found, attemp
 			if err != nil {
 				return err
 			}
-			keys, err := j.keysOf(ctx, m)
+			keys, err := r.loadedKeys(ctx, m)
 			if err != nil {
 				return err
 			}
@@ -63,7 +63,9 @@ func (h History) NoteRepeat(ctx context.Context, job uint64, found Found, attemp
 			return nil
 		}
 		again := repeat{Job: job, First: slices.Min(versions), Collides: allCollide}
-		if bounded {
+		if moved, err := r.hasNote(ctx, Moved, again.First); err != nil {
+			return err
+		} else if bounded && !moved { // CheckTwins looks for rows that were Copied
 			again.Keys.Lo, again.Keys.Hi = slices.MinFunc(ends, bytes.Compare), slices.MaxFunc(ends, bytes.Compare)
 		}
 		return r.put(r.listKey(kindRepeat, job), again)

@@ -54,6 +54,8 @@ type Spec struct {
 	URLs []string `cbor:",omitempty"`
 	// Sent has the files of those URLs if the client has sent them, so that there is nothing to list.
 	Sent []source.Object `cbor:",omitempty"`
+	// Originals describe the file of a LOAD DATA as its client has it.
+	Originals []source.Object `cbor:",omitempty" since:"6"`
 	// IsLoadData gives a broken CHECK the code that it has in a transaction.
 	IsLoadData bool `cbor:",omitempty" since:"6"`
 	// From is the table of FROM TABLE. URL then only describes it.

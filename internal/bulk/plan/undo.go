@@ -17,6 +17,8 @@ type UndoLoad struct {
 	Load fence.PastLoad
 	// Old and New, for a backfill, are its two tables as they were at the swap.
 	Old, New *schema.Table `cbor:",omitempty"`
+	// Columns, unless 0, is how many the table had before the load.
+	Columns int `cbor:",omitempty" since:"6"`
 }
 
 // Undo plans the taking back of a load, given its table as it is now and as it was before that load.

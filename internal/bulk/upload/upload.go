@@ -96,8 +96,7 @@ func (s *Store) Receive(ctx context.Context, name string, use Use, write func(io
 		s.open.Delete(id)
 		return source.Object{}, uncopied
 	}
-	// The version has the form of an ETag, since it too stands for the bytes.
-	version := fmt.Sprintf(`"%x"`, blocks.whole.Sum128().Bytes())
+	version := source.SentVersion(blocks.whole.Sum128())
 	return source.Object{URL: source.LocalScheme + name, Size: blocks.size, Version: version, Held: held}, nil
 }
 

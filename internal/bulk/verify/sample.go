@@ -8,7 +8,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/data/codec"
-	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
 )
 
@@ -27,13 +26,17 @@ type ValueHasher struct {
 }
 
 // NewValueHasher returns nil unless the table numbers its rows, and they have some other value to be known by.
-func NewValueHasher(table *codec.Table) *ValueHasher {
+// It leaves out the columns that were added since the table had so many, unless that is 0.
+func NewValueHasher(table *codec.Table, columns int) *ValueHasher {
 	t := table.Schema
-	if first := t.Columns[t.Indexes[0].Columns[0]]; !first.AutoIncrement && first.Type.Kind != schema.RowID {
+	if t.NumberInKey() < 0 {
 		return nil
 	}
 	wanted := make([]bool, len(t.Columns))
 	for _, position := range t.Visible {
+		if columns != 0 && position >= columns {
+			continue
+		}
 		c := t.Columns[position]
 		wanted[position] = !c.AutoIncrement && c.Generated == nil && c.OnUpdate == "" && (c.Default == "" || sqlexpr.IsConstant(c.Default))
 	}

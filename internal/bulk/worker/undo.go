@@ -37,7 +37,7 @@ func (t *task) undo(ctx context.Context, undo plan.UndoLoad) (plan.Result, error
 			c.result.Rows.Merge(hasher.Rows(rows))
 			return c.add(rows)
 		})
-		values, sample := verify.NewValueHasher(c.table), verify.Sample{}
+		values, sample := verify.NewValueHasher(c.table, undo.Columns), verify.Sample{}
 		c.result.Corrected.Returning = sample
 		scan := c.wholeShard(ctx, c.table.Schema, c.snapshot.At, c.shard)
 		err := c.scanOwnRows(ctx, scan, undo, func(row store.LoadedRow) error {

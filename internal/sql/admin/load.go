@@ -38,6 +38,7 @@ var ErrOnlyIfTooLarge = fault.NotSupported("a job that skips rows with generated
 type Load struct {
 	*LoadData
 	received *source.Object
+	original source.Original
 }
 
 // Begin returns a run, which must be closed.
@@ -70,7 +71,7 @@ func (l *Load) receive(call *statement.Call, t *schema.Table) (source.Object, er
 		fields, syntax := cmp.Or(len(l.request.columns), len(t.Writable())), l.syntax
 		syntax.KeepsReturns = syntax.KeepsReturns || l.endsInBytes(t)
 		file, err := clientOf(call).receive(call, l.file, l.name(), upload.ForWrite, func(out io.Writer, in io.Reader) error {
-			return syntax.Respell(out, in, fields)
+			return syntax.Respell(out, io.TeeReader(in, &l.original), fields)
 		})
 		if err != nil {
 			return file, err
@@ -137,7 +138,7 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 		return none, err
 	}
 	session.Of(call.Context).Account().SetIdle(true)
-	prepared.Sent, prepared.IsLoadData = []source.Object{file}, true
+	prepared.Sent, prepared.IsLoadData, prepared.Originals = []source.Object{file}, true, l.original.Objects()
 	if request.options["label"] != "" {
 		prepared.Former = l.asFormerly(call, prepared)
 	}

@@ -294,6 +294,9 @@ func (b *binder) tablesGivenBy(q *query) (tables []*backend.Table) {
 		tables = append(tables, b.tablesGivenBy(operand)...)
 	}
 	var sources []*source
+	if len(q.groupBy) > 0 && q.from != nil { // an aggregate may give any table's
+		sources = slices.Clone(q.from.tables)
+	}
 	for _, o := range q.outputs {
 		for _, slot := range executor.Slots(o.raw) {
 			if s := b.columns[slot].source; s != nil && !slices.Contains(sources, s) {

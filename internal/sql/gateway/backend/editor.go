@@ -35,8 +35,10 @@ type editor struct {
 	ignore    bool
 	// copies is set if the new rows come from a query.
 	copies bool
-	// copiesOwn is set while that query reads this very table, and the history has not been told.
-	copiesOwn bool
+	// ownEdits, if that query reads this very table, are those that the first new row calls for.
+	ownEdits []int
+	// replacing is set while a new row takes a stored one's place.
+	replacing bool
 	// unedited has the loaded.WatchedColumns that the statement has yet to change.
 	unedited []int
 	// noted has what the statement has told the table's history of loaded files.
@@ -117,8 +119,8 @@ func (e *editor) noteNewKeys(ctx *sql.Context, before, after []codec.Value) erro
 // noteEdits keeps the table from being copied again once its rows would get other keys there.
 func (e *editor) noteEdits(ctx *sql.Context, before, after []codec.Value) error {
 	var edited []int
-	if before == nil && e.copiesOwn {
-		edited, e.copiesOwn = []int{loaded.AllColumns}, false
+	if before == nil && !e.replacing {
+		edited, e.ownEdits = e.ownEdits, nil
 	} else if before != nil && after != nil {
 		edited, e.unedited = loaded.SplitChanged(e.unedited, before, after)
 	}
@@ -141,6 +143,18 @@ type Origin struct {
 	Tables []*Table
 	// IsWhole is set if they are all the rows of one table.
 	IsWhole bool
+}
+
+// editsOf returns what loaded.AddEdits must be told of the rows, if they are added to a table.
+func (o Origin) editsOf(t *schema.Table) (columns []int) {
+	for _, read := range o.Tables {
+		if isOwn := read.stored.FirstID() == t.FirstID(); isOwn && read.IsPast() {
+			return []int{loaded.AllColumns, loaded.PastRows}
+		} else if isOwn {
+			columns = []int{loaded.AllColumns}
+		}
+	}
+	return columns
 }
 
 func originOf(rows sql.Node) Origin {

@@ -92,7 +92,7 @@ func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, outer sql.Row) (sq
 		i.unread = len(listed.ExpressionTuples)
 	} else {
 		i.selects, i.copies = i.onDuplicate != nil, true
-		i.copiesOwn = slices.ContainsFunc(originOf(source.Child).Tables, func(read *Table) bool { return read.stored.ID == t.stored.ID })
+		i.ownEdits = originOf(source.Child).editsOf(t.stored)
 	}
 	if i.reusesIDs() {
 		i.spareIDs = session.Of(ctx).UsedIDs(t.stored.ID)
@@ -216,7 +216,7 @@ func (i *insertion) addFirst(ctx *sql.Context, rows int) error {
 func (i *insertion) add(ctx *sql.Context, row newRow) error {
 	i.noteID(row.values)
 	i.records++
-	for {
+	for i.replacing = false; ; i.replacing = true {
 		err := i.change(ctx, nil, row.values)
 		duplicate, taken := errors.AsType[*table.Duplicate](err)
 		switch {
