@@ -10,4 +10,4 @@
 
 **Cost.** Raw text of that form needs `binary_format = 'raw'`.
 
-**Test.** `TestBinaryFormats`.
+**Test.** `TestBinaryFormats`, and `TestARenamedExportAsksHowItsBytesAreSpelt` for the scan of whole columns, which the first attempt missed.

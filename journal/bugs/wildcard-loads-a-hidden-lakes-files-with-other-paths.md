@@ -6,7 +6,7 @@
 
 **Cause.** Only the paths of Spark's usual layouts were known.
 
-**Fix.** The files themselves are asked. Iceberg's writers must give each column an id, Delta does so under column mapping, and Hudi adds a column. Such a file is refused whatever its path. So is a Spark file in a folder of two characters, unless that is a word such as `in/` at the top of a bucket.
+**Fix.** The files themselves are asked. Iceberg's writers must give each column an id, Delta does so under column mapping, and Hudi adds a column. Such a file is refused whatever its path. So is a Spark file in a folder of two characters, unless that has `_SUCCESS` or is a word such as `in/` at the top of a bucket.
 
 What is left has neither a lake's path nor its marks, so the store answers for it exactly as for a plain export. It loads with the warning. Refusing it would end all wildcards under a policy that opens one folder, since the bucket's top is always hidden then.
 

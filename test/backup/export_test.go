@@ -93,6 +93,7 @@ func TestARenamedExportAsksHowItsBytesAreSpelt(t *testing.T) {
 		c.refuses(load, "binary_format = 'hex'")
 		c.do(load + " WITH binary_format = 'hex'")
 	}
+	c.refuses("IMPORT INTO t FROM '"+c.WriteFile(c.database+"-duck.csv", []byte("id,b\n1,\\x01\\xC3\n"))+"'", "as DuckDB does")
 	c.do(`INSERT INTO t VALUES (2, '\\x61')`)
 	require.Equal(t, []string{"1|ab", "1|ab", `2|\x61`}, c.rowsOf("t"))
 }

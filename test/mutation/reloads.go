@@ -28,7 +28,7 @@ var reloads = []Mutation{
 	{"no-doubt-after-an-undo", "bulk/loaded/reader.go", "own.Keys != nil ||", "own.Keys != nil || MUTATED ||"},
 	{"no-doubt-of-an-undone-copy", fenceDir + "lineage.go", "if undone == nil {", "if undone == nil || MUTATED {"},
 	{"no-check-of-an-etag", "bulk/source/etag.go", "match == nil", "match == nil || MUTATED"},
-	{"no-path-of-a-hidden-lake", "bulk/source/tables.go", "!isInTopWord(root, name)", "!isInTopWord(root, name) && !MUTATED"},
+	{"no-path-of-a-hidden-lake", "bulk/source/tables.go", "!l.isInPlainFolder(root, name)", "!l.isInPlainFolder(root, name) && !MUTATED"},
 	{"no-mark-of-a-hidden-lake", "bulk/lake/hidden.go", "; !marked {", "; !marked || MUTATED {"},
 	{"no-doubt-of-an-expired-commit", "bulk/lake/delta_order.go", "commits > 1", "commits > 1 && !MUTATED"},
 	{"no-doubt-of-a-misread-file", "bulk/job/misread.go", "misread.Load()", "misread.Load() && !MUTATED"},

@@ -18,7 +18,7 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 	t.Parallel()
 	server := testcluster.S3(t)
 	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: server.Addr})
-	allowed := regexp.MustCompile(`day=5/|eu/|exports/|bricks/part-|athena/data/|random/x7/`)
+	allowed := regexp.MustCompile(`day=5/|eu/|exports/|bricks/part-|athena/data/|random/x7/|tenants/42/`)
 	policy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if allowed.MatchString(r.URL.Path+r.URL.Query().Get("prefix")) || strings.HasPrefix(r.URL.Path, "/bucket/open/") {
 			forward.ServeHTTP(w, r)
@@ -32,7 +32,7 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 		"open/_delta_log/_last_checkpoint", "open/day=5/a.parquet", "hidden/day=5/a.parquet", "hidden/" + deltaCommit(0),
 		"eu/" + part + ".parquet", "sink/day=5/" + part + ".json", "exports/day=5/" + part + ".parquet", "bricks/part-00000-tid-7-a.csv",
 		"ice/data/day=5/00000-0-4d7353f6-51c5-4f41-bfc8-659145292868.parquet", "random/x7/" + part + ".parquet",
-		"athena/data/plain.parquet",
+		"athena/data/plain.parquet", "tenants/42/" + part + ".parquet", "tenants/42/_SUCCESS",
 	} {
 		server.WriteFile("bucket/"+name, []byte(parquetOf(t, []pricedRow{{1, 5}})))
 	}
@@ -55,6 +55,7 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 	require.Empty(t, c.lines("SELECT * FROM t"))
 
 	c.load("s3://bucket/hidden/day=5/a.parquet", "")
+	c.load("s3://bucket/tenants/42/part-*.parquet", "reload")
 	c.load("s3://bucket/eu/*", "reload")
 	c.load("s3://bucket/exports/day=5/*", "reload")
 	require.Contains(t, strings.Join(c.lines("SHOW WARNINGS"), ""), "may not look for a table's log")

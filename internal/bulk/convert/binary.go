@@ -68,10 +68,8 @@ func (t *binaryString) decode(field *format.Field) ([]byte, error) {
 			return nil, errMayBeBase64
 		}
 	case format.Bracketed, "":
-		if t.spelling == "" && !field.Typed && t.mayBeBytea(text) {
-			return nil, errMayBeHex
-		} else if t.spelling == "" && !field.Typed && mayBeEscaped(text) {
-			return nil, errMayBeEscaped
+		if doubt := t.doubtOf(text); doubt != nil && t.spelling == "" && !field.Typed {
+			return nil, doubt
 		}
 		// JSON has no bytes, and most of its writers use base64.
 		if field.Delimiter == 0 && !field.Typed && t.mayBeBase64(text) && !isWord(text) {
@@ -89,6 +87,16 @@ func (t *binaryString) decodeHex(digits []byte, refusal error) (_ []byte, err er
 		return nil, refusal
 	}
 	return t.decoded, nil
+}
+
+// doubtOf is the refusal of a text that may spell other bytes, or nil.
+func (t *binaryString) doubtOf(text []byte) error {
+	if t.mayBeBytea(text) {
+		return errMayBeHex
+	} else if mayBeEscaped(text) {
+		return errMayBeEscaped
+	}
+	return nil
 }
 
 // mayBeBytea knows bytes as an export and PostgreSQL spell them.

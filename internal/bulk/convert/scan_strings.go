@@ -48,8 +48,8 @@ func (t *binaryString) scan(v *codec.Vector, column *format.Column, left *rowLis
 	if t.spelling == "" && column.Delimiter == 0 && (column.Traits == nil || slices.Contains(column.Traits, 0)) {
 		left.addAll(len(column.Cells))
 	}
-	mayBeBytea := func(cell columns.Cell) bool { return format.HasText(cell) && t.mayBeBytea(cell.In(column.Text)) }
-	if t.spelling == "" && slices.ContainsFunc(column.Cells, mayBeBytea) {
+	mayBeSpelt := func(cell columns.Cell) bool { return format.HasText(cell) && t.doubtOf(cell.In(column.Text)) != nil }
+	if t.spelling == "" && slices.ContainsFunc(column.Cells, mayBeSpelt) {
 		left.addAll(len(column.Cells))
 	}
 }

@@ -16,7 +16,8 @@ import (
 // S3's ETag is the MD5 sum of an object, or of its parts' sums, unless a KMS key encrypts it. Most other stores follow
 // that, but an ETag may be any text. So a match always proves the bytes sound, and a mismatch needs a second witness.
 
-var md5ETag = regexp.MustCompile(`^"?([[:xdigit:]]{32})(-\d+)?"?$`)
+// md5ETag leaves out capitals, which Alibaba's OSS gives to sums and to other ETags alike.
+var md5ETag = regexp.MustCompile(`^"?([\da-f]{32})(-\d+)?"?$`)
 
 // checksumInETag is for a reply that has no other.
 func checksumInETag(header http.Header) checksum {

@@ -105,6 +105,7 @@ func TestAnETagThatIsAnMD5SumIsChecked(t *testing.T) {
 		require.True(t, fault.Is(err, fault.BadInput), "the task must not move to a node with no witness: %v", err)
 	}
 	opaque := `"` + strings.Repeat("1f", 16) + `"`
+	require.Equal(t, sound, startTagged(t, map[string]string{"ETag": strings.ToUpper(opaque), "Server": "AmazonS3"}).verdicts(t, 0))
 	unlike := startTagged(t, map[string]string{"ETag": opaque})
 	unlike.hasTwin.Store(true)
 	require.Equal(t, sound, unlike.verdicts(t, 0))

@@ -241,7 +241,7 @@ func (l *lister) note(p page) {
 	for _, file := range p.files {
 		o := file.object(l.bucket)
 		l.found.note(o.URL)
-		if isCommitMarker(path.Base(file.key)) {
+		if name := path.Base(file.key); isCommitMarker(name) || name == SuccessMarker {
 			l.found.markers.Store(o.URL, o)
 		}
 	}

@@ -116,7 +116,7 @@ func (l *listing) judgeUnlisted() error {
 		format := logs[log]
 		root := strings.TrimSuffix(log, format.log)
 		for _, o := range l.objects {
-			if name, isBelow := strings.CutPrefix(o.URL, root); isBelow && format.dataFile.MatchString(name) && !isInTopWord(root, name) {
+			if name, isBelow := strings.CutPrefix(o.URL, root); isBelow && format.dataFile.MatchString(name) && !l.isInPlainFolder(root, name) {
 				return fault.New(fault.BadInput, "%s may belong to %s, and the nodes may not list %s/, which would say whether it "+
 					"still counts: allow that, or name the files in full or in a manifest", o.URL, format.name, log)
 			}
@@ -134,11 +134,13 @@ func (l *listing) judgeUnlisted() error {
 	return l.add(nil, nil)
 }
 
-var shortWord = regexp.MustCompile(`^[a-z]{2}/`)
+var shortFolder, shortWord = regexp.MustCompile(`^[[:alnum:]]{2}/`), regexp.MustCompile(`^[a-z]{2}/`)
 
-// isInTopWord reports whether a file lies in a folder such as in/ or eu/ at the top of a bucket, which is no random prefix.
-func isInTopWord(root, name string) bool {
-	return strings.Count(root, "/") == strings.Count(s3Scheme, "/")+1 && shortWord.MatchString(name)
+// isInPlainFolder tells a short folder from a random prefix. It has Spark's marker, or is a word such as in/ at the top of a bucket.
+func (l *listing) isInPlainFolder(root, name string) bool {
+	folder := shortFolder.FindString(name)
+	_, isExport := l.markers.Load(root + folder + SuccessMarker)
+	return folder != "" && isExport || strings.Count(root, "/") == strings.Count(s3Scheme, "/")+1 && shortWord.MatchString(name)
 }
 
 func (f tableFormat) remedy() string {
