@@ -26,6 +26,13 @@ var constraints = []Mutation{
 
 // These guards back up others, or need a rare order of steps. A scripted test beside each shows what it stops.
 var scripted = []Mutation{
+	{"no-place-for-a-new-write", fenceDir + "turn.go", "j.Parent == 0 &&", "j.Parent == 0 && !MUTATED &&"},
+	{"no-wait-for-readable-revisions", "cluster/meta/feed.go", "got.Header.Revision >= revision", "got.Header.Revision >= revision || MUTATED"},
+	{"no-time-with-the-mark", "cluster/meta/marks.go", "t.oracle.moments.note(mvcc.At(t.feed.schemaAt.Load(), 0), true)",
+		"if !MUTATED { t.oracle.moments.note(mvcc.At(t.feed.schemaAt.Load(), 0), true) }"},
+	{"no-gap-among-merged-moments", "cluster/meta/moments.go", "record.Gap(micros); until != 0", "record.Gap(micros); until != 0 && !MUTATED"},
+	{"union-of-a-worn-run", "storage/shard/unions.go", "return run.Erased > 0", "return run.Erased > 0 && !MUTATED"},
+	{"union-covers-a-worn-run", "data/packed/union.go", "&& m.Erased == 0", "&& (m.Erased == 0 || MUTATED)"},
 	{"no-check-of-lockers", "storage/txn/jobs.go", "lastLocked <= since", "lastLocked <= since || MUTATED"},
 	{"no-closing", "storage/txn/jobs.go", "len(is.Closing) > 0", "len(is.Closing) > 0 && !MUTATED"},
 	{"no-check-for-new-sharers", fenceDir + "sharing.go", "{ return sharersBy(tx.Scan,", "{ if MUTATED { return peekSharers(tx, table) }; return sharersBy(tx.Scan,"},

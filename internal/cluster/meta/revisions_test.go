@@ -1,3 +1,5 @@
+//go:build testhooks
+
 package meta
 
 import (
@@ -9,10 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/test/mutation"
 )
 
 // laggingKV answers reads as etcd does between telling its watchers of a write and raising its revision.
@@ -31,8 +35,31 @@ func (l *laggingKV) Get(ctx context.Context, key string, options ...clientv3.OpO
 	return got, err
 }
 
+func TestWhatTheGuardsOfRevisionsStop(t *testing.T) {
+	if mutation.Rerun(t) {
+		return
+	}
+	for guard, harm := range map[string]func(*testing.T) bool{
+		"no-wait-for-readable-revisions": feedOutrunsReads,
+		"no-time-with-the-mark":          changeLacksItsTime,
+		"no-gap-among-merged-moments": func(*testing.T) bool {
+			record, times := mergedMoments()
+			return momentIn(record, times[1]).At == 1
+		},
+	} {
+		t.Run(guard, func(t *testing.T) {
+			defer testhook.Set(guard)()
+			require.True(t, harm(t))
+		})
+	}
+}
+
 func TestFeedTellsOfNoRevisionThatReadsLack(t *testing.T) {
 	t.Parallel()
+	require.False(t, feedOutrunsReads(t))
+}
+
+func feedOutrunsReads(t *testing.T) bool {
 	store := newStore(t)
 	reads := &laggingKV{KV: store.KV}
 	store.KV = reads
@@ -42,13 +69,18 @@ func TestFeedTellsOfNoRevisionThatReadsLack(t *testing.T) {
 	go f.follow(t.Context())
 	revision := write(t, store, []byte{1}, fence.Watched+"key")
 	require.Eventually(t, func() bool { return reads.reads.Load() > 1 || f.at() == revision }, time.Minute, time.Millisecond)
-	require.Less(t, f.at(), revision)
+	outruns := f.at() >= revision
 	reads.lags.Store(false)
 	require.NoError(t, f.reach(t.Context(), revision))
+	return outruns
 }
 
 func TestAChangeOfATableHasItsTimeBeforeAnyReplyShowsIt(t *testing.T) {
 	t.Parallel()
+	require.False(t, changeLacksItsTime(t))
+}
+
+func changeLacksItsTime(t *testing.T) bool {
 	store := newStore(t)
 	elected := electTerm(t, store)
 	elected.server, elected.feed = &server{marker: newMarker(t.TempDir())}, newFeed(store)
@@ -59,7 +91,7 @@ func TestAChangeOfATableHasItsTimeBeforeAnyReplyShowsIt(t *testing.T) {
 	_, err := elected.serveMarkings([]int64{revision})
 	require.Error(t, err, "this meta takes no mark, so nothing may be shown yet")
 	record, _ := elected.oracle.moments.unsaved(false)
-	require.Equal(t, mvcc.At(revision, 0), record.At(record.Through))
+	return record.At(record.Through) != mvcc.At(revision, 0)
 }
 
 // etcd's own revision cannot be read while it syncs its database, and that wait would count as the node's lag.
@@ -67,7 +99,7 @@ func TestAPollIsAnsweredWithoutAskingEtcd(t *testing.T) {
 	require.EqualValues(t, 7, new(term).revisionIn(metarpc.Changes{Revision: 7}))
 }
 
-func TestATimeAmongMergedMomentsIsExactOrRefused(t *testing.T) {
+func mergedMoments() (fence.Moments, []int64) {
 	m := moments{paidUntil: time.Now().Add(time.Hour).UnixMicro()}
 	m.note(1, false)
 	var times []int64
@@ -76,6 +108,11 @@ func TestATimeAmongMergedMomentsIsExactOrRefused(t *testing.T) {
 		times = append(times, m.list[len(m.list)-1].Time)
 	}
 	record, _ := m.unsaved(false)
+	return record, times
+}
+
+func TestATimeAmongMergedMomentsIsExactOrRefused(t *testing.T) {
+	record, times := mergedMoments()
 	for _, micros := range times[:3] {
 		require.Equal(t, metarpc.Moment{UnknownAfter: times[0] - 1, UnknownUntil: times[3]}, momentIn(record, micros))
 	}

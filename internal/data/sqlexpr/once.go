@@ -64,10 +64,38 @@ func holdLargeParts(ctx *sql.Context, e sql.Expression) (sides, large []sql.Expr
 	return sides, large
 }
 
-// hasFewNodes reports whether e has no more nodes than there is room for.
+// hasFewNodes reports whether e has no more nodes than there is room for, once it is spelt out.
 func hasFewNodes(e sql.Expression, room *int) bool {
-	*room--
-	return *room >= 0 && (e == nil || !slices.ContainsFunc(e.Children(), func(child sql.Expression) bool { return !hasFewNodes(child, room) }))
+	if *room--; *room < 0 || e == nil {
+		return *room >= 0
+	}
+	for i, child := range e.Children() {
+		for range usesOf(e, i) {
+			if !hasFewNodes(child, room) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// usesOf is how often e may be spelt with one of its operands, or evaluate it.
+func usesOf(e sql.Expression, operand int) int {
+	switch e := e.(type) {
+	case *expression.Between:
+		if operand == 0 {
+			return 2
+		}
+	case *expression.InTuple:
+		if list, _ := e.Right().(expression.Tuple); operand == 0 {
+			return max(len(list), 1)
+		}
+	case expression.Comparer:
+		if isA[expression.Tuple](e.Left()) {
+			return 2
+		}
+	}
+	return 1
 }
 
 // varies reports whether e may have several values for one row.

@@ -21,6 +21,17 @@ func TestWhatGoesWrongWithoutAGuard(t *testing.T) {
 	t.Run("stale files are linked without the epoch check", staleFilesAreLinked)
 	t.Run("a locking read misses a change without its validation", changeIsMissed)
 	t.Run("a build's count is wrong", tallyIsWrong)
+	t.Run("a filter speaks for a run whose keys it lacks", wornRunIsCovered)
+}
+
+func wornRunIsCovered(t *testing.T) {
+	defer testhook.Set("union-of-a-worn-run")() // as 0.6.0 made them
+	_, newer, runs := unionsAroundAPurge(t)
+	_, uncovered := newer.Split(runs)
+	require.Len(t, uncovered, 1)
+	defer testhook.Set("union-covers-a-worn-run")()
+	_, uncovered = newer.Split(runs)
+	require.Empty(t, uncovered)
 }
 
 func tallyIsWrong(t *testing.T) {

@@ -226,9 +226,10 @@ func TestADeletedNightIsCheckedWithoutTheOlderRunsButWithTheNewer(t *testing.T) 
 }
 
 // A crash or a snapshot can bring back entries that a run had lost, and it may then lose as many others.
-func TestAUnionDoesNotSpeakForARunThatHadLostEntries(t *testing.T) {
+// unionsAroundAPurge are of the same runs, before and after one has lost two entries.
+func unionsAroundAPurge(t *testing.T) (older, newer *packed.Union, _ []*packed.Run) {
 	r := unitedNights(t, 8000)
-	older := r.unions.Of(key(""))[0]
+	older = r.unions.Of(key(""))[0]
 	deletion := r.claim(false)
 	r.stageDeletions(deletion, "0000008", "0000016")
 	r.publishAll(deletion)
@@ -238,6 +239,11 @@ func TestAUnionDoesNotSpeakForARunThatHadLostEntries(t *testing.T) {
 	runs := r.shard(testShard).runsOf(string(key("")))
 	newer, err := r.writeUnion(t.Context(), r.shard(testShard), runs, "newer")
 	require.NoError(t, err)
+	return older, newer, runs
+}
+
+func TestAUnionDoesNotSpeakForARunThatHadLostEntries(t *testing.T) {
+	older, newer, runs := unionsAroundAPurge(t)
 	covered, rest := newer.Split(runs)
 	require.NotEmpty(t, covered)
 	require.Len(t, rest, 1)

@@ -42,6 +42,10 @@ func TestWhatTheGuardsOfTheOrderStop(t *testing.T) {
 		return
 	}
 	for guard, script := range map[string]func(*world) bool{
+		"no-place-for-a-new-write": func(w *world) bool { // a DELETE would remove the rows of a later import
+			w.submitAlone(deletion)
+			return w.arrive(batch).Claimed
+		},
 		"no-kept-place": func(w *world) bool { // a TRUNCATE would come before the import that it has waited for
 			build, _ := w.build()
 			load := w.arrive(batch)
