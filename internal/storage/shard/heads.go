@@ -49,6 +49,9 @@ func (m *Machine) checkFirstPages() error {
 }
 
 func (m *Machine) findRuns(span Span) ([]*packed.Run, error) {
+	if bytes.Equal(span.Lo, span.Hi) { // a seek would still read the block there
+		return nil, nil
+	}
 	records, err := m.db.NewIter(span.packed().options())
 	if err != nil {
 		return nil, err
@@ -58,10 +61,10 @@ func (m *Machine) findRuns(span Span) ([]*packed.Run, error) {
 }
 
 // findRunsByIndex confines damage to the indexes that it hides, so that the other tables can be read. It knows
-// indexes by the ends of files, and fails if the damage may hide one that lies wholly inside a file.
+// indexes by the ends of files, and fails if the damage may hide one inside a file of several tables.
 func (m *Machine) findRunsByIndex(shard int) (all []*packed.Run, _ error) {
 	rest := dataSpan(shard)
-	prefixes, err := m.indexesAtFileEnds(rest)
+	prefixes, err := m.indexesOfFiles(rest)
 	if err != nil {
 		return nil, err
 	}
@@ -83,14 +86,24 @@ func (m *Machine) findRunsByIndex(shard int) (all []*packed.Run, _ error) {
 	return append(all, last...), err
 }
 
-func (m *Machine) indexesAtFileEnds(span Span) (prefixes [][]byte, _ error) {
+func (m *Machine) indexesOfFiles(span Span) (prefixes [][]byte, _ error) {
 	bounds := span.packed().stored()
 	levels, err := m.db.SSTables(pebble.WithKeyRangeFilter(bounds.Start, bounds.End))
 	for _, table := range slices.Concat(levels...) {
+		var ends []Index
 		for _, end := range [][]byte{table.Smallest.UserKey, table.Largest.UserKey} {
 			stored, _ := mvcc.Decode(end)
-			if key, ok := bytes.CutPrefix(stored, packed.Area(nil)); ok && len(key) > codec.PrefixLen && bytes.HasPrefix(key, span.Lo) {
+			key, ok := bytes.CutPrefix(stored, packed.Area(nil))
+			if !ok || len(key) < codec.PrefixLen || !bytes.HasPrefix(key, span.Lo) {
+				continue
+			}
+			if ends = append(ends, indexOf(key)); len(key) > codec.PrefixLen {
 				prefixes = append(prefixes, key[:codec.PrefixLen])
+			}
+		}
+		if len(ends) == 2 && ends[0].Table == ends[1].Table && ends[1].Index-ends[0].Index <= widestPool {
+			for index := ends[0].Index; index < ends[1].Index; index++ { // a pool's file may have any of them
+				prefixes = append(prefixes, codec.AppendPrefix(nil, codec.ShardOf(span.Lo), ends[0].Table, index))
 			}
 		}
 	}

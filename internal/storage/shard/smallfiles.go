@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 	"sort"
 
@@ -16,13 +17,18 @@ import (
 )
 
 // Each index has files of its own, so that a compaction rewrites no other's runs. But a file takes some KiB of memory
-// however little it holds. So on a node with many indexes, the small ones that are neighbours on a shard pool theirs.
+// however little it holds. So on a node with many indexes, the small ones of each table pool theirs.
+// Tables share none, since a damaged block would then hide which tables have runs: see findRunsByIndex.
 
 const (
 	// fewIndexes is how many a node may have on all its shards together before any are pooled.
 	fewIndexes = 512
 	// smallIndex is the estimatedBytes below which an index is pooled.
 	smallIndex = 1 << 20
+	// widestPool bounds the ids of indexes that one spans.
+	widestPool = 256
+	// fewFiles may stay apart in a pool.
+	fewFiles = 4
 	// smallFile is how many bytes are worth rewriting to save one file.
 	smallFile = 128 << 10
 )
@@ -30,7 +36,7 @@ const (
 // pools are the ranges of the packed area within which files need not end, in order.
 type pools []Span
 
-// find returns the position of the pool that has a stored key.
+// find returns the position of the pool that has a stored key, or else of the next.
 func (p pools) find(stored []byte) (int, bool) {
 	key, _ := mvcc.Decode(stored)
 	i := sort.Search(len(p), func(i int) bool { return bytes.Compare(p[i].Hi, key) > 0 })
@@ -54,6 +60,8 @@ func (m *Machine) poolFiles() {
 		current := *m.pools.Load()
 		if i, pooled := current.find(first); pooled {
 			limit = current[i].stored().End
+		} else if i < len(current) && (limit == nil || m.options.Comparer.Compare(current[i].stored().Start, limit) < 0) {
+			limit = current[i].stored().Start
 		}
 		return policy, limit, err
 	}
@@ -70,7 +78,7 @@ func (m *Machine) planPools() error {
 	var planned pools
 	if indexes > fewIndexes {
 		for _, s := range held {
-			planned = append(planned, s.betweenLargeIndexes()...)
+			planned = append(planned, s.pools()...)
 		}
 	}
 	stored := encode(planned)
@@ -85,27 +93,28 @@ func (m *Machine) planPools() error {
 	return errors.Join(err, file.Close())
 }
 
-func (s *state) betweenLargeIndexes() (between pools) {
+// pools has one for each stretch of a table's small indexes.
+func (s *state) pools() (all pools) {
 	s.mu.RLock()
 	runs := s.occupied()
 	s.mu.RUnlock()
-	var large []string
-	for prefix, lanes := range runs {
+	var first *Index // of the pool that may still grow
+	for _, prefix := range slices.Sorted(maps.Keys(runs)) {
 		var size int64
-		for _, lane := range lanes {
+		for _, lane := range runs[prefix] {
 			size += estimatedBytes(lane)
 		}
-		if size >= smallIndex {
-			large = append(large, prefix)
+		index := indexOf([]byte(prefix))
+		switch span := index.span(s.id).packed(); {
+		case size >= smallIndex:
+			first = nil
+		case first != nil && first.Table == index.Table && index.Index-first.Index < widestPool:
+			all[len(all)-1].Hi = span.Hi
+		default:
+			all, first = append(all, span), &index
 		}
 	}
-	slices.Sort(large)
-	rest := dataSpan(s.id).packed()
-	for _, prefix := range large {
-		index := indexOf([]byte(prefix)).span(s.id).packed()
-		between, rest.Lo = append(between, Span{rest.Lo, index.Lo}), index.Hi
-	}
-	return slices.DeleteFunc(append(between, rest), func(pool Span) bool { return bytes.Equal(pool.Lo, pool.Hi) })
+	return all
 }
 
 // compactPools joins the files of each pool that has many small ones. Loads and merges ingest those side by side, where
@@ -128,7 +137,7 @@ func (m *Machine) compactPools(ctx context.Context) error {
 	}
 	var due []Span
 	for i, pool := range current {
-		if files[i] > maxSublevels && sizes[i] < files[i]*smallFile && sizes[i] < room {
+		if files[i] > fewFiles && sizes[i] < files[i]*smallFile && sizes[i] < room {
 			due = append(due, pool)
 		}
 	}

@@ -1,9 +1,13 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/data/codec"
@@ -14,12 +18,14 @@ import (
 const manyIndexes = fewIndexes + 10
 
 // batchIntoAll gives each of many indexes an entry through the memtable.
-func (r *rig) batchIntoAll(name string) {
+func (r *rig) batchIntoAll(name string) { r.batchInto(testTable, manyIndexes, name) }
+
+func (r *rig) batchInto(table schema.TableID, indexes schema.IndexID, name string) {
 	load := r.claim(false)
-	load.Job, load.Shared, load.Inline = uint64(r.revision), true, true
-	for index := range schema.IndexID(manyIndexes) {
+	load.Job, load.Table, load.Shared, load.Inline = uint64(r.revision), table, true, true
+	for index := range indexes {
 		var file inMemoryFile
-		w := packed.NewInlineWriter(&file, packed.Target{Prefix: codec.AppendPrefix(nil, testShard, testTable, index), Version: load.Version})
+		w := packed.NewInlineWriter(&file, packed.Target{Prefix: codec.AppendPrefix(nil, testShard, table, index), Version: load.Version})
 		require.NoError(r.t, w.Add([]byte(name), []byte("loaded")))
 		require.NoError(r.t, w.Close())
 		load.Files, load.Contents = append(load.Files, LoadFile{Index: index}), append(load.Contents, file.Bytes())
@@ -91,4 +97,35 @@ func TestIngestedFilesOfSmallIndexesAreJoinedAroundALargeOne(t *testing.T) {
 	require.Less(t, r.fileCount(), 10)
 	require.Equal(t, file, fileOfLarge())
 	require.Equal(t, before, entries())
+}
+
+func TestDamageToAPoolHidesOnlyItsOwnTable(t *testing.T) {
+	const tables, indexes = 75, 7
+	r := newRig(t)
+	for table := range schema.TableID(tables) {
+		r.batchInto(1+table, indexes, "a")
+	}
+	require.NoError(t, r.Reclaim(t.Context()))
+	require.NoError(t, r.db.Flush())
+	require.Less(t, r.fileCount(), 2*tables)
+	bounds := IndexSpan(testShard, testTable, 3).packed().stored()
+	levels, err := r.db.SSTables(pebble.WithKeyRangeFilter(bounds.Start, bounds.End))
+	require.NoError(t, errors.Join(err, r.Close()))
+	file, err := r.fs.OpenReadWrite(r.pathOf(slices.Concat(levels...)[0]), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("damage"), 40)
+	require.NoError(t, errors.Join(err, file.Close()))
+
+	r.open()
+	for table := range schema.TableID(tables) {
+		for index := range schema.IndexID(indexes) {
+			got, err := r.scan(Read{Snapshot: r.snapshot(), Spans: []Span{IndexSpan(testShard, 1+table, index)}})
+			if 1+table == testTable {
+				require.Error(t, err)
+			} else {
+				require.NoError(t, err)
+				require.Equal(t, []string{"a=loaded"}, got)
+			}
+		}
+	}
 }

@@ -263,3 +263,24 @@ func TestCopiesThatGoTogetherBeginAgainTogether(t *testing.T) {
 	w.mustOnce(func(tx *kv.Tx) error { return Restart(tx, first.Hold()) })
 	require.Contains(t, w.job(second.Hold()).Abandoned, second.Version, "it keeps what it copied at the earlier moment")
 }
+
+func TestBatchesPassANewDeleteOnlyWhileItWaitsForASharer(t *testing.T) {
+	w := newWorld(t)
+	w.night()
+	w.submitAlone(deletion)
+	require.False(t, w.arrive(batch).Claimed, "the DELETE could run beside the night")
+
+	w = newWorld(t)
+	w.night()
+	w.arrive(loadOf("t", false))
+	w.submitAlone(deletion)
+	require.True(t, w.arrive(batch).Claimed, "it waits behind a load that waits for the night")
+
+	w = newWorld(t)
+	w.night()
+	corrector := w.arrive(correction)
+	w.submitAlone(deletion)
+	require.True(t, w.arrive(batch).Claimed, "it waits for the correction")
+	require.NoError(t, w.cancel(corrector.Hold()))
+	require.False(t, w.arrive(batch).Claimed)
+}

@@ -51,8 +51,28 @@ func (j Job) takePlace(tx *kv.Tx) error {
 	} else if j.Turn != "" {
 		return errLostPlace
 	} else if j.Parent == 0 && slices.Contains([]Kind{Delete, Update, Insert, Undo, Rewrite}, j.Kind) {
-		readQueue(tx) // so that no other gets the same place
-		j.ticket(time.Time{}).wait(tx)
+		ticket := j.ticket(time.Time{})
+		ticket.Behind = ticket.awaitedSharers(tx)
+		ticket.Place = tx.Revision()
+		ticket.put(tx)
 	}
 	return nil
+}
+
+// awaitedSharers returns those that a new ticket's job cannot begin before. Batches pass it while one of them is there.
+// Its commit fails if another has joined the queue meanwhile.
+func (t Ticket) awaitedSharers(tx *kv.Tx) []uint64 {
+	lasting := slices.DeleteFunc(slices.Clone(readQueue(tx)), func(other *Ticket) bool { return other.Brief })
+	o := t.occupancy(tx)
+	table, err := tableNamed(tx, t.Names[0])
+	if err != nil || !t.Shares {
+		return o.sharers
+	}
+	if o.closed = o.builder == 0 && table.IsUnfinished(); t.blockerIn(lasting, o) != nil {
+		return o.sharers
+	}
+	return slices.DeleteFunc(o.sharers, func(id uint64) bool {
+		sharer, _ := activeJob(tx, id)
+		return !t.Removes || !sharer.Corrects && !sharer.isRemovingFrom(table)
+	})
 }
