@@ -29,6 +29,8 @@ const (
 	widestPool = 256
 	// fewFiles may stay apart in a pool.
 	fewFiles = 4
+	// mostCompacted bounds the pools of one round, so that space is given back in between.
+	mostCompacted = 256
 	// smallFile is how many bytes are worth rewriting to save one file.
 	smallFile = 128 << 10
 )
@@ -141,5 +143,5 @@ func (m *Machine) compactPools(ctx context.Context) error {
 			due = append(due, pool)
 		}
 	}
-	return m.markAndCompact(ctx, due...)
+	return m.markAndCompact(ctx, due[:min(len(due), mostCompacted)]...)
 }
