@@ -8,6 +8,6 @@
 
 **Fix.** It counts only the sharers that it must wait for: a removal or a correction, or all of them if it is behind a lasting waiter or a failed build's index.
 
-**Cost.** None.
+**Cost.** None. That list is made once, so if the lasting waiter is cancelled while the DELETE's node is lost, batches go on passing it until the takeover.
 
 **Test.** `TestBatchesPassANewDeleteOnlyWhileItWaitsForASharer` in internal/cluster/catalog/fence.

@@ -8,7 +8,7 @@
 Loads that are ingested, and merges, also leave a file for each index.
 
 **Fix.** On a node with over 512 indexes, counted on each shard, the small ones of each table form a *pool*, within which files do not end. A pool with over four small files is compacted.
-The script ends with about 800 files and 251 MiB, after all 700 imports.
+The script ends with about 27,000 files and 271 MiB, after all 700 imports.
 
 Ending files only at shards was rejected, since a few batches would then have whole nights rewritten. A flush cannot ask the shard for its runs, as a writer may hold that lock while it waits for the flush.
 So pools are planned every few seconds. They are also kept in `store/pools`, because a start flushes the log before it knows any run.
