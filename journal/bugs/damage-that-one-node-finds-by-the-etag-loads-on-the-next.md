@@ -6,7 +6,7 @@
 
 **Cause.** Each node knew only from its own reads that the bucket's ETags are sums, and the error moved the task to a node that had read none.
 
-**Fix.** A node that does not know checks up to three of the object's smallest neighbours. Damage that two downloads agree on fails the job, and moves no task.
+**Fix.** Damage that two downloads agree on fails the job, and moves no task. A node that does not know [still loads it](damaged-object-with-only-an-etag-loads.md) if it is asked first.
 
 **Cost.** A proxy that always damages one node's downloads alike fails the job too.
 

@@ -2,12 +2,10 @@ package source
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/md5" //nolint:gosec // the store chose it, to notice accidents
 	"encoding/hex"
 	"net/http"
 	"regexp"
-	"slices"
 	"strings"
 
 	"bulkhead/internal/base/fault"
@@ -59,72 +57,17 @@ func (d *download) checkWhole() error {
 	} else if d.mayMismatch {
 		return nil
 	}
-	again, err := d.sumAll(d.object)
-	if err != nil {
+	again := d.store.open(d.ctx, d.object, Span{End: d.object.Size})
+	defer again.Close()
+	again.mayMismatch, again.partEnds = true, d.partEnds
+	if err := discard(d.ctx, again, d.object.Size); err != nil {
 		return err
-	} else if again.isDone() && !bytes.Equal(again.sum(), d.whole.sum()) {
+	} else if again.whole.isDone() && !bytes.Equal(again.whole.sum(), d.whole.sum()) {
 		return damaged(d.object.URL, d.whole.name)
 	}
-	if isSum, err := d.etagsAreSums(); err != nil {
-		return err
-	} else if isSum { // no other node may be asked, since it might find no witness
+	if _, isSum := d.store.summingETags.Load(d.etagKind()); isSum { // no other node may be asked, since it might not know that
 		return fault.New(fault.BadInput, "%s: %s", d.object.URL, mismatch(d.whole.name))
 	}
 	d.mayMismatch = true
 	return nil
-}
-
-// sumAll downloads an object, whatever its ETag.
-func (d *download) sumAll(o Object) (*summing, error) {
-	other := d.store.open(d.ctx, o, Span{End: o.Size})
-	defer other.Close()
-	other.mayMismatch = true
-	return &other.whole, discard(d.ctx, other, o.Size)
-}
-
-// etagsAreSums asks a few of the object's neighbours, unless the node knows. So every node comes to the same verdict.
-func (d *download) etagsAreSums() (bool, error) {
-	const witnesses = 3
-	kind := d.etagKind()
-	if isSum, isKnown := d.store.summingETags.Load(kind); isKnown {
-		return isSum.(bool), nil
-	}
-	others, err := d.neighbours()
-	for i := 0; i < min(len(others), witnesses) && err == nil; i++ {
-		var summed *summing
-		if summed, err = d.sumAll(others[i]); fault.Is(err, fault.BadInput, fault.Denied) || err == nil && !summed.isDone() { // it is no witness
-			others, i, err = slices.Delete(others, i, i+1), i-1, nil
-		} else if isSum, _ := d.store.summingETags.Load(kind); isSum == true {
-			return true, nil
-		}
-	}
-	if err == nil && len(others) >= witnesses {
-		d.store.summingETags.LoadOrStore(kind, false)
-	}
-	return false, err
-}
-
-// neighbours returns the smallest objects with ETags of the same form, in the nearest folder that shows any.
-func (d *download) neighbours() (others []Object, _ error) {
-	const most = 8
-	_, key := splitURL(d.object.URL)
-	for folder := range foldersOf("/" + key) {
-		listed, err := d.listPage(d.ctx, d.object.URL, pageQuery{prefix: folder[1:], size: pageSize})
-		if fault.Is(err, fault.BadInput, fault.Denied) { // the policy ends here
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		for _, f := range listed.files {
-			o := f.object(d.bucket)
-			if f.key != key && o.Size > 0 && o.Checksum == "" && md5ETag.MatchString(o.Version) && o.mayBeComposite() == d.whole.isComposite() {
-				others = append(others, o)
-			}
-		}
-		if others != nil {
-			break
-		}
-	}
-	slices.SortStableFunc(others, func(a, b Object) int { return cmp.Compare(a.Size, b.Size) })
-	return others[:min(len(others), most)], nil
 }

@@ -3,6 +3,7 @@ package source_test
 import (
 	"bytes"
 	"crypto/md5" //nolint:gosec // as stores do
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -14,10 +15,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/test/knownbug"
 )
 
 // taggedStore has one object, with no checksum but its ETag.
@@ -26,8 +29,6 @@ type taggedStore struct {
 	object source.Object
 	// damages is how many more downloads of the middle byte get another.
 	damages atomic.Int64
-	// hasTwin gives the bucket a sound copy of it.
-	hasTwin atomic.Bool
 }
 
 const always = 1000
@@ -52,14 +53,7 @@ func startTagged(t *testing.T, header map[string]string, partEnds ...int) *tagge
 	}
 	store := &taggedStore{object: source.Object{URL: "s3://bucket/a", Size: int64(len(content)), Version: etag}}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Query().Has("list-type") {
-			twin := ""
-			if store.hasTwin.Load() {
-				twin = fmt.Sprintf("<Contents><Key>twin</Key><ETag>%s</ETag><Size>%d</Size></Contents>", etag, len(content))
-			}
-			_, _ = fmt.Fprintf(w, "<ListBucketResult>%s</ListBucketResult>", twin)
-			return
-		}
+		assert.Equal(t, "/bucket/a", r.URL.Path)
 		w.Header().Set("ETag", etag)
 		for name, value := range header {
 			w.Header().Set(name, value)
@@ -94,9 +88,6 @@ func TestAnETagThatIsAnMD5SumIsChecked(t *testing.T) {
 	sound, damaged := []bool{false, false, false}, []bool{true, true, true}
 	for _, partEnds := range [][]int{nil, {}, {1_000_000, 2_000_000}, {1_200_000, 1_300_000}, {7, 2_000_000}} {
 		require.Equal(t, damaged, startTagged(t, map[string]string{"Server": "AmazonS3"}, partEnds...).verdicts(t, always), partEnds)
-		witnessed := startTagged(t, nil, partEnds...)
-		witnessed.hasTwin.Store(true)
-		require.Equal(t, damaged, witnessed.verdicts(t, always), "a node that has read nothing else asks a neighbour: %v", partEnds)
 		other := startTagged(t, nil, partEnds...)
 		require.Equal(t, damaged, other.verdicts(t, 1), "a second download is the witness: %v", partEnds)
 		require.Equal(t, sound, other.verdicts(t, 0), partEnds)
@@ -107,7 +98,16 @@ func TestAnETagThatIsAnMD5SumIsChecked(t *testing.T) {
 	opaque := `"` + strings.Repeat("1f", 16) + `"`
 	require.Equal(t, sound, startTagged(t, map[string]string{"ETag": strings.ToUpper(opaque), "Server": "AmazonS3"}).verdicts(t, 0))
 	unlike := startTagged(t, map[string]string{"ETag": opaque})
-	unlike.hasTwin.Store(true)
 	require.Equal(t, sound, unlike.verdicts(t, 0))
 	require.Equal(t, sound, startTagged(t, map[string]string{"ETag": opaque, "Server": "AmazonS3", "X-Amz-Server-Side-Encryption": "aws:kms"}).verdicts(t, 0))
+}
+
+func TestLastingDamageIsFoundByANodeThatHasSeenNoETagMatch(t *testing.T) {
+	store := startTagged(t, nil)
+	knownbug.Open(t, "damaged-object-with-only-an-etag-loads", func() error {
+		if slices.Contains(store.verdicts(t, always), false) {
+			return errors.New("the damage passed for an ETag that is no sum")
+		}
+		return nil
+	})
 }

@@ -43,7 +43,7 @@ type objectStore struct {
 	routes sync.Map // the route of each bucket that has refused the usual one
 	// addresses has the address of each bucket whose reads are made directly.
 	addresses sync.Map
-	// summingETags says of each etagKind that has been tried whether it is a sum of the bytes.
+	// summingETags has each etagKind that is known to be a sum of the bytes.
 	summingETags sync.Map
 	// acceptGzip says how the last object was read. See download.request.
 	acceptGzip atomic.Bool
