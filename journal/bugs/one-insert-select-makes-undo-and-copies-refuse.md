@@ -6,7 +6,7 @@
 
 **Cause** The first left the reload with no range of keys. The second took a replaced row for a new one.
 
-**Fix** The range stays, and the undo compares values instead. A row that replaces another counts as its update.
+**Fix** The range keeps its lower end. A row that replaces another counts as its update.
 
 **Cost** None.
 

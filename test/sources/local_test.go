@@ -183,6 +183,14 @@ func TestTheFileOfALoadDataJobIsNotImportedAgain(t *testing.T) {
 	c.refused(importOf(url, "skip_loaded"), "already loaded")
 }
 
+func TestAnImportRefillsWhatALoadDataJobStoredUnderItsOwnKeys(t *testing.T) {
+	c := connect(t, shared.Get(t), notes)
+	url := c.write("a.csv", numbered(0, 2))
+	mysql.RegisterLocalFile(c.path("a.csv"))
+	c.run("LOAD DATA LOCAL INFILE '"+c.path("a.csv")+"' "+asCSV, "DELETE FROM t WHERE id = 0", importOf(url, "on_duplicate = 'skip'"))
+	c.requireCount(2)
+}
+
 func TestLoadDataNeedsOnlyInsert(t *testing.T) {
 	t.Parallel()
 	c := connect(t, shared.Get(t), notes, "CREATE TABLE other (id INT)")

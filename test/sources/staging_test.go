@@ -176,3 +176,22 @@ func TestARemovalIsNotUndoneOnceAClientHasInsertedItsRowsAgain(t *testing.T) {
 		return nil
 	})
 }
+
+func TestARemovalOfAQuerysRowsIsNotUndoneOnceTheirFileHasComeAgain(t *testing.T) {
+	for table, source := range map[string]string{generatedKey: "aside", notes: "t"} {
+		c := connect(t, shared.Get(t), table)
+		url := c.write("a.csv", numbered(1, 2))
+		c.run(importOf(url, ""), "CREATE TABLE aside SELECT id FROM t", "INSERT INTO t (id) SELECT id + 5 FROM "+source, "DELETE FROM t WHERE id = 1")
+		removal := c.load(c.write("wrong.csv", numbered(8, 9)), "replace_where = 'id < 9'")["job_id"]
+		c.load(url, "reload")
+		c.refused("UNDO IMPORT JOB "+removal, "may have loaded the rows that it removed again")
+	}
+}
+
+func TestARepairOfANewNightDoesNotStopItsCopy(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, keyedStaging)
+	c.run(intoStaging(c.write("a.csv", numbered(1, 2))), fromStaging, "DELETE FROM staging", intoStaging(c.write("b.csv", numbered(2, 4))), "SELECT SLEEP(0.2)")
+	then := c.lines("SELECT CAST(NOW(6) AS CHAR)")[0]
+	c.run("SELECT SLEEP(0.2)", "DELETE FROM staging WHERE id = 2", "INSERT INTO staging SELECT * FROM staging AS OF TIMESTAMP '"+then+"' WHERE id = 2", fromStaging)
+	c.requireCount(3)
+}

@@ -477,3 +477,10 @@ func TestARestoredTableWithNoKeyTakesAFileWhoseRowsWereDeleted(t *testing.T) {
 		return err
 	})
 }
+
+func TestALabelAttachesAfterItsSourceGotAnotherKey(t *testing.T) {
+	const nightly = fromStaging + " WITH label = 'n'"
+	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging (id INT PRIMARY KEY, note INT)", "INSERT INTO staging VALUES (1, 100)", nightly)
+	c.run("ALTER TABLE staging DROP PRIMARY KEY, ADD PRIMARY KEY (note, id)")
+	require.Equal(t, "1", c.job(nightly)["attached"])
+}

@@ -48,6 +48,19 @@ func (h History) NoteEmptied(ctx context.Context, job catalog.Job) error {
 	return h.update(ctx, func(r *reader) error { return r.putEmptying(at, emptying{table.Snapshot(at), job.ID}) })
 }
 
+// MayBeEmptiedAfter reports whether a table may have been emptied since it was as given. Its reads must not be locking ones.
+func MayBeEmptiedAfter(ctx context.Context, tx *txn.Txn, id schema.TableID, then *schema.Table) (may bool, _ error) {
+	r, err := newReader(tx, id)
+	if err != nil {
+		return false, err
+	}
+	err = scan(ctx, r, r.rangeOf(0, kindEmptied, appendVersion(nil, then.LastLoad)), func(_ []byte, e emptying) error {
+		may = may || e.Of.LastLoad >= then.LastLoad
+		return nil
+	})
+	return may, err
+}
+
 func (r *reader) putEmptying(at mvcc.Timestamp, e emptying) error {
 	if compat.Active() < 6 {
 		return nil

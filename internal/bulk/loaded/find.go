@@ -204,6 +204,9 @@ func (h History) CheckCopyAttach(ctx context.Context, job catalog.Job, from *sch
 		if err != nil || own.last == nil || own.last.FirstID != from.FirstID() || own.last.Keys.Hi == nil {
 			return err
 		}
+		if moves, err := source.countEdits(ctx, r, r.table.Indexes[0].Columns); !moves.equals(own.last.Moves) || err != nil {
+			return err // the rows may only have other keys
+		}
 		if remain, err := r.hasRows(ctx, own.last.Keys); remain || err != nil {
 			return err
 		}

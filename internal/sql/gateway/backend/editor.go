@@ -146,15 +146,23 @@ type Origin struct {
 }
 
 // editsOf returns what loaded.AddEdits must be told of the rows, if they are added to a table.
-func (o Origin) editsOf(t *schema.Table) (columns []int) {
+func (o Origin) editsOf(ctx *sql.Context, t *schema.Table) (columns []int, _ error) {
+	tx, err := session.Txn(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, read := range o.Tables {
-		if isOwn := read.stored.FirstID() == t.FirstID(); isOwn && read.IsPast() {
-			return []int{loaded.AllColumns, loaded.PastRows}
-		} else if isOwn {
-			columns = []int{loaded.AllColumns}
+		if read.stored.FirstID() != t.FirstID() {
+			continue
+		}
+		if columns = []int{loaded.AllColumns}; !read.IsPast() {
+			continue
+		}
+		if may, err := loaded.MayBeEmptiedAfter(ctx, tx, t.ID, read.stored); may || err != nil {
+			return append(columns, loaded.PastRows), err
 		}
 	}
-	return columns
+	return columns, nil
 }
 
 func originOf(rows sql.Node) Origin {

@@ -92,7 +92,9 @@ func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, outer sql.Row) (sq
 		i.unread = len(listed.ExpressionTuples)
 	} else {
 		i.selects, i.copies = i.onDuplicate != nil, true
-		i.ownEdits = originOf(source.Child).editsOf(t.stored)
+		if i.ownEdits, err = originOf(source.Child).editsOf(ctx, t.stored); err != nil {
+			return nil, err
+		}
 	}
 	if i.reusesIDs() {
 		i.spareIDs = session.Of(ctx).UsedIDs(t.stored.ID)
