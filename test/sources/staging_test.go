@@ -195,3 +195,13 @@ func TestARepairOfANewNightDoesNotStopItsCopy(t *testing.T) {
 	c.run("SELECT SLEEP(0.2)", "DELETE FROM staging WHERE id = 2", "INSERT INTO staging SELECT * FROM staging AS OF TIMESTAMP '"+then+"' WHERE id = 2", fromStaging)
 	c.requireCount(3)
 }
+
+func TestADeletedNightComesBackThroughAStagingTableWithNoKey(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, bareStaging)
+	url := c.write("a.csv", "id\n1\n3\n")
+	c.run(importOf(url, ""), "INSERT INTO t (id) VALUES (2)", "DELETE FROM t WHERE id <> 2", intoStaging(url))
+	knownbug.Open(t, "deleted-night-needs-reload-through-a-table-with-no-key", func() error {
+		_, err := c.query(fromStaging)
+		return err
+	})
+}

@@ -484,3 +484,18 @@ func TestALabelAttachesAfterItsSourceGotAnotherKey(t *testing.T) {
 	c.run("ALTER TABLE staging DROP PRIMARY KEY, ADD PRIMARY KEY (note, id)")
 	require.Equal(t, "1", c.job(nightly)["attached"])
 }
+
+func TestALabelDoesNotVouchForAFileThatGotAnothersBytes(t *testing.T) {
+	c := connect(t, shared.Get(t), keyless)
+	nightly := importOf(c.url("*.csv"), "label = 'n'")
+	c.write("a.csv", numbered(1, 2))
+	c.write("b.csv", numbered(2, 3))
+	c.run(nightly)
+	c.write("a.csv", numbered(2, 3))
+	knownbug.Open(t, "label-takes-an-overwritten-file-for-a-renamed-one", func() error {
+		if _, refusal := c.query(nightly); refusal == nil {
+			return fmt.Errorf("the label attached to the rows %v", c.lines("SELECT id FROM t"))
+		}
+		return nil
+	})
+}
