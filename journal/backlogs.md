@@ -39,4 +39,11 @@ Each row is one run, and has the changes above it.
 One write cannot claim for several batches, since a claim's revision names its load. So each claim stays a write, and only stops writing a key that the others read.
 In the runs above a batch could then claim before an earlier one. The simulation refused that, since waiters go in order of arrival. So the meta holds a claim until the tickets ahead of it are gone, and its commit requires that.
 
+With the order kept, the trial failed again: 15 a second against 11, and batches still took 14 s after two minutes. Two more causes showed in shorter runs.
+
+- A group took 0.7 s to load, but up to 6 s to win each of its two writes from the stream of claims. Once it has lost, the meta now holds back the commits that would beat it again.
+- The seats then never filled, so nobody queued, and 276 batches raced for a free table at 10 a second. A batch that loses in a crowd now joins the queue.
+
+With both (6e39ff5d), batches were prompt again 61 s after the last restart, and no node passed 200 of its 400 MiB. That run offered 8.4 a second, since it had measured only 12.
+
 The first back-off slept after its snapshot was taken, so whoever had lost once lost again. That cut what the cluster carried by over half, and with it the load of the trial, which then passed.

@@ -11,3 +11,6 @@
 **Cost:** A node's jobs join the queues one at a time.
 
 **Test:** `TestABacklogCostsTheMetasAFewCallsForEachJob`.
+
+**The script can still fail,** as it did in one of three runs on 6e39ff5d, with one abort 8 s after the crash. It counts every "aborting" in the logs as an import's.
+That run's logs were not kept. In a repeat with the same symptom, the job was a hidden group, whose abort [ends none of its members](../batches-as-one.md). Neither the script nor the log was changed.
