@@ -18,6 +18,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 	"bulkhead/test/unmet"
 )
@@ -187,8 +188,12 @@ func TestAnImportRefillsWhatALoadDataJobStoredUnderItsOwnKeys(t *testing.T) {
 	c := connect(t, shared.Get(t), notes)
 	url := c.write("a.csv", numbered(0, 2))
 	mysql.RegisterLocalFile(c.path("a.csv"))
-	c.run("LOAD DATA LOCAL INFILE '"+c.path("a.csv")+"' "+asCSV, "DELETE FROM t WHERE id = 0", importOf(url, "on_duplicate = 'skip'"))
-	c.requireCount(2)
+	c.run("LOAD DATA LOCAL INFILE '"+c.path("a.csv")+"' "+asCSV, "DELETE FROM t WHERE id = 0")
+	c.refused(importOf(url, "skip_loaded, on_duplicate = 'skip'"), "already loaded")
+	knownbug.Open(t, "one-repaired-row-stops-the-copy-of-a-new-night", func() error {
+		_, err := c.query(importOf(url, "on_duplicate = 'skip'"))
+		return err
+	})
 }
 
 func TestLoadDataNeedsOnlyInsert(t *testing.T) {

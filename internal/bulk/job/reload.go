@@ -296,7 +296,7 @@ func (g *reloadGuard) settleInput(ctx context.Context, filter uint64) (err error
 		return err
 	}
 	g.input.Listing, g.input.Filter = p.Listing, filter
-	if len(g.input.Files) > 0 && !p.GivesKeys(true) { // or else the primary key notices its rows
+	if len(g.input.Files) > 0 {
 		g.input.Originals = g.spec.Originals
 	}
 	if p.Source() != nil {
