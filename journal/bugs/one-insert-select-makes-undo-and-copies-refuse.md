@@ -6,8 +6,10 @@
 
 **Cause** The first left the reload with no range of keys. The second took a replaced row for a new one.
 
-**Fix** The range keeps its lower end. A row that replaces another counts as its update.
+**Fix** A row that replaces another counts as its update.
 
 **Cost** None.
 
-**Test** `TestARemovalIsUndoneAfterAnotherNightWasLoadedAgain` and `TestAReplaceThatKeepsItsKeysStopsNoCopy`.
+**Test** `TestAReplaceThatKeepsItsKeysStopsNoCopy`.
+
+**Open** for the undo: `TestARemovalIsUndoneAfterAQueryAndAnotherNightsReload`. To keep the range, and then only its lower end, [each doubled a night](undo-doubles-a-night-that-a-query-had-stored-again.md).

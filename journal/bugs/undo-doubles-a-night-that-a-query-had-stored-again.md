@@ -6,8 +6,8 @@
 
 **Cause** [A fix of a refusal](one-insert-select-makes-undo-and-copies-refuse.md) kept the first load's range, and trusted a comparison of values that an UPDATE defeats.
 
-**Fix** After a query the range has no upper end if the key begins with a generated number, and otherwise no end at all.
+**Fix** After a query the range no longer counts. To keep its lower end failed too, since a query may give lower ids.
 
-**Cost** The undo of a later night's removal is then refused too.
+**Cost** The undo of any night's removal is then refused too.
 
 **Test** `TestARemovalOfAQuerysRowsIsNotUndoneOnceTheirFileHasComeAgain`.

@@ -101,7 +101,7 @@ func TestARemovalIsUndoneAfterAnotherNightWasLoadedAgain(t *testing.T) {
 	c := connect(t, shared.Get(t), keyless)
 	c.load(c.write("a.csv", numbered(1, 3)), "")
 	other := c.write("b.csv", numbered(3, 5))
-	c.run(importOf(other, ""), "INSERT INTO t (id) SELECT 9")
+	c.load(other, "")
 	removal := c.load(c.write("wrong.csv", numbered(0, 1)), "replace_where = 'id < 3'")["job_id"]
 	c.run(importOf(other, "replace_where = 'id > 2'"), "UNDO IMPORT JOB "+removal)
 	require.Equal(t, []string{"1", "2", "3", "4"}, c.lines("SELECT id FROM t ORDER BY id"))
@@ -178,10 +178,10 @@ func TestARemovalIsNotUndoneOnceAClientHasInsertedItsRowsAgain(t *testing.T) {
 }
 
 func TestARemovalOfAQuerysRowsIsNotUndoneOnceTheirFileHasComeAgain(t *testing.T) {
-	for table, source := range map[string]string{generatedKey: "aside", notes: "t"} {
+	for table, rows := range map[string]string{generatedKey: "(k, id) SELECT -1, id + 5 FROM aside", notes: "(id) SELECT id + 5 FROM t"} {
 		c := connect(t, shared.Get(t), table)
 		url := c.write("a.csv", numbered(1, 2))
-		c.run(importOf(url, ""), "CREATE TABLE aside SELECT id FROM t", "INSERT INTO t (id) SELECT id + 5 FROM "+source, "DELETE FROM t WHERE id = 1")
+		c.run(importOf(url, ""), "CREATE TABLE aside SELECT id FROM t", "INSERT INTO t "+rows, "DELETE FROM t WHERE id = 1")
 		removal := c.load(c.write("wrong.csv", numbered(8, 9)), "replace_where = 'id < 9'")["job_id"]
 		c.load(url, "reload")
 		c.refused("UNDO IMPORT JOB "+removal, "may have loaded the rows that it removed again")
@@ -202,6 +202,18 @@ func TestADeletedNightComesBackThroughAStagingTableWithNoKey(t *testing.T) {
 	c.run(importOf(url, ""), "INSERT INTO t (id) VALUES (2)", "DELETE FROM t WHERE id <> 2", intoStaging(url))
 	knownbug.Open(t, "deleted-night-needs-reload-through-a-table-with-no-key", func() error {
 		_, err := c.query(fromStaging)
+		return err
+	})
+}
+
+func TestARemovalIsUndoneAfterAQueryAndAnotherNightsReload(t *testing.T) {
+	c := connect(t, shared.Get(t), keyless)
+	other := c.write("b.csv", numbered(3, 5))
+	c.run(importOf(c.write("a.csv", numbered(1, 3)), ""), importOf(other, ""), "INSERT INTO t (id) SELECT 9")
+	removal := c.load(c.write("wrong.csv", numbered(0, 1)), "replace_where = 'id < 3'")["job_id"]
+	c.load(other, "replace_where = 'id > 2'")
+	knownbug.Open(t, "one-insert-select-makes-undo-and-copies-refuse", func() error {
+		_, err := c.query("UNDO IMPORT JOB " + removal)
 		return err
 	})
 }

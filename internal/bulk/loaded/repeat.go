@@ -75,16 +75,10 @@ func (h History) NoteRepeat(ctx context.Context, job uint64, found Found, attemp
 
 // reachOf bounds the rows that were loaded between some keys, from a version on, wherever they have gone since.
 func (r *reader) reachOf(ctx context.Context, keys [][]byte, since mvcc.Timestamp) (anywhere schema.KeySpan, _ error) {
-	if moved, err := r.hasAnyNote(ctx, since, Moved, recopied); moved || err != nil {
+	if moved, err := r.hasAnyNote(ctx, since, Moved, Copied, recopied); moved || err != nil {
 		return anywhere, err
 	}
-	span := schema.KeySpan{Lo: slices.MinFunc(keys, bytes.Compare), Hi: slices.MaxFunc(keys, bytes.Compare)}
-	if copied, err := r.hasNote(ctx, Copied, since); !copied || err != nil {
-		return span, err
-	} else if r.table.NumberInKey() != 0 {
-		return anywhere, nil
-	}
-	return schema.KeySpan{Lo: span.Lo}, nil // numbers only rise
+	return schema.KeySpan{Lo: slices.MinFunc(keys, bytes.Compare), Hi: slices.MaxFunc(keys, bytes.Compare)}, nil
 }
 
 // CheckBringingBack refuses to undo a job that has removed rows with some keys, if a later one may have loaded those again.
