@@ -272,6 +272,12 @@ func TestBatchesPassANewDeleteOnlyWhileItWaitsForASharer(t *testing.T) {
 
 	w = newWorld(t)
 	w.night()
+	require.True(t, w.arrive(deletion).Claimed)
+	w.submitAlone(deletion)
+	require.False(t, w.arrive(batch).Claimed, "it waits for no import")
+
+	w = newWorld(t)
+	w.night()
 	w.arrive(loadOf("t", false))
 	w.submitAlone(deletion)
 	require.True(t, w.arrive(batch).Claimed, "it waits behind a load that waits for the night")

@@ -62,8 +62,12 @@ func (j Job) takePlace(tx *kv.Tx) error {
 // awaitedSharers returns those that a new ticket's job cannot begin before. Batches pass it while one of them is there.
 // Its commit fails if another has joined the queue meanwhile.
 func (t Ticket) awaitedSharers(tx *kv.Tx) []uint64 {
-	lasting := slices.DeleteFunc(slices.Clone(readQueue(tx)), func(other *Ticket) bool { return other.Brief })
+	lasting := slices.DeleteFunc(slices.Clone(readQueue(tx)), func(other *Ticket) bool { return other.Brief || t.Removes && other.Removes && other.Shares })
 	o := t.occupancy(tx)
+	o.sharers = slices.DeleteFunc(o.sharers, func(id uint64) bool { // batches may pass it only while it waits for an import
+		sharer, _ := activeJob(tx, id)
+		return t.Removes && (sharer.Kind == Delete || sharer.Kind == Update)
+	})
 	table, err := tableNamed(tx, t.Names[0])
 	if err != nil || !t.Shares {
 		return o.sharers
@@ -73,6 +77,6 @@ func (t Ticket) awaitedSharers(tx *kv.Tx) []uint64 {
 	}
 	return slices.DeleteFunc(o.sharers, func(id uint64) bool {
 		sharer, _ := activeJob(tx, id)
-		return !t.Removes || !sharer.Corrects && !sharer.isRemovingFrom(table)
+		return !t.Removes || !sharer.Corrects
 	})
 }
