@@ -45,5 +45,8 @@ With the order kept, the trial failed again: 15 a second against 11, and batches
 - The seats then never filled, so nobody queued, and 276 batches raced for a free table at 10 a second. A batch that loses in a crowd now joins the queue.
 
 With both (6e39ff5d), batches were prompt again 61 s after the last restart, and no node passed 200 of its 400 MiB. That run offered 8.4 a second, since it had measured only 12.
+A second run offered 12 a second, which was 76% of what it had measured. That took 80 s and 245 MiB. In both, the table agreed with what the clients had been told.
+
+It has a price. With 32 batches under way and no backlog, the two zones carried 16.6 and 17.7 a second, against 22.9 and 19.4 on 3e563852, run in turn. The back-off is suspected, but the two builds differ in more.
 
 The first back-off slept after its snapshot was taken, so whoever had lost once lost again. That cut what the cluster carried by over half, and with it the load of the trial, which then passed.

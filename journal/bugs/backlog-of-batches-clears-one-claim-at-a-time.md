@@ -8,6 +8,6 @@
 
 **Fix:** A node submits its waiting imports in one write, and backs off if it loses. Batches join a long queue without failing each other, and the first 16 send their claims at once if all can have a seat. Each commits only once those ahead have left the queue. One node forms the groups, which wait for more members, and whose writes have the right of way once they have lost. A crowd queues even for a free table. [The journal](../backlogs.md#clearing-a-backlog-at-70-of-the-load) has the runs.
 
-**Cost:** In a backlog a group waits up to 3 s, a claim or a submission up to 0.4 s for a group's write, and an orphan is noticed up to 1 s later. A transition that reads a table's sharers also reads one prefix. Joining and claiming side by side need cluster version 6.
+**Cost:** With no backlog, 48 nodes on four cores carried about a fifth fewer batches afterwards. In a backlog a group waits up to 3 s, a claim or a submission up to 0.4 s for a group's write, and an orphan is noticed up to 1 s later. A transition that reads a table's sharers also reads one prefix. Joining and claiming side by side need cluster version 6.
 
 **Test:** `TestQueuedBatchesClaimFromOneSnapshotInTheirOrder`, `TestABatchThatJoinsABacklogLosesOnlyToOtherKindsOfWaiter`, `TestACrowdQueuesForAFreeTableWithoutARace`, `TestOnlyWhatWouldBeatALoserAgainWaitsForIt`, `TestImportsThatANodeSubmitsTogetherEachGetTheirOwnAnswer`, and four guards in `TestWhatTheGuardsOfTheOrderStop`. Only a timed run shows what the larger groups gain.
