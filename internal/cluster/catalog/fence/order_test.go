@@ -290,3 +290,12 @@ func TestBatchesPassANewDeleteOnlyWhileItWaitsForASharer(t *testing.T) {
 	require.NoError(t, w.cancel(corrector.Hold()))
 	require.False(t, w.arrive(batch).Claimed)
 }
+
+func TestBatchesDoNotPassACorrectionThatWaitsForADelete(t *testing.T) {
+	w := newWorld(t)
+	require.True(t, w.arrive(deletion).Claimed)
+	hold := w.submitAlone(correction).Hold()
+	_, _ = w.tryClaim(hold, Claim{Table: w.id, Generation: w.table().Generation, Removes: &schema.Condition{}})
+	require.Len(t, w.state().Queue, 1)
+	require.False(t, w.arrive(batch).Claimed)
+}

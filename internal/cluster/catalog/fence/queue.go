@@ -268,7 +268,7 @@ func (t Ticket) wait(tx *kv.Tx) (since time.Time) {
 	var stored Ticket
 	if !tx.Get(ticketPrefix+t.ID, &stored) {
 		if t.Patient && !t.isBatch() {
-			t.Behind = t.occupancy(tx).sharers
+			t.Behind = t.excusing(tx, t.occupancy(tx).sharers)
 		}
 		t.Place = cmp.Or(t.Place, tx.Revision())
 		t.put(tx)
