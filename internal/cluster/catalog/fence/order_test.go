@@ -3,6 +3,7 @@
 package fence
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/schema"
+	"bulkhead/test/knownbug"
 	"bulkhead/test/mutation"
 )
 
@@ -298,4 +300,39 @@ func TestBatchesDoNotPassACorrectionThatWaitsForADelete(t *testing.T) {
 	_, _ = w.tryClaim(hold, Claim{Table: w.id, Generation: w.table().Generation, Removes: &schema.Condition{}})
 	require.Len(t, w.state().Queue, 1)
 	require.False(t, w.arrive(batch).Claimed)
+}
+
+func TestAJobThatTheFirstReleasesQueuedGetsItsTurn(t *testing.T) {
+	w := newWorld(t)
+	holder, waiter := w.arrive(loadOf("t", false)), w.submitAlone(loadOf("t", false))
+	w.mustOnce(func(tx *kv.Tx) error {
+		id := jobTicket(waiter.ID)
+		tx.Put(ticketPrefix+id, map[string]any{"ID": id, "Job": waiter.ID, "Tables": []schema.TableID{w.id}, "Place": tx.Revision()})
+		return nil
+	})
+	require.False(t, w.step(waiter).Claimed)
+	require.NoError(t, w.cancel(holder.Hold()))
+	require.True(t, w.step(waiter).Claimed)
+}
+
+func TestBatchesStopPassingADeleteOnceTheWaiterAheadIsCancelled(t *testing.T) {
+	w := newWorld(t)
+	w.night()
+	ahead := w.arrive(loadOf("t", false))
+	w.submitAlone(deletion) // whose node is then lost
+	require.NoError(t, w.cancel(ahead.Hold()))
+	knownbug.Open(t, "batch-passes-a-lost-delete-that-waits-for-nothing", w.refusesBatch)
+}
+
+func TestACorrectionHasItsPlaceWhileItListsItsFiles(t *testing.T) {
+	w := newWorld(t)
+	w.submitAlone(correction)
+	knownbug.Open(t, "batch-passes-a-correction-that-has-not-listed-its-files", w.refusesBatch)
+}
+
+func (w *world) refusesBatch() error {
+	if w.arrive(batch).Claimed {
+		return errors.New("a later batch went first")
+	}
+	return nil
 }

@@ -23,6 +23,8 @@ type Ticket struct {
 	What  string
 	Since time.Time
 	Names []Name
+	// Tables is what releases up to 0.3.0 stored in place of Names. It is only there to be decoded.
+	Tables []schema.TableID `cbor:",omitempty"`
 	// Place is the revision that the waiter saw as it joined the queue. It is 0 before that.
 	Place int64
 	// PassesBuild marks a load, or a step of a build: neither waits for a table's reservation.
@@ -276,7 +278,7 @@ func (t Ticket) wait(tx *kv.Tx) (since time.Time) {
 	}
 	// 0.3.0 stored no names. The wait of a job whose place was kept for it begins when it asks again.
 	if stored.Names == nil || stored.Since.IsZero() && !t.Since.IsZero() || stored.WaitsElsewhere != t.WaitsElsewhere {
-		stored.Names, stored.WaitsElsewhere = t.Names, t.WaitsElsewhere
+		stored.Names, stored.Tables, stored.WaitsElsewhere = t.Names, nil, t.WaitsElsewhere
 		if stored.Since.IsZero() {
 			stored.Since = t.Since
 		}
