@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/test/knownbug"
+	"bulkhead/test/testcluster"
 )
 
 const fromStaging = "IMPORT INTO t FROM TABLE staging"
@@ -216,4 +217,31 @@ func TestARemovalIsUndoneAfterAQueryAndAnotherNightsReload(t *testing.T) {
 		_, err := c.query("UNDO IMPORT JOB " + removal)
 		return err
 	})
+}
+
+func TestAStagingTableHidesNoNight(t *testing.T) {
+	for name, prepare := range map[string]func(c *client, url string) (last string){
+		"label": func(c *client, url string) string {
+			const labelled = fromStaging + " WHERE id >= 0 WITH label = 'n'"
+			c.run(intoStaging(url)+" WHERE id < 2", labelled, "TRUNCATE staging", intoStaging(url)+" WHERE id >= 2")
+			return labelled
+		},
+		"truncated": func(c *client, url string) string {
+			c.run(intoStaging(url), fromStaging)
+			then := c.lines("SELECT CONCAT(NOW(6))")[0]
+			c.run("SELECT SLEEP(0.1)", "TRUNCATE staging", "INSERT INTO staging SELECT id + 100, note FROM staging AS OF TIMESTAMP '"+then+"'")
+			return fromStaging
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := connect(t, testcluster.Start(t, testcluster.Options{Nodes: 1}), notes, "CREATE TABLE staging LIKE t")
+			last := prepare(c, c.write("a.csv", numbered(0, 4)))
+			knownbug.Open(t, "staging-still-hides-a-night-from-undo-and-labels", func() error {
+				if _, refusal := c.query(last); refusal == nil && len(c.lines("SELECT id FROM t")) != 4 {
+					return fmt.Errorf("four rows became %v", c.lines("SELECT id FROM t"))
+				}
+				return nil
+			})
+		})
+	}
 }

@@ -13,6 +13,7 @@ func TestAParameterKeepsItsMeaningThroughAnotherExpression(t *testing.T) {
 		want       string
 	}{
 		"CHAR_LENGTH(LOWER(?))": {[]parameter{{kind: blobType, bytes: counted("éa")}}, "3"},
+		"HEX(LPAD('ÉA', 4, ?))": {[]parameter{{kind: blobType, bytes: counted("éa")}}, "C3A9C38941"},
 		"d + (? + ?)":           {[]parameter{text("7.5"), text("7.5")}, "20270115"},
 	} {
 		t.Run(expression, func(t *testing.T) {

@@ -289,7 +289,7 @@ func TestABlobParameterThatSpellsTextIsCutAsBytes(t *testing.T) {
 		"LPAD(?, 4, 'x')": "78C3A961", "RPAD(?, 4, 'x')": "C3A96178", "INSERT(?, 2, 1, 'x')": "C37861", "ORD(?)": "C3",
 		"CHAR_LENGTH((?))": "3", "CHAR_LENGTH(TRIM(?))": "3", "CHAR_LENGTH(COALESCE(NULL, ?))": "3", "CHAR_LENGTH(REPEAT(?, 2))": "6",
 		"UPPER(LEFT(?, 2))": "C389", "LEFT(?, 2) COLLATE utf8mb4_bin": "C3A9", "s = LEFT(?, 3)": "1", "CHAR_LENGTH(LEFT(?, 2))": "2",
-		"CHAR_LENGTH(CONCAT(?))": "2", "UPPER(?)": "C38941", "s = ?": "1", "LPAD(s, 4, ?)": "C3A961C38941",
+		"CHAR_LENGTH(CONCAT(?))": "2", "UPPER(?)": "C38941", "s = ?": "1",
 	} {
 		w.is(want, w.execute(w.prepare("SELECT HEX("+expression+") FROM t"), blob))
 	}
