@@ -10,4 +10,4 @@
 
 **Cost.** None. That list is made once, so if the lasting waiter is cancelled while the DELETE's node is lost, batches go on passing it until the takeover.
 
-**Test.** `TestBatchesPassANewDeleteOnlyWhileItWaitsForASharer` in internal/cluster/catalog/fence.
+**Test.** `TestNoBatchPassesAWaitingDelete` in internal/cluster/catalog/fence.

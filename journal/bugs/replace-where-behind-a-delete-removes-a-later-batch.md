@@ -6,8 +6,8 @@
 
 **Cause.** Batches pass a waiter while a sharer from before it still runs. A DELETE counted as one, though the manual allows this only behind an import.
 
-**Fix.** For any waiter that removes rows, a DELETE or an UPDATE no longer counts.
+**Fix.** No batch passes a waiter that removes rows. The first fix, 1822c960, only stopped counting a DELETE or an UPDATE, and the tester showed the same loss behind a night.
 
-**Cost.** Batches wait behind such a waiter.
+**Cost.** Batches wait behind such a waiter, for a whole night if that does.
 
 **Test.** `TestBatchesDoNotPassACorrectionThatWaitsForADelete`.

@@ -10,4 +10,4 @@
 
 **Cost.** Batches that come after the second DELETE wait until the first has ended.
 
-**Test.** `TestBatchesPassANewDeleteOnlyWhileItWaitsForASharer` in internal/cluster/catalog/fence.
+**Test.** `TestNoBatchPassesAWaitingDelete` in internal/cluster/catalog/fence.

@@ -266,7 +266,7 @@ func TestCopiesThatGoTogetherBeginAgainTogether(t *testing.T) {
 	require.Contains(t, w.job(second.Hold()).Abandoned, second.Version, "it keeps what it copied at the earlier moment")
 }
 
-func TestBatchesPassANewDeleteOnlyWhileItWaitsForASharer(t *testing.T) {
+func TestNoBatchPassesAWaitingDelete(t *testing.T) {
 	w := newWorld(t)
 	w.night()
 	w.submitAlone(deletion)
@@ -282,13 +282,13 @@ func TestBatchesPassANewDeleteOnlyWhileItWaitsForASharer(t *testing.T) {
 	w.night()
 	w.arrive(loadOf("t", false))
 	w.submitAlone(deletion)
-	require.True(t, w.arrive(batch).Claimed, "it waits behind a load that waits for the night")
+	require.False(t, w.arrive(batch).Claimed, "it waits behind a load that waits for the night")
 
 	w = newWorld(t)
 	w.night()
 	corrector := w.arrive(correction)
 	w.submitAlone(deletion)
-	require.True(t, w.arrive(batch).Claimed, "it waits for the correction")
+	require.False(t, w.arrive(batch).Claimed, "it waits for the correction")
 	require.NoError(t, w.cancel(corrector.Hold()))
 	require.False(t, w.arrive(batch).Claimed)
 }
@@ -321,7 +321,7 @@ func TestBatchesStopPassingADeleteOnceTheWaiterAheadIsCancelled(t *testing.T) {
 	ahead := w.arrive(loadOf("t", false))
 	w.submitAlone(deletion) // whose node is then lost
 	require.NoError(t, w.cancel(ahead.Hold()))
-	knownbug.Open(t, "batch-passes-a-lost-delete-that-waits-for-nothing", w.refusesBatch)
+	require.NoError(t, w.refusesBatch())
 }
 
 func TestACorrectionHasItsPlaceWhileItListsItsFiles(t *testing.T) {

@@ -269,8 +269,9 @@ func (t Ticket) ahead(queue []*Ticket, passes func(*Ticket) bool) (ahead []*Tick
 func (t Ticket) wait(tx *kv.Tx) (since time.Time) {
 	var stored Ticket
 	if !tx.Get(ticketPrefix+t.ID, &stored) {
-		if t.Patient && !t.isBatch() {
-			t.Behind = t.excusing(tx, t.occupancy(tx).sharers)
+		// One that has given way still keeps batches off the rows that it removes.
+		if t.Patient && !t.isBatch() && (!t.Removes || t.GaveWayAt != 0) {
+			t.Behind = t.occupancy(tx).sharers
 		}
 		t.Place = cmp.Or(t.Place, tx.Revision())
 		t.put(tx)

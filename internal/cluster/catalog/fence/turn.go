@@ -59,23 +59,14 @@ func (j Job) takePlace(tx *kv.Tx) error {
 	return nil
 }
 
-// excusing keeps the sharers during which batches may pass the ticket. If that would remove their rows, those are only loads.
-func (t Ticket) excusing(tx *kv.Tx, sharers []uint64) []uint64 {
-	if !t.Removes {
-		return sharers
-	}
-	return slices.DeleteFunc(sharers, func(id uint64) bool {
-		sharer, _ := activeJob(tx, id)
-		return sharer.Kind == Delete || sharer.Kind == Update
-	})
-}
-
-// awaitedSharers returns those that a new ticket's job cannot begin before. Batches pass it while one of them is there.
-// Its commit fails if another has joined the queue meanwhile.
+// awaitedSharers returns those that a new ticket's job cannot begin before. Batches pass it while one of them is there,
+// unless it would then remove their rows. Its commit fails if another has joined the queue meanwhile.
 func (t Ticket) awaitedSharers(tx *kv.Tx) []uint64 {
-	lasting := slices.DeleteFunc(slices.Clone(readQueue(tx)), func(other *Ticket) bool { return other.Brief || t.Removes && other.Removes && other.Shares })
+	lasting := slices.DeleteFunc(slices.Clone(readQueue(tx)), func(other *Ticket) bool { return other.Brief })
+	if t.Removes {
+		return nil
+	}
 	o := t.occupancy(tx)
-	o.sharers = t.excusing(tx, o.sharers)
 	table, err := tableNamed(tx, t.Names[0])
 	if err != nil || !t.Shares {
 		return o.sharers
@@ -83,8 +74,5 @@ func (t Ticket) awaitedSharers(tx *kv.Tx) []uint64 {
 	if o.closed = o.builder == 0 && table.IsUnfinished(); t.blockerIn(lasting, o) != nil {
 		return o.sharers
 	}
-	return slices.DeleteFunc(o.sharers, func(id uint64) bool {
-		sharer, _ := activeJob(tx, id)
-		return !t.Removes || !sharer.Corrects
-	})
+	return nil
 }
