@@ -245,3 +245,10 @@ func TestAStagingTableHidesNoNight(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyOfAnEmptyTableKeepsItsMarkedFiles(t *testing.T) {
+	c := connect(t, shared.Get(t), keyless, "CREATE TABLE staging LIKE t")
+	url := c.write("a.csv", numbered(0, 2))
+	c.run(intoStaging(url)+" WITH mark_loaded", fromStaging, importOf(url, "skip_loaded"))
+	c.requireCount(0)
+}

@@ -102,10 +102,15 @@ func (h History) Inherit(ctx context.Context, job uint64, in Input, at mvcc.Time
 
 // absence returns a function that reports whether the table is known to have deleted all of an entry's rows.
 func (r *reader) absence(ctx context.Context) (func(Entry) (bool, error), error) {
+	declared, err := r.jobsListed(ctx, kindDeclared) // which never stored a row, so an empty table says nothing of them
+	if err != nil {
+		return nil, err
+	}
 	rows, err := r.spanOfRows(ctx)
 	remain := map[*txn.Span]bool{} // the entries of a job share theirs
 	return func(e Entry) (_ bool, err error) {
-		if gone := e.Absent || rows.Hi == nil; e.noRows || gone || e.keys == nil {
+		isDeclared := slices.ContainsFunc(declared, func(m mark) bool { return m.Job == e.Job })
+		if gone := e.Absent || rows.Hi == nil && !isDeclared; e.noRows || gone || e.keys == nil {
 			return gone && !e.noRows, nil
 		}
 		if _, known := remain[e.keys]; !known && bytes.Compare(e.keys.Hi, rows.Lo) > 0 {
