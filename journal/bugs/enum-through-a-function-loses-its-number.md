@@ -10,3 +10,5 @@
 For the script's two other cases MySQL 8.4.2 has no one answer. `CAST(AVG(id) AS SIGNED)` of 2.5 is 2, but 3 under `ORDER BY SUM(id)`. `MAX(tier) + 0` is 2 if it groups in a temporary table, and 0 by an index.
 
 **Test.** `TestAChosenEnumKeepsItsPlace`, which is expected to fail.
+
+The script against the undone fix is chosen-enum-is-its-place-in-having-windows-and-in.

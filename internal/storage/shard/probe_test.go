@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -33,11 +34,11 @@ func (r *rig) linkKeys(below, perFile int, pick func(n int) bool) {
 	r.end(load, true)
 }
 
-// countReads counts the reads of table files from now on.
+// countReads counts the reads of table files from now on, but for those of Pebble's compactions, which begin at any time.
 func (r *rig) countReads() *atomic.Int64 {
 	var reads atomic.Int64
 	r.onDisk.Store(new(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && !strings.Contains(string(debug.Stack()), ".(*DB).runCompaction(") {
 			reads.Add(1)
 		}
 		return nil
