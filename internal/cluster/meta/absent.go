@@ -137,10 +137,7 @@ func (s *session) votersAgreeOn(ctx context.Context, outsiders []string) bool {
 			return false
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, leaderlessFor)
-	defer cancel()
-	_, err := s.store.MemberList(ctx)             // a linearizable read
-	return err == nil && s.spreadMark(ctx) == nil // after which no log that still has them passes for current
+	return s.catchUp(ctx) == nil && s.spreadMark(ctx) == nil // after which no log that still has them passes for current
 }
 
 // sparingFounder names the first meta that can spare all that are missing, if those are all silent.

@@ -84,7 +84,7 @@ func (s *server) startEtcd(how start) (*embedded, error) {
 	}
 	etcd := &embedded{Etcd: started}
 	if len(s.peers()) > 1 {
-		if err := etcd.serveRaft(s.Listen, config.PeerTLSInfo); err != nil {
+		if err := s.serveRaft(etcd, config.PeerTLSInfo); err != nil {
 			stopEtcd(etcd)
 			return nil, err
 		}
@@ -94,8 +94,8 @@ func (s *server) startEtcd(how start) (*embedded, error) {
 
 // serveRaft opens the port only once etcd can answer on it. etcd itself opens it before it asks
 // the other members for their versions, so two that join together would wait for each other.
-func (e *embedded) serveRaft(metaAddr string, certs transport.TLSInfo) error {
-	listen, err := raftURL(metaAddr)
+func (s *server) serveRaft(e *embedded, certs transport.TLSInfo) error {
+	listen, err := raftURL(s.Listen)
 	if err != nil {
 		return err
 	}
@@ -104,9 +104,29 @@ func (e *embedded) serveRaft(metaAddr string, certs transport.TLSInfo) error {
 	if err != nil {
 		return err
 	}
-	e.raftPort = &http.Server{Handler: etcdhttp.NewPeerHandler(quiet, e.Server), ReadTimeout: 5 * time.Minute, ErrorLog: log.New(io.Discard, "", 0)}
+	peers := s.guardMemberList(etcdhttp.NewPeerHandler(quiet, e.Server))
+	e.raftPort = &http.Server{Handler: peers, ReadTimeout: 5 * time.Minute, ErrorLog: log.New(io.Discard, "", 0)}
 	go func() { _ = e.raftPort.Serve(listener) }() // which ends when stopEtcd closes it
 	return nil
+}
+
+// guardMemberList gives the list of members only while it is current. A joining etcd takes its own id and its peers'
+// from the first list that it gets. An old list has its former id, and that of a meta which is going through the log
+// has members of the past beside the present ones. After a refusal it asks the next meta.
+func (s *server) guardMemberList(peers http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/members" {
+			session, err := s.running()
+			if err == nil {
+				err = session.catchUp(r.Context())
+			}
+			if err != nil {
+				http.Error(w, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
+		}
+		peers.ServeHTTP(w, r)
+	})
 }
 
 // stopEtcd hands the leadership on, which spares the others an election. etcd

@@ -191,7 +191,7 @@ func (s *server) runSession(ctx context.Context) error {
 	}
 	testhook.Wait(ctx, "before-etcd")
 	etcd, err := s.startEtcd(start)
-	// The meta that etcd asks may not have applied the admission yet, and being admitted again would put it behind again.
+	// The metas that etcd asks may not have applied the admission yet, and being admitted again would put them behind again.
 	for try := 1; err != nil && !start.found && try < joinTries && wait.Sleep(ctx, retryEvery); try++ {
 		etcd, err = s.startEtcd(start)
 	}

@@ -41,6 +41,8 @@ const (
 	reconfigureTimeout = 10 * time.Second
 	// leaderlessFor is how long a meta lets Raft try before it asks the others why there is no leader.
 	leaderlessFor = 2 * baseSilence
+	// uncalledFor is how long a joining meta waits for a leader's first message before it asks to be admitted anew.
+	uncalledFor = 10 * time.Second
 )
 
 // members returns the members of etcd, by the meta's name, and notes their ids. One that was removed goes by its URL.
@@ -142,17 +144,22 @@ func (s *session) removeMember(ctx context.Context, name string) (err error) {
 	return classify(err)
 }
 
+// catchUp brings the members up to date by a linearizable read, and fails early without a majority.
+func (s *session) catchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, leaderlessFor)
+	defer cancel()
+	_, err := s.store.MemberList(ctx)
+	return classify(err)
+}
+
 // reconfigure changes etcd's members, apart from this meta's other changes.
 func (s *session) reconfigure(ctx context.Context, change func(context.Context) error) error {
-	// A linearizable read brings the members up to date, and fails early without a majority.
-	brief, cancel := context.WithTimeout(ctx, leaderlessFor)
-	defer cancel()
-	if _, err := s.store.MemberList(brief); err != nil {
-		return classify(err)
+	if err := s.catchUp(ctx); err != nil {
+		return err
 	}
 	s.reconfiguring.Lock()
 	defer s.reconfiguring.Unlock()
-	ctx, cancel = context.WithTimeout(ctx, reconfigureTimeout)
+	ctx, cancel := context.WithTimeout(ctx, reconfigureTimeout)
 	defer cancel()
 	ctx, cancel = wait.Until(ctx, s.etcd.LeaderChangedNotify()) // which may lose the change
 	defer cancel()
@@ -207,6 +214,7 @@ func (s *server) giveUp(ctx context.Context, name string, outdated func() bool) 
 
 // watchPeers returns when etcd has stopped, or can never have a leader again because
 // too many of its members are waiting. They wait for this meta to join them.
+// It also returns if the others have a leader that never calls this etcd, which may have an id that nobody knows.
 func (s *session) watchPeers(ctx context.Context) {
 	silence := missed{}
 	for led := time.Now(); ; {
@@ -235,9 +243,14 @@ func (s *session) watchPeers(ctx context.Context) {
 		} else if voting && s.marksMayDo(metas, silence.note(metas, markedWait)) {
 			slog.Warn("the metas that answer can elect no leader: stopping etcd to compare disks and marks with them")
 			return
+		} else if s.uncalled() && time.Since(led) > uncalledFor && slices.ContainsFunc(metas, isQuorate) {
+			slog.Warn("the leader of the other metas has not called this one: stopping etcd to join them anew")
+			return
 		}
 	}
 }
+
+func (s *session) uncalled() bool { return s.etcd.Lead() == 0 && s.etcd.CommittedIndex() == 0 }
 
 func isQuorate(m metarpc.Status) bool { return m.Quorate }
 

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -76,6 +77,7 @@ func (s *server) serveSession(ctx context.Context, etcd *embedded, how start) er
 	})
 	tasks.Go(func() { session.keepBallast(ctx) })
 	tasks.Go(func() { session.watchLeader(ctx) })
+	testhook.Wait(ctx, "before-catching-up")
 	for ctx.Err() == nil && (!session.becomeVoter(ctx) || !session.clearAlarms(ctx)) {
 		wait.Sleep(ctx, retrySoon)
 	}
@@ -163,9 +165,7 @@ func (s *session) open(ctx context.Context, how start) error {
 // until it has caught up. Messages get lost while the connections to a new member are
 // made, so each try is brief; etcd's own readiness would wait 6 s for each.
 func (s *session) becomeVoter(ctx context.Context) bool {
-	brief, cancel := context.WithTimeout(ctx, leaderlessFor)
-	defer cancel()
-	_, err := s.store.MemberList(brief)
+	err := s.catchUp(ctx)
 	if err == nil {
 		err = s.store.verifier.scrub(true) // a copy that arrived damaged must not vote
 	}
