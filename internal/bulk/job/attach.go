@@ -70,6 +70,7 @@ func (s *Service) checkAttachIn(ctx context.Context, history loaded.History, sta
 	if err != nil {
 		return err
 	}
+	var renamed []source.Object
 	for _, file := range files {
 		if file, err = s.withSum(ctx, file); err != nil { // it may only have been touched
 			return err
@@ -79,16 +80,44 @@ func (s *Service) checkAttachIn(ctx context.Context, history loaded.History, sta
 		// Or it was renamed. If there are more files than before, it may be a twin that came late.
 		if err == nil && !known && int64(len(listed)) <= earlier.Progress.Files+earlier.Progress.SkippedFiles {
 			known, err = history.HasRead(ctx, earlier, file)
+			renamed = append(renamed, file)
 		}
 		if err != nil {
 			return err
 		} else if !known {
-			return fault.New(fault.BadInput, "job %d loaded label '%s', but the table has not had %s as it is now: "+
-				"load that under another label, with replace_where if it is a correction or skip_loaded if it came late",
-				earlier.ID, earlier.Label, file.URL)
+			return notUnderLabel(earlier, file.URL)
+		}
+	}
+	return s.checkRenamed(ctx, earlier, renamed, listed)
+}
+
+// checkRenamed refuses a file that is known by its bytes alone, if another of the listed files has those too.
+// The history does not say how often the job has read them.
+func (s *Service) checkRenamed(ctx context.Context, earlier catalog.Job, renamed, listed []source.Object) (err error) {
+	sizes, sums, urls := map[int64]bool{}, map[string]uint64{}, map[loaded.Digest]string{}
+	for _, file := range renamed {
+		sizes[file.Size], sums[file.URL], urls[loaded.UnderAnyName(file)] = true, file.Sum, file.URL
+	}
+	for _, file := range listed {
+		if !sizes[file.Size] {
+			continue
+		}
+		if file.Sum = sums[file.URL]; !file.IsSummed() {
+			if file, err = s.withSum(ctx, file); err != nil {
+				return err
+			}
+		}
+		if url, found := urls[loaded.UnderAnyName(file)]; found && url != file.URL {
+			return notUnderLabel(earlier, url)
 		}
 	}
 	return nil
+}
+
+func notUnderLabel(earlier catalog.Job, url string) error {
+	return fault.New(fault.BadInput, "job %d loaded label '%s', but the table has not had %s as it is now: "+
+		"load that under another label, with replace_where if it is a correction or skip_loaded if it came late",
+		earlier.ID, earlier.Label, url)
 }
 
 // couldBeAllOf reports whether some files have the number and the size of those that a job listed.

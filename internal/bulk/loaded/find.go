@@ -160,7 +160,7 @@ func (h History) NeverLoaded(ctx context.Context, job uint64, sent time.Time, fi
 
 // HasRead reports whether a job has read a file's bytes under any name, or may have skipped them.
 func (h History) HasRead(ctx context.Context, job catalog.Job, file source.Object) (bool, error) {
-	marks, err := h.lookUp(ctx, 1, func(int) []Digest { return append(byPartition(file), byBytesWith(file, ""))[:1] })
+	marks, err := h.lookUp(ctx, 1, func(int) []Digest { return []Digest{UnderAnyName(file)} })
 	return slices.ContainsFunc(marks[0], func(m mark) bool {
 		return cmp.Or(m.Origin, m.Job) == job.ID || job.Progress.SkippedFiles > 0 && !m.Lost && m.Filter == 0
 	}), err

@@ -85,6 +85,9 @@ func byPartition(o source.Object) []Digest {
 	return []Digest{byBytesWith(o, "in "+strings.Join(folders, "/"))}
 }
 
+// UnderAnyName is the digest that a file keeps when it is renamed within its partition.
+func UnderAnyName(o source.Object) Digest { return append(byPartition(o), byBytesWith(o, ""))[0] }
+
 // byHead recognizes a file by its size and first bytes, among the files that were summed or among those that were not.
 func (in Input) byHead(o source.Object, summed bool) []Digest {
 	head, known := in.Heads[o.URL]
