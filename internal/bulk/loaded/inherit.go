@@ -8,6 +8,8 @@ import (
 
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/txn"
@@ -25,7 +27,7 @@ type Entry struct {
 	Lost bool `cbor:",omitempty"`
 	// OfRows is as in a mark.
 	OfRows bool `cbor:",omitempty"`
-	// Absent is set if the table is known to have deleted all of the rows.
+	// Absent is set if the table may have deleted all of the rows.
 	Absent bool `cbor:",omitempty"`
 	// Span, unless 0, is the id of one that has the keys of all the rows. Some entry with that id has it as Keys.
 	Span uint64    `cbor:",omitempty"`
@@ -40,8 +42,9 @@ type Entry struct {
 	noRows bool
 	// version is that of the load in this table.
 	version mvcc.Timestamp
-	// stageReading is as in its record.
-	stageReading uint64
+	// stageReading and declaredEmpty are as in its record.
+	stageReading  uint64
+	declaredEmpty bool
 }
 
 // readingFor returns the Reading that decides which keys a copy gives to the entry's rows, if it copies them.
@@ -100,24 +103,33 @@ func (h History) Inherit(ctx context.Context, job uint64, in Input, at mvcc.Time
 	})
 }
 
-// absence returns a function that reports whether the table is known to have deleted all of an entry's rows.
+// absence returns a function that reports whether the table seems to have deleted all of an entry's rows.
 func (r *reader) absence(ctx context.Context) (func(Entry) (bool, error), error) {
-	declared, err := r.jobsListed(ctx, kindDeclared) // which never stored a row, so an empty table says nothing of them
-	if err != nil {
-		return nil, err
-	}
 	rows, err := r.spanOfRows(ctx)
+	table := codec.New(r.table)
 	remain := map[*txn.Span]bool{} // the entries of a job share theirs
 	return func(e Entry) (_ bool, err error) {
-		isDeclared := slices.ContainsFunc(declared, func(m mark) bool { return m.Job == e.Job })
-		if gone := e.Absent || rows.Hi == nil && !isDeclared; e.noRows || gone || e.keys == nil {
+		if gone := e.Absent || rows.Hi == nil && !e.declaredEmpty; e.noRows || gone || e.keys == nil {
 			return gone && !e.noRows, nil
 		}
 		if _, known := remain[e.keys]; !known && bytes.Compare(e.keys.Hi, rows.Lo) > 0 {
-			remain[e.keys], err = r.hasRowsQuickly(ctx, *e.keys)
+			remain[e.keys], err = r.hasEndOf(ctx, table, *e.keys)
 		}
 		return !remain[e.keys], err
 	}, err
+}
+
+// hasEndOf reports whether a row has the first or the last key of a load. Those between them may be any writer's.
+func (r *reader) hasEndOf(ctx context.Context, table *codec.Table, load txn.Span) (bool, error) {
+	first := append(codec.AppendPrefix(nil, int(table.ShardFor(load.Lo)), r.id, schema.PrimaryID), load.Lo...)
+	if _, found, err := r.tx.Get(ctx, first); found || err != nil { // that spares the other shards
+		return found, err
+	}
+	left, err := r.spanOfRows(ctx, load)
+	if len(left.Hi) > verify.KeptOfKey {
+		left.Hi = codec.After(left.Hi[:verify.KeptOfKey])
+	}
+	return left.Lo != nil && (bytes.HasPrefix(left.Lo, load.Lo) || bytes.Equal(left.Hi, load.Hi)), err
 }
 
 // undoneBeforeChange returns the version of the table's last undone load since which a source has changed, or 0.
@@ -405,7 +417,7 @@ func (r *reader) entriesOf(ctx context.Context, emptied emptying, visit func(Ent
 				Lost: r.isLost(m), OfRows: m.OfRows && !noRows, moved: moved[m.Job], version: load.Version, noRows: noRows,
 				emptied: !m.Folded && len(load.Repeaters) == 0 && emptied.took(m.Job, load.Version),
 			}
-			e.Absent = (m.Absent || e.emptied) && !noRows
+			e.Absent, e.declaredEmpty = (m.Absent || e.emptied) && !noRows, load.DeclaredEmpty
 			keys, err := r.loadedKeys(ctx, m)
 			if err != nil {
 				return err

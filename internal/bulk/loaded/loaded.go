@@ -96,6 +96,8 @@ type record struct {
 	NoRows bool      `cbor:",omitempty"`
 	// StageReading is the Reading of a load into a table with no key. Only copies need it, so its marks are spared it.
 	StageReading uint64 `cbor:",omitempty"`
+	// DeclaredEmpty is set if mark_loaded found the table empty, so that none of its rows can have been deleted.
+	DeclaredEmpty bool `cbor:",omitempty"`
 	// Generated is as in schema.KeySpan.
 	Generated bool `cbor:",omitempty"`
 	// ChangedKeys is set for a copy that may have given rows other keys than its source had.

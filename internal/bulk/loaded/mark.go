@@ -22,7 +22,7 @@ type mark struct {
 	Folded bool
 	// OfRows is set under a digest that names no file, if it stands for the bytes of one with rows, or for a whole table.
 	OfRows bool
-	// Absent is set if the rows had been deleted before their table was copied or backed up.
+	// Absent is set if the rows may all have been deleted before their table was copied or backed up.
 	Absent bool
 	// Span, unless 0, is the id of the one in which a restore has stored the rows.
 	Span uint64

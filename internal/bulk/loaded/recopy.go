@@ -76,11 +76,11 @@ func (h History) readSource(ctx context.Context, r *reader, columns []int) (s so
 // hasAllEdits is false for a table from before cluster version 6.
 func hasAllEdits(t *schema.Table) bool { return t.Lineage.Identity != 0 }
 
-// spanOfRows returns the zero Span if the table has none.
-func (r *reader) spanOfRows(ctx context.Context) (txn.Span, error) {
+// spanOfRows returns the zero Span if the table has none, or none within the given spans.
+func (r *reader) spanOfRows(ctx context.Context, within ...txn.Span) (txn.Span, error) {
 	var ends [2][]byte
 	for i := range ends {
-		key, _, err := r.tx.Scan(txn.Range{Table: r.id, Index: schema.PrimaryID, Reverse: i == 1}).Next(ctx)
+		key, _, err := r.tx.Scan(txn.Range{Table: r.id, Index: schema.PrimaryID, Spans: within, Reverse: i == 1}).Next(ctx)
 		if errors.Is(err, io.EOF) {
 			return txn.Span{}, nil
 		} else if err != nil {

@@ -323,6 +323,13 @@ func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 	own := r.records[job.ID] // Adopt may have begun it
 	own.Version, own.ChangedKeys, own.StageReading = job.Version, outcome.ChangedKeys, outcome.StageReading
 	own.From, own.Source = outcome.from, outcome.source
+	if outcome.Declares && compat.Active() >= 6 {
+		occupied, err := r.hasRowsQuickly(ctx)
+		if err != nil && !fault.Is(err, fault.Corrupt) {
+			return err
+		}
+		own.DeclaredEmpty = !occupied && err == nil
+	}
 	if outcome.Undoes == 0 && r.table.LastLoad != 0 && compat.Active() >= 6 {
 		if err := r.noteIfEmpty(ctx); err != nil && !fault.Is(err, fault.Corrupt) { // a damaged row is a row
 			return err

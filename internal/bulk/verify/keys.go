@@ -9,8 +9,8 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// keptOfKey cuts the bounds of a KeyRange, which every shard logs. That can only widen the range.
-const keptOfKey = 64
+// KeptOfKey cuts the bounds of a KeyRange, which every shard logs. That can only widen the range.
+const KeptOfKey = 64
 
 // KeyRange bounds the primary keys of so many rows, without their prefix. Each key is
 // at least First, and is less than Last or begins with it.
@@ -25,7 +25,7 @@ func keyRangeOf(spans []span, rows uint64) KeyRange {
 	if len(spans) == 0 {
 		return KeyRange{}
 	}
-	bound := func(key []byte) []byte { return key[codec.PrefixLen:min(len(key), codec.PrefixLen+keptOfKey)] }
+	bound := func(key []byte) []byte { return key[codec.PrefixLen:min(len(key), codec.PrefixLen+KeptOfKey)] }
 	return KeyRange{bound(spans[0].first), bound(spans[len(spans)-1].last), rows}
 }
 
@@ -34,7 +34,7 @@ func (k *KeyRange) Widen(rows *columns.Batch) {
 	var key []byte
 	for i := range rows.Len {
 		key = columns.AppendEntry(key[:0], rows.Key(), i)
-		bound := key[:min(len(key), keptOfKey)]
+		bound := key[:min(len(key), KeptOfKey)]
 		if k.Rows == 0 || bytes.Compare(bound, k.First) < 0 {
 			k.First = append(k.First[:0], bound...)
 		}
