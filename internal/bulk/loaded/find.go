@@ -179,13 +179,25 @@ func (h History) CheckCopyAttach(ctx context.Context, job catalog.Job, from *sch
 		if occupied, err := r.hasRowsQuickly(ctx); !occupied || err != nil {
 			return err
 		}
-		hasLoads := false
-		err := h.lookUpEntries(ctx, source, r.tx.ReadAt(), func(e Entry) bool { return e.OfRows && !e.emptied }, func(e Entry, marks []mark) error {
-			covers := func(m mark) bool { return m.Filter == 0 || m.Filter == e.Filter || m.Filter == copiedInPart }
-			if hasLoads = true; !slices.ContainsFunc(marks, covers) {
-				return refusal
+		covers, err := h.coverage(ctx, job.ID, r)
+		if err != nil {
+			return err
+		}
+		// Which part of a table the source has copied shows only under that table's own digest.
+		isLaterPart := func(e Entry) bool {
+			return e.Job > job.ID && e.Filter != 0 && slices.ContainsFunc(r.table.Lineage.Sources, func(s schema.Source) bool {
+				return e.Digest == byIdentity(s.Identity)
+			})
+		}
+		hasLoads, wanted := false, func(e Entry) bool { return !e.emptied && (e.OfRows || isLaterPart(e)) }
+		err = h.lookUpEntries(ctx, source, r.tx.ReadAt(), wanted, func(e Entry, marks []mark) error {
+			hasLoads = hasLoads || e.OfRows
+			for _, m := range marks {
+				if covered, err := covers(m, e); covered || err != nil {
+					return err
+				}
 			}
-			return nil
+			return refusal
 		})
 		if err != nil || hasLoads {
 			return err
@@ -212,6 +224,42 @@ func (h History) CheckCopyAttach(ctx context.Context, job catalog.Job, from *sch
 		}
 		return refusal
 	})
+}
+
+// coverage returns a function that reports whether a mark stands for all that a copy would take of its source's entry.
+func (h History) coverage(ctx context.Context, job uint64, source *reader) (func(mark, Entry) (bool, error), error) {
+	isAbsent, err := source.absence(ctx)
+	own := map[mark]bool{}
+	return func(m mark, e Entry) (_ bool, err error) {
+		if m.Filter != 0 && m.Filter != e.Filter {
+			if m.Filter != copiedInPart(e.Filter) && m.Filter != copiedInPart(0) {
+				return false, nil
+			}
+			if _, known := own[m]; !known {
+				own[m], err = h.isMarkOfCopy(ctx, m, job)
+			}
+			if !own[m] || err != nil { // another copy may have had another WHERE
+				return false, err
+			}
+		}
+		if m.Absent {
+			return isAbsent(e)
+		}
+		return true, nil
+	}, err
+}
+
+// isMarkOfCopy reports whether a copy has left a mark, or has relied on it. Where the history no longer lists
+// those that have, as after a restore, it goes by the order of the jobs.
+func (h History) isMarkOfCopy(ctx context.Context, m mark, job uint64) (is bool, _ error) {
+	err := h.view(ctx, func(r *reader) error {
+		err := r.readRecords(ctx, []mark{m})
+		first := r.records[m.Job]
+		unlisted := first.From == 0 || m.Folded || len(first.Repeaters) == maxMarks
+		is = m.Job == job || slices.Contains(first.Repeaters, job) || unlisted && m.Origin < job
+		return err
+	})
+	return is, err
 }
 
 // CheckLabel refuses a label whose rows have come into the table by a copy. The catalog knows the table's own labels.

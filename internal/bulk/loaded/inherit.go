@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"bulkhead/internal/base/compat"
@@ -66,8 +67,9 @@ type Summary struct {
 	Edited uint64 `cbor:",omitempty"`
 }
 
-// copiedInPart is the Filter of what a copy with a WHERE inherits. No import is known to keep the same rows.
-const copiedInPart = 1
+// copiedInPart returns what a copy with a WHERE makes of an entry's Filter. No import is known to keep the same rows.
+// A second such copy changes nothing, so that copies to and fro add no marks.
+func copiedInPart(filter uint64) uint64 { return filter&^math.MaxUint32 | 1 }
 
 // Inherit gives the table, as a copy's own, the history and the labels of that copy's source. It reads them at the
 // timestamp of the rows, whatever has become of the source since. It may be repeated.
@@ -87,7 +89,7 @@ func (h History) Inherit(ctx context.Context, job uint64, in Input, at mvcc.Time
 				summary, err := source.Export(ctx, at, func(e Entry) (err error) {
 					step()
 					if in.Filter != 0 {
-						e.Filter = copiedInPart
+						e.Filter = copiedInPart(e.Filter)
 					}
 					if e.Absent, err = isAbsent(e); err != nil {
 						return err

@@ -107,7 +107,8 @@ func (in Input) lookalikes(o source.Object) []Digest {
 }
 
 // byTable recognizes the source of a copy, and byLabel the label of an import into such a source.
-func byTable(t *schema.Table) Digest { return namelessDigest("table", t.Identity()) }
+func byTable(t *schema.Table) Digest { return byIdentity(t.Identity()) }
+func byIdentity(table int64) Digest  { return namelessDigest("table", table) }
 func byLabel(label string) Digest    { return namelessDigest("label "+label, 0) }
 
 // byFruitlessRead stands, in a copy or a backup, for a file of which a WHERE kept nothing. Only a label asks for it.
