@@ -26,16 +26,16 @@ type Entry struct {
 	Reading, Filter uint64 `cbor:",omitempty"`
 	// Lost is set if the table may have lost some of the rows.
 	Lost bool `cbor:",omitempty"`
-	// OfRows is as in a mark.
-	OfRows bool `cbor:",omitempty"`
+	// OfRows and Moved are as in a mark.
+	OfRows, Moved bool `cbor:",omitempty"`
 	// Absent is set if the table may have deleted all of the rows.
 	Absent bool `cbor:",omitempty"`
 	// Span, unless 0, is the id of one that has the keys of all the rows. Some entry with that id has it as Keys.
 	Span uint64    `cbor:",omitempty"`
 	Keys *txn.Span `cbor:",omitempty"`
 
-	// moved is set if rows of the table may have got other primary keys since the load.
-	moved bool
+	// strayed is set if rows of this table may have got other primary keys since the load, or been stored again.
+	strayed bool
 	// emptied is set if the table has been emptied since.
 	emptied bool
 	// keys, unless nil, spans all of its rows. NoRows is set if the load had none.
@@ -50,7 +50,7 @@ type Entry struct {
 
 // readingFor returns the Reading that decides which keys a copy gives to the entry's rows, if it copies them.
 func (e Entry) readingFor(copied Input) uint64 {
-	if e.moved || copied.Reading == 0 {
+	if e.strayed || copied.Reading == 0 {
 		return e.Reading
 	}
 	return cmp.Or(e.Reading, e.stageReading)
@@ -228,7 +228,7 @@ func (h History) meetFiles(ctx context.Context, in Input, at mvcc.Timestamp, cop
 		// An earlier copy of this very source speaks for the rows that it brought.
 		wasCopied := slices.ContainsFunc(marks, func(m mark) bool { return m.Origin == e.Job && cameByCopy(m) })
 		for _, m := range marks {
-			if wasCopied && cameByCopy(m) && (!e.moved || compat.Active() >= 6) {
+			if wasCopied && cameByCopy(m) && (!e.strayed || compat.Active() >= 6) {
 				continue
 			}
 			sameKeys := met.CopiesKeys && m.Reading != 0 && e.readingFor(in) == m.Reading
@@ -386,8 +386,8 @@ func (r *reader) wasRenumbered(ctx context.Context) (bool, error) {
 
 // entriesOf returns a function that visits the entries of one digest's marks.
 func (r *reader) entriesOf(ctx context.Context, emptied emptying, visit func(Entry) error) func(digest []byte, marks []mark) error {
-	moved := map[uint64]bool{} // by job
-	told := map[uint64]bool{}  // by span
+	moved, strayed := map[uint64]bool{}, map[uint64]bool{} // by job
+	told := map[uint64]bool{}                              // by span
 	return func(digest []byte, marks []mark) error {
 		if err := r.readRecords(ctx, marks); err != nil {
 			return err
@@ -403,27 +403,30 @@ func (r *reader) entriesOf(ctx context.Context, emptied emptying, visit func(Ent
 				}
 				continue
 			}
-			if _, known := moved[m.Job]; !known {
+			if _, known := strayed[m.Job]; !known {
 				changed, err := r.hasAnyNote(ctx, r.records[m.Job].Version, Moved, Copied, recopied)
+				if changed && err == nil && compat.Active() >= 6 {
+					moved[m.Job], err = r.hasNote(ctx, Moved, r.records[m.Job].Version)
+				}
 				if err != nil {
 					return err
 				}
-				moved[m.Job] = changed
+				strayed[m.Job] = changed
 			}
-			if moved[m.Job] {
+			if strayed[m.Job] {
 				m.Reading = 0
 			}
 			load := r.records[m.Job]
 			e := Entry{
-				Digest: Digest(digest), Job: cmp.Or(m.Origin, m.Job), Reading: r.readingOf(m), Filter: m.Filter,
-				Lost: r.isLost(m), OfRows: m.OfRows && !noRows, moved: moved[m.Job], version: load.Version, noRows: noRows,
+				Digest: Digest(digest), Job: cmp.Or(m.Origin, m.Job), Reading: r.readingOf(m), Filter: m.Filter, Moved: m.Moved || moved[m.Job],
+				Lost: r.isLost(m), OfRows: m.OfRows && !noRows, strayed: strayed[m.Job], version: load.Version, noRows: noRows,
 				emptied: !m.Folded && len(load.Repeaters) == 0 && emptied.took(m.Job, load.Version),
 			}
 			e.Absent, e.declaredEmpty = (m.Absent || e.emptied) && !noRows, load.DeclaredEmpty
 			keys, err := r.loadedKeys(ctx, m)
 			if err != nil {
 				return err
-			} else if keys != nil && !e.moved && compat.Active() >= 6 {
+			} else if keys != nil && !e.strayed && compat.Active() >= 6 {
 				e.keys = keys
 			}
 			// A later copy may come to rely on any other mark.
@@ -451,7 +454,7 @@ func (h History) Adopt(ctx context.Context, job uint64, export func(add func(Ent
 		var spans []txn.Span
 		summary, err = export(func(e Entry) error {
 			if compat.Active() < 6 {
-				e.Span, e.Keys, e.Absent = 0, nil, false
+				e.Span, e.Keys, e.Absent, e.Moved = 0, nil, false, false
 			}
 			if e.Keys != nil {
 				spans = append(spans, *e.Keys)
@@ -463,7 +466,8 @@ func (h History) Adopt(ctx context.Context, job uint64, export func(add func(Ent
 				spans = nil
 			}
 			return add(e.Digest, mark{
-				Job: job, Reading: e.Reading, Filter: e.Filter, Origin: e.Job, Lost: e.Lost, OfRows: e.OfRows, Absent: e.Absent, Span: e.Span,
+				Job: job, Reading: e.Reading, Filter: e.Filter, Origin: e.Job, Span: e.Span,
+				Lost: e.Lost, OfRows: e.OfRows, Absent: e.Absent, Moved: e.Moved,
 			})
 		})
 		if err != nil {

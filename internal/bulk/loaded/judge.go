@@ -83,6 +83,8 @@ type judge struct {
 	rowless  map[Digest]bool
 	// moved and recopied have what hasMoved and wasRecopied have said, by job.
 	moved, recopied map[uint64]bool
+	// movedEarlier is set once collides has met rows that had moved before they came into the table.
+	movedEarlier bool
 	// occupied is nil until the table has been asked for a row.
 	occupied *bool
 }
@@ -215,6 +217,11 @@ func (j *judge) collides(ctx context.Context, m mark) (bool, error) {
 	if err != nil || j.renumbered {
 		return false, err
 	}
+	// A staging table may renumber a night each time in the same way.
+	if m.Moved && (j.From == nil || j.succeedsSourceOf(m)) {
+		j.movedEarlier = true
+		return false, nil
+	}
 	if moved && j.OnlyReplaces { // that rows were Copied must not stop a repair
 		moved, err = j.hasNote(ctx, Moved, j.records[m.Job].Version)
 	}
@@ -298,7 +305,7 @@ func (j *judge) fileHasRows(ctx context.Context, file source.Object) (bool, erro
 	if j.rowless[j.byBytes(file)] {
 		return false, nil
 	}
-	hasRows, err := j.HasRows(ctx, file, slices.Contains(slices.Collect(maps.Values(j.moved)), true))
+	hasRows, err := j.HasRows(ctx, file, j.movedEarlier || slices.Contains(slices.Collect(maps.Values(j.moved)), true))
 	j.rowless[j.byBytes(file)] = !hasRows
 	return hasRows, err
 }

@@ -24,11 +24,13 @@ type mark struct {
 	OfRows bool
 	// Absent is set if the rows may all have been deleted before their table was copied or backed up.
 	Absent bool
+	// Moved is set if they may have got other primary keys by then.
+	Moved bool
 	// Span, unless 0, is the id of the one in which a restore has stored the rows.
 	Span uint64
 }
 
-const flagLost, flagFolded, flagOfRows, flagAbsent = 1, 2, 4, 8
+const flagLost, flagFolded, flagOfRows, flagAbsent, flagMoved = 1, 2, 4, 8, 16
 
 // standsFor reports whether the mark says that the given job has itself read the input.
 func (m mark) standsFor(job uint64) bool {
@@ -50,6 +52,9 @@ func (m mark) MarshalBinary() (encoded []byte, _ error) {
 	if m.Absent {
 		flags |= flagAbsent
 	}
+	if m.Moved {
+		flags |= flagMoved
+	}
 	for _, field := range []uint64{m.Job, m.Origin, m.Reading, m.Filter, flags, m.Span} {
 		encoded = binary.AppendUvarint(encoded, field)
 	}
@@ -67,5 +72,6 @@ func (m *mark) UnmarshalBinary(encoded []byte) error {
 		return fault.New(fault.Corrupt, "the mark of a loaded file is malformed")
 	}
 	m.Lost, m.Folded, m.OfRows, m.Absent = flags&flagLost != 0, flags&flagFolded != 0, flags&flagOfRows != 0, flags&flagAbsent != 0
+	m.Moved = flags&flagMoved != 0
 	return nil
 }

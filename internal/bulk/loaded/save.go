@@ -233,6 +233,7 @@ func (r *reader) compact(marks []mark) []mark {
 	if r.readingOf(counting[1]) != folded.Reading {
 		folded.Reading = 0
 	}
+	folded.Moved = folded.Moved || counting[1].Moved
 	folded.Lost = folded.Lost || counting[1].Filter < folded.Filter && r.isLost(counting[1])
 	folded.Filter = min(folded.Filter, counting[1].Filter) // either is true of the input, and 0 says most
 	return slices.Concat([]mark{folded}, counting[2:], slices.DeleteFunc(marks, r.counts))
