@@ -15,30 +15,35 @@ import (
 // Between two snapshots, what Export gives usually only grows, by the marks and labels of the jobs that were
 // published. It also changes with LastNote and EmptiedSince, and with what fence.HistoryChanged reports.
 
-// LastNote returns the version of the last load whose rows may have got other keys, as of a timestamp that the Floor
-// has not passed.
-func (h History) LastNote(ctx context.Context, at mvcc.Timestamp) (last mvcc.Timestamp, _ error) {
+// LastNote returns a number that changes whenever a kind of note covers more loads, as of a timestamp that the Floor
+// has not passed. It adds up the last version that each covers, so that no kind hides another.
+func (h History) LastNote(ctx context.Context, at mvcc.Timestamp) (sum mvcc.Timestamp, _ error) {
 	err := persist(ctx, func() error {
-		return h.viewAt(ctx, at, func(r *reader) (err error) {
-			last, err = r.lastNote(ctx, Moved, Rekeyed, Copied, recopied)
-			return err
+		return h.viewAt(ctx, at, func(r *reader) error {
+			sum = 0
+			for _, note := range []Note{Moved, Rekeyed, Copied, recopied} {
+				last, err := r.lastNote(ctx, note)
+				if err != nil {
+					return err
+				}
+				sum += last
+			}
+			return nil
 		})
 	})
-	return last, err
+	return sum, err
 }
 
-func (r *reader) lastNote(ctx context.Context, kinds ...Note) (last mvcc.Timestamp, _ error) {
-	for _, note := range kinds {
-		notes := r.rangeOf(0, byte(note), nil)
-		notes.Reverse = true
-		key, _, err := r.tx.Scan(notes).Next(ctx)
-		if err == nil {
-			last = max(last, mvcc.Timestamp(binary.BigEndian.Uint64(key[codec.PrefixLen+1:])))
-		} else if !errors.Is(err, io.EOF) {
-			return 0, err
-		}
+func (r *reader) lastNote(ctx context.Context, note Note) (mvcc.Timestamp, error) {
+	notes := r.rangeOf(0, byte(note), nil)
+	notes.Reverse = true
+	key, _, err := r.tx.Scan(notes).Next(ctx)
+	if errors.Is(err, io.EOF) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
 	}
-	return last, nil
+	return mvcc.Timestamp(binary.BigEndian.Uint64(key[codec.PrefixLen+1:])), nil
 }
 
 // EmptiedSince reports whether the table was emptied between two timestamps, of which the Floor has not passed the later.
