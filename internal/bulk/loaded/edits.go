@@ -110,8 +110,14 @@ func (r *reader) noteWrite(ctx context.Context, columns []int, writer, job uint6
 // editedColumns has a bit for each, by its position modulo 64.
 func (r *reader) editedColumns(ctx context.Context) (bits uint64, _ error) {
 	edits, err := r.editsOf(ctx, r.table.Visible)
-	for position := range edits {
-		bits |= 1 << (position % 64)
+	if err != nil {
+		return 0, err
+	}
+	queried, err := r.hasNote(ctx, Copied, 0)
+	for _, position := range r.table.Visible {
+		if len(edits[position]) > 0 || queried && slices.Contains(r.table.Indexes[0].Columns, position) {
+			bits |= 1 << (position % 64)
+		}
 	}
 	return bits, err
 }

@@ -33,6 +33,11 @@ type sourceState struct {
 
 func (s sourceState) isWatched() bool { return len(s.Watchers) == len(s.Columns) }
 
+// wasAlwaysWatched trusts only the primary key, since any other may have been built after a change.
+func (s sourceState) wasAlwaysWatched() bool {
+	return s.isWatched() && !slices.ContainsFunc(s.Watchers, func(index schema.IndexID) bool { return index != schema.PrimaryID })
+}
+
 // sourceReader is the history of a copy's source, at the timestamp of the rows.
 type sourceReader struct {
 	History
@@ -130,7 +135,7 @@ func (s sourceReader) keepsKeys(ctx context.Context, c earlierCopies) (bool, err
 	case s.emptied.Of.At > c.until:
 		return true, nil
 	case last == nil:
-		if neverEdited := s.isWatched() && !s.renumbered && s.Queries == 0; neverEdited || c.first == nil {
+		if neverEdited := s.wasAlwaysWatched() && !s.renumbered && s.Queries == 0; neverEdited || c.first == nil {
 			return neverEdited, nil
 		}
 		return s.isUnchanged(ctx, *c.first)
