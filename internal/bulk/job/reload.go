@@ -297,7 +297,7 @@ func (g *reloadGuard) settleInput(ctx context.Context, filter uint64) (err error
 	}
 	g.input.Listing, g.input.Filter = p.Listing, filter
 	if len(g.input.Files) > 0 {
-		g.input.Originals = g.spec.Originals
+		g.input.Originals, g.input.OriginalHead = g.spec.Originals, g.spec.OriginalHead
 	}
 	if p.Source() != nil {
 		g.input.From = p.Source().Table

@@ -46,8 +46,9 @@ type Import struct {
 	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
 	KeepZeroID bool
 	IsLoadData bool
-	// Originals are as in plan.Spec.
-	Originals []source.Object
+	// Originals and OriginalHead are as in plan.Spec.
+	Originals    []source.Object
+	OriginalHead uint64
 	// Former, if set, is the statement as 0.6 would have prepared it.
 	Former *Import
 }
@@ -106,7 +107,7 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	spec.TimeZone, spec.LockWait, spec.KeepZeroID = i.TimeZone, i.LockWait, i.KeepZeroID
 	spec.Removes, spec.Connection, spec.Rules = i.Removes, i.Connection, rules()
 	if spec.Sent = i.Sent; spec.IsLoadData {
-		spec.Originals = i.Originals
+		spec.Originals, spec.OriginalHead = i.Originals, i.OriginalHead
 	}
 	spec.NoteOrder(i.Table)
 	job := catalog.Job{Kind: catalog.Import, Access: i.Access, Source: url, Label: options.Label, Fingerprint: current, FormerFingerprint: former}

@@ -20,6 +20,8 @@ type Input struct {
 	Files []source.Object
 	// Originals have other bytes for the same rows. They are marked, but not looked for.
 	Originals []source.Object
+	// OriginalHead is the hash of their first bytes.
+	OriginalHead uint64
 	// FolderValues spells the values that a file's folders give to its rows.
 	FolderValues func(url string) string
 	// Heads has the hash of each file's first bytes, by URL.
@@ -94,7 +96,11 @@ func (in Input) byHead(o source.Object, summed bool) []Digest {
 	if !known {
 		return nil
 	}
-	return []Digest{namelessDigest(fmt.Sprintf("head %x %t %s", head, summed, in.FolderValues(o.URL)), o.Size)}
+	return []Digest{byHeadWith(o, head, summed, in.FolderValues(o.URL))}
+}
+
+func byHeadWith(o source.Object, head uint64, summed bool, values string) Digest {
+	return namelessDigest(fmt.Sprintf("head %x %t %s", head, summed, values), o.Size)
 }
 
 // lookalikes returns the digests of the files that cannot be told from this one. Two sums differ only if the bytes do.
@@ -165,7 +171,7 @@ func (in Input) digests() []Digest {
 		digests = append(digests, in.digestsOf(o)...)
 	}
 	for _, o := range in.Originals {
-		digests = append(digests, byBytesWith(o, ""))
+		digests = append(digests, byBytesWith(o, ""), byHeadWith(o, in.OriginalHead, false, ""))
 	}
 	if in.Lake != "" && len(in.Files) > 0 {
 		digests = append(digests, byLake(in.Lake))

@@ -56,6 +56,8 @@ type Spec struct {
 	Sent []source.Object `cbor:",omitempty"`
 	// Originals describe the file of a LOAD DATA as its client has it.
 	Originals []source.Object `cbor:",omitempty" since:"6"`
+	// OriginalHead is the hash of that file's first bytes.
+	OriginalHead uint64 `cbor:",omitempty" since:"6"`
 	// IsLoadData gives a broken CHECK the code that it has in a transaction.
 	IsLoadData bool `cbor:",omitempty" since:"6"`
 	// From is the table of FROM TABLE. URL then only describes it.

@@ -138,7 +138,8 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 		return none, err
 	}
 	session.Of(call.Context).Account().SetIdle(true)
-	prepared.Sent, prepared.IsLoadData, prepared.Originals = []source.Object{file}, true, l.original.Objects()
+	prepared.Sent, prepared.IsLoadData = []source.Object{file}, true
+	prepared.Originals, prepared.OriginalHead = l.original.Objects(), l.original.Head()
 	if request.options["label"] != "" {
 		prepared.Former = l.asFormerly(call, prepared)
 	}
