@@ -303,6 +303,11 @@ func (b *binder) tablesGivenBy(q *query) (tables []*backend.Table) {
 				sources = append(sources, s)
 			}
 		}
+		for _, s := range subqueriesOf(o.raw) {
+			if inner := b.subqueries[s.Query]; inner != nil && !s.Exists && s.Test == nil {
+				tables = append(tables, b.tablesGivenBy(inner)...)
+			}
+		}
 	}
 	for _, s := range sources {
 		if s.table != nil {
