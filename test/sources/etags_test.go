@@ -6,6 +6,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/test/testcluster"
@@ -70,6 +71,18 @@ func TestBytesUnderAnotherETagAreNotLoadedTwice(t *testing.T) {
 		c.load(c.write("a.csv", night), "")
 		c.refused(importOf(put.whole("a.csv", night), ""), "another ETag")
 		c.load(c.write("b.csv", corrected), "") // sums show that it differs
+	})
+	t.Run("from LOAD DATA to a store", func(t *testing.T) {
+		for _, content := range []string{night, numbered(0, 2)} {
+			c := connect(t, cluster, keyless, bareStaging)
+			c.write("a.csv", content)
+			mysql.RegisterLocalFile(c.path("a.csv"))
+			url := put.whole("a.csv", content)
+			c.run("LOAD DATA LOCAL INFILE '"+c.path("a.csv")+"' "+asCSV, intoStaging(url))
+			c.refused(importOf(url, ""), "another ETag", "reload")
+			c.refused(importOf(url, "skip_loaded"), "another ETag", "mark_loaded")
+			c.refused(fromStaging, "loaded one of its files")
+		}
 	})
 	t.Run("keys that notice a row decide", func(t *testing.T) {
 		c := connect(t, cluster, "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, note TEXT)")

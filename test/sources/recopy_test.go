@@ -51,6 +51,7 @@ func TestAStandingCopyGoesOnWhileItsSourceKeepsItsKeys(t *testing.T) {
 			"keyed, keys cleaned":    {keyedStaging, empty + " WHERE id > 0", load, shift},
 			"keyed, cleaned":         {keyedStaging, clean, "INSERT INTO staging (id) SELECT NIGHT"},
 			"keyed, by an anti-join": {keyedStaging, "INSERT INTO staging (id) SELECT n FROM (SELECT NIGHT AS n) d LEFT JOIN staging ON id = n WHERE id IS NULL"},
+			"keyed, counted on":      {keyedStaging, "INSERT INTO staging SELECT (SELECT IFNULL(MAX(id), 0) FROM staging) + 1, NIGHT IN (SELECT id FROM staging)"},
 			"numbered":               {numberedStaging, empty, load},
 			"numbered and kept":      {numberedStaging, load},
 			"numbered and written":   {numberedStaging, empty + " WHERE k > 0", insert},
@@ -81,6 +82,7 @@ func TestOnlyARenumberingSinceTheLastCopyStopsTheNext(t *testing.T) {
 			"an insert":       {"INSERT INTO staging (id, note) SELECT id + 10, note FROM staging", first},
 			"a derived table": {"INSERT INTO staging (id) SELECT * FROM (SELECT id + 10 FROM staging UNION SELECT 12) d", first},
 			"groups":          {"INSERT INTO staging (id) SELECT MIN(id) + 10 FROM staging GROUP BY note", first},
+			"a subquery":      {"INSERT INTO staging (id) SELECT (SELECT id + 10 FROM staging WHERE id = n) FROM (SELECT 2 AS n) d", first},
 			"a copy":          {"IMPORT INTO staging (id, note) SET id = id + 10 FROM TABLE staging", first},
 		} {
 			t.Run(name, func(t *testing.T) {
@@ -156,11 +158,57 @@ func TestARenumberingOutlastsARestoreAndARepair(t *testing.T) {
 	c.refused(upsert, "reload")
 }
 
+func TestARestoredSourceIsNotCopiedTwice(t *testing.T) {
+	const standing = "IMPORT INTO t (k, id) FROM TABLE staging WITH on_duplicate = 'skip'"
+	for key, steps := range map[string][]string{
+		"k":  {"CREATE TABLE aside SELECT id FROM staging WHERE id = 2", "DELETE FROM staging WHERE id = 2", "INSERT INTO staging (id) SELECT id FROM aside"},
+		"id": {"UPDATE staging SET id = id + 10", "CREATE UNIQUE INDEX later ON staging (id)"},
+	} {
+		t.Run("by "+key, func(t *testing.T) {
+			c := connect(t, shared.Get(t), "CREATE TABLE t (k INT, id INT, PRIMARY KEY ("+key+"))", numberedStaging)
+			place := "'" + c.url("backup") + "'"
+			c.run("CREATE TABLE source SELECT 1 AS k, 1 AS id UNION SELECT 2, 2", "IMPORT INTO staging (k, id) FROM TABLE source WHERE id > 0", standing)
+			c.run(steps...)
+			c.refused(standing, "already copied", "reload")
+			c.run("BACKUP DATABASE " + c.name + " TO " + place)
+			for _, table := range []string{"t", "staging"} {
+				c.run("DROP TABLE "+table, "RESTORE TABLE "+c.name+"."+table+" FROM "+place)
+			}
+			c.refused(standing, "already copied", "reload")
+			c.run(standing+", reload", standing)
+		})
+	}
+}
+
 func TestAFileIsRefusedOnceItsTableHasRenumberedItByAQuery(t *testing.T) {
 	c := connect(t, shared.Get(t), notes)
 	standing := importOf(c.write("a.csv", numbered(1, 3)), "on_duplicate = 'skip'")
 	c.run(standing, "INSERT INTO t SELECT id + 100, note FROM t", standing, "DELETE FROM t WHERE id < 100")
 	c.refused(standing, "already loaded", "reload")
+}
+
+func TestARenumberedNightReplacesNoOtherAfterARestoreOrASwap(t *testing.T) {
+	for _, way := range []string{"restore", "incremental", "swap"} {
+		t.Run(way, func(t *testing.T) {
+			c := connect(t, shared.Get(t), "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, note TEXT)")
+			night := func(first int) string {
+				return importOf(c.write(fmt.Sprint(first, ".csv"), numbered(first, first+2)), "on_duplicate = 'replace'")
+			}
+			place := "'" + c.url("backup") + "'"
+			c.run(night(3), night(5))
+			if way == "incremental" { // this note must not hide the next
+				c.run("INSERT INTO t (id) SELECT 9", "BACKUP TABLE t TO "+place)
+			}
+			c.run("UPDATE t SET id = id - 2 ORDER BY id", night(11))
+			if way == "swap" {
+				c.run("CREATE TABLE fresh LIKE t", copyToFresh, swapInFresh)
+			} else {
+				c.run("BACKUP TABLE t TO "+place, "DROP TABLE t", "RESTORE TABLE "+c.name+".t FROM "+place)
+			}
+			c.refused(night(3), "already loaded", "reload")
+			c.run(night(11))
+		})
+	}
 }
 
 func TestAReplaceThatKeepsItsKeysStopsNoCopy(t *testing.T) {

@@ -2,8 +2,8 @@ package sources_test
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -154,15 +154,36 @@ func TestADeletedNightStaysLoadedIfItWasCopiedOrItsTableIsReplaced(t *testing.T)
 }
 
 func TestANightThatLeftFromAmongAnothersKeysDoesNotPassForLoaded(t *testing.T) {
-	c := connect(t, shared.Get(t), notes, keyedStaging)
-	url := c.write("a.csv", "id\n1\n3\n")
-	c.run(intoStaging(url), intoStaging(c.write("b.csv", "id\n2\n")), "DELETE FROM staging WHERE id <> 2", fromStaging)
-	knownbug.Open(t, "night-that-was-never-copied-counts-as-loaded", func() error {
-		if _, refusal := c.query(importOf(url, "skip_loaded")); refusal == nil && len(c.lines("SELECT id FROM t")) < 3 {
-			return errors.New("skip_loaded left out a night that the table never had")
+	for _, other := range []string{"", "INSERT INTO staging (id) VALUES (2)"} {
+		c := connect(t, shared.Get(t), notes, keyedStaging)
+		url := c.write("a.csv", "id\n1\n3\n")
+		c.run(intoStaging(url), cmp.Or(other, intoStaging(c.write("b.csv", "id\n2\n"))), "DELETE FROM staging WHERE id <> 2", fromStaging)
+		c.refused(importOf(url, "skip_loaded"), "never copied", "reload")
+		c.load(url, "")
+		c.requireCount(3)
+	}
+}
+
+func TestANightThatItsStagingTableHasCleanedStaysLoaded(t *testing.T) {
+	long := strings.Repeat("x", 100)
+	for _, staging := range []string{keyedStaging, bareStaging, numberedStaging, "CREATE TABLE staging (id INT, note VARCHAR(100), PRIMARY KEY (note, id))"} {
+		for _, bad := range []string{"id < 255", "id > 253", "id = 254"} {
+			c := connect(t, shared.Get(t), notes, staging)
+			url := c.write("a.csv", fmt.Sprintf("id,note\n253,%[1]s\n254,%[1]s\n255,%[1]s\n", long))
+			c.run(intoStaging(url), "DELETE FROM staging WHERE "+bad, upsert)
+			require.Equal(t, "0", c.load(url, "skip_loaded")["rows"])
 		}
-		return nil
-	})
+	}
+}
+
+func TestSkipLoadedLoadsADeletedNightOfWhichACopyBroughtNoRow(t *testing.T) {
+	c := connect(t, shared.Get(t), keyless, "CREATE TABLE staging LIKE t")
+	url := c.write("a.csv", numbered(0, 2))
+	standing := importOf(url, "skip_loaded")
+	c.run(intoStaging(url), "DELETE FROM staging", fromStaging, standing, standing)
+	c.requireCount(2)
+	c.run("DELETE FROM t", "CREATE TABLE fresh LIKE t", copyToFresh, swapInFresh, standing)
+	c.requireCount(0)
 }
 
 func TestARemovalIsNotUndoneOnceAClientHasInsertedItsRowsAgain(t *testing.T) {
@@ -221,11 +242,6 @@ func TestARemovalIsUndoneAfterAQueryAndAnotherNightsReload(t *testing.T) {
 
 func TestAStagingTableHidesNoNight(t *testing.T) {
 	for name, prepare := range map[string]func(c *client, url string) (last string){
-		"label": func(c *client, url string) string {
-			const labelled = fromStaging + " WHERE id >= 0 WITH label = 'n'"
-			c.run(intoStaging(url)+" WHERE id < 2", labelled, "TRUNCATE staging", intoStaging(url)+" WHERE id >= 2")
-			return labelled
-		},
 		"truncated": func(c *client, url string) string {
 			c.run(intoStaging(url), fromStaging)
 			then := c.lines("SELECT CONCAT(NOW(6))")[0]
@@ -251,4 +267,11 @@ func TestACopyOfAnEmptyTableKeepsItsMarkedFiles(t *testing.T) {
 	url := c.write("a.csv", numbered(0, 2))
 	c.run(intoStaging(url)+" WITH mark_loaded", fromStaging, importOf(url, "skip_loaded"))
 	c.requireCount(0)
+}
+
+func TestACopyOfAnEmptiedTableDoesNotVouchForItsMarkedNight(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, keyedStaging, "INSERT INTO staging (id) VALUES (0), (1)")
+	url := c.write("a.csv", numbered(0, 2))
+	c.run(intoStaging(url)+" WITH mark_loaded", "DELETE FROM staging WHERE id < 2", fromStaging, importOf(url, "skip_loaded"))
+	c.requireCount(2)
 }

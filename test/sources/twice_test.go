@@ -492,10 +492,9 @@ func TestALabelDoesNotVouchForAFileThatGotAnothersBytes(t *testing.T) {
 	c.write("b.csv", numbered(2, 3))
 	c.run(nightly)
 	c.write("a.csv", numbered(2, 3))
-	knownbug.Open(t, "label-takes-an-overwritten-file-for-a-renamed-one", func() error {
-		if _, refusal := c.query(nightly); refusal == nil {
-			return fmt.Errorf("the label attached to the rows %v", c.lines("SELECT id FROM t"))
-		}
-		return nil
-	})
+	c.refused(nightly, "a.csv as it is now", "another label")
+	require.NoError(t, os.Rename(c.path("b.csv"), c.path("b.done.csv")))
+	c.refused(nightly, "as it is now")
+	c.write("a.csv", numbered(1, 2))
+	require.Equal(t, "1", c.job("%s", nightly)["attached"])
 }

@@ -186,7 +186,7 @@ func (h History) CheckCopyAttach(ctx context.Context, job catalog.Job, from *sch
 		// Which part of a table the source has copied shows only under that table's own digest.
 		isLaterPart := func(e Entry) bool {
 			return e.Job > job.ID && e.Filter != 0 && slices.ContainsFunc(r.table.Lineage.Sources, func(s schema.Source) bool {
-				return e.Digest == byIdentity(s.Identity)
+				return e.Digest == byIdentity(cmp.Or(s.Identity, int64(s.ID)))
 			})
 		}
 		hasLoads, wanted := false, func(e Entry) bool { return !e.emptied && (e.OfRows || isLaterPart(e)) }
@@ -242,7 +242,7 @@ func (h History) coverage(ctx context.Context, job uint64, source *reader) (func
 				return false, err
 			}
 		}
-		if m.Absent {
+		if m.Absent && m.Origin != e.Job { // the source has loaded it again
 			return isAbsent(e)
 		}
 		return true, nil

@@ -388,6 +388,7 @@ func (r *reader) wasRenumbered(ctx context.Context) (bool, error) {
 func (r *reader) entriesOf(ctx context.Context, emptied emptying, visit func(Entry) error) func(digest []byte, marks []mark) error {
 	moved, strayed := map[uint64]bool{}, map[uint64]bool{} // by job
 	told := map[uint64]bool{}                              // by span
+	_, keyless := r.table.RowIDColumn()                    // no other table gets its keys
 	return func(digest []byte, marks []mark) error {
 		if err := r.readRecords(ctx, marks); err != nil {
 			return err
@@ -405,7 +406,7 @@ func (r *reader) entriesOf(ctx context.Context, emptied emptying, visit func(Ent
 			}
 			if _, known := strayed[m.Job]; !known {
 				changed, err := r.hasAnyNote(ctx, r.records[m.Job].Version, Moved, Copied, recopied)
-				if changed && err == nil && compat.Active() >= 6 {
+				if changed && err == nil && !keyless && compat.Active() >= 6 {
 					moved[m.Job], err = r.hasNote(ctx, Moved, r.records[m.Job].Version)
 				}
 				if err != nil {

@@ -217,8 +217,7 @@ func (j *judge) collides(ctx context.Context, m mark) (bool, error) {
 	if err != nil || j.renumbered {
 		return false, err
 	}
-	// A staging table may renumber a night each time in the same way.
-	if m.Moved && (j.From == nil || j.succeedsSourceOf(m)) {
+	if m.Moved {
 		j.movedEarlier = true
 		return false, nil
 	}

@@ -249,16 +249,12 @@ func (r *reader) isPublished(job uint64) bool {
 // or if it counts although its job has been undone. Rows that a source had deleted count as deleted here only
 // once the table has taken that source's place.
 func (r *reader) isLost(m mark) bool {
-	if m.Absent && !r.succeedsSourceOf(m) {
+	from := r.records[m.Job].From
+	replaced := func(s schema.Source) bool { return s.Replaced && s.ID == from }
+	if m.Absent && from != 0 && !slices.ContainsFunc(r.table.Lineage.Sources, replaced) {
 		return true
 	}
 	return m.Lost || r.tx.View().Losses.LostJob(r.id, m.Job) || r.isUndone(m.Job)
-}
-
-// succeedsSourceOf reports whether the table has taken the place of the one that a mark came from, by a restore or a RENAME.
-func (r *reader) succeedsSourceOf(m mark) bool {
-	from := r.records[m.Job].From
-	return from == 0 || slices.ContainsFunc(r.table.Lineage.Sources, func(s schema.Source) bool { return s.Replaced && s.ID == from })
 }
 
 // lossAt is when the table last lost data, which may include a part of its history, or 0.

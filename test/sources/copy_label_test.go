@@ -1,0 +1,69 @@
+package sources_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTheLabelOfACopyDoesNotVouchForAnotherPartOfItsInput(t *testing.T) {
+	for _, where := range []string{"", " WHERE id >= 0"} {
+		for _, empty := range []string{"TRUNCATE staging", "DELETE FROM staging"} {
+			for _, from := range []string{"a file", "a table"} {
+				t.Run(from+where+" after "+empty, func(t *testing.T) {
+					c := connect(t, shared.Get(t), notes, keyedStaging, "CREATE TABLE source LIKE t")
+					url, labelled := c.write("a.csv", numbered(0, 4)), fromStaging+where+" WITH label = 'n'"
+					stage := intoStaging(url)
+					if from == "a table" {
+						c.run("IMPORT INTO source FROM '" + url + "'")
+						stage = "IMPORT INTO staging FROM TABLE source"
+					}
+					for _, attached := range []string{"0", "1"} {
+						c.run(empty, stage+" WHERE id < 2")
+						require.Equal(t, attached, c.job("%s", labelled)["attached"])
+					}
+					c.run(empty, stage+" WHERE id >= 2")
+					c.refused(labelled, "other rows since", "another label")
+				})
+			}
+		}
+	}
+}
+
+func TestTheLabelOfACopyDoesNotVouchForANightOfWhichAnotherTookAPart(t *testing.T) {
+	const labelled = fromStaging + " WHERE id >= 0 WITH label = 'n'"
+	c := connect(t, shared.Get(t), notes, keyedStaging)
+	earlier, later := intoStaging(c.write("a.csv", numbered(0, 2))), intoStaging(c.write("c.csv", numbered(4, 6)))
+	c.run(earlier, fromStaging+" WHERE id = 0", "TRUNCATE staging", intoStaging(c.write("b.csv", numbered(2, 4))), labelled)
+	c.run("TRUNCATE staging", later, fromStaging+" WHERE id = 4")
+	c.refused(labelled, "other rows since")
+	c.run("TRUNCATE staging", earlier)
+	c.refused(labelled, "other rows since")
+}
+
+func TestTheLabelOfACopyDoesNotVouchForANightThatItsSourceHadDeleted(t *testing.T) {
+	const labelled = fromStaging + " WITH label = 'n'"
+	c := connect(t, shared.Get(t), notes, keyedStaging)
+	dropped, kept := intoStaging(c.write("a.csv", numbered(0, 2))), intoStaging(c.write("b.csv", numbered(2, 4)))
+	for range 2 {
+		c.run("TRUNCATE staging", dropped, kept, "DELETE FROM staging WHERE id < 2", labelled, labelled)
+	}
+	c.run(dropped)
+	c.refused(labelled, "other rows since")
+}
+
+func TestTheLabelsOfACopyInSlicesAllAttach(t *testing.T) {
+	const slices = 12 // more than a record lists
+	c := connect(t, shared.Get(t), notes, keyedStaging)
+	stage, place := intoStaging(c.write("a.csv", numbered(0, slices))), "'"+c.url("backup")+"'"
+	for _, steps := range [][]string{
+		{stage}, nil, {"TRUNCATE staging", stage}, {"BACKUP TABLE t TO " + place, "DROP TABLE t", "RESTORE TABLE " + c.name + ".t FROM " + place},
+	} {
+		c.run(steps...)
+		for id := range slices {
+			c.run(fmt.Sprintf(fromStaging+" WHERE id = %[1]d WITH label = '%[1]d'", id))
+		}
+	}
+	c.requireCount(slices)
+}
