@@ -6,7 +6,7 @@
 
 **Cause** The history knew only the bytes as LOAD DATA had respelled them.
 
-**Fix** The client's bytes are summed as they arrive, and marked too. An object in a store is known by its ETag, so it is still not recognized.
+**Fix** The client's bytes are summed as they arrive, and marked too. [Objects in a store](file-of-a-load-data-comes-again-from-s3.md) came later.
 
 **Cost** Two hashes of each such file.
 

@@ -1,13 +1,13 @@
 # An incremental backup forgets a renumbering
 
-**Found by** a tester, a model, in the part operator.
+**Found by** a tester, a model.
 
-**Showed** A source was copied, backed up, renumbered and backed up again. Once restored, it was copied twice.
+**Showed** The keys were updated between two backups, and the restored table loaded its file again. 0.6.0 had changed a unique value since the last load. An INSERT … SELECT hides the update likewise.
 
-**Cause** A backup of a table with no new load took over its base's summary of the history.
+**Cause** A backup wrote its history anew only if the highest version among all kinds of note had changed.
 
-**Fix** Each backup reads the summary anew.
+**Fix** It compares the sum of each kind's highest.
 
-**Cost** A few reads for each table.
+**Cost** A table with several kinds of note has its history written in full once.
 
-**Test** `TestASecondCopyOfARenumberedTableIsRefused`.
+**Test** The case `incremental` of `TestARenumberedNightReplacesNoOtherAfterARestoreOrASwap`.

@@ -6,8 +6,8 @@
 
 **Cause** [A renamed file](label-is-refused-after-its-file-was-renamed.md) is known by its bytes alone.
 
-**Fix** Open, and not tried. It needs the sums of the files that kept their names.
+**Fix** A file does not pass for renamed if another listed file has its bytes.
 
-**Cost** None.
+**Cost** After a rename, the local files of the same size are read too. If a job read identical files, its label is refused once one of them is renamed.
 
-**Test** `TestALabelDoesNotVouchForAFileThatGotAnothersBytes`, an expected failure.
+**Test** `TestALabelDoesNotVouchForAFileThatGotAnothersBytes`.

@@ -6,10 +6,11 @@
 
 **Cause** A copy took over all of its source's files, whether or not their rows were there.
 
-**Fix** A file is marked absent if the source has been emptied since its load, or has no row in that load's range of keys. It is then in doubt, until the copy takes its source's name. A night of which only a part is known to be gone counts as loaded, as in the source.
+**Fix** A file is marked absent if the source has been emptied since its load, or has neither the first nor the last key of that load. It is then in doubt, until the copy takes its source's name.
+At first any row between those keys counted, though it could be another night's.
 
-**Cost** A copy looks for one row of each of its source's loads.
+**Cost** A copy looks for one row of each of its source's loads. If a staging table drops both the first and the last row of a load as bad, `skip_loaded` in the target needs `mark_loaded` for those files.
 
-**Test** `TestANightThatWasNeverCopiedDoesNotPassForLoaded`.
+**Test** `TestANightThatWasNeverCopiedDoesNotPassForLoaded`, `TestANightThatLeftFromAmongAnothersKeysDoesNotPassForLoaded` and `TestANightThatItsStagingTableHasCleanedStaysLoaded`.
 
-**Open** if other rows lie among the night's keys and the source was never empty: `TestANightThatLeftFromAmongAnothersKeysDoesNotPassForLoaded`. No row says which file it came from, and to doubt every file after any DELETE would stop each staging table that drops bad rows.
+**Open** if the source was never empty and the night's own keys are unknown: one job loaded it with others, it was marked or had rows skipped, or keys have moved or been used again. See `TestANightWhoseKeysAreUnknownDoesNotPassForLoaded`. No row says which file it came from, and to doubt every file after any DELETE would stop each staging table that drops bad rows.

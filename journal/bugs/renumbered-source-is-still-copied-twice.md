@@ -6,7 +6,7 @@
 
 **Cause** An aggregate hid its table, a backup told only of the primary key, and the source still counted as emptied.
 
-**Fix** A query with GROUP BY counts for all its tables, a backup lists the changed columns, and an INSERT from the table's past ends its emptying. A scalar subquery still hides its table.
+**Fix** A query with GROUP BY counts for all its tables, a backup lists the changed columns, and an INSERT from the table's past ends its emptying. [Scalar subqueries](scalar-subquery-hides-a-renumbering.md) came later.
 
 **Cost** None.
 

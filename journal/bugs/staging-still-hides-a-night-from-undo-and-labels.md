@@ -6,6 +6,6 @@
 
 **Cause.** By reading: no note of a renumbering outlives a copy, any mark of a partial copy covers a label, and a truncated table counts as another.
 
-**Fix.** None was tried.
+**Fix.** [The label is fixed](label-of-a-copy-vouches-for-another-part.md). None was tried for the others.
 
-**Test.** `TestAStagingTableHidesNoNight` is expected to fail, and has the last two cases.
+**Test.** `TestAStagingTableHidesNoNight` is expected to fail, and has the last case.

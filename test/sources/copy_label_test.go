@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/knownbug"
 )
 
 func TestTheLabelOfACopyDoesNotVouchForAnotherPartOfItsInput(t *testing.T) {
@@ -66,4 +68,18 @@ func TestTheLabelsOfACopyInSlicesAllAttach(t *testing.T) {
 		}
 	}
 	c.requireCount(slices)
+}
+
+func TestARestoredLabelDoesNotVouchForANightOfWhichAnotherCopyTookAPart(t *testing.T) {
+	const labelled = fromStaging + " WHERE id >= 0 WITH label = 'n'"
+	c := connect(t, shared.Get(t), notes, keyedStaging)
+	place := "'" + c.url("backup") + "'"
+	c.run(intoStaging(c.write("a.csv", numbered(0, 2))), labelled, intoStaging(c.write("b.csv", numbered(2, 4))), fromStaging+" WHERE id = 2")
+	c.run("BACKUP TABLE t TO "+place, "DROP TABLE t", "RESTORE TABLE "+c.name+".t FROM "+place)
+	knownbug.Open(t, "label-of-a-copy-vouches-for-another-part", func() error {
+		if _, refusal := c.query(labelled); refusal == nil {
+			return fmt.Errorf("the label attached to the rows %v", c.lines("SELECT id FROM t"))
+		}
+		return nil
+	})
 }

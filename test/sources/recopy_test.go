@@ -199,7 +199,10 @@ func TestARenumberedNightReplacesNoOtherAfterARestoreOrASwap(t *testing.T) {
 			if way == "incremental" { // this note must not hide the next
 				c.run("INSERT INTO t (id) SELECT 9", "BACKUP TABLE t TO "+place)
 			}
-			c.run("UPDATE t SET id = id - 2 ORDER BY id", night(11))
+			c.run("UPDATE t SET id = id - 2 ORDER BY id")
+			if way != "incremental" {
+				c.run(night(11))
+			}
 			if way == "swap" {
 				c.run("CREATE TABLE fresh LIKE t", copyToFresh, swapInFresh)
 			} else {

@@ -164,6 +164,25 @@ func TestANightThatLeftFromAmongAnothersKeysDoesNotPassForLoaded(t *testing.T) {
 	}
 }
 
+func TestANightWhoseKeysAreUnknownDoesNotPassForLoaded(t *testing.T) {
+	for _, steps := range [][]string{{"both"}, {"first", "second", "UPDATE staging SET id = 4 WHERE id = 3"}} {
+		c := connect(t, shared.Get(t), notes, keyedStaging)
+		url := c.write("a.csv", numbered(1, 3))
+		named := map[string]string{"first": intoStaging(url), "second": intoStaging(c.write("b.csv", numbered(3, 4))), "both": intoStaging(c.url("*.csv"))}
+		for _, step := range append(steps, "DELETE FROM staging WHERE id < 3", fromStaging) {
+			c.run(cmp.Or(named[step], step))
+		}
+		t.Run(steps[0], func(t *testing.T) {
+			knownbug.Open(t, "night-that-was-never-copied-counts-as-loaded", func() error {
+				if _, refusal := c.query(importOf(url, "skip_loaded")); refusal == nil && len(c.lines("SELECT id FROM t")) < 3 {
+					return fmt.Errorf("skip_loaded left out %s, which the table never had", url)
+				}
+				return nil
+			})
+		})
+	}
+}
+
 func TestANightThatItsStagingTableHasCleanedStaysLoaded(t *testing.T) {
 	long := strings.Repeat("x", 100)
 	for _, staging := range []string{keyedStaging, bareStaging, numberedStaging, "CREATE TABLE staging (id INT, note VARCHAR(100), PRIMARY KEY (note, id))"} {

@@ -250,13 +250,13 @@ func (h History) coverage(ctx context.Context, job uint64, source *reader) (func
 }
 
 // isMarkOfCopy reports whether a copy has left a mark, or has relied on it. Where the history no longer lists
-// those that have, as after a restore, it goes by the order of the jobs.
+// all that have, it goes by the order of the jobs. A restore keeps not even that, and its labels must still attach.
 func (h History) isMarkOfCopy(ctx context.Context, m mark, job uint64) (is bool, _ error) {
 	err := h.view(ctx, func(r *reader) error {
 		err := r.readRecords(ctx, []mark{m})
 		first := r.records[m.Job]
-		unlisted := first.From == 0 || m.Folded || len(first.Repeaters) == maxMarks
-		is = m.Job == job || slices.Contains(first.Repeaters, job) || unlisted && m.Origin < job
+		restored, unlisted := first.From == 0, m.Folded || len(first.Repeaters) == maxMarks
+		is = m.Job == job || slices.Contains(first.Repeaters, job) || unlisted && m.Origin < job || restored
 		return err
 	})
 	return is, err

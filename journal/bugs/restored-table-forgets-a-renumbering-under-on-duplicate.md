@@ -1,0 +1,13 @@
+# A restored table forgets a renumbering under on_duplicate
+
+**Found by** a tester, a model.
+
+**Showed** An UPDATE gave one night's keys to another. After a restore, the first night loaded again with `on_duplicate = 'replace'`, so it was there twice and the other was gone. A copy that took the table's name did the same.
+
+**Cause** A job that only replaces rows passes unless a note says that keys have moved, and notes stay behind in their table.
+
+**Fix** Each mark that such a note covers carries a flag into a backup or a copy. A note in the new table would have covered the later nights too.
+
+**Cost** One flag, from cluster version 6 on. Earlier backups lack it.
+
+**Test** `TestARenumberedNightReplacesNoOtherAfterARestoreOrASwap`.
