@@ -160,7 +160,7 @@ func (h History) NeverLoaded(ctx context.Context, job uint64, sent time.Time, fi
 
 // HasRead reports whether a job has read a file's bytes under any name, or may have skipped them.
 func (h History) HasRead(ctx context.Context, job catalog.Job, file source.Object) (bool, error) {
-	marks, err := h.lookUp(ctx, 1, func(int) []Digest { return append(byPartition(file), byBytesWith(file, ""))[:1] })
+	marks, err := h.lookUp(ctx, 1, func(int) []Digest { return []Digest{UnderAnyName(file)} })
 	return slices.ContainsFunc(marks[0], func(m mark) bool {
 		return cmp.Or(m.Origin, m.Job) == job.ID || job.Progress.SkippedFiles > 0 && !m.Lost && m.Filter == 0
 	}), err
@@ -179,13 +179,25 @@ func (h History) CheckCopyAttach(ctx context.Context, job catalog.Job, from *sch
 		if occupied, err := r.hasRowsQuickly(ctx); !occupied || err != nil {
 			return err
 		}
-		hasLoads := false
-		err := h.lookUpEntries(ctx, source, r.tx.ReadAt(), func(e Entry) bool { return e.OfRows && !e.emptied }, func(e Entry, marks []mark) error {
-			covers := func(m mark) bool { return m.Filter == 0 || m.Filter == e.Filter || m.Filter == copiedInPart }
-			if hasLoads = true; !slices.ContainsFunc(marks, covers) {
-				return refusal
+		covers, err := h.coverage(ctx, job.ID, r)
+		if err != nil {
+			return err
+		}
+		// Which part of a table the source has copied shows only under that table's own digest.
+		isLaterPart := func(e Entry) bool {
+			return e.Job > job.ID && e.Filter != 0 && slices.ContainsFunc(r.table.Lineage.Sources, func(s schema.Source) bool {
+				return e.Digest == byIdentity(cmp.Or(s.Identity, int64(s.ID)))
+			})
+		}
+		hasLoads, wanted := false, func(e Entry) bool { return !e.emptied && (e.OfRows || isLaterPart(e)) }
+		err = h.lookUpEntries(ctx, source, r.tx.ReadAt(), wanted, func(e Entry, marks []mark) error {
+			hasLoads = hasLoads || e.OfRows
+			for _, m := range marks {
+				if covered, err := covers(m, e); covered || err != nil {
+					return err
+				}
 			}
-			return nil
+			return refusal
 		})
 		if err != nil || hasLoads {
 			return err
@@ -212,6 +224,42 @@ func (h History) CheckCopyAttach(ctx context.Context, job catalog.Job, from *sch
 		}
 		return refusal
 	})
+}
+
+// coverage returns a function that reports whether a mark stands for all that a copy would take of its source's entry.
+func (h History) coverage(ctx context.Context, job uint64, source *reader) (func(mark, Entry) (bool, error), error) {
+	isAbsent, err := source.absence(ctx)
+	own := map[mark]bool{}
+	return func(m mark, e Entry) (_ bool, err error) {
+		if m.Filter != 0 && m.Filter != e.Filter {
+			if m.Filter != copiedInPart(e.Filter) && m.Filter != copiedInPart(0) {
+				return false, nil
+			}
+			if _, known := own[m]; !known {
+				own[m], err = h.isMarkOfCopy(ctx, m, job)
+			}
+			if !own[m] || err != nil { // another copy may have had another WHERE
+				return false, err
+			}
+		}
+		if m.Absent && m.Origin != e.Job { // the source has loaded it again
+			return isAbsent(e)
+		}
+		return true, nil
+	}, err
+}
+
+// isMarkOfCopy reports whether a copy has left a mark, or has relied on it. Where the history no longer lists
+// all that have, it goes by the order of the jobs. A restore keeps not even that, and its labels must still attach.
+func (h History) isMarkOfCopy(ctx context.Context, m mark, job uint64) (is bool, _ error) {
+	err := h.view(ctx, func(r *reader) error {
+		err := r.readRecords(ctx, []mark{m})
+		first := r.records[m.Job]
+		restored, unlisted := first.From == 0, m.Folded || len(first.Repeaters) == maxMarks
+		is = m.Job == job || slices.Contains(first.Repeaters, job) || unlisted && m.Origin < job || restored
+		return err
+	})
+	return is, err
 }
 
 // CheckLabel refuses a label whose rows have come into the table by a copy. The catalog knows the table's own labels.

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/txn"
@@ -23,16 +26,16 @@ type Entry struct {
 	Reading, Filter uint64 `cbor:",omitempty"`
 	// Lost is set if the table may have lost some of the rows.
 	Lost bool `cbor:",omitempty"`
-	// OfRows is as in a mark.
-	OfRows bool `cbor:",omitempty"`
-	// Absent is set if the table is known to have deleted all of the rows.
+	// OfRows and Moved are as in a mark.
+	OfRows, Moved bool `cbor:",omitempty"`
+	// Absent is set if the table may have deleted all of the rows.
 	Absent bool `cbor:",omitempty"`
 	// Span, unless 0, is the id of one that has the keys of all the rows. Some entry with that id has it as Keys.
 	Span uint64    `cbor:",omitempty"`
 	Keys *txn.Span `cbor:",omitempty"`
 
-	// moved is set if rows of the table may have got other primary keys since the load.
-	moved bool
+	// strayed is set if rows of this table may have got other primary keys since the load, or been stored again.
+	strayed bool
 	// emptied is set if the table has been emptied since.
 	emptied bool
 	// keys, unless nil, spans all of its rows. NoRows is set if the load had none.
@@ -40,13 +43,14 @@ type Entry struct {
 	noRows bool
 	// version is that of the load in this table.
 	version mvcc.Timestamp
-	// stageReading is as in its record.
-	stageReading uint64
+	// stageReading and declaredEmpty are as in its record.
+	stageReading  uint64
+	declaredEmpty bool
 }
 
 // readingFor returns the Reading that decides which keys a copy gives to the entry's rows, if it copies them.
 func (e Entry) readingFor(copied Input) uint64 {
-	if e.moved || copied.Reading == 0 {
+	if e.strayed || copied.Reading == 0 {
 		return e.Reading
 	}
 	return cmp.Or(e.Reading, e.stageReading)
@@ -63,8 +67,9 @@ type Summary struct {
 	Edited uint64 `cbor:",omitempty"`
 }
 
-// copiedInPart is the Filter of what a copy with a WHERE inherits. No import is known to keep the same rows.
-const copiedInPart = 1
+// copiedInPart returns what a copy with a WHERE makes of an entry's Filter. No import is known to keep the same rows.
+// A second such copy changes nothing, so that copies to and fro add no marks.
+func copiedInPart(filter uint64) uint64 { return filter&^math.MaxUint32 | 1 }
 
 // Inherit gives the table, as a copy's own, the history and the labels of that copy's source. It reads them at the
 // timestamp of the rows, whatever has become of the source since. It may be repeated.
@@ -84,7 +89,7 @@ func (h History) Inherit(ctx context.Context, job uint64, in Input, at mvcc.Time
 				summary, err := source.Export(ctx, at, func(e Entry) (err error) {
 					step()
 					if in.Filter != 0 {
-						e.Filter = copiedInPart
+						e.Filter = copiedInPart(e.Filter)
 					}
 					if e.Absent, err = isAbsent(e); err != nil {
 						return err
@@ -100,24 +105,33 @@ func (h History) Inherit(ctx context.Context, job uint64, in Input, at mvcc.Time
 	})
 }
 
-// absence returns a function that reports whether the table is known to have deleted all of an entry's rows.
+// absence returns a function that reports whether the table seems to have deleted all of an entry's rows.
 func (r *reader) absence(ctx context.Context) (func(Entry) (bool, error), error) {
-	declared, err := r.jobsListed(ctx, kindDeclared) // which never stored a row, so an empty table says nothing of them
-	if err != nil {
-		return nil, err
-	}
 	rows, err := r.spanOfRows(ctx)
+	table := codec.New(r.table)
 	remain := map[*txn.Span]bool{} // the entries of a job share theirs
 	return func(e Entry) (_ bool, err error) {
-		isDeclared := slices.ContainsFunc(declared, func(m mark) bool { return m.Job == e.Job })
-		if gone := e.Absent || rows.Hi == nil && !isDeclared; e.noRows || gone || e.keys == nil {
+		if gone := e.Absent || rows.Hi == nil && !e.declaredEmpty; e.noRows || gone || e.keys == nil {
 			return gone && !e.noRows, nil
 		}
 		if _, known := remain[e.keys]; !known && bytes.Compare(e.keys.Hi, rows.Lo) > 0 {
-			remain[e.keys], err = r.hasRowsQuickly(ctx, *e.keys)
+			remain[e.keys], err = r.hasEndOf(ctx, table, *e.keys)
 		}
 		return !remain[e.keys], err
 	}, err
+}
+
+// hasEndOf reports whether a row has the first or the last key of a load. Those between them may be any writer's.
+func (r *reader) hasEndOf(ctx context.Context, table *codec.Table, load txn.Span) (bool, error) {
+	first := append(codec.AppendPrefix(nil, int(table.ShardFor(load.Lo)), r.id, schema.PrimaryID), load.Lo...)
+	if _, found, err := r.tx.Get(ctx, first); found || err != nil { // that spares the other shards
+		return found, err
+	}
+	left, err := r.spanOfRows(ctx, load)
+	if len(left.Hi) > verify.KeptOfKey {
+		left.Hi = codec.After(left.Hi[:verify.KeptOfKey])
+	}
+	return left.Lo != nil && (bytes.HasPrefix(left.Lo, load.Lo) || bytes.Equal(left.Hi, load.Hi)), err
 }
 
 // undoneBeforeChange returns the version of the table's last undone load since which a source has changed, or 0.
@@ -214,7 +228,7 @@ func (h History) meetFiles(ctx context.Context, in Input, at mvcc.Timestamp, cop
 		// An earlier copy of this very source speaks for the rows that it brought.
 		wasCopied := slices.ContainsFunc(marks, func(m mark) bool { return m.Origin == e.Job && cameByCopy(m) })
 		for _, m := range marks {
-			if wasCopied && cameByCopy(m) && (!e.moved || compat.Active() >= 6) {
+			if wasCopied && cameByCopy(m) && (!e.strayed || compat.Active() >= 6) {
 				continue
 			}
 			sameKeys := met.CopiesKeys && m.Reading != 0 && e.readingFor(in) == m.Reading
@@ -372,8 +386,9 @@ func (r *reader) wasRenumbered(ctx context.Context) (bool, error) {
 
 // entriesOf returns a function that visits the entries of one digest's marks.
 func (r *reader) entriesOf(ctx context.Context, emptied emptying, visit func(Entry) error) func(digest []byte, marks []mark) error {
-	moved := map[uint64]bool{} // by job
-	told := map[uint64]bool{}  // by span
+	moved, strayed := map[uint64]bool{}, map[uint64]bool{} // by job
+	told := map[uint64]bool{}                              // by span
+	_, keyless := r.table.RowIDColumn()                    // no other table gets its keys
 	return func(digest []byte, marks []mark) error {
 		if err := r.readRecords(ctx, marks); err != nil {
 			return err
@@ -389,27 +404,30 @@ func (r *reader) entriesOf(ctx context.Context, emptied emptying, visit func(Ent
 				}
 				continue
 			}
-			if _, known := moved[m.Job]; !known {
+			if _, known := strayed[m.Job]; !known {
 				changed, err := r.hasAnyNote(ctx, r.records[m.Job].Version, Moved, Copied, recopied)
+				if changed && err == nil && !keyless && compat.Active() >= 6 {
+					moved[m.Job], err = r.hasNote(ctx, Moved, r.records[m.Job].Version)
+				}
 				if err != nil {
 					return err
 				}
-				moved[m.Job] = changed
+				strayed[m.Job] = changed
 			}
-			if moved[m.Job] {
+			if strayed[m.Job] {
 				m.Reading = 0
 			}
 			load := r.records[m.Job]
 			e := Entry{
-				Digest: Digest(digest), Job: cmp.Or(m.Origin, m.Job), Reading: r.readingOf(m), Filter: m.Filter,
-				Lost: r.isLost(m), OfRows: m.OfRows && !noRows, moved: moved[m.Job], version: load.Version, noRows: noRows,
+				Digest: Digest(digest), Job: cmp.Or(m.Origin, m.Job), Reading: r.readingOf(m), Filter: m.Filter, Moved: m.Moved || moved[m.Job],
+				Lost: r.isLost(m), OfRows: m.OfRows && !noRows, strayed: strayed[m.Job], version: load.Version, noRows: noRows,
 				emptied: !m.Folded && len(load.Repeaters) == 0 && emptied.took(m.Job, load.Version),
 			}
-			e.Absent = (m.Absent || e.emptied) && !noRows
+			e.Absent, e.declaredEmpty = (m.Absent || e.emptied) && !noRows, load.DeclaredEmpty
 			keys, err := r.loadedKeys(ctx, m)
 			if err != nil {
 				return err
-			} else if keys != nil && !e.moved && compat.Active() >= 6 {
+			} else if keys != nil && !e.strayed && compat.Active() >= 6 {
 				e.keys = keys
 			}
 			// A later copy may come to rely on any other mark.
@@ -437,7 +455,7 @@ func (h History) Adopt(ctx context.Context, job uint64, export func(add func(Ent
 		var spans []txn.Span
 		summary, err = export(func(e Entry) error {
 			if compat.Active() < 6 {
-				e.Span, e.Keys, e.Absent = 0, nil, false
+				e.Span, e.Keys, e.Absent, e.Moved = 0, nil, false, false
 			}
 			if e.Keys != nil {
 				spans = append(spans, *e.Keys)
@@ -449,7 +467,8 @@ func (h History) Adopt(ctx context.Context, job uint64, export func(add func(Ent
 				spans = nil
 			}
 			return add(e.Digest, mark{
-				Job: job, Reading: e.Reading, Filter: e.Filter, Origin: e.Job, Lost: e.Lost, OfRows: e.OfRows, Absent: e.Absent, Span: e.Span,
+				Job: job, Reading: e.Reading, Filter: e.Filter, Origin: e.Job, Span: e.Span,
+				Lost: e.Lost, OfRows: e.OfRows, Absent: e.Absent, Moved: e.Moved,
 			})
 		})
 		if err != nil {

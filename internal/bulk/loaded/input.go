@@ -20,6 +20,8 @@ type Input struct {
 	Files []source.Object
 	// Originals have other bytes for the same rows. They are marked, but not looked for.
 	Originals []source.Object
+	// OriginalHead is the hash of their first bytes.
+	OriginalHead uint64
 	// FolderValues spells the values that a file's folders give to its rows.
 	FolderValues func(url string) string
 	// Heads has the hash of each file's first bytes, by URL.
@@ -85,13 +87,20 @@ func byPartition(o source.Object) []Digest {
 	return []Digest{byBytesWith(o, "in "+strings.Join(folders, "/"))}
 }
 
+// UnderAnyName is the digest that a file keeps when it is renamed within its partition.
+func UnderAnyName(o source.Object) Digest { return append(byPartition(o), byBytesWith(o, ""))[0] }
+
 // byHead recognizes a file by its size and first bytes, among the files that were summed or among those that were not.
 func (in Input) byHead(o source.Object, summed bool) []Digest {
 	head, known := in.Heads[o.URL]
 	if !known {
 		return nil
 	}
-	return []Digest{namelessDigest(fmt.Sprintf("head %x %t %s", head, summed, in.FolderValues(o.URL)), o.Size)}
+	return []Digest{byHeadWith(o, head, summed, in.FolderValues(o.URL))}
+}
+
+func byHeadWith(o source.Object, head uint64, summed bool, values string) Digest {
+	return namelessDigest(fmt.Sprintf("head %x %t %s", head, summed, values), o.Size)
 }
 
 // lookalikes returns the digests of the files that cannot be told from this one. Two sums differ only if the bytes do.
@@ -104,7 +113,8 @@ func (in Input) lookalikes(o source.Object) []Digest {
 }
 
 // byTable recognizes the source of a copy, and byLabel the label of an import into such a source.
-func byTable(t *schema.Table) Digest { return namelessDigest("table", t.Identity()) }
+func byTable(t *schema.Table) Digest { return byIdentity(t.Identity()) }
+func byIdentity(table int64) Digest  { return namelessDigest("table", table) }
 func byLabel(label string) Digest    { return namelessDigest("label "+label, 0) }
 
 // byFruitlessRead stands, in a copy or a backup, for a file of which a WHERE kept nothing. Only a label asks for it.
@@ -161,7 +171,7 @@ func (in Input) digests() []Digest {
 		digests = append(digests, in.digestsOf(o)...)
 	}
 	for _, o := range in.Originals {
-		digests = append(digests, byBytesWith(o, ""))
+		digests = append(digests, byBytesWith(o, ""), byHeadWith(o, in.OriginalHead, false, ""))
 	}
 	if in.Lake != "" && len(in.Files) > 0 {
 		digests = append(digests, byLake(in.Lake))

@@ -33,6 +33,11 @@ type sourceState struct {
 
 func (s sourceState) isWatched() bool { return len(s.Watchers) == len(s.Columns) }
 
+// wasAlwaysWatched trusts only the primary key, since any other may have been built after a change.
+func (s sourceState) wasAlwaysWatched() bool {
+	return s.isWatched() && !slices.ContainsFunc(s.Watchers, func(index schema.IndexID) bool { return index != schema.PrimaryID })
+}
+
 // sourceReader is the history of a copy's source, at the timestamp of the rows.
 type sourceReader struct {
 	History
@@ -76,11 +81,11 @@ func (h History) readSource(ctx context.Context, r *reader, columns []int) (s so
 // hasAllEdits is false for a table from before cluster version 6.
 func hasAllEdits(t *schema.Table) bool { return t.Lineage.Identity != 0 }
 
-// spanOfRows returns the zero Span if the table has none.
-func (r *reader) spanOfRows(ctx context.Context) (txn.Span, error) {
+// spanOfRows returns the zero Span if the table has none, or none within the given spans.
+func (r *reader) spanOfRows(ctx context.Context, within ...txn.Span) (txn.Span, error) {
 	var ends [2][]byte
 	for i := range ends {
-		key, _, err := r.tx.Scan(txn.Range{Table: r.id, Index: schema.PrimaryID, Reverse: i == 1}).Next(ctx)
+		key, _, err := r.tx.Scan(txn.Range{Table: r.id, Index: schema.PrimaryID, Spans: within, Reverse: i == 1}).Next(ctx)
 		if errors.Is(err, io.EOF) {
 			return txn.Span{}, nil
 		} else if err != nil {
@@ -130,7 +135,7 @@ func (s sourceReader) keepsKeys(ctx context.Context, c earlierCopies) (bool, err
 	case s.emptied.Of.At > c.until:
 		return true, nil
 	case last == nil:
-		if neverEdited := s.isWatched() && !s.renumbered && s.Queries == 0; neverEdited || c.first == nil {
+		if neverEdited := s.wasAlwaysWatched() && !s.renumbered && s.Queries == 0; neverEdited || c.first == nil {
 			return neverEdited, nil
 		}
 		return s.isUnchanged(ctx, *c.first)

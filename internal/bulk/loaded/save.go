@@ -233,6 +233,7 @@ func (r *reader) compact(marks []mark) []mark {
 	if r.readingOf(counting[1]) != folded.Reading {
 		folded.Reading = 0
 	}
+	folded.Moved = folded.Moved || counting[1].Moved
 	folded.Lost = folded.Lost || counting[1].Filter < folded.Filter && r.isLost(counting[1])
 	folded.Filter = min(folded.Filter, counting[1].Filter) // either is true of the input, and 0 says most
 	return slices.Concat([]mark{folded}, counting[2:], slices.DeleteFunc(marks, r.counts))
@@ -323,6 +324,13 @@ func (r *reader) seal(ctx context.Context, job catalog.Job, outcome Outcome) err
 	own := r.records[job.ID] // Adopt may have begun it
 	own.Version, own.ChangedKeys, own.StageReading = job.Version, outcome.ChangedKeys, outcome.StageReading
 	own.From, own.Source = outcome.from, outcome.source
+	if outcome.Declares && compat.Active() >= 6 {
+		occupied, err := r.hasRowsQuickly(ctx)
+		if err != nil && !fault.Is(err, fault.Corrupt) {
+			return err
+		}
+		own.DeclaredEmpty = !occupied && err == nil
+	}
 	if outcome.Undoes == 0 && r.table.LastLoad != 0 && compat.Active() >= 6 {
 		if err := r.noteIfEmpty(ctx); err != nil && !fault.Is(err, fault.Corrupt) { // a damaged row is a row
 			return err
