@@ -113,6 +113,7 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	sent := fingerprintOfBytes(i.Sent)
 	job.Fingerprint, job.FormerFingerprint = current+sent, former+sent
 	job.Shared, job.Corrects = sharesTable(spec), options.OnDuplicate != ""
+	job.Replaces = spec.Removes != nil && !options.DryRun && compat.Active() >= 6
 	if options.DryRun {
 		job.Kind = catalog.DryRun
 	}

@@ -112,7 +112,7 @@ func (j Job) changedBeforeTurn(tx *kv.Tx, claim Claim) *schema.Table {
 
 func (t *Ticket) asksLike(other *Ticket) bool {
 	traits := func(t *Ticket) [5]bool { return [...]bool{t.PassesBuild, t.Shares, t.Brief, t.Removes, t.Corrects} }
-	return traits(t) == traits(other) && slices.Equal(t.Names, other.Names)
+	return traits(t) == traits(other) && !t.Listing && slices.Equal(t.Names, other.Names)
 }
 
 // Claimed returns those of the Jobs that have claimed their tables. It leaves out a backlog, however long.

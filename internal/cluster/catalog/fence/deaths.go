@@ -42,7 +42,8 @@ func AdoptUnlessDeadly(tx *kv.Tx, seen Hold, by placement.NodeID, now time.Time)
 
 func (j Job) onlyWaits(tx *kv.Tx) bool {
 	var ticket Ticket
-	return len(j.Rivals) > 0 || tx.Get(ticketPrefix+jobTicket(j.ID), &ticket) && ticket.blockerIn(peekQueue(tx), ticket.occupancy(tx)) != nil
+	hasAsked := tx.Get(ticketPrefix+jobTicket(j.ID), &ticket) && !ticket.Listing
+	return len(j.Rivals) > 0 || hasAsked && ticket.blockerIn(peekQueue(tx), ticket.occupancy(tx)) != nil
 }
 
 // Acquit is for a coordinator that stops on purpose. The count of its job's deaths begins again.

@@ -96,6 +96,8 @@ type Job struct {
 	Group uint64 `cbor:",omitempty"`
 	// Corrects marks a sharer that reads the stored rows which have its keys, and so cannot run beside a DELETE.
 	Corrects bool `cbor:",omitempty"`
+	// Replaces marks an import with replace_where.
+	Replaces bool `cbor:",omitempty" since:"6"`
 	// Staged is as in the Publication of a sharer, until it is settled.
 	Staged placement.ShardSet `cbor:",omitempty"`
 	// Rivals are the sharers that must leave the table before this one checks its keys again and publishes.

@@ -95,6 +95,9 @@ func SubmitJoint(tx *kv.Tx, token string, jobs []Job, now time.Time) ([]Job, err
 	for i := range stored {
 		stored[i].Joint.Jobs = ids
 		tx.Put(activeKey(ids[i]), stored[i])
+		if slices.ContainsFunc(jobs, func(j Job) bool { return j.Replaces }) { // that one has its place, and all must have the same
+			stored[i].queueWhileListing(tx)
+		}
 	}
 	return stored, nil
 }
@@ -143,7 +146,7 @@ func (j *Job) admit(tx *kv.Tx, now time.Time) (Claimed, error) {
 	if answer.Blocker != nil {
 		for _, waiter := range all {
 			ticket := waiter.ticket(now)
-			ticket.WaitsElsewhere = slices.ContainsFunc(waitLong, func(id uint64) bool { return id != waiter.ID })
+			ticket.WaitsElsewhere = !waiter.Replaces && slices.ContainsFunc(waitLong, func(id uint64) bool { return id != waiter.ID })
 			answer.Since = ticket.wait(tx)
 		}
 		return answer, blocked.mayWaitFor(tx, answer.Blocker)

@@ -12,7 +12,6 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/schema"
-	"bulkhead/test/knownbug"
 	"bulkhead/test/mutation"
 )
 
@@ -22,6 +21,8 @@ var (
 	batch      = loadOf("t", true)
 	deletion   = Job{Kind: Delete, Database: "db", TableName: "t", Shared: true}
 	correction = Job{Kind: Import, Database: "db", TableName: "t", Shared: true, Corrects: true}
+
+	replacement = Job{Kind: Import, Database: "db", TableName: "t", Replaces: true}
 )
 
 // arrive submits a job, and asks for its table once.
@@ -326,8 +327,56 @@ func TestBatchesStopPassingADeleteOnceTheWaiterAheadIsCancelled(t *testing.T) {
 
 func TestACorrectionHasItsPlaceWhileItListsItsFiles(t *testing.T) {
 	w := newWorld(t)
-	w.submitAlone(correction)
-	knownbug.Open(t, "batch-passes-a-correction-that-has-not-listed-its-files", w.refusesBatch)
+	job := w.submitAlone(replacement)
+	require.Nil(t, w.migrate("later", w.comment("later")), "a migration does not wait for a listing")
+	require.NoError(t, w.refusesBatch())
+	require.False(t, w.arrive(replacement).Claimed)
+	require.False(t, w.job(w.night()).Claimed)
+	require.Nil(t, w.state().Blocker(w.submitAlone(replacement).ID), "a listing that hangs would never count as stalled")
+	require.True(t, w.step(job).Claimed)
+}
+
+func TestATurnThatHasPassedAListingKeepsTheTable(t *testing.T) {
+	w := newWorld(t)
+	job := w.submitAlone(replacement)
+	w.must(func(tx *kv.Tx) error {
+		blocker, err := TakeTurn(tx, Ticket{ID: "turn", Names: []Name{theName}}, nil)
+		require.Nil(t, blocker)
+		return err
+	})
+	require.False(t, w.step(job).Claimed)
+	require.NotNil(t, w.migrate("later", w.comment("later")))
+	require.Nil(t, w.migrate("alter", w.comment("alter").In("turn")))
+	require.NotNil(t, w.migrate("later", w.comment("later")), "it has listed its files")
+	require.True(t, w.step(job).Claimed)
+}
+
+func TestNoBatchPassesTheReplacementOfAJointLoad(t *testing.T) {
+	w := newWorld(t)
+	w.create("u")
+	joint := w.submitJoint(loadOf("u", true), replacement)
+	holder := w.arrive(loadOf("u", false))
+	require.True(t, holder.Claimed, "nothing is replaced there")
+	later := w.arrive(batch)
+	require.False(t, later.Claimed)
+	w.step(joint[1])
+	require.False(t, w.step(later).Claimed, "its partner is listing")
+	w.step(joint[0])
+	require.False(t, w.step(later).Claimed, "it waits for the other table")
+
+	w.step(holder)
+	require.True(t, w.step(joint[0]).Claimed && w.step(joint[1]).Claimed)
+}
+
+func TestNoBatchPassesAReplacementThatHasLetGoOfItsRowsForARewrite(t *testing.T) {
+	w := newWorld(t)
+	w.rewrite()
+	job := w.submitAlone(replacement)
+	got, err := w.tryClaim(job.Hold(), Claim{Table: w.id, Generation: w.table().Generation, Removes: new(schema.Condition)})
+	require.NoError(t, err)
+	require.True(t, got.Job.Claimed)
+	w.giveWay(job)
+	require.NoError(t, w.refusesBatch())
 }
 
 func (w *world) refusesBatch() error {

@@ -48,6 +48,8 @@ type Ticket struct {
 	WaitsElsewhere bool `cbor:",omitempty" since:"6"`
 	// Paused marks a build that was paused before its claim. Loads pass it as if it had begun.
 	Paused bool `cbor:",omitempty" since:"6"`
+	// Listing marks an import that has its place before its plan. It holds up only those that it could overwrite.
+	Listing bool `cbor:",omitempty" since:"6"`
 	// Queued is set by a waiter that has been told of a blocker. It is not stored.
 	Queued bool `cbor:"-"`
 	// queueLength is set by blocker, for a batch that has its place.
@@ -81,7 +83,7 @@ func (j Job) ticket(since time.Time) Ticket {
 	t := Ticket{ID: jobTicket(j.ID), Job: j.ID, What: string(j.Kind), Since: since, Names: []Name{j.Name()}, PassesBuild: passes}
 	t.Shares, t.Corrects = j.Shared, j.Corrects
 	// A joint load is admitted before its claims say what they remove.
-	t.Removes = j.Kind == Delete || j.Kind == Update || j.Kind == Undo || j.IsJoint() && !j.Shared
+	t.Removes = j.Kind == Delete || j.Kind == Update || j.Kind == Undo || j.Replaces || j.IsJoint() && !j.Shared
 	t.Patient = j.AdmitsLoads || j.Kind != IndexBuild
 	// A build's step needs the table for one write. Behind a backlog of loads, each step would wait for all of them.
 	if j.ReservesTable() {
@@ -210,7 +212,9 @@ func (t Ticket) blockerIn(queue []*Ticket, o occupancy) *Blocker {
 	}
 	ahead := t.ahead(queue, func(other *Ticket) bool {
 		slipsBy := t.Brief && (!other.Brief || other.Corrects) && waitsAnyway(other)
-		if other.GaveWayAt != 0 {
+		if other.Listing {
+			return !other.Removes || !t.writesRows()
+		} else if other.GaveWayAt != 0 {
 			return (o.builder != 0 || other.WaitsElsewhere || slipsBy) && t.mayOvertake(*other)
 		}
 		return waitsForBuild(other) || slipsBy
@@ -229,6 +233,10 @@ func (t Ticket) blockerIn(queue []*Ticket, o occupancy) *Blocker {
 		return behind(ahead[0].Job, ahead[0].What)
 	}
 	return nil
+}
+
+func (t Ticket) writesRows() bool {
+	return slices.Contains([]Kind{Import, Insert, Update, Delete, Undo}, Kind(t.What))
 }
 
 // passesPausedUpTo reports whether a paused build that t may pass has a place, or an earlier one.
@@ -268,12 +276,12 @@ func (t Ticket) ahead(queue []*Ticket, passes func(*Ticket) bool) (ahead []*Tick
 // the queue, and of two that join from one snapshot only one commits. For batches, see backlogAhead.
 func (t Ticket) wait(tx *kv.Tx) (since time.Time) {
 	var stored Ticket
-	if !tx.Get(ticketPrefix+t.ID, &stored) {
+	if !tx.Get(ticketPrefix+t.ID, &stored) || stored.Listing {
 		// One that has given way still keeps batches off the rows that it removes.
 		if t.Patient && !t.isBatch() && (!t.Removes || t.GaveWayAt != 0) {
 			t.Behind = t.occupancy(tx).sharers
 		}
-		t.Place = cmp.Or(t.Place, tx.Revision())
+		t.Place = cmp.Or(stored.Place, t.Place, tx.Revision())
 		t.put(tx)
 		return t.Since
 	}

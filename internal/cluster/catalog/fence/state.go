@@ -253,7 +253,7 @@ func (s *State) tableBlocker(id uint64) *Blocker {
 	if job, found := s.Job(id); found && job.SharesTable() {
 		return job.rivalAmong(s.occupancy(job.Name()).sharers)
 	}
-	i := slices.IndexFunc(s.Queue, func(t *Ticket) bool { return t.Job == id })
+	i := slices.IndexFunc(s.Queue, func(t *Ticket) bool { return t.Job == id && !t.Listing })
 	if i < 0 {
 		return nil
 	}
@@ -274,7 +274,7 @@ func (s *State) SureBlocker(hold Hold) *Blocker { return s.sureBlocker(hold, fal
 func (s *State) MayClaimEarly(hold Hold) bool { return s.sureBlocker(hold, batchesCommute()) == nil }
 
 func (s *State) sureBlocker(hold Hold, early bool) *Blocker {
-	i := slices.IndexFunc(s.Queue, func(t *Ticket) bool { return t.Job == hold.Job && t.PassesBuild && !t.WaitsElsewhere })
+	i := slices.IndexFunc(s.Queue, func(t *Ticket) bool { return t.Job == hold.Job && t.PassesBuild && !t.WaitsElsewhere && !t.Listing })
 	if job, _ := s.Job(hold.Job); i < 0 || job.Hold() != hold {
 		return nil
 	}

@@ -23,7 +23,18 @@ func TakeTurn(tx *kv.Tx, ticket Ticket, permit Permit) (*Blocker, error) {
 	if ticket.wait(tx); blocker != nil {
 		return blocker, nil
 	}
+	ticket.stayAhead(tx)
 	return nil, permit.check(tx)
+}
+
+// stayAhead moves a ticket that has its turn before the imports that it has passed, which could otherwise claim the table meanwhile.
+func (t Ticket) stayAhead(tx *kv.Tx) {
+	var stored Ticket
+	tx.Get(ticketPrefix+t.ID, &stored)
+	if passed := stored.ahead(readQueue(tx), func(other *Ticket) bool { return !other.Listing }); passed != nil {
+		stored.Place = passed[0].Place - 1
+		stored.put(tx)
+	}
 }
 
 // In returns m, to be made in the place of a turn.
@@ -42,7 +53,7 @@ func (t Turn) pass(tx *kv.Tx) (ticket Ticket, found bool) {
 
 // takePlace queues a new job in the place of its turn or, if it is a statement that writes rows, at the end. Its node
 // may be lost before it asks for the table, and it would then change rows that came after it was seen running.
-// Other jobs queue once they have a plan, which may take minutes.
+// So could a replace_where while it lists its files. Other jobs queue once they have a plan, which may take minutes.
 func (j Job) takePlace(tx *kv.Tx) error {
 	if held, found := j.Turn.pass(tx); found {
 		ticket := j.ticket(held.Since)
@@ -55,8 +66,17 @@ func (j Job) takePlace(tx *kv.Tx) error {
 		ticket.Behind = ticket.awaitedSharers(tx)
 		ticket.Place = tx.Revision()
 		ticket.put(tx)
+	} else if j.Replaces {
+		j.queueWhileListing(tx)
 	}
 	return nil
+}
+
+func (j Job) queueWhileListing(tx *kv.Tx) {
+	tx.Get(joinedKey, nil) // so that no other gets the same place
+	ticket := j.ticket(time.Time{})
+	ticket.Place, ticket.Listing, ticket.Removes = tx.Revision(), true, j.Replaces
+	ticket.put(tx)
 }
 
 // awaitedSharers returns those that a new ticket's job cannot begin before. Batches pass it while one of them is there,
