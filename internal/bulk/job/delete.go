@@ -28,7 +28,7 @@ func (s *Service) Delete(ctx context.Context, d Deletion) (catalog.Job, error) {
 	if _, err := sqltype.NewMatcher(d.Table, d.Where); err != nil {
 		return catalog.Job{}, beyondWorkers(err)
 	}
-	job := catalog.Job{Kind: catalog.Delete, Access: d.Access, Source: "WHERE " + d.Where.Text(), Shared: true}
+	job := catalog.Job{Kind: catalog.Delete, Access: d.Access, Source: "WHERE " + d.Where.Text(), Shared: true, Statement: d.Patience.Statement}
 	return s.submit(ctx, job, d.Table, d.Patience.addTo(plan.Spec{Removes: &d.Where, Rules: rules()}))
 }
 

@@ -38,7 +38,7 @@ func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) 
 		Selects: &w.Where, Transform: &convert.Transform{Set: w.Set}, TimeZone: w.Where.TimeZone, Connection: w.Where.Connection,
 		KeepZeroID: w.KeepZeroID, Rules: rules(),
 	})
-	job, source := catalog.Job{Kind: fence.Insert, Access: w.Access}, w.From
+	job, source := catalog.Job{Kind: fence.Insert, Access: w.Access, Statement: w.Patience.Statement}, w.From
 	if source == nil {
 		job.Kind, job.Source, source = fence.Update, w.String(), w.Table
 		spec.Removes, spec.KeepZeroID = &w.Where, true

@@ -34,7 +34,11 @@ func (s *Service) submitWrite(ctx context.Context, job catalog.Job, t *schema.Ta
 const TriedWait = 500 * time.Millisecond
 
 // Patience is how long the job of a write waits: for its table, and for anything once it has claimed that.
-type Patience struct{ ForTable, OnceClaimed time.Duration }
+type Patience struct {
+	ForTable, OnceClaimed time.Duration
+	// Statement has the place in which the write may have waited already.
+	Statement fence.Statement
+}
 
 func (p Patience) addTo(spec plan.Spec) plan.Spec {
 	if spec.LockWait = p.ForTable; p.ForTable == TriedWait && compat.Active() >= 6 {

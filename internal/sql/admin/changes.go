@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -49,8 +50,19 @@ func requireToWrite(call *statement.Call, t *schema.Table, privilege sql.Privile
 	return call.Require(fence.NameOf(t), privilege)
 }
 
+type turnKey struct{}
+
+// WithTurn returns the context of a write whose jobs take its turn over, once it has one.
+func WithTurn(ctx context.Context, turn *fence.Turn) context.Context {
+	return context.WithValue(ctx, turnKey{}, turn)
+}
+
 func patienceOf(call *statement.Call) job.Patience {
-	return job.Patience{ForTable: session.LockWait(call.Context), OnceClaimed: session.LockWaitTimeout(call.Context)}
+	patience := job.Patience{ForTable: session.LockWait(call.Context), OnceClaimed: session.LockWaitTimeout(call.Context)}
+	if turn, ok := call.Value(turnKey{}).(*fence.Turn); ok && *turn != "" {
+		patience.Statement = fence.Statement{Turn: *turn, Tried: patience.ForTable == job.TriedWait}
+	}
+	return patience
 }
 
 // OvertakenError is that of a DELETE or an UPDATE whose job held its table beside loads. Those come after the statement,

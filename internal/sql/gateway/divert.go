@@ -73,7 +73,9 @@ func (g *Gateway) divert(ctx *sql.Context, stmt Statement, creates ddl.Definitio
 		givesUp := errors.Is(err, errImportedMeanwhile) || try >= leastDivertedTries && time.Now().After(deadline)
 		if again && !givesUp && wait.Sleep(ctx, longestPause) {
 			testhook.Wait(ctx, "between-diversions")
-			continue
+			if err = g.keepPlace(ctx, err); err == nil {
+				continue
+			}
 		}
 		if err = unlessInterrupted(ctx, err); err != nil && since != 0 {
 			err = admin.OvertakenError{Cause: err, Since: since}

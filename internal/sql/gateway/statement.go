@@ -111,6 +111,9 @@ func (g *Gateway) repeatUnless(ctx *sql.Context, stmt Statement, kind session.Ki
 			if err := giveUp(err); err != nil {
 				return nil, nil, err
 			}
+			if err := g.keepPlace(ctx, err); err != nil {
+				return nil, nil, err
+			}
 		}
 		if overwritten.starve(err, isLast) {
 			schema, rows, err = g.tryFirst(ctx, stmt, kind, &overwritten)

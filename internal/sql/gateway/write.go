@@ -74,7 +74,13 @@ func (g *Gateway) workersJobOf(ctx *sql.Context, stmt Statement) (_ workersJob, 
 }
 
 // write runs a statement that writesSelection.
-func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (sql.Schema, sql.RowIter, error) {
+func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (_ sql.Schema, _ sql.RowIter, err error) {
+	ctx, place := withPlace(ctx, stmt.Parsed)
+	defer func() {
+		if place.turn != "" {
+			g.admin.Catalog.LeaveQueue(place.turn, err)
+		}
+	}()
 	job, forced := g.workersJobOf(ctx, stmt)
 	if testhook.On("divert-writes") {
 		return g.asJob(ctx, stmt, nil)
@@ -85,6 +91,7 @@ func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (s
 	heading, rows, err := g.unlessJobIsBetter(ctx, stmt, job, deadline)
 	switch _, selects := job.(*admin.SelectJob); {
 	case errors.Is(err, errJobIsBetter):
+		place.open() // a job that is turned away leaves its place there
 		if heading, rows, err = g.asJob(session.WaitingFor(ctx, bulk.TriedWait), stmt, job); !wasTurnedAway(ctx, err) {
 			return heading, rows, err
 		}

@@ -138,6 +138,9 @@ type loadOutcomes struct {
 
 const rememberedOutcomes = 256
 
+// BeingLoaded is the message of a conflict with a key that a running job has staged.
+const BeingLoaded = "a running import or index build has the same key"
+
 // outcome reads how a load ended. For one that runs it gives fault.Conflict: a
 // writer that waited could deadlock with the conflict check that waits for it.
 func (s *Store) outcome(ctx context.Context, load shard.LoadID) (shard.End, error) {
@@ -158,7 +161,7 @@ func (s *Store) outcome(ctx context.Context, load shard.LoadID) (shard.End, erro
 	}
 	ending := outcome.(fence.Ending)
 	if ending.Outcome == catalog.Pending {
-		return end, fault.New(fault.Conflict, "a running import or index build has the same key")
+		return end, fault.New(fault.Conflict, BeingLoaded)
 	}
 	end = shard.EndOf(load, ending)
 	o.remember(end)

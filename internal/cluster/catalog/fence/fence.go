@@ -325,6 +325,7 @@ func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Tim
 	if job.labelled() && state == Succeeded {
 		tx.Put(tableLabels(tx, job.Table)+job.Label, job.summary())
 	}
+	job.givePlaceBack(tx)
 	tx.Delete(ticketPrefix + jobTicket(job.ID))
 	endJoint(tx, job, now)
 	releaseUnclaimed(tx, job, now)

@@ -96,6 +96,8 @@ type Job struct {
 	Group uint64 `cbor:",omitempty"`
 	// Corrects marks a sharer that reads the stored rows which have its keys, and so cannot run beside a DELETE.
 	Corrects bool `cbor:",omitempty"`
+	// Statement is set for some jobs of a DELETE or an UPDATE.
+	Statement Statement `cbor:",omitzero" since:"6"`
 	// Replaces marks an import with replace_where.
 	Replaces bool `cbor:",omitempty" since:"6"`
 	// Staged is as in the Publication of a sharer, until it is settled.

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -55,7 +56,7 @@ func (t Turn) pass(tx *kv.Tx) (ticket Ticket, found bool) {
 // may be lost before it asks for the table, and it would then change rows that came after it was seen running.
 // So could a replace_where while it lists its files. Other jobs queue once they have a plan, which may take minutes.
 func (j Job) takePlace(tx *kv.Tx) error {
-	if held, found := j.Turn.pass(tx); found {
+	if held, found := cmp.Or(j.Turn, j.Statement.Turn).pass(tx); found {
 		ticket := j.ticket(held.Since)
 		ticket.Place = held.Place
 		ticket.wait(tx)

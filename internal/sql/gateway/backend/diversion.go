@@ -112,7 +112,22 @@ func (o Outgrown) With(ctx context.Context) context.Context {
 	return context.WithValue(ctx, outgrownKey{}, o)
 }
 
+// Target learns the table whose stored rows a write changes.
+type Target struct{ Table *schema.Table }
+
+type targetKey struct{}
+
+// With returns the context for a statement.
+func (t *Target) With(ctx context.Context) context.Context {
+	return context.WithValue(ctx, targetKey{}, t)
+}
+
 func (e *editor) countStoredRow(ctx context.Context) error {
+	if e.storedRows == 0 {
+		if target, ok := ctx.Value(targetKey{}).(*Target); ok {
+			target.Table = e.stored
+		}
+	}
 	if e.storedRows++; e.storedRows != worthDiverting {
 		return nil
 	} else if outgrown, ok := ctx.Value(outgrownKey{}).(Outgrown); ok {
