@@ -146,7 +146,8 @@ func (j *Job) admit(tx *kv.Tx, now time.Time) (Claimed, error) {
 	if answer.Blocker != nil {
 		for _, waiter := range all {
 			ticket := waiter.ticket(now)
-			ticket.WaitsElsewhere = !waiter.Replaces && slices.ContainsFunc(waitLong, func(id uint64) bool { return id != waiter.ID })
+			sparesBatches := !waiter.Replaces && waiter.Kind != Undo
+			ticket.WaitsElsewhere = sparesBatches && slices.ContainsFunc(waitLong, func(id uint64) bool { return id != waiter.ID })
 			answer.Since = ticket.wait(tx)
 		}
 		return answer, blocked.mayWaitFor(tx, answer.Blocker)

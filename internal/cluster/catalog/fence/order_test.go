@@ -368,6 +368,16 @@ func TestNoBatchPassesTheReplacementOfAJointLoad(t *testing.T) {
 	require.True(t, w.step(joint[0]).Claimed && w.step(joint[1]).Claimed)
 }
 
+func TestNoBatchPassesAJointUndoThatWaitsElsewhere(t *testing.T) {
+	w := newWorld(t)
+	w.create("u")
+	w.arrive(loadOf("u", false))
+	joint := w.submitJoint(Job{Kind: Undo, Database: "db", TableName: "u"}, Job{Kind: Undo, Database: "db", TableName: "t"})
+	w.step(joint[0])
+	w.step(joint[1])
+	require.NoError(t, w.refusesBatch())
+}
+
 func TestNoBatchPassesAReplacementThatHasLetGoOfItsRowsForARewrite(t *testing.T) {
 	w := newWorld(t)
 	w.rewrite()

@@ -44,7 +44,7 @@ type Ticket struct {
 	GaveWayAt int64 `cbor:",omitempty" since:"6"`
 	// LetsImportsBy marks such a load that needs the table alone, and that plain imports may pass: see FallBehind.
 	LetsImportsBy bool `cbor:",omitempty" since:"6"`
-	// WaitsElsewhere marks a job of a joint load that is held up at another table. Brief loads pass it.
+	// WaitsElsewhere marks a job of a joint load that is held up at another table, and removes no rows. Brief loads pass it.
 	WaitsElsewhere bool `cbor:",omitempty" since:"6"`
 	// Paused marks a build that was paused before its claim. Loads pass it as if it had begun.
 	Paused bool `cbor:",omitempty" since:"6"`
