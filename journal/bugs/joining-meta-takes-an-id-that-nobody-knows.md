@@ -13,7 +13,7 @@
 
 **Wrong guesses:** a port that another test had taken, a lock on the database that a failed start had kept, and a change of members that never returned.
 
-**Fix:** A meta gives the list only once it votes, and after a linearizable read. A meta of 0.6.0 does not do that, so a joining one that no leader has called for 10 s also asks to be admitted anew. A slow copy is not cut short by this, since its leader has called.
+**Fix:** A meta gives the list only after a linearizable read, by which it has applied the whole log. A meta of 0.6.0 does not do that, so a joining one that no leader has called for 10 s also asks to be admitted anew. A slow copy is not cut short by this, since its leader has called.
 
 **Cost:** One more read of a majority for each try to join.
 

@@ -56,15 +56,13 @@ func TestAMetaListsTheMembersOnlyIfItIsCurrent(t *testing.T) {
 	joining := c.Hook("before-catching-up", "meta-1")
 	c.Launch("meta-1")
 	joining.Reached()
+	c.awaitMembers("meta-2", 3)
+
+	c.Freeze("meta-3")
 	members, _ := c.askMembers("meta-1")
 	assert.Empty(t, members, "it may still be going through the members of the past")
-	joining.Release()
-	c.awaitSafe()
-	c.awaitMembers("meta-1", 3)
-
-	c.Freeze("meta-2", "meta-3")
-	members, _ = c.askMembers("meta-1")
-	assert.Empty(t, members, "the others may have admitted a meta without it")
+	members, _ = c.askMembers("meta-2")
+	assert.Empty(t, members, "no majority says that it has applied the last admission")
 }
 
 // The test answers in meta-1's place, as a meta of 0.6.0 does halfway through the log: with itself twice, and no meta-2.

@@ -50,7 +50,7 @@ func newSocket(conn net.Conn) (s *socket, err error) {
 			return nil, err
 		}
 		_ = tcp.SetKeepAliveConfig(keepAlive) // it only tunes
-		s.limitUnacknowledged()
+		LimitUnacknowledged(s.raw)
 	}
 	s.setBurst(maxFrame)
 	return s, nil

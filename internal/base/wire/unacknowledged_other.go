@@ -2,4 +2,7 @@
 
 package wire
 
-func (*socket) limitUnacknowledged() {}
+import "syscall"
+
+// LimitUnacknowledged needs Linux.
+func LimitUnacknowledged(syscall.RawConn) {}

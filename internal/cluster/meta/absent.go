@@ -137,7 +137,7 @@ func (s *session) votersAgreeOn(ctx context.Context, outsiders []string) bool {
 			return false
 		}
 	}
-	return s.catchUp(ctx) == nil && s.spreadMark(ctx) == nil // after which no log that still has them passes for current
+	return catchUp(ctx, s.etcd) == nil && s.spreadMark(ctx) == nil // after which no log that still has them passes for current
 }
 
 // sparingFounder names the first meta that can spare all that are missing, if those are all silent.

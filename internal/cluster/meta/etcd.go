@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -25,6 +26,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/pki"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/topology"
 )
@@ -84,7 +86,7 @@ func (s *server) startEtcd(how start) (*embedded, error) {
 	}
 	etcd := &embedded{Etcd: started}
 	if len(s.peers()) > 1 {
-		if err := s.serveRaft(etcd, config.PeerTLSInfo); err != nil {
+		if err := etcd.serveRaft(s.Listen, config.PeerTLSInfo); err != nil {
 			stopEtcd(etcd)
 			return nil, err
 		}
@@ -94,17 +96,25 @@ func (s *server) startEtcd(how start) (*embedded, error) {
 
 // serveRaft opens the port only once etcd can answer on it. etcd itself opens it before it asks
 // the other members for their versions, so two that join together would wait for each other.
-func (s *server) serveRaft(e *embedded, certs transport.TLSInfo) error {
-	listen, err := raftURL(s.Listen)
+func (e *embedded) serveRaft(metaAddr string, certs transport.TLSInfo) error {
+	listen, err := raftURL(metaAddr)
 	if err != nil {
 		return err
 	}
-	listener, err := transport.NewListenerWithOpts(strings.TrimPrefix(listen, "https://"), "https",
+	// etcd's readers of a stream have no timeout, so after a cut they would wait for TCP's next try, for up to two minutes.
+	endsStuck := func(options *transport.ListenerOptions) {
+		options.ListenConfig.Control = func(_, _ string, raw syscall.RawConn) error {
+			wire.LimitUnacknowledged(raw)
+			return nil
+		}
+		options.ListenConfig.SetMultipathTCP(false) // which has no such limit
+	}
+	listener, err := transport.NewListenerWithOpts(strings.TrimPrefix(listen, "https://"), "https", endsStuck,
 		transport.WithTLSInfo(&certs), transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
 	if err != nil {
 		return err
 	}
-	peers := s.guardMemberList(etcdhttp.NewPeerHandler(quiet, e.Server))
+	peers := e.guardMemberList(etcdhttp.NewPeerHandler(quiet, e.Server))
 	e.raftPort = &http.Server{Handler: peers, ReadTimeout: 5 * time.Minute, ErrorLog: log.New(io.Discard, "", 0)}
 	go func() { _ = e.raftPort.Serve(listener) }() // which ends when stopEtcd closes it
 	return nil
@@ -113,14 +123,10 @@ func (s *server) serveRaft(e *embedded, certs transport.TLSInfo) error {
 // guardMemberList gives the list of members only while it is current. A joining etcd takes its own id and its peers'
 // from the first list that it gets. An old list has its former id, and that of a meta which is going through the log
 // has members of the past beside the present ones. After a refusal it asks the next meta.
-func (s *server) guardMemberList(peers http.Handler) http.Handler {
+func (e *embedded) guardMemberList(peers http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/members" {
-			session, err := s.running()
-			if err == nil {
-				err = session.catchUp(r.Context())
-			}
-			if err != nil {
+			if err := catchUp(r.Context(), e.Server); err != nil {
 				http.Error(w, err.Error(), http.StatusServiceUnavailable)
 				return
 			}

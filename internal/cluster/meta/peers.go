@@ -9,7 +9,9 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"bulkhead/internal/base/fault"
@@ -145,16 +147,16 @@ func (s *session) removeMember(ctx context.Context, name string) (err error) {
 }
 
 // catchUp brings the members up to date by a linearizable read, and fails early without a majority.
-func (s *session) catchUp(ctx context.Context) error {
+func catchUp(ctx context.Context, etcd *etcdserver.EtcdServer) error {
 	ctx, cancel := context.WithTimeout(ctx, leaderlessFor)
 	defer cancel()
-	_, err := s.store.MemberList(ctx)
+	_, err := etcd.MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true})
 	return classify(err)
 }
 
 // reconfigure changes etcd's members, apart from this meta's other changes.
 func (s *session) reconfigure(ctx context.Context, change func(context.Context) error) error {
-	if err := s.catchUp(ctx); err != nil {
+	if err := catchUp(ctx, s.etcd); err != nil {
 		return err
 	}
 	s.reconfiguring.Lock()

@@ -1,12 +1,14 @@
 package meta
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/topology"
+	"bulkhead/test/knownbug"
 )
 
 var threeMetas = topology.Roster{Version: 6, Peers: map[string]string{"b": "b:4100", "c": "c:4100", "d": "d:4100"}}
@@ -23,6 +25,22 @@ func TestFlagsChangeOnlyTheAddressesOfAStoredRoster(t *testing.T) {
 	require.Equal(t, threeMetas, startedWith(t, dir, map[string]string{"b": "b:4100"}).roster.Load().Roster)
 	moved := map[string]string{"b": "b:5100", "c": "c:5100", "d": "d:5100"}
 	require.Equal(t, moved, startedWith(t, dir, moved).peers())
+}
+
+func TestFlagsThatFollowedOnlyTheFirstOfTwoMovesDoNotUndoTheSecond(t *testing.T) {
+	dir := t.TempDir()
+	s := startedWith(t, dir, threeMetas.Peers)
+	first := topology.Roster{Version: 7, Peers: map[string]string{"b": "b:4100", "c": "c:4100", "d": "e:4100"}}
+	second := topology.Roster{Version: 8, Peers: map[string]string{"b": "b:4100", "c": "c:4100", "d": "f:4100"}}
+	require.NoError(t, s.adopt(first))
+	require.NoError(t, s.adopt(second))
+	found := startedWith(t, dir, first.Peers).peers()["d"]
+	knownbug.Open(t, "metas-forget-a-moved-peer-at-a-power-cut", func() error {
+		if found != second.Peers["d"] {
+			return fmt.Errorf("it looks for d at %s", found)
+		}
+		return nil
+	})
 }
 
 func TestNoMetaStopsForOneThatStartedFromAnOldDisk(t *testing.T) {

@@ -165,7 +165,7 @@ func (s *session) open(ctx context.Context, how start) error {
 // until it has caught up. Messages get lost while the connections to a new member are
 // made, so each try is brief; etcd's own readiness would wait 6 s for each.
 func (s *session) becomeVoter(ctx context.Context) bool {
-	err := s.catchUp(ctx)
+	err := catchUp(ctx, s.etcd)
 	if err == nil {
 		err = s.store.verifier.scrub(true) // a copy that arrived damaged must not vote
 	}
