@@ -122,14 +122,14 @@ type fatalLogger struct {
 
 func (l fatalLogger) Fatalf(format string, args ...any) { l.ended <- fmt.Errorf(format, args...) }
 
-// Each read of an excise fails in turn, once.
+// Each read of an excise fails in turn, once. Pebble's own reads can shift the count past some, so two passes go without them.
 func TestAnExciseWhoseReadFailsOnceDropsNothing(t *testing.T) {
 	whole, entries := flushedRig(t)
 	var crash error
-	for _, failure := range []error{syscall.EIO, syscall.ESTALE} {
+	for pass, failure := range []error{syscall.EIO, syscall.ESTALE, syscall.EIO, syscall.ESTALE} {
 		for fail, met := int64(1), true; met; fail++ {
 			disk, ended := whole.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}), make(chan error, 1)
-			r := &rig{t: t, fs: disk, index: unique, logger: fatalLogger{ended: ended}}
+			r := &rig{t: t, fs: disk, index: unique, logger: fatalLogger{ended: ended}, still: pass >= 2}
 			r.open()
 			var reads atomic.Int64
 			failOnce := func(op errorfs.Op) error {

@@ -45,6 +45,8 @@ type rig struct {
 	published []mvcc.Snapshot
 	// index is the one that staged files belong to.
 	index schema.IndexID
+	// still keeps Pebble from reading in the background, for compactions and statistics.
+	still bool
 	// small has staged files claim to be so.
 	small bool
 	// unfiltered has staged files lack filters, as those of an index that is not unique do.
@@ -88,6 +90,9 @@ func openRig(t require.TestingT, fs vfs.FS, dir string) *rig {
 func (r *rig) open() {
 	options := mvcc.StoreOptions(32 << 20)
 	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { r.damage.Add(1) }}
+	if r.still {
+		options.DisableAutomaticCompactions, options.DisableTableStats = true, true
+	}
 	if r.logger != nil {
 		options.Logger = r.logger
 	}
