@@ -271,3 +271,46 @@ func TestASourceThatWasRenumberedByWayOfAnotherTableIsNotCopiedTwice(t *testing.
 		return nil
 	})
 }
+
+func TestTheNextIDByASubqueryStopsNoCopyAndNoReload(t *testing.T) {
+	for _, next := range []string{"(SELECT id + 1 FROM staging ORDER BY id DESC LIMIT 1)", "(SELECT id FROM staging ORDER BY id DESC LIMIT 1) + 1"} {
+		c := connect(t, shared.Get(t), notes, ownRow, keyedStaging)
+		night := intoStaging(c.write("a.csv", numbered(1, 3)))
+		c.run(night, upsert, "INSERT INTO staging SELECT "+next+", 'new'", upsert, "DELETE FROM staging WHERE id < 3", night, upsert)
+		c.run("INSERT INTO staging SELECT " + next + ", (SELECT note FROM staging ORDER BY id DESC LIMIT 1)")
+		c.refused(upsert, "already copied", "reload")
+	}
+}
+
+func TestASourceThatWasRenumberedValueByValueIsNotCopiedTwice(t *testing.T) {
+	for name, insert := range map[string]string{
+		"values":     "INSERT INTO staging VALUES (11, (SELECT note FROM (SELECT * FROM staging LIMIT 1) d))",
+		"aggregates": "INSERT INTO staging SELECT MAX(id) + 10, MAX(note) FROM staging WHERE id = 1",
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := connect(t, shared.Get(t), notes, keyedStaging, "INSERT INTO staging VALUES (1, 'a')", upsert, insert, "DELETE FROM staging WHERE id = 1")
+			knownbug.Open(t, "scalar-subquery-hides-a-renumbering", func() error {
+				if _, refusal := c.query(upsert); refusal == nil {
+					return fmt.Errorf("one row became %v", c.lines("SELECT id FROM t"))
+				}
+				return nil
+			})
+		})
+	}
+}
+
+func TestAStandingCopyNeedsReloadOnlyOnceAfterARestore(t *testing.T) {
+	const standing = fromStaging + " WITH on_duplicate = 'skip'"
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, note VARCHAR(20) PRIMARY KEY)",
+		"CREATE TABLE staging (id INT PRIMARY KEY, note VARCHAR(20) NOT NULL UNIQUE)")
+	place := "'" + c.url("backup") + "'"
+	c.run(intoStaging(c.write("a.csv", numbered(1, 3))), standing, "BACKUP DATABASE "+c.name+" TO "+place)
+	for _, table := range []string{"t", "staging"} {
+		c.run("DROP TABLE "+table, "RESTORE TABLE "+c.name+"."+table+" FROM "+place)
+	}
+	c.run(standing+", reload", intoStaging(c.write("b.csv", numbered(3, 5))))
+	knownbug.Open(t, "standing-copy-needs-reload-every-night-after-a-restore", func() error {
+		_, err := c.query(standing)
+		return err
+	})
+}

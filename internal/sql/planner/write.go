@@ -289,9 +289,17 @@ func (b *binder) insert(e *ast.Insert) sql.Node {
 }
 
 // tablesGivenBy lists those whose values a query may return. One that only picks the rows is not among them.
-func (b *binder) tablesGivenBy(q *query) (tables []*backend.Table) {
+func (b *binder) tablesGivenBy(q *query) []*backend.Table {
+	return b.unseenTablesGivenBy(q, map[*query]bool{})
+}
+
+func (b *binder) unseenTablesGivenBy(q *query, seen map[*query]bool) (tables []*backend.Table) {
+	if seen[q] {
+		return nil
+	}
+	seen[q] = true
 	for _, operand := range q.operands {
-		tables = append(tables, b.tablesGivenBy(operand)...)
+		tables = append(tables, b.unseenTablesGivenBy(operand, seen)...)
 	}
 	var sources []*source
 	if len(q.groupBy) > 0 && q.from != nil { // an aggregate may give any table's
@@ -304,8 +312,8 @@ func (b *binder) tablesGivenBy(q *query) (tables []*backend.Table) {
 			}
 		}
 		for _, s := range subqueriesOf(o.raw) {
-			if inner := b.subqueries[s.Query]; inner != nil && !s.Exists && s.Test == nil {
-				tables = append(tables, b.tablesGivenBy(inner)...)
+			if inner := b.subqueries[s.Query]; inner != nil && !s.Exists && s.Test == nil && !inner.spellsMax() {
+				tables = append(tables, b.unseenTablesGivenBy(inner, seen)...)
 			}
 		}
 	}
@@ -313,10 +321,21 @@ func (b *binder) tablesGivenBy(q *query) (tables []*backend.Table) {
 		if s.table != nil {
 			tables = append(tables, s.table)
 		} else if s.query != nil {
-			tables = append(tables, b.tablesGivenBy(s.query)...)
+			tables = append(tables, b.unseenTablesGivenBy(s.query, seen)...)
 		}
 	}
 	return tables
+}
+
+// spellsMax reports whether a scalar subquery reads only a column's highest value, as in SELECT id + 1 … ORDER BY id DESC LIMIT 1.
+func (q *query) spellsMax() bool {
+	takesHighest := len(q.order) == 1 && q.order[0].Descending && q.limit != nil && q.limit.Offset == 0
+	if !takesHighest || len(q.outer) > 0 || q.isGrouped() || q.from == nil || len(q.from.tables) != 1 || q.from.tables[0].table == nil {
+		return false
+	}
+	o := q.outputs[0]
+	given, sorted := distinct(executor.Slots(o.raw)), executor.Slots(q.order[0].Value)
+	return len(given) == 1 && len(subqueriesOf(o.raw)) == 0 && (slices.Equal(sorted, given) || slices.Equal(sorted, []int{o.slot}))
 }
 
 // selectedFor returns an INSERT's query, in which an item of parameters alone has the kind of its column.
