@@ -498,3 +498,18 @@ func TestALabelDoesNotVouchForAFileThatGotAnothersBytes(t *testing.T) {
 	c.write("a.csv", numbered(1, 2))
 	require.Equal(t, "1", c.job("%s", nightly)["attached"])
 }
+
+func TestRenamedPartsWithoutRowsKeepTheirLabel(t *testing.T) {
+	c := connect(t, shared.Get(t), notes)
+	nightly, parts := importOf(c.url("*.csv"), "label = 'n'"), map[string]int{"a.csv": 2, "b.csv": 0, "c.csv": 0}
+	for name, rows := range parts {
+		c.write(name, numbered(0, rows))
+	}
+	c.run(nightly)
+	for name := range parts {
+		require.NoError(t, os.Rename(c.path(name), c.path("done-"+name)))
+	}
+	require.Equal(t, "1", c.job("%s", nightly)["attached"])
+	c.write("done-b.csv", numbered(0, 2))
+	c.refused(nightly, "as it is now")
+}

@@ -1,17 +1,22 @@
 package job
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/bulk/encode"
+	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 )
 
@@ -88,12 +93,12 @@ func (s *Service) checkAttachIn(ctx context.Context, history loaded.History, sta
 			return notUnderLabel(earlier, file.URL)
 		}
 	}
-	return s.checkRenamed(ctx, earlier, renamed, listed)
+	return s.checkRenamed(ctx, statement, earlier, renamed, listed)
 }
 
-// checkRenamed refuses a file that is known by its bytes alone, if another of the listed files has those too.
+// checkRenamed refuses a file with rows that is known by its bytes alone, if another of the listed files has those too.
 // The history does not say how often the job has read them.
-func (s *Service) checkRenamed(ctx context.Context, earlier catalog.Job, renamed, listed []source.Object) (err error) {
+func (s *Service) checkRenamed(ctx context.Context, statement Import, earlier catalog.Job, renamed, listed []source.Object) (err error) {
 	sizes, sums, urls := map[int64]bool{}, map[string]uint64{}, map[loaded.Digest]string{}
 	for _, file := range renamed {
 		sizes[file.Size], sums[file.URL], urls[loaded.UnderAnyName(file)] = true, file.Sum, file.URL
@@ -108,10 +113,41 @@ func (s *Service) checkRenamed(ctx context.Context, earlier catalog.Job, renamed
 			}
 		}
 		if url, found := urls[loaded.UnderAnyName(file)]; found && url != file.URL {
-			return notUnderLabel(earlier, url)
+			if hasRows, err := s.mayHaveRows(ctx, statement, file); hasRows || err != nil {
+				return cmp.Or(err, notUnderLabel(earlier, url))
+			}
+			delete(urls, loaded.UnderAnyName(file))
 		}
 	}
 	return nil
+}
+
+// mayHaveRows is findRow for a statement that has no job.
+func (s *Service) mayHaveRows(ctx context.Context, statement Import, file source.Object) (bool, error) {
+	_, spec, err := statement.job()
+	if err != nil {
+		return true, err
+	}
+	recipe, err := plan.NewRecipe(spec, statement.Table, time.Now())
+	if err == nil {
+		err = recipe.FitExport([]source.Object{file})
+	}
+	if err != nil {
+		return true, err
+	}
+	pieces, err := format.Cut(file, recipe.Options.Dialect, format.Weight(file, recipe.Options.Dialect))
+	if err != nil {
+		return true, err
+	}
+	errFound := errors.New("the file has a row")
+	return askSourceForStatement(ctx, file.URL, func(ctx context.Context, _ func(func())) (bool, error) {
+		whole := plan.Assignment{Task: plan.Task{Pieces: pieces}}
+		result, err := encode.Read(ctx, s.Sources, &recipe, codec.New(recipe.Table), whole, func(encode.Rows) error { return errFound })
+		if errors.Is(err, errFound) {
+			return true, nil
+		}
+		return result.Failure != nil || len(result.BadRows) > 0 || result.Filtered > 0, err
+	})
 }
 
 func notUnderLabel(earlier catalog.Job, url string) error {
