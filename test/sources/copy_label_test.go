@@ -2,11 +2,13 @@ package sources_test
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/test/knownbug"
+	"bulkhead/test/testcluster"
 )
 
 func TestTheLabelOfACopyDoesNotVouchForAnotherPartOfItsInput(t *testing.T) {
@@ -82,4 +84,47 @@ func TestARestoredLabelDoesNotVouchForANightOfWhichAnotherCopyTookAPart(t *testi
 		}
 		return nil
 	})
+}
+
+func TestARerunThroughTwoStagingTablesKeepsItsLabel(t *testing.T) {
+	const labelled, part = fromStaging + " WITH label = 'n'", "IMPORT INTO staging FROM TABLE raw WHERE id % 2 = "
+	c := connect(t, shared.Get(t), notes, keyedStaging, "CREATE TABLE raw LIKE t")
+	stage := func(url, remainder string) {
+		c.run("TRUNCATE raw", "TRUNCATE staging", "IMPORT INTO raw FROM '"+url+"'", part+remainder)
+	}
+	first, second := c.write("a.csv", numbered(0, 4)), c.write("b.csv", numbered(4, 8))
+	for _, attached := range []string{"0", "1"} {
+		stage(first, "0")
+		require.Equal(t, attached, c.job(labelled)["attached"])
+	}
+	stage(second, "0")
+	c.refused(labelled, "other rows since")
+	stage(second, "1")
+	c.run(fromStaging)
+	stage(first, "1")
+	c.refused(labelled, "other rows since")
+}
+
+func TestTheLabelOfACopyDoesNotVouchForAFirstStageThatStatementsRefilled(t *testing.T) {
+	const labelled, part = fromStaging + " WITH label = 'n'", "IMPORT INTO staging FROM TABLE raw WHERE id > 0"
+	c := connect(t, shared.Get(t), notes, keyedStaging, "CREATE TABLE raw LIKE t")
+	c.run("INSERT INTO raw (id) VALUES (1)", part, labelled, "TRUNCATE raw", "INSERT INTO raw (id) VALUES (2)", part)
+	c.refused(labelled, "other rows since")
+}
+
+func TestTheLabelsOfSlicesAttachIfTheirSourceIsFromAnotherCluster(t *testing.T) {
+	const slices = 12 // more than a record lists
+	old := connect(t, shared.Get(t), keyedStaging)
+	stage := intoStaging(old.write("a.csv", numbered(0, slices)))
+	for range 2 * slices { // its job must have a higher id than any slice's
+		old.run(stage + " WITH dry_run")
+	}
+	old.run(stage, "BACKUP TABLE staging TO '"+old.url("backup")+"'")
+	c := connect(t, testcluster.Start(t, testcluster.Options{Nodes: 1}), notes)
+	require.NoError(t, os.CopyFS(c.path("backup"), os.DirFS(old.path("backup"))))
+	c.run("RESTORE TABLE " + old.name + ".staging AS " + c.name + ".staging FROM '" + c.url("backup") + "'")
+	for id := range 2 * slices {
+		c.run(fmt.Sprintf(fromStaging+" WHERE id = %[1]d WITH label = '%[1]d'", id%slices))
+	}
+	c.requireCount(slices)
 }

@@ -91,3 +91,15 @@ func TestBytesUnderAnotherETagAreNotLoadedTwice(t *testing.T) {
 		require.Equal(t, []string{"parcel 00000"}, c.lines("SELECT note FROM t WHERE id = 19999"))
 	})
 }
+
+func TestSumsTellALocalCorrectionFromTheFileOfALoadData(t *testing.T) {
+	const options = "on_duplicate = 'replace', skip_loaded"
+	c := connect(t, shared.Get(t), notes)
+	night := numbered(10_000, 20_000) // more than a file's head
+	url := c.write("a.csv", night)
+	mysql.RegisterLocalFile(c.path("a.csv"))
+	c.run("LOAD DATA LOCAL INFILE '" + c.path("a.csv") + "' " + asCSV)
+	c.load(c.write("b.csv", strings.Replace(night, "parcel 19999", "parcel 00000", 1)), options)
+	c.refused(importOf(url, options), "already loaded the bytes")
+	require.Equal(t, []string{"parcel 00000"}, c.lines("SELECT note FROM t WHERE id = 19999"))
+}

@@ -294,3 +294,33 @@ func TestACopyOfAnEmptiedTableDoesNotVouchForItsMarkedNight(t *testing.T) {
 	c.run(intoStaging(url)+" WITH mark_loaded", "DELETE FROM staging WHERE id < 2", fromStaging, importOf(url, "skip_loaded"))
 	c.requireCount(2)
 }
+
+func TestASecondCopyDoesNotVouchForANightWhoseFirstWasUndone(t *testing.T) {
+	for name, test := range map[string]struct{ key, change, options string }{
+		"an update": {"note", "UPDATE staging SET id = 9 WHERE id = 3", ""},
+		"a query":   {"id", "INSERT INTO staging SELECT 9, 'other'", " WITH reload"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, note VARCHAR(20), PRIMARY KEY ("+test.key+"))",
+				"CREATE TABLE staging (id INT AUTO_INCREMENT PRIMARY KEY, note VARCHAR(20) NOT NULL UNIQUE)")
+			url, place := c.write("a.csv", numbered(1, 3)), "'"+c.url("backup")+"'"
+			c.run(intoStaging(url))
+			undo := "UNDO IMPORT JOB " + c.job(fromStaging)["job_id"]
+			c.run(intoStaging(c.write("b.csv", numbered(3, 5))), "DELETE FROM staging WHERE id < 3", test.change, fromStaging+test.options, undo)
+			c.refused(importOf(url, "skip_loaded"), "lost or undone")
+			c.run("BACKUP TABLE t TO "+place, "DROP TABLE t", "RESTORE TABLE "+c.name+".t FROM "+place)
+			c.refused(importOf(url, "skip_loaded"), "lost or undone")
+			c.load(url, "reload")
+			require.Equal(t, "0", c.load(c.url("*.csv"), "skip_loaded")["rows"])
+		})
+	}
+}
+
+func TestARenumberingInAStagingTableStopsNoRepairOfAnEarlierNight(t *testing.T) {
+	c := connect(t, shared.Get(t), notes, keyedStaging)
+	earlier, renumbered := c.write("a.csv", numbered(1, 3)), c.write("b.csv", numbered(3, 5))
+	c.run(intoStaging(earlier), fromStaging, "DELETE FROM staging", intoStaging(renumbered), "UPDATE staging SET id = id + 10", fromStaging)
+	c.load(earlier, "on_duplicate = 'replace'")
+	c.run("DELETE FROM staging", "INSERT INTO staging (id) VALUES (3), (4)", fromStaging)
+	c.refused(importOf(renumbered, "on_duplicate = 'replace'"), "already loaded", "reload")
+}

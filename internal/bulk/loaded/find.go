@@ -74,7 +74,7 @@ func (h History) Find(ctx context.Context, in Input, sharers ...uint64) (Found, 
 	})
 	found := Found{Input: in, marks: marks}
 	if err == nil && in.Heads != nil {
-		found.alike, err = h.lookUp(ctx, len(in.Files), func(i int) []Digest { return in.lookalikes(in.Files[i]) })
+		found.alike, err = h.findAlike(ctx, in)
 	}
 	if err == nil && converted {
 		found.touched, err = h.findTouched(ctx, found)
@@ -85,6 +85,26 @@ func (h History) Find(ctx context.Context, in Input, sharers ...uint64) (Found, 
 	}
 	found.Rivals = h.rivals.met
 	return found, err
+}
+
+// findAlike returns the marks of each file's lookalikes, but for the Originals that its sum tells from it.
+func (h History) findAlike(ctx context.Context, in Input) ([][]mark, error) {
+	alike, err := h.lookUp(ctx, len(in.Files), func(i int) []Digest { return in.lookalikes(in.Files[i]) })
+	if err != nil {
+		return nil, err
+	}
+	originals, err := h.lookUp(ctx, len(in.Files), func(i int) []Digest {
+		if file := in.Files[i]; len(alike[i]) > 0 && file.NeedsSum() && file.IsSummed() {
+			return []Digest{byOriginalHead(file, in.Heads[file.URL])}
+		}
+		return nil
+	})
+	for i := range alike {
+		alike[i] = slices.DeleteFunc(alike[i], func(m mark) bool {
+			return !m.Folded && slices.ContainsFunc(originals[i], func(o mark) bool { return o.Job == m.Job && o.Origin == m.Origin })
+		})
+	}
+	return alike, err
 }
 
 // rivals collects which of some jobs have left the marks that a search meets.
@@ -184,14 +204,21 @@ func (h History) CheckCopyAttach(ctx context.Context, job catalog.Job, from *sch
 			return err
 		}
 		// Which part of a table the source has copied shows only under that table's own digest.
-		isLaterPart := func(e Entry) bool {
-			return e.Job > job.ID && e.Filter != 0 && slices.ContainsFunc(r.table.Lineage.Sources, func(s schema.Source) bool {
-				return e.Digest == byIdentity(cmp.Or(s.Identity, int64(s.ID)))
-			})
+		names := map[Digest]string{}
+		for _, s := range r.table.Lineage.Sources {
+			names[bySource(s)] = s.Name
 		}
-		hasLoads, wanted := false, func(e Entry) bool { return !e.emptied && (e.OfRows || isLaterPart(e)) }
-		err = h.lookUpEntries(ctx, source, r.tx.ReadAt(), wanted, func(e Entry, marks []mark) error {
+		isLaterPart := func(e Entry) bool { return e.Job > job.ID && e.Filter != 0 && names[e.Digest] != "" }
+		wanted := func(e Entry) bool { return !e.emptied && (e.OfRows || isLaterPart(e)) }
+		var hasLoads, needsLoads bool
+		err = h.lookUpEntries(ctx, source, r.tx.ReadAt(), wanted, func(e Entry, marks []mark) (err error) {
 			hasLoads = hasLoads || e.OfRows
+			if !e.OfRows && len(marks) == 0 { // TRUNCATE makes another table, so only its loads can show the same rows
+				needsLoads = true
+				if marks, err = h.marksOfNamesake(ctx, names[e.Digest], job.ID); err != nil {
+					return err
+				}
+			}
 			for _, m := range marks {
 				if covered, err := covers(m, e); covered || err != nil {
 					return err
@@ -201,6 +228,8 @@ func (h History) CheckCopyAttach(ctx context.Context, job catalog.Job, from *sch
 		})
 		if err != nil || hasLoads {
 			return err
+		} else if needsLoads {
+			return refusal
 		}
 		emptied, err := source.lastEmptying(ctx, r)
 		if err != nil {
@@ -226,6 +255,22 @@ func (h History) CheckCopyAttach(ctx context.Context, job catalog.Job, from *sch
 	})
 }
 
+// marksOfNamesake returns a copy's marks of the last table with a name from which rows have come into this one.
+func (h History) marksOfNamesake(ctx context.Context, name string, job uint64) (own []mark, _ error) {
+	err := h.view(ctx, func(r *reader) error {
+		var digests []Digest
+		for _, s := range r.table.Lineage.Sources {
+			if s.Name == name {
+				digests = append(digests, bySource(s))
+			}
+		}
+		marks, err := r.marks(ctx, digests)
+		own = slices.DeleteFunc(r.counting(slices.Concat(marks...)), func(m mark) bool { return !r.isMarkOfCopy(m, job) })
+		return err
+	})
+	return own, err
+}
+
 // coverage returns a function that reports whether a mark stands for all that a copy would take of its source's entry.
 func (h History) coverage(ctx context.Context, job uint64, source *reader) (func(mark, Entry) (bool, error), error) {
 	isAbsent, err := source.absence(ctx)
@@ -236,7 +281,11 @@ func (h History) coverage(ctx context.Context, job uint64, source *reader) (func
 				return false, nil
 			}
 			if _, known := own[m]; !known {
-				own[m], err = h.isMarkOfCopy(ctx, m, job)
+				err = h.view(ctx, func(r *reader) error {
+					err := r.readRecords(ctx, []mark{m})
+					own[m] = r.isMarkOfCopy(m, job)
+					return err
+				})
 			}
 			if !own[m] || err != nil { // another copy may have had another WHERE
 				return false, err
@@ -251,15 +300,12 @@ func (h History) coverage(ctx context.Context, job uint64, source *reader) (func
 
 // isMarkOfCopy reports whether a copy has left a mark, or has relied on it. Where the history no longer lists
 // all that have, it goes by the order of the jobs. A restore keeps not even that, and its labels must still attach.
-func (h History) isMarkOfCopy(ctx context.Context, m mark, job uint64) (is bool, _ error) {
-	err := h.view(ctx, func(r *reader) error {
-		err := r.readRecords(ctx, []mark{m})
-		first := r.records[m.Job]
-		restored, unlisted := first.From == 0, m.Folded || len(first.Repeaters) == maxMarks
-		is = m.Job == job || slices.Contains(first.Repeaters, job) || unlisted && m.Origin < job || restored
-		return err
-	})
-	return is, err
+// The mark's record must have been read.
+func (r *reader) isMarkOfCopy(m mark, job uint64) bool {
+	first := r.records[m.Job]
+	restored, unlisted := first.From == 0, m.Folded || len(first.Repeaters) == maxMarks
+	earlier := min(m.Origin, m.Job) < job // the Origin may be another cluster's
+	return m.Job == job || slices.Contains(first.Repeaters, job) || unlisted && earlier || restored
 }
 
 // CheckLabel refuses a label whose rows have come into the table by a copy. The catalog knows the table's own labels.

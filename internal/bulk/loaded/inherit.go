@@ -96,6 +96,7 @@ func (h History) Inherit(ctx context.Context, job uint64, in Input, at mvcc.Time
 					}
 					e.Reading, e.Lost = e.readingFor(in), e.Lost || e.version < doubted
 					e.Span, e.Keys = 0, nil
+					e.Moved = e.Moved && !e.emptied // this copy brings none of those rows
 					return add(e)
 				})
 				summary.Edited = 0 // those are not this table's columns

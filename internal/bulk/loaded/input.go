@@ -2,6 +2,7 @@ package loaded
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"path"
@@ -103,6 +104,11 @@ func byHeadWith(o source.Object, head uint64, summed bool, values string) Digest
 	return namelessDigest(fmt.Sprintf("head %x %t %s", head, summed, values), o.Size)
 }
 
+// byOriginalHead sets apart the Originals, which are among the files that were not summed although their sums are known.
+func byOriginalHead(o source.Object, head uint64) Digest {
+	return namelessDigest(fmt.Sprintf("original head %x", head), o.Size)
+}
+
 // lookalikes returns the digests of the files that cannot be told from this one. Two sums differ only if the bytes do.
 // But the same bytes get another ETag under another key or in other parts, and an ETag cannot be compared with a sum.
 func (in Input) lookalikes(o source.Object) []Digest {
@@ -116,6 +122,9 @@ func (in Input) lookalikes(o source.Object) []Digest {
 func byTable(t *schema.Table) Digest { return byIdentity(t.Identity()) }
 func byIdentity(table int64) Digest  { return namelessDigest("table", table) }
 func byLabel(label string) Digest    { return namelessDigest("label "+label, 0) }
+
+// bySource is byTable for a table that may be gone.
+func bySource(s schema.Source) Digest { return byIdentity(cmp.Or(s.Identity, int64(s.ID))) }
 
 // byFruitlessRead stands, in a copy or a backup, for a file of which a WHERE kept nothing. Only a label asks for it.
 func byFruitlessRead(file Digest) Digest { return namelessDigest("fruitless "+string(file[:]), 0) }
@@ -171,7 +180,7 @@ func (in Input) digests() []Digest {
 		digests = append(digests, in.digestsOf(o)...)
 	}
 	for _, o := range in.Originals {
-		digests = append(digests, byBytesWith(o, ""), byHeadWith(o, in.OriginalHead, false, ""))
+		digests = append(digests, byBytesWith(o, ""), byHeadWith(o, in.OriginalHead, false, ""), byOriginalHead(o, in.OriginalHead))
 	}
 	if in.Lake != "" && len(in.Files) > 0 {
 		digests = append(digests, byLake(in.Lake))

@@ -99,18 +99,24 @@ func (r *reader) translate(marks []mark) {
 
 // doubtAfterUndo takes the marks of one digest. A job that is not known to have stored all of its input may have
 // relied on the rows of any earlier load, so its mark is Lost once one of those has been undone.
+// So is that of a copy once an earlier copy of the same load has been, since their source may have deleted it in between.
 func (r *reader) doubtAfterUndo(ctx context.Context, marks []mark) error {
 	for i, m := range marks {
+		if !r.isPublished(m.Job) {
+			continue
+		}
 		own := r.records[m.Job]
-		if own.Keys != nil || own.NoRows || !r.isPublished(m.Job) {
+		tookRows := func(other mark) bool {
+			load := r.records[other.Job]
+			return r.isUndone(other.Job) && load.Version < own.Version && own.Version < r.records[load.UndoneBy].Version
+		}
+		if own.Keys != nil || own.NoRows {
+			tookSame := func(other mark) bool { return other.Origin == m.Origin && tookRows(other) }
+			marks[i].Lost = m.Lost || m.Origin != 0 && slices.ContainsFunc(marks, tookSame)
 			continue
 		}
 		if err := r.readUndos(ctx); err != nil {
 			return err
-		}
-		tookRows := func(other mark) bool {
-			load := r.records[other.Job]
-			return r.isUndone(other.Job) && load.Version < own.Version && own.Version < r.records[load.UndoneBy].Version
 		}
 		marks[i].Lost = m.Lost || slices.ContainsFunc(r.undos, tookRows) || slices.ContainsFunc(marks, tookRows) // 0.6 listed no undos
 	}

@@ -205,6 +205,7 @@ func (r *reader) findSame(marks []mark, added mark) int {
 				m.Reading = added.Reading
 			}
 			m.Job, m.Folded, m.Absent = added.Job, false, m.Absent || added.Absent
+			m.Moved = m.Moved && added.Moved
 		}
 		return m == added
 	})
