@@ -6,8 +6,8 @@
 
 **Cause** An ETag cannot be compared with a sum, and the client's first bytes were not recorded.
 
-**Fix** They are, so the object is judged like any other with that size and beginning.
+**Fix** They are, so the object is judged like any other with that size and beginning. A file on the server is still told apart by its sum. At first it was not, and a tester, a model, found its correction refused.
 
-**Cost** One more field in the job and one more digest, from cluster version 6 on. A correction with the same size and first 64 KiB needs `reload`.
+**Cost** One more field in the job and two more digests, from cluster version 6 on. A correction from a store or a client, with the same size and first 64 KiB, may need `reload`.
 
-**Test** `TestBytesUnderAnotherETagAreNotLoadedTwice`.
+**Test** `TestBytesUnderAnotherETagAreNotLoadedTwice` and `TestSumsTellALocalCorrectionFromTheFileOfALoadData`.

@@ -6,8 +6,8 @@
 
 **Cause** [A renamed file](label-is-refused-after-its-file-was-renamed.md) is known by its bytes alone.
 
-**Fix** A file does not pass for renamed if another listed file has its bytes.
+**Fix** A file with rows does not pass for renamed if another listed file has its bytes. A tester, a model, found that the first fix refused files with only a header too.
 
-**Cost** After a rename, the local files of the same size are read too. If a job read identical files, its label is refused once one of them is renamed.
+**Cost** After a rename, the local files of the same size are read too, and one of each set of twins as far as its first rows. If a job read identical files with rows, its label is refused once one of them is renamed.
 
-**Test** `TestALabelDoesNotVouchForAFileThatGotAnothersBytes`.
+**Test** `TestALabelDoesNotVouchForAFileThatGotAnothersBytes` and `TestRenamedPartsWithoutRowsKeepTheirLabel`.

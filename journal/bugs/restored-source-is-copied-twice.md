@@ -8,6 +8,6 @@
 
 **Fix** Only the primary key is such a proof, and a query's rows count in a backup as a change of that key.
 
-**Cost** A standing copy that is keyed by another unique key of a changed source needs `reload` once after the upgrade, or after its target is restored or replaced by a copy. So does one from a restored source that numbers the rows of queries.
+**Cost** A standing copy that is keyed by another unique key of a changed source needs `reload` once after the upgrade, or after its target is restored or replaced by a copy. So does one from a restored source that numbers the rows of queries. If a restored source keeps its files' rows, [once is not enough](standing-copy-needs-reload-every-night-after-a-restore.md).
 
 **Test** `TestARestoredSourceIsNotCopiedTwice`.
