@@ -9,7 +9,7 @@
 - A peer that is itself going through the log lists members of the past beside the present ones. Such a list can have the right count and lack the one who asks, which then keeps an id that it made up. No leader calls that id, and nobody tells it that it was removed. It waited for ever, since the others had a leader.
 - A peer that lags lists the asker's former id. That etcd stops, and is admitted again, which puts the peer behind again.
 
-**What is not proven:** meta-3's log was not kept, so the cause is inferred from the others' state and etcd's source. About 1,200 rounds of restarts did not repeat the hang, nor did 117 with a slowed log. A stand-in that gives such a list brings it about every time. A patched build whose lists lagged by 300 ms showed the second case.
+**What is not proven:** meta-3's log was not kept, so the cause is inferred from the others' state and etcd's source. About 1,200 rounds of restarts did not repeat the hang, nor did 117 with a slowed log, nor a tester (a model). A joining etcd was seen to list one address twice, for 1 to 3 ms. A stand-in that gives such a list brings it about every time. A patched build whose lists lagged by 300 ms showed the second case.
 
 **Wrong guesses:** a port that another test had taken, a lock on the database that a failed start had kept, and a change of members that never returned.
 
