@@ -107,3 +107,6 @@ func (c *coordinator) watchTasks(ctx context.Context, order worker.Order) {
 		}
 	}
 }
+
+// resetMeter takes the tasks that have run so far out of the job's progress.
+func (c *coordinator) resetMeter() { c.meter.reset() }

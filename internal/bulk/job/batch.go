@@ -44,7 +44,13 @@ func (c *coordinator) cutForBatch(cutter *plan.Cutter, objects []source.Object) 
 		return
 	}
 	layout, _ := c.Catalog.Map()
-	c.isReader, cutter.Least = true, weight/int64(max(layout.OwnCores(c.Node), 1))+1
+	cutter.Least = weight/int64(max(layout.OwnCores(c.Node), 1)) + 1
+	c.readHere()
+}
+
+// readHere gives all of the job's reads to the coordinator's own node.
+func (c *coordinator) readHere() {
+	c.isReader = true
 	c.enlist()
 }
 

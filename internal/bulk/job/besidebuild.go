@@ -43,7 +43,7 @@ func (c *coordinator) readBesideBuild(ctx context.Context, p *plan.Plan) error {
 		err = l.readUntilBuildEnds(ctx)
 	}
 	c.ahead, c.resumed = nil, true
-	c.meter.reset()
+	c.resetMeter()
 	if encode.IsRefusedByUnfinished(err) { // the index may be gone by the time of the claim
 		return nil
 	}

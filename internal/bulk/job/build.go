@@ -14,7 +14,6 @@ import (
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
@@ -72,7 +71,7 @@ func (l *load) build(ctx context.Context) error {
 	orders := &buildOrders{load: l, sources: sources, manifest: manifest, round: l.rounds}
 	orders.shunsSlow = len(l.slowRounds) < maxSlowRounds && !isTiedToKeepers
 	l.rounds++
-	l.stagedOnDisk = l.job.Kind != catalog.IndexBuild && !l.plan.Options.DryRun && !orders.request().IsInline()
+	l.stagedOnDisk = l.plan.WritesRows() && !l.plan.Options.DryRun && !orders.request().IsInline()
 	if orders.request().IsInline() && !l.rechecking {
 		todo = l.byLeader(todo)
 	}
@@ -86,15 +85,15 @@ func (l *load) build(ctx context.Context) error {
 		Items: todo, Place: l.placeShards, Run: orders.run, Failed: l.pullFailed(layout),
 		Done: l.acceptAll, Held: l.mayStage,
 	}.Do(ctx)
-	if l.duplicates.total > 0 && l.job.Kind == fence.Group {
-		return errDissolved
+	if l.duplicates.total > 0 && l.ifDuplicates != nil {
+		return l.ifDuplicates
 	}
 	// Whatever else went wrong, a duplicate is final.
-	if l.duplicates.total > 0 && !l.plan.Options.DryRun && ctx.Err() == nil && (err != nil || !slices.Contains(l.staged, false)) {
+	if l.duplicates.total > 0 && !l.plan.Options.DryRun && ctx.Err() == nil && (err != nil || l.isStaged()) {
 		l.duplicates.more = l.duplicates.more || err != nil
 		return l.refuseDuplicates(ctx)
 	}
-	if l.duplicates.inUnfinishedIndex && !l.plan.Options.DryRun && (errors.Is(err, errDuplicate) || !slices.Contains(l.staged, false)) {
+	if l.duplicates.inUnfinishedIndex && !l.plan.Options.DryRun && (errors.Is(err, errDuplicate) || l.isStaged()) {
 		return errUnfinishedIndex
 	}
 	return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/changes"
 	"bulkhead/internal/bulk/loaded"
@@ -36,9 +35,6 @@ type Changes struct {
 // schema, has changed since the statement's snapshot.
 func (s *Service) Apply(ctx context.Context, c Changes) (catalog.Job, error) {
 	c.Table, c.Generation = c.Target.ID, c.Target.Generation
-	if compat.Active() < 6 {
-		c.Reads, c.Edits = nil, nil
-	}
 	spec := c.Patience.addTo(plan.Spec{Changes: &c.Changes, Sent: []source.Object{c.File}, Rules: rules()})
 	if c.Kind != fence.Insert {
 		spec.Removes = schema.NoRow()

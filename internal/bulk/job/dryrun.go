@@ -46,31 +46,44 @@ func (c *coordinator) runDryRun(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	l, err := c.dryRun(ctx, p, table, now)
+	if err != nil {
+		return err
+	}
+	if err := guard.finish(ctx, l); err != nil {
+		return err
+	}
+	return c.publish(ctx, catalog.Publication{})
+}
+
+// dryRun is steps 3 to 5 against a snapshot. It fails if the same import would, and lists all the reasons.
+func (c *coordinator) dryRun(ctx context.Context, p *plan.Plan, table *schema.Table, now mvcc.Timestamp) (*load, error) {
 	l, err := c.runOnSnapshot(ctx, *p, table, now)
 	for tries := 1; fault.Is(err, fault.NotFound, fault.Unavailable) && len(c.keepers) > 0 && tries < 3+len(c.fleet.Restarted()); tries++ { // a draft went with its node
 		c.resumed = true
 		l, err = c.runOnSnapshot(ctx, *p, table, now)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
+	return l, l.judgeDryRun(ctx)
+}
+
+func (l *load) judgeDryRun(ctx context.Context) error {
 	if err := l.saveErrors(ctx); err != nil {
 		return err
 	}
 	bad, unskippable := l.totals.BadRows, l.input().Totals().Unskippable
-	summary := fmt.Sprintf("the dry run found %s and %s: see SHOW IMPORT ERRORS %d", english.Plural(len(bad), "bad row", ""), &l.duplicates, c.job.ID)
+	summary := fmt.Sprintf("the dry run found %s and %s: see SHOW IMPORT ERRORS %d", english.Plural(len(bad), "bad row", ""), &l.duplicates, l.job.ID)
 	switch {
 	case len(unskippable) > 0:
 		return fault.New(fault.BadInput, "%s; %s", unskippable[0], summary)
-	case len(bad) > p.Options.MaxBadRows:
+	case len(bad) > l.plan.Options.MaxBadRows:
 		return fault.New(fault.BadInput, "%s; %s", listSome(bad), summary)
 	case l.duplicates.total > 0:
 		return fault.New(fault.Duplicate, "%s; %s", listSome(l.duplicates.listed), summary)
 	}
-	if err := guard.finish(ctx, l); err != nil {
-		return err
-	}
-	return c.publish(ctx, catalog.Publication{})
+	return nil
 }
 
 // runOnSnapshot runs the job's one or two loads against a snapshot.

@@ -15,12 +15,11 @@ import (
 	"bulkhead/internal/storage/slowlink"
 )
 
-const (
-	// maxSlowRounds bounds how often work is done again for a node's slowness, since serving it may be what slows each down.
-	maxSlowRounds = 2
-	// A job whose coordinator hears nothing of the source for sourceSilence is handed over, once.
-	sourceSilence = 10 * time.Second
-)
+// maxSlowRounds bounds how often work is done again for a node's slowness, since serving it may be what slows each down.
+const maxSlowRounds = 2
+
+// A job whose coordinator hears nothing of the source for sourceSilence is handed over, once.
+const sourceSilence = 10 * time.Second
 
 var errCutOff = errors.New("the coordinator is cut off from most nodes, or from the source")
 

@@ -40,15 +40,16 @@ type group struct {
 
 // startGroup opens a group for a waiter, and then takes its members. It is linked afterwards, like any job.
 func (s *Service) startGroup(first *waiter, take func() (members []*waiter, staged func())) {
-	s.submitting.RLock()
-	job, err := s.Catalog.OpenGroup(s.life, first.Hold, s.Node)
-	taken := make(chan *group, 1)
-	isOurs := err == nil && job.Epoch == 1 && !job.Ended()
-	if isOurs {
+	taken, isOurs := make(chan *group, 1), false
+	s.launch(func() []catalog.Job {
+		job, err := s.Catalog.OpenGroup(s.life, first.Hold, s.Node)
+		isOurs = err == nil && job.Epoch == 1 && !job.Ended()
+		if !isOurs {
+			return nil
+		}
 		s.groups.Store(job.Hold(), taken)
-		s.drive(job, false)
-	}
-	s.submitting.RUnlock()
+		return []catalog.Job{job}
+	})
 	g := new(group)
 	g.members, g.staged = take()
 	taken <- g
@@ -85,7 +86,7 @@ func (c *coordinator) runGroup(ctx context.Context) (err error) {
 	// One round, since it has no tasks to run again.
 	if err := l.build(ctx); err != nil {
 		return err
-	} else if slices.Contains(l.staged, false) {
+	} else if !l.isStaged() {
 		return errRegroup
 	} else if len(l.built.Rivals) > 0 {
 		return c.yieldTo(l.built.Rivals)
@@ -134,12 +135,13 @@ func (c *coordinator) collectMembers(ctx context.Context, waiting []*waiter) (_ 
 	} else if table.ID != c.job.Table { // it has been cancelled
 		return nil, nil, errDissolved
 	}
-	c.removal, c.generation = table.Removing, table.Generation
+	c.noteTable(table)
 	if err := c.coverShards(ctx, table.Shards); err != nil {
 		return nil, nil, err
 	}
 	c.enlist()
 	l := c.startLoad(plan.Group(table, len(waiting)), c.job.Version)
+	l.ifDuplicates = errDissolved
 
 	copying, cancel := context.WithTimeout(ctx, copyPatience)
 	defer cancel()

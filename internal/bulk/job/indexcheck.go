@@ -86,15 +86,7 @@ func (b *indexBuild) digest(ctx context.Context, table *schema.Table) (verify.Re
 }
 
 func (b *indexBuild) digestOn(ctx context.Context, node placement.Node, req worker.CheckIndexesRequest) (verify.Report, error) {
-	if node.Newest >= 6 {
-		return worker.DigestEntries.Call(ctx, b.Client, node.Addr, req)
-	}
-	// A node that is yet to be upgraded proves the constraints in one call, and digests in that of CHECK TABLE.
-	if _, err := worker.CountEntries.Call(ctx, b.Client, node.Addr, req); err != nil || len(req.Check.Indexes) == 0 {
-		return verify.Report{}, err
-	}
-	checked, err := worker.Check.Call(ctx, b.Client, node.Addr, req.Check)
-	return checked.Report, err
+	return worker.DigestEntries.Call(ctx, b.Client, node.Addr, req)
 }
 
 func (b *indexBuild) probeOn(ctx context.Context, node placement.Node, req worker.CheckIndexesRequest) (verify.Findings, error) {

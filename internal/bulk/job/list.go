@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/bulk/format"
@@ -115,10 +114,7 @@ func (c *coordinator) list(ctx context.Context, recipe *plan.Recipe, found func(
 			step(func() {
 				belowHidden = append(belowHidden, batch.BelowHiddenLog...)
 				c.progress.update(func(p *catalog.Progress) {
-					p.Files, p.IgnoredFiles = int64(batch.Files), int64(batch.Ignored)
-					if compat.Active() >= 6 {
-						p.Doubt = batch.Doubt
-					}
+					p.Files, p.IgnoredFiles, p.Doubt = int64(batch.Files), int64(batch.Ignored), batch.Doubt
 				})
 				found(batch)
 			})

@@ -39,6 +39,8 @@ type load struct {
 	lost map[placement.NodeID]bool
 
 	duplicates duplicates
+	// ifDuplicates, if set, is the error for any, which are then neither located nor listed.
+	ifDuplicates error
 }
 
 func (c *coordinator) startLoad(p *plan.Plan, version mvcc.Timestamp) *load {
@@ -75,7 +77,7 @@ func (l *load) encodeBuildAndStage(ctx context.Context) error {
 			return err
 		}
 		before, whole := slices.Clone(l.staged), l.results.Clone()
-		if err := l.build(ctx); err != nil || !slices.Contains(l.staged, false) {
+		if err := l.build(ctx); err != nil || l.isStaged() {
 			l.results = whole // later checks need what every task has read, also if its output has been lost since
 			return err
 		}
@@ -109,3 +111,6 @@ func (l *load) acceptEarlierResults(ctx context.Context) error {
 	}
 	return nil
 }
+
+// isStaged reports whether every shard is.
+func (l *load) isStaged() bool { return !slices.Contains(l.staged, false) }

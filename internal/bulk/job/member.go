@@ -69,10 +69,10 @@ func (l *load) apply(ctx context.Context, a applicant) (published bool, _ error)
 			return published, err
 		}
 		l.log.Info("applying to another group", "error", fault.From(err).Kind)
-		if !l.lookout.outage.Load() {
+		if !l.inOutage() {
 			failed = append(failed, node.ID)
 		}
-		for again := true; again; again = l.lookout.outage.Load() {
+		for again := true; again; again = l.inOutage() {
 			if !wait.Sleep(ctx, reportEvery) {
 				return false, ctx.Err()
 			}
@@ -95,7 +95,7 @@ func (c *coordinator) watchFellows(ctx context.Context, table schema.TableID, st
 		case len(fellows) < before:
 			c.progress.beat()
 			moved = time.Now()
-		case c.lookout.outage.Load():
+		case c.inOutage():
 			moved = time.Now()
 		case time.Since(moved) > c.stallLimit()/2:
 			stuck()

@@ -78,3 +78,10 @@ func askBusy[Req, Resp any](ctx context.Context, c *coordinator, method wire.Met
 		return n.Live && c.fleet.HasUsed(n.ID)
 	}), req)
 }
+
+// on returns a copy of the coordinator that uses another fleet, for work beside a goroutine that has the job's own.
+func (c *coordinator) on(fleet *schedule.Fleet) *coordinator {
+	beside := *c
+	beside.fleet = fleet
+	return &beside
+}

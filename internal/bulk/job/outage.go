@@ -149,3 +149,6 @@ func explainOutage(layout *placement.Map, cause error) error {
 	}
 	return cause
 }
+
+// inOutage reports whether some shard is known to be out of service.
+func (s *Service) inOutage() bool { return s.lookout.outage.Load() }

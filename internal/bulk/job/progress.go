@@ -272,3 +272,13 @@ func (l *load) showBuild(ctx context.Context, layout *placement.Map, bytes int64
 		}
 	}
 }
+
+// entering is nudged for each new phase. It is for whoever follows a fork, whose progress nothing reports.
+func (p *progress) entering() <-chan struct{} { return p.entered }
+
+// reportRarely leaves so much time before each report, unless the input proves larger than a batch's.
+func (p *progress) reportRarely(every time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.quiet = every
+}

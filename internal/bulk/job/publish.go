@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
@@ -28,7 +27,7 @@ func (c *coordinator) publish(ctx context.Context, p catalog.Publication) error 
 // checkStaged looks for damage to the files since they were verified, which may have been hours ago.
 // The job can still fail cleanly, whereas a published load that cannot be linked stops its table.
 func (c *coordinator) checkStaged(ctx context.Context) error {
-	if !c.stagedOnDisk || compat.Active() < 6 { // 0.6.0 lacks the call
+	if !c.stagedOnDisk {
 		return nil
 	}
 	layout, _ := c.Catalog.Map()

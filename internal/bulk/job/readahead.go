@@ -127,7 +127,7 @@ func (r *readAhead) discard() {
 		r.reading.stop()
 		<-r.reading.ended
 		r.reading = nil
-		r.meter.reset()
+		r.resetMeter()
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/bulk/encode"
@@ -33,11 +32,11 @@ func (c *coordinator) historyOf(table schema.TableID) loaded.History {
 	return loaded.History{Catalog: c.Catalog, Txns: c.txns, Table: table, Progress: c.progress.beat, Stuck: c.doubtReach}
 }
 
-// historyFor also returns the recipe's Filter, which is that of 0.6 for as long as its nodes may read it.
+// historyFor also returns the recipe's Filter.
 func (c *coordinator) historyFor(recipe *plan.Recipe) (history loaded.History, filter uint64, _ error) {
 	history = c.historyOf(recipe.Table.ID)
 	former, err := recipe.FormerFilter()
-	if filter = former; err == nil && compat.Active() >= 6 {
+	if err == nil {
 		filter, err = recipe.Filter()
 	}
 	history.Equals = map[uint64]uint64{former: filter}
@@ -151,7 +150,7 @@ func (g *reloadGuard) isJudged() bool {
 // findOverlap is for a copy, since a night may come again by way of another table.
 func (g *reloadGuard) findOverlap(ctx context.Context) (err error) {
 	p, from := g.plan, g.plan.Source()
-	if from == nil || from.Table.ID == p.Table.ID || !g.isJudged() && compat.Active() < 6 {
+	if from == nil || from.Table.ID == p.Table.ID {
 		return nil
 	}
 	if p.Drafted != nil {
@@ -161,9 +160,7 @@ func (g *reloadGuard) findOverlap(ctx context.Context) (err error) {
 		return nil
 	}
 	g.overlap, err = g.history.FindOverlap(ctx, g.input, from.At, loaded.CopiedKeys{Columns: p.KeySources(from), Whole: p.CopiesKeys(from)})
-	if compat.Active() >= 6 {
-		p.Overlap = g.overlap
-	}
+	p.Overlap = g.overlap
 	return err
 }
 
@@ -306,7 +303,7 @@ func (g *reloadGuard) settleInput(ctx context.Context, filter uint64) (err error
 			return err
 		}
 	}
-	if compat.Active() >= 6 && !p.Options.DryRun {
+	if !p.Options.DryRun {
 		g.input.RowsFrom = g.leastSizeWithRows(ctx)
 	}
 	if p.Options.MarkLoaded { // nothing is known of how the files were read
@@ -336,10 +333,6 @@ func (g *reloadGuard) settleReading() error {
 	former, err := p.FormerReading(typed)
 	switch _, keyless := p.Table.RowIDColumn(); {
 	case err != nil:
-	case compat.Active() < 6:
-		if p.Repeats(false) == plan.RepeatsCollide && p.MakesFormerKeys(typed) {
-			g.input.Reading = former
-		}
 	case keyless:
 		g.stageReading, err = p.Reading(typed)
 	default:
@@ -445,7 +438,7 @@ func (g *reloadGuard) records() bool { return !g.plan.Options.DryRun && !g.input
 
 // keysOf says where the rows of the job's input lie.
 func (g *reloadGuard) keysOf(l *load, keys verify.KeyRange) (span schema.KeySpan) {
-	span.Generated = compat.Active() >= 6 && g.plan.GivesKeys(false) && !g.plan.GivesKeys(l.totals.NeedIDs > 0)
+	span.Generated = g.plan.GivesKeys(false) && !g.plan.GivesKeys(l.totals.NeedIDs > 0)
 	switch rows := l.totals.Rows.Count; {
 	case g.plan.Options.MarkLoaded || l.totals.Corrected.Skipped.Count > 0: // the table has rows of the input that the job did not stage
 	case rows == 0:

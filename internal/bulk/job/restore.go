@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
@@ -115,9 +114,6 @@ func (r *restoring) needsNameplates(ctx context.Context, accounts []byte) (bool,
 	}
 	if least > fence.MaxNaming {
 		return false, fault.New(fault.BadInput, "%d tables are too many for one restore: restore a database at a time", len(r.tables))
-	} else if size > fence.MaxNaming && compat.Active() < 6 {
-		return false, fault.New(fault.BadInput, "these tables' definitions take %d MiB in the catalog, and until `bulkhead upgrade finish` "+
-			"one restore has room for %d: finish the upgrade, or restore a database or a table at a time", size>>20, fence.MaxNaming>>20)
 	}
 	return size > fence.MaxNaming || testhook.On("nameplates"), nil
 }

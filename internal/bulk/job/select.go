@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/loaded"
@@ -118,7 +117,7 @@ func (c *coordinator) readSelected(ctx context.Context, p *plan.Plan) error {
 	then, err := c.Catalog.TableAt(ctx, table.ID, first)
 	if err != nil {
 		return err
-	} else if compat.Active() < 6 || then == nil || fence.NameOf(then) != fence.NameOf(table) { // it has let go of its rows
+	} else if then == nil || fence.NameOf(then) != fence.NameOf(table) { // it has let go of its rows
 		return fault.New(fault.Conflict, "rows were imported into table %s while the job waited", c.name)
 	}
 	p.Snapshot = then.Snapshot(first)

@@ -79,7 +79,7 @@ func (c *coordinator) contend(ctx context.Context, rivals []uint64) (again bool,
 func (c *coordinator) noteRemoval(ctx context.Context) error {
 	table, err := c.table(ctx)
 	if err == nil {
-		c.removal, c.generation = table.Removing, table.Generation
+		c.noteTable(table)
 	}
 	return err
 }
@@ -91,7 +91,7 @@ func (l *load) checkKeysAgain(ctx context.Context) error {
 	}
 	l.order.Spares, l.built.Rivals, l.rechecking, l.rechecked = l.removal, nil, true, verify.Digest{}
 	clear(l.staged)
-	for slices.Contains(l.staged, false) {
+	for !l.isStaged() {
 		if err := l.build(ctx); err != nil {
 			return err
 		}
@@ -125,4 +125,9 @@ func (c *coordinator) outlastsRefusal(ctx context.Context, refusal error) (bool,
 	}
 	_, err := c.contend(ctx, []uint64{c.removal.Job})
 	return err == nil, err
+}
+
+// noteTable is noteRemoval for a caller that has just read the table.
+func (c *coordinator) noteTable(table *schema.Table) {
+	c.removal, c.generation = table.Removing, table.Generation
 }

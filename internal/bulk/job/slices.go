@@ -112,7 +112,7 @@ func (b *indexBuild) follow(s *slice, until <-chan struct{}) {
 		case <-s.done:
 			b.progress.adopt(s.progress)
 			return
-		case <-s.progress.entered:
+		case <-s.progress.entering():
 		case <-ticker.C:
 		}
 	}

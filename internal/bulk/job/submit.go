@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/convert"
@@ -103,7 +102,7 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	if err != nil {
 		return catalog.Job{}, plan.Spec{}, err
 	}
-	spec.IsLoadData = i.IsLoadData && compat.Active() >= 6
+	spec.IsLoadData = i.IsLoadData
 	spec.TimeZone, spec.LockWait, spec.KeepZeroID = i.TimeZone, i.LockWait, i.KeepZeroID
 	spec.Removes, spec.Connection, spec.Rules = i.Removes, i.Connection, rules()
 	if spec.Sent = i.Sent; spec.IsLoadData {
@@ -114,7 +113,7 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	sent := fingerprintOfBytes(i.Sent)
 	job.Fingerprint, job.FormerFingerprint = current+sent, former+sent
 	job.Shared, job.Corrects = sharesTable(spec), options.OnDuplicate != ""
-	job.Replaces = spec.Removes != nil && !options.DryRun && compat.Active() >= 6
+	job.Replaces = spec.Removes != nil && !options.DryRun
 	if options.DryRun {
 		job.Kind = catalog.DryRun
 	}
@@ -229,4 +228,13 @@ func (s *Service) start(job catalog.Job, spec plan.Spec, record func(catalog.Job
 		s.drive(job, false)
 	}
 	return job, err
+}
+
+// launch has record put any jobs in the catalog, and coordinates those that it returns.
+func (s *Service) launch(record func() []catalog.Job) {
+	s.submitting.RLock()
+	defer s.submitting.RUnlock()
+	for _, job := range record() {
+		s.drive(job, false)
+	}
 }

@@ -64,14 +64,14 @@ func (c *coordinator) headsOf(ctx context.Context, objects []source.Object) (map
 
 // sumBlocks has the nodes hash the blocks, and adds up those of each URL.
 func (c *coordinator) sumBlocks(ctx context.Context, blocks []source.Block) (map[string]uint64, error) {
+	runner := c
 	if c.ahead != nil {
-		beside := *c
-		beside.fleet, c = c.ahead.spare, &beside
+		runner = c.on(c.ahead.spare)
 	}
 	sums := map[string]uint64{}
 	layout, _ := c.Catalog.Map()
 	err := schedule.Work[worker.HashRequest, []uint64]{
-		Fleet: c.fleet, Map: c.Catalog.Map, Slots: c.workers, Items: hashRequests(c.job.ID, blocks),
+		Fleet: runner.fleet, Map: c.Catalog.Map, Slots: c.workers, Items: hashRequests(c.job.ID, blocks),
 		Place: func(calls []worker.HashRequest) (units []schedule.Unit) {
 			for i := range calls {
 				units = append(units, schedule.Unit{Owner: c.readerOf(i, len(calls)), Portable: true})
@@ -81,7 +81,7 @@ func (c *coordinator) sumBlocks(ctx context.Context, blocks []source.Block) (map
 		Run: func(ctx context.Context, node placement.Node, req worker.HashRequest, _ func()) ([]uint64, error) {
 			return worker.Hash.Call(ctx, c.Client, node.Addr, req)
 		},
-		Failed: c.failedOffShards(layout),
+		Failed: runner.failedOffShards(layout),
 		Done: func(req worker.HashRequest, hashes []uint64) ([]worker.HashRequest, error) {
 			for i, b := range req.Blocks {
 				sums[b.Object.URL] += hashes[i]

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
@@ -107,10 +106,7 @@ func (s *Service) planUndo(ctx context.Context, load fence.PastLoad, table *sche
 	if err != nil {
 		return nil, err
 	}
-	undo := plan.UndoLoad{Load: load}
-	if compat.Active() >= 6 {
-		undo.Columns = len(then.Columns)
-	}
+	undo := plan.UndoLoad{Load: load, Columns: len(then.Columns)}
 	if load.Replaced != 0 {
 		undo.New = then
 		if undo.Old, err = s.tableBefore(ctx, load, load.Replaced); err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/loaded"
@@ -41,7 +40,7 @@ type Patience struct {
 }
 
 func (p Patience) addTo(spec plan.Spec) plan.Spec {
-	if spec.LockWait = p.ForTable; p.ForTable == TriedWait && compat.Active() >= 6 {
+	if spec.LockWait = p.ForTable; p.ForTable == TriedWait {
 		spec.ClaimedWait = p.OnceClaimed
 	}
 	return spec
