@@ -17,10 +17,10 @@ type Version int
 
 const (
 	// Newest is the version of a cluster that this binary founds.
-	Newest Version = 6
+	Newest Version = 7
 	// Oldest is the earliest version that this binary can behave as. It opens the data of
 	// all earlier ones, but raises them to Oldest, and so cannot run beside their binaries.
-	Oldest Version = 5
+	Oldest Version = 6
 )
 
 // Check refuses a version whose data this binary cannot read. what names the thing that has the version.

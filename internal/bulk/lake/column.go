@@ -9,7 +9,6 @@ import (
 
 	"github.com/google/uuid"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/bulk/format/parquet"
 	"bulkhead/internal/bulk/format/spell"
 	"bulkhead/internal/data/schema"
@@ -52,9 +51,6 @@ func decodeNested(spelt json.RawMessage, into any, depth int) error {
 	}
 	return json.Unmarshal(spelt, into)
 }
-
-// plansHaveTypes reports whether every node heeds Column.Type.
-func plansHaveTypes() bool { return compat.Active() >= 6 }
 
 // Find returns the position among a file's fields of each column, or -1. It judges only the wanted ones.
 func Find(columns []Column, fields []parquet.Field, wanted func(column int) bool) ([]int, error) {

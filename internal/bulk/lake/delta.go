@@ -257,7 +257,7 @@ func (p *replay) snapshot(ctx context.Context, expired int64) (Table, error) {
 		file := liveFile{Named: source.Named{URL: p.urlOf(add.Path), Size: add.Size}}
 		file.age, file.written = p.added[file.URL].commit(), add.ModificationTime
 		file.doubt = doubtOfRewrite(p.rewrites[p.added[file.URL].version])
-		inUTC := p.writesUTC[p.added[file.URL].commit()] && plansHaveTypes()
+		inUTC := p.writesUTC[p.added[file.URL].commit()]
 		if file.Partition, err = partitionOf(partitions, add.PartitionValues, inUTC); err != nil {
 			return Table{}, p.damaged("%s: %v", file.URL, err)
 		}

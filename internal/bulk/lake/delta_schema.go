@@ -114,8 +114,6 @@ func (m *deltaMetadata) columns(protocol *deltaProtocol) (columns []Column, part
 		switch {
 		case kind == "variant" || strings.HasPrefix(kind, "interval") || bytes.Contains(field.Type, []byte(`"type":"variant"`)):
 			column.Refusal = "the Delta types VARIANT and INTERVAL can't be read"
-		case mode != "" && !plansHaveTypes() && bytes.Contains(field.Type, []byte("delta.columnMapping")):
-			column.Refusal = "a struct can't be read under Delta's column mapping before the upgrade is finished"
 		case isPartition && kind == "binary":
 			column.Refusal = "a partition by a binary column can't be read"
 		}

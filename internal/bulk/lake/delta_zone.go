@@ -20,7 +20,7 @@ func (c partitionColumn) isInstant() bool { return c.kind == "timestamptz" }
 
 // needsWriters reports whether it matters who has added each file.
 func (p *replay) needsWriters() bool {
-	if p.checkProtocol() != nil || !plansHaveTypes() {
+	if p.checkProtocol() != nil {
 		return false
 	}
 	_, partitions, _ := p.metadata.columns(p.protocol) // snapshot reports it

@@ -237,8 +237,6 @@ func (m *icebergMetadata) columns() (columns []Column, _ error) {
 			column.Refusal = "the Iceberg type VARIANT can't be read"
 		case field.Default != nil || bytes.Contains(field.Type, []byte(`"initial-default"`)):
 			column.Refusal = "a column with an initial-default can't be read"
-		case kind == "" && !plansHaveTypes() && m.hasChanged(field):
-			column.Refusal = "a struct, list or map whose fields have changed can't be read before the upgrade is finished"
 		}
 		columns = append(columns, column)
 	}
@@ -246,12 +244,4 @@ func (m *icebergMetadata) columns() (columns []Column, _ error) {
 		return nil, errors.New("it has no columns")
 	}
 	return columns, nil
-}
-
-func (m *icebergMetadata) hasChanged(now icebergField) bool {
-	return slices.ContainsFunc(m.Schemas, func(schema icebergSchema) bool {
-		return slices.ContainsFunc(schema.Fields, func(then icebergField) bool {
-			return then.ID == now.ID && !bytes.Equal(then.Type, now.Type)
-		})
-	})
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
 )
@@ -53,10 +52,9 @@ type liveFile struct {
 	doubt string
 }
 
-// doubtOfRewrite is that of a file which may hold the rows of earlier ones. Until a plan can keep a doubt,
-// any would refuse the import, though most such tables have no key twice.
+// doubtOfRewrite is that of a file which may hold the rows of earlier ones.
 func doubtOfRewrite(mayBeRewritten bool) string {
-	if !mayBeRewritten || compat.Active() < 6 {
+	if !mayBeRewritten {
 		return ""
 	}
 	return "may hold older rows, which a compaction or a change has rewritten"
@@ -133,11 +131,6 @@ func (r *reader) table(ctx context.Context, columns []Column, files []liveFile) 
 	slices.SortFunc(files, func(a, b liveFile) int {
 		return cmp.Or(cmp.Compare(a.age, b.age), cmp.Compare(a.written, b.written), strings.Compare(a.URL, b.URL))
 	})
-	if !plansHaveTypes() {
-		for i := range columns {
-			columns[i].Type = Type{}
-		}
-	}
 	named := make([]source.Named, len(files))
 	for i, file := range files {
 		named[i] = file.Named

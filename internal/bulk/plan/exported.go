@@ -3,7 +3,6 @@ package plan
 import (
 	"slices"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/export"
 	"bulkhead/internal/bulk/source"
@@ -23,7 +22,7 @@ func (r *Recipe) FitExport(files []source.Object) error {
 		}
 	}
 	r.KeepZeroID = true // such a 0 was stored, and asks for no new id
-	r.Exported = compat.Active() >= 6
+	r.Exported = true
 	known, err := ParseOptions(map[string]string{"dialect": "postgresql", "repeated_header": "load"})
 	d, given := known.Dialect, o.Dialect
 	d.Kind, d.Compression, d.IgnoreUnknownColumns, d.NullFolder = given.Kind, given.Compression, given.IgnoreUnknownColumns, given.NullFolder

@@ -3,7 +3,6 @@ package plan
 import (
 	"slices"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/lake"
 )
@@ -12,9 +11,6 @@ import (
 func (r *Recipe) TakeLake(table lake.Table) error {
 	if r.Lake = table.Columns; r.Options.OnDuplicate != "" {
 		r.Unordered, r.LastUnordered = table.Unordered, table.LastUnordered
-	}
-	if compat.Active() < 6 { // no plan can keep the doubt
-		return r.OrderError()
 	}
 	return nil
 }

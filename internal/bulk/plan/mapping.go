@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/data/schema"
@@ -36,7 +35,7 @@ func mapColumns(t *schema.Table, names []string) ([]int, error) {
 func (s *Spec) NoteOrder(t *schema.Table) {
 	if len(s.Columns) == 0 && s.Options.Dialect.NoHeader {
 		s.Order = namesOf(t, t.Writable())
-	} else if len(s.Columns) == 0 && s.Options.Dialect.IgnoreUnknownColumns && compat.Active() >= 6 {
+	} else if len(s.Columns) == 0 && s.Options.Dialect.IgnoreUnknownColumns {
 		s.FoundIn, s.Found = t.FirstID(), make([]string, len(t.Columns))
 		for _, position := range t.Writable() {
 			s.Found[position] = t.Columns[position].Name

@@ -6,7 +6,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/convert"
@@ -83,7 +82,7 @@ func NewRecipe(spec Spec, t *schema.Table, now time.Time) (Recipe, error) {
 	if err != nil {
 		return r, err
 	}
-	r.Transform, r.Listed = spec.Transform, spec.Transform != nil && len(spec.Columns) > 0 && compat.Active() >= 6
+	r.Transform, r.Listed = spec.Transform, spec.Transform != nil && len(spec.Columns) > 0
 	if r.Columns, err = mapColumns(t, spec.Columns); err == nil && spec.From == nil { // a copy is judged with its source
 		_, err = r.Converter()
 	}

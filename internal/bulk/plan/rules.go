@@ -14,7 +14,7 @@ import (
 
 // Rules rise with each cluster version that makes other rows of the same files, defaults or condition. A job keeps
 // those that it was submitted under. If they are not the newest, nodes of an earlier release may make some of its rows.
-var Rules = compat.Steps[int]{5: formerRules, 6: 4}
+var Rules = compat.Steps[int]{6: 4}
 
 // formerRules are those of 0.6.
 const formerRules = 3

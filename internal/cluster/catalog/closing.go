@@ -3,16 +3,12 @@ package catalog
 import (
 	"context"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 )
 
 // SetClosing is fence.SetClosing.
 func (c *Catalog) SetClosing(ctx context.Context, hold Hold, closing bool) error {
-	if compat.Active() < 6 { // an older node would neither heed the mark nor take it away
-		return nil
-	}
 	return c.update(ctx, func(tx *kv.Tx) error { return fence.SetClosing(tx, hold, closing) })
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -44,9 +43,6 @@ func (c *Catalog) PublishJointly(ctx context.Context, hold Hold, p Publication, 
 }
 
 func (c *Catalog) awaitPartners(ctx context.Context, hold Hold) error {
-	if compat.Active() < 6 {
-		return nil
-	}
 	return c.takeTurn(ctx, noDeadline, nil, func() (*fence.Blocker, error) {
 		return result(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) { return fence.Ready(tx, hold) })
 	})

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -113,7 +112,7 @@ func (p *prefetcher) open(ctx context.Context) error {
 }
 
 func (p *prefetcher) Commit(ctx context.Context, c kv.Commit) (kv.Committed, error) {
-	request := metarpc.CloseRequest{After: p.mirror.state.Load().Revision, Commit: c, Insists: p.insists && compat.Active() >= 6}
+	request := metarpc.CloseRequest{After: p.mirror.state.Load().Revision, Commit: c, Insists: p.insists}
 	closed, err := call(ctx, p.metas, metarpc.Close, request, hedgeAfter)
 	if err != nil || !closed.Committed.OK {
 		if err == nil && p.backsOff {

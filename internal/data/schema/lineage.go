@@ -51,14 +51,11 @@ var sawNothing = mvcc.Snapshot{At: 1}
 // InDoubt reports whether nobody knows what the copy has of the source.
 func (s Source) InDoubt() bool { return s.Snapshot == sawNothing }
 
-// Restored returns what is left of the lineage in a cluster whose ids and timestamps are others: the sources' names and, if it may, identities.
-func (l Lineage) Restored(identifies bool) (restored Lineage) {
+// Restored returns what is left of the lineage in a cluster whose ids and timestamps are others: the sources' names and identities.
+func (l Lineage) Restored() (restored Lineage) {
 	for _, source := range l.Sources {
 		if !source.Replaced {
-			kept := Source{Name: source.Name, Snapshot: sawNothing}
-			if identifies {
-				kept.Identity = cmp.Or(source.Identity, int64(source.ID))
-			}
+			kept := Source{Name: source.Name, Snapshot: sawNothing, Identity: cmp.Or(source.Identity, int64(source.ID))}
 			restored.Sources = append(restored.Sources, kept)
 		}
 	}

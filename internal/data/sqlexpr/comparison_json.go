@@ -9,28 +9,17 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-type (
-	orderOfJSONKey  struct{}
-	convertsJSONKey struct{}
-)
+type orderOfJSONKey struct{}
 
 // WithOrderOfJSON binds BETWEEN and CASE as 0.6.0 did, to compare JSON as = and < do. Generated columns and indexes hold such values.
 func WithOrderOfJSON(ctx *sql.Context) *sql.Context {
 	return ctx.WithContext(context.WithValue(ctx.Context, orderOfJSONKey{}, true))
 }
 
-// NotingConvertedJSON sets converts if an expression is bound that WithOrderOfJSON would bind otherwise.
-func NotingConvertedJSON(ctx *sql.Context, converts *bool) *sql.Context {
-	return ctx.WithContext(context.WithValue(ctx.Context, convertsJSONKey{}, converts))
-}
-
 // withoutJSON is for the comparisons in which MySQL takes JSON for its text, or beside a number for a DOUBLE.
 func withoutJSON(ctx *sql.Context, sides ...sql.Expression) []sql.Expression {
 	if !hasType(ctx, sides, types.IsJSON) || hasType(ctx, sides, isTemporal) || ctx.Value(orderOfJSONKey{}) != nil {
 		return sides
-	}
-	if converts, asked := ctx.Value(convertsJSONKey{}).(*bool); asked {
-		*converts = true
 	}
 	if hasType(ctx, sides, isNumber) {
 		return mapped(ctx, sides, asDouble)

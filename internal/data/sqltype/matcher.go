@@ -9,11 +9,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqlvalue"
 	"bulkhead/internal/data/timezone"
 )
@@ -45,12 +43,8 @@ func NewMatcher(t *schema.Table, c schema.Condition) (_ *Matcher, err error) {
 	if err := SetVariables(m.ctx, c.Variables); err != nil {
 		return nil, err
 	}
-	convertsJSON := false
-	condition, err := BindCondition(sqlexpr.NotingConvertedJSON(m.ctx, &convertsJSON), t, c.Expression, c.Variables...)
-	// Each node binds a job's condition for its own shards, and one of 0.6.0 would pick other rows.
-	if err = Judge(m.ctx, err); err == nil && convertsJSON && !c.InDefinition && compat.Active() < 6 {
-		err = fault.New(fault.Unsupported, "older nodes compare JSON otherwise in BETWEEN and CASE, so write ->> or CAST, or run bulkhead upgrade finish first")
-	}
+	condition, err := BindCondition(m.ctx, t, c.Expression, c.Variables...)
+	err = Judge(m.ctx, err)
 	if err != nil {
 		failure := fault.From(err)
 		return nil, fault.New(failure.Kind, "the condition %s cannot be used on table %s: %v", c.Text(), t.Name, err).WithCode(failure.Code)

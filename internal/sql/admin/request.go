@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/sql/statement"
 )
@@ -15,7 +14,7 @@ func (a *Admin) submitOnce(
 	call *statement.Call, name string, options map[string]string, submit func(*statement.Call, map[string]string) ([]catalog.Job, error),
 ) ([]catalog.Job, error) {
 	request, given := options["request"]
-	if !given || compat.Active() < 6 {
+	if !given {
 		return submit(call, options)
 	}
 	delete(options, "request")

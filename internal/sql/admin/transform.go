@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -11,13 +10,11 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/dustin/go-humanize"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltree"
-	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/statement"
 )
 
@@ -216,11 +213,9 @@ func (s *speller) spellVariable(e *convert.Expression, out *ast.TrackedBuffer, n
 	out.WriteByte('(')
 	v, err := variableOf(s.session, n)
 	// A constant says all of an integer or NULL, and is what the labels of 0.6.0 stand for.
-	if isPlain := v.Type.Kind == "" || v.Type.Kind == schema.Int && !v.Type.Unsigned; !isPlain && compat.Active() >= 6 && !s.asConstants {
+	if isPlain := v.Type.Kind == "" || v.Type.Kind == schema.Int && !v.Type.Unsigned; !isPlain && !s.asConstants {
 		out.WriteString(v.Name)
 		e.Variables, s.variableBytes = append(e.Variables, v), s.variableBytes+len(v.Bytes)
-	} else if number, ok := sqltype.ValueOf(v).(float64); ok && !s.asConstants { // until then a node may know only constants
-		out.WriteString(strconv.FormatFloat(number, 'e', -1, 64))
 	} else {
 		err = showVariable(s.session, out, n)
 	}

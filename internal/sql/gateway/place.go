@@ -9,7 +9,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -48,7 +47,7 @@ func withPlace(ctx *sql.Context, stmt sqlparser.Statement) (*sql.Context, *place
 
 // open gives the place a turn, and reports whether the statement may have one.
 func (p *place) open() bool {
-	if p.turn == "" && p.kind != "" && compat.Active() >= 6 {
+	if p.turn == "" && p.kind != "" {
 		p.turn = fence.Turn(rand.Text())
 	}
 	return p.turn != ""

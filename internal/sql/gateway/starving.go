@@ -6,7 +6,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/storage/txn"
@@ -23,7 +22,7 @@ type overwrites struct {
 
 // starve takes the error of a try, and reports whether the statement should reserve its rows.
 func (o *overwrites) starve(err error, isLast bool) bool {
-	return txn.WasOverwritten(err) && compat.Active() >= 6 && (o.lengthen() || isLast)
+	return txn.WasOverwritten(err) && (o.lengthen() || isLast)
 }
 
 // streak is a run of lost tries.

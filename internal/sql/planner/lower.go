@@ -7,7 +7,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
@@ -289,7 +288,6 @@ func (l *lowering) windows(all []window, node parallel.Node) parallel.Node {
 		lowered := l.window(w, node)
 		shares := func(other window) bool { return other.ordering == w.ordering && other.seesTies() }
 		if numbers[w.ordering] == nil && w.seesTies() && slices.ContainsFunc(all[i+1:], shares) {
-			stayUnless(compat.Active() >= 6) // an older node would pass over Ties
 			slot := l.plan.AddSlot(schema.Type{Kind: schema.Int, Bits: 64})
 			numbering := *lowered
 			numbering.Call = parallel.WindowCall{WindowCall: executor.WindowCall{Name: "row_number"}, Slot: slot}

@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/etcd/pkg/v3/notify"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
@@ -206,9 +205,7 @@ func (h *Host) cutOffAll() {
 	if len(peers) == 0 {
 		return
 	}
-	if compat.Active() >= 6 { // an earlier binary would keep this record while it listens
-		peers = append(peers, placement.Everyone)
-	}
+	peers = append(peers, placement.Everyone)
 	ctx, cancel := context.WithTimeout(context.Background(), h.ticks(closingTicks))
 	defer cancel()
 	// If either step fails, the next run only has to wait for all its peers.

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/locklog"
@@ -78,7 +77,7 @@ func (c *Client) CheckLockers(ctx context.Context, table schema.TableID, since m
 		return fault.New(fault.Conflict, "another transaction has locked rows of the table during the statement")
 	}
 	changed := c.Reread(ctx, reads)
-	if !fault.Is(changed, fault.Conflict) || compat.Active() < 6 {
+	if !fault.Is(changed, fault.Conflict) {
 		return changed
 	}
 	locked, err := c.catalog.FindLocks(ctx, locklog.Query{Table: table, Since: since, Before: at})

@@ -7,7 +7,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/locklog"
@@ -84,9 +83,6 @@ func (t *Txn) rowLocks(p *Protocol) (locks catalog.RowLocks) {
 
 // missesLocks is true only if it is sure that no rival has locked a key of the commit, between its start and its timestamp.
 func (c *Client) missesLocks(ctx context.Context, p *Protocol, at mvcc.Timestamp) bool {
-	if compat.Active() < 6 {
-		return false
-	}
 	locked := map[schema.TableID]locklog.Set{}
 	for _, mutations := range p.mutations {
 		for _, m := range mutations {

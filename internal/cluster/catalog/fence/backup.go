@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/schema"
 )
@@ -56,10 +55,10 @@ func Succeed(tx *kv.Tx, hold Hold, last Progress, now time.Time, change func(*kv
 }
 
 // BeginCommit comes before the write to the store that makes a backup or an export exist. From then on it cannot be
-// cancelled. During an upgrade it can, and its coordinator then takes that write back.
+// cancelled.
 func BeginCommit(tx *kv.Tx, hold Hold) error {
 	job, err := held(tx, hold)
-	if err == nil && !job.Committing && compat.Active() >= 6 {
+	if err == nil && !job.Committing {
 		job.Committing = true
 		tx.Put(activeKey(job.ID), job)
 	}

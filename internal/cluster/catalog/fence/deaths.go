@@ -3,7 +3,6 @@ package fence
 import (
 	"time"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/topology"
@@ -19,7 +18,7 @@ const maxDeaths = 5
 func AdoptUnlessDeadly(tx *kv.Tx, seen Hold, by placement.NodeID, now time.Time) (Job, error) {
 	before, _ := activeJob(tx, seen.Job) // with its progress as of the last takeover
 	job, err := Adopt(tx, seen, by)
-	if err != nil || before.Epoch != seen.Epoch || compat.Active() < 6 {
+	if err != nil || before.Epoch != seen.Epoch {
 		return job, err
 	}
 	if job.Progress.Mark > before.Progress.Mark {

@@ -1,7 +1,6 @@
 package fence
 
 import (
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -19,7 +18,7 @@ type End struct {
 
 // End reports whether the job has one.
 func (j Job) End() (End, bool) {
-	return End{j.Table, j.ID, j.Finished.UnixMicro()}, j.State == Succeeded && compat.Active() >= 6
+	return End{j.Table, j.ID, j.Finished.UnixMicro()}, j.State == Succeeded
 }
 
 func (e End) key() string { return pastPrefix + "ended/" + kv.Number(e.Table) + "/" + kv.Number(e.Job) }

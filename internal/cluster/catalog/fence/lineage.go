@@ -5,17 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/schema"
 )
-
-// identify gives a table its identity, once all members can store one.
-func identify(t *schema.Table, identity int64) {
-	if compat.Active() >= 6 {
-		t.Lineage.Identity = identity
-	}
-}
 
 // NewIdentity is above all ids, and exact as a JSON number. The simulation replaces it, since its seeds must repeat.
 var NewIdentity = func(schema.TableID) int64 { return 1<<52 + rand.Int64N(1<<52) }
@@ -29,8 +21,8 @@ func LineageOf(tx *kv.Tx, id schema.TableID) schema.Lineage {
 // restoreLineage lets a restored table stay the one that others have copied, and a copy of its own sources.
 func restoreLineage(tx *kv.Tx, hold Hold, staged, backedUp *schema.Table) {
 	if job, _ := activeJob(tx, hold.Job); job.Kind == Restore {
-		staged.Lineage = backedUp.Lineage.Restored(compat.Active() >= 6)
-		identify(staged, backedUp.Identity())
+		staged.Lineage = backedUp.Lineage.Restored()
+		staged.Lineage.Identity = backedUp.Identity()
 	}
 }
 

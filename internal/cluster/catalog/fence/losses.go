@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/topology"
@@ -69,7 +68,7 @@ func (l Losses) RowsLostAt(table schema.TableID) time.Time {
 
 // inheritLosses adds to the Inherited.
 func inheritLosses(tx *kv.Tx, lostAt map[schema.TableID]time.Time) {
-	if len(lostAt) == 0 || compat.Active() < 6 {
+	if len(lostAt) == 0 {
 		return
 	}
 	l := ReadLosses(tx)
@@ -206,7 +205,7 @@ func NoteChecked(tx *kv.Tx, table schema.TableID, acceptedAt time.Time, indexes 
 // NoteBroken replaces a table's list of Broken constraints.
 func NoteBroken(tx *kv.Tx, table schema.TableID, broken []string) {
 	l := ReadLosses(tx)
-	if loss, found := l.Tables[table]; found && compat.Active() >= 6 {
+	if loss, found := l.Tables[table]; found {
 		loss.Broken = broken
 		l.Tables[table] = loss
 		l.store(tx)

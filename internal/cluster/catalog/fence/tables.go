@@ -58,7 +58,7 @@ func newTable(tx *kv.Tx, t *schema.Table) (*schema.Table, error) {
 	}
 	tx.Put(lastTableKey, last+1)
 	t = FirstGeneration(t, last+1).WithShards(ShardsOfNewTable(tx))
-	identify(t, NewIdentity(t.ID))
+	t.Lineage.Identity = NewIdentity(t.ID)
 	return t, nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -53,7 +52,7 @@ func (r Replica) Collect(ctx context.Context, safe fence.Oldest) (done bool, err
 // and its job would hold the floor back for ever.
 func (r Replica) dropDeadLoads(ctx context.Context, safe fence.Oldest) error {
 	for _, load := range r.Machine.Prepared(r.Shard) {
-		if compat.Active() >= 6 && safe.Dead(load.Table, schema.PrimaryID) {
+		if safe.Dead(load.Table, schema.PrimaryID) {
 			if err := r.log(ctx, shard.Command{End: &shard.End{Load: load.ID(), DeadBy: safe.Of(load.Table)}}); err != nil {
 				return err
 			}
