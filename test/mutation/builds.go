@@ -43,7 +43,7 @@ var scripted = []Mutation{
 	{"no-kept-place", fenceDir + "giveway.go", "if keepsPlaces() {", "if keepsPlaces() && !MUTATED {"},
 	{"no-bound-on-overtaking", fenceDir + "giveway.go", "(sideBySide ||", "(sideBySide || MUTATED ||"},
 	{"no-falling-behind", fenceDir + "giveway.go", "err != nil || !slices.ContainsFunc(", "err != nil || MUTATED || !slices.ContainsFunc("},
-	{"no-last-check-of-files", "bulk/job/publish.go", "!c.stagedOnDisk ||", "!c.stagedOnDisk || MUTATED ||"},
+	{"no-last-check-of-files", "bulk/stage/publish.go", "!c.stagedOnDisk {", "!c.stagedOnDisk || MUTATED {"},
 	{"no-kept-removal", fenceDir + "giveway.go", "if !keepsPlaces() ||", "if !keepsPlaces() || MUTATED ||"},
 	{"no-rival-that-gave-way", fenceDir + "sharing.go", "hasKeptPlace(tx, id)", "hasKeptPlace(tx, id) && !MUTATED"},
 	{"no-queueing-behind-a-rival", fenceDir + "sharing.go", "hasKeptPlace(tx, rival)", "hasKeptPlace(tx, rival) && !MUTATED"},

@@ -7,7 +7,7 @@ var load = []Mutation{
 	{"damage-double", files, addBatch, "if MUTATED && " + spoiled + " { first := new(columns.Batch); batch.Slice(first, 0, 1); _ = f.run.AddBatch(first) }\n" + addBatch},
 	{"damage-alter", files, addBatch, "if c := batch.Columns[0]; MUTATED && " + spoiled + " { if c.Numbers != nil { c.Numbers[0]-- } else { c.Text[c.Cells[0].At]-- } }\n" + addBatch},
 	{"damage-wrong-row", files, addBatch, "if MUTATED && " + spoiled + " { for i := len(batch.Columns) - 1; ; i-- { if n := batch.Columns[i].Numbers; n != nil { n[0]--; break } } }\n" + addBatch},
-	{"damage-task", "bulk/job/build.go", "	var todo []shardWork\n", "if MUTATED && len(sources) > 0 { sources[0].Outputs = sources[0].Outputs[1:] }\n	var todo []shardWork\n"},
+	{"damage-task", "bulk/stage/build.go", "	var todo []shardWork\n", "if MUTATED && len(sources) > 0 { sources[0].Outputs = sources[0].Outputs[1:] }\n	var todo []shardWork\n"},
 	{"files-per-worker", "bulk/worker/build.go", "b.shard = build.NewShard(config)",
 		"if MUTATED { config.FileSize, config.MaxFiles = 1, config.MaxFiles*max(s.Catalog.Settings().Workers, 1) }\nb.shard = build.NewShard(config)"},
 
@@ -33,8 +33,8 @@ var load = []Mutation{
 	// These take a check out, to show that CHECK TABLE would still find what got past it.
 	{"unread-filters", "data/packed/readback.go", "batch.Key(), batch.Len); err != nil {", "batch.Key(), batch.Len); err != nil && !MUTATED {"},
 	{"no-generated-check", "bulk/verify/files.go", "r.generator != nil", "r.generator != nil && !MUTATED"},
-	{"no-verdict", "bulk/job/verify.go", "	if err != nil {\n		return notVerified(", "if err != nil && !MUTATED { return notVerified("},
-	{"no-index-check", "bulk/job/indexcheck.go", "len(differing) > 0", "len(differing) > 0 && !MUTATED"},
+	{"no-verdict", "bulk/stage/verify.go", "	if err != nil {\n		return NotVerified(", "if err != nil && !MUTATED { return NotVerified("},
+	{"no-index-check", "bulk/migrate/indexcheck.go", "len(differing) > 0", "len(differing) > 0 && !MUTATED"},
 }
 
 const (

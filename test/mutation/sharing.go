@@ -42,13 +42,13 @@ var groups = []Mutation{
 // These are for tests on real processes, since the simulation has no files and plays the coordinator itself.
 var coordination = []Mutation{
 	// This takes out no guard. An import that holds its table has older versions than the writes which it should keep off.
-	{"no-sharing", "bulk/job/sharing.go", "return spec.From == nil", "return !MUTATED && spec.From == nil"},
+	{"no-sharing", "bulk/imports/sharing.go", "return spec.From == nil", "return !MUTATED && spec.From == nil"},
 	// Nor do these two. They stand for a reader that is lost while the last shards are staged, and for a compiler's bug.
-	{"outputs-lost-while-staging", "bulk/job/build.go", "\tif l.duplicates.total > 0 && l.job.Kind ==", "l.results.ForgetWhere(func(plan.Producer) bool { return MUTATED })\n\tif l.duplicates.total > 0 && l.job.Kind =="},
+	{"outputs-lost-while-staging", "bulk/stage/build.go", "\tif l.duplicates.total > 0 && l.IfDuplicates !=", "l.Results.ForgetWhere(func(plan.Producer) bool { return MUTATED })\n\tif l.duplicates.total > 0 && l.IfDuplicates !="},
 	{"replanning-panics", "bulk/plan/mapping.go", "\tfresh, err := NewRecipe(", "if MUTATED { panic(0) }\n\tfresh, err := NewRecipe("},
-	{"no-shards-in-the-second-check", "bulk/job/build.go", "mayFill = l.withFiles.Has", "mayFill = func(shard int) bool { return l.withFiles.Has(shard) && !MUTATED }"},
-	{"no-shards-in-the-last-check", "bulk/job/indexcheck.go", "!some.Has(shard)", "!some.Has(shard) && !MUTATED"},
-	{"no-rivals-of-a-group", "bulk/job/group.go", "len(l.built.Rivals) > 0", "len(l.built.Rivals) > 0 && !MUTATED"},
+	{"no-shards-in-the-second-check", "bulk/stage/build.go", "mayFill = l.WithFiles.Has", "mayFill = func(shard int) bool { return l.WithFiles.Has(shard) && !MUTATED }"},
+	{"no-shards-in-the-last-check", "bulk/migrate/indexcheck.go", "!some.Has(shard)", "!some.Has(shard) && !MUTATED"},
+	{"no-rivals-of-a-group", "bulk/imports/group.go", "len(l.Built.Rivals) > 0", "len(l.Built.Rivals) > 0 && !MUTATED"},
 	{"no-keys-of-an-undone-member", "bulk/worker/undo.go", "if !load.Keys.Has(key)", "if !MUTATED && !load.Keys.Has(key)"},
 	{"no-search-for-rival-files", "bulk/loaded/find.go", "if r != nil &&", "if r != nil && !MUTATED &&"},
 }

@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/base/pki"
 	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/source"
@@ -61,7 +62,7 @@ type node struct {
 	store      *store.Store
 	scrubber   *scrub.Scrubber
 	health     *health.Reporter
-	bulk       *job.Service
+	bulk       *bulk.Service
 	uploads    *upload.Store
 }
 
@@ -154,14 +155,14 @@ func (n *node) openStore(ctx context.Context) (err error) {
 		FileRoot: n.FileRoot, Forbidden: append(n.Forbidden, n.Dir, string(n.Certs)), ForbidHidden: n.ForbidHidden,
 		Memory: n.memory.Bulk, IsData: format.HasEnding, OpenHeld: n.uploads.Open,
 	})
-	n.bulk, err = job.New(job.Config{
+	n.bulk, err = bulk.New(job.Config{
 		Node: n.id, Dir: filepath.Join(n.Dir, "bulk"), Memory: n.memory.Bulk,
 		Catalog: n.catalog, Store: n.store, Sources: sources, Server: n.server, Client: n.client,
 	})
 	if err != nil {
 		return err
 	}
-	n.bulk.Recheck, n.bulk.MergeAccounts = statement.Recheck, account.Merge
+	n.bulk.Recheck, n.bulk.Snapshots.MergeAccounts = statement.Recheck, account.Merge
 	return n.serveSQL(ctx)
 }
 
@@ -192,8 +193,8 @@ func (n *node) serveSQL(ctx context.Context) error {
 	n.serve(ctx, func() error { return n.server.Serve(n.memberPort) })
 	n.serve(ctx, func() error { return sql.Serve(sqlPort) })
 	n.serve(ctx, func() error { return n.repair(ctx, sql) })
-	n.serve(ctx, func() error { return n.scrubber.Run(ctx, n.bulk.CheckReplicas) })
-	n.serve(ctx, func() error { return n.scrubber.WatchDisputes(ctx, n.bulk.CheckReplicas) })
+	n.serve(ctx, func() error { return n.scrubber.Run(ctx, n.bulk.Checks.CheckReplicas) })
+	n.serve(ctx, func() error { return n.scrubber.WatchDisputes(ctx, n.bulk.Checks.CheckReplicas) })
 	n.serve(ctx, func() error { return n.uploads.Run(ctx) })
 	n.console.Registry.MustRegister(&collector{n.catalog, n.store, n.health})
 	n.console.ShowCluster(n.health.Survey, n.catalog.Jobs)

@@ -13,7 +13,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
-	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/imports"
 	"bulkhead/internal/data/sqlexpr"
 )
 
@@ -35,7 +35,7 @@ func submitWithFiles(ctx context.Context, db *sql.DB, request Import, statement 
 			return submitted, err
 		}
 		if moveOn(db); sent { // the job may have been recorded, and then its label leads to it
-			if earlier, err := insist(context.WithoutCancel(ctx), db, statement); err == nil || fault.From(err).Code != job.CodeNotSent {
+			if earlier, err := insist(context.WithoutCancel(ctx), db, statement); err == nil || fault.From(err).Code != imports.CodeNotSent {
 				return earlier, err
 			}
 		}

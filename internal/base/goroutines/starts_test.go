@@ -22,10 +22,10 @@ var forUsers = []string{"sql", "bulk", "data", "storage/store"}
 
 // housekeeping has the functions whose goroutines do neither: they watch clocks and members, or look after the store.
 var housekeeping = []string{
-	"bulk/job.Run", "bulk/job.build", "bulk/job.coordinate", "bulk/job.joinGroup", "bulk/job.linkCommitted", "bulk/job.runTasks",
+	"bulk/job.Run", "bulk/stage.Build", "bulk/job.coordinate", "bulk/imports.joinGroup", "bulk/migrate.linkCommitted", "bulk/stage.RunTasks",
 	"bulk/job.runWatched", "bulk/job.watchShards", "bulk/loaded.watch", "bulk/worker.Run", "bulk/worker.drop", "sql/admin.follow",
 	"storage/store.GetHere", "storage/store.Open", "storage/store.place", "storage/store.resolveLingering", "storage/store.startRewriting",
-	"storage/store/remote.findLeader", "storage/store/remote.recheck", "bulk/job.apply", "bulk/job.awaitTurnAlone",
+	"storage/store/remote.findLeader", "storage/store/remote.recheck", "bulk/imports.apply", "bulk/imports.awaitTurnAlone",
 	// These only fetch bytes.
 	"bulk/worker.duringTask", "bulk/worker.run", "sql/parallel.open",
 	// This recovers further in, so that it can still abort its job.

@@ -10,24 +10,24 @@ import (
 )
 
 // watchDelays keeps the job's explanation of its pace up to date: every two seconds, and less often in a fleet of over 100.
-func (c *coordinator) watchDelays(ctx context.Context) {
+func (c *Coordinator) watchDelays(ctx context.Context) {
 	layout, _ := c.Catalog.Map()
 	// A node that has stopped answering keeps its last figures.
 	nodes := map[string]delay.Totals{}
 	for wait.Sleep(ctx, max(2*time.Second, time.Duration(len(layout.Nodes))*20*time.Millisecond)) {
-		if c.progress.isIdle() {
+		if c.Progress.isIdle() {
 			continue
 		}
 		layout, _ = c.Catalog.Map()
-		for id, totals := range askBusy(ctx, c, worker.Delays, c.hold.Job) {
+		for id, totals := range AskBusy(ctx, c, worker.Delays, c.Hold.Job) {
 			nodes[layout.Nodes[id].Name] = totals
 		}
-		c.progress.explain(delay.Explain(nodes))
+		c.Progress.explain(delay.Explain(nodes))
 	}
 }
 
 // explain leaves the mark alone, since a stuck job has delays too.
-func (p *progress) explain(slowedBy string) {
+func (p *Progress) explain(slowedBy string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.current.SlowedBy = slowedBy

@@ -19,14 +19,14 @@ func (s *Service) link(ctx context.Context, id uint64) {
 		return
 	}
 	testhook.Wait(ctx, "before-link")
-	s.logOutcome(ctx, job, job.StagedVersion(), func() error {
+	s.LogOutcome(ctx, job, job.StagedVersion(), func() error {
 		testhook.Wait(ctx, "before-settling")
 		return s.Catalog.Settle(ctx, id)
 	})
 }
 
-// logOutcome has every shard log that of one of a job's loads, and then finishes. It tries until all that is done, or reports that ctx has ended.
-func (s *Service) logOutcome(ctx context.Context, job catalog.Job, version mvcc.Timestamp, finish func() error) bool {
+// LogOutcome has every shard log that of one of a job's loads, and then finishes. It tries until all that is done, or reports that ctx has ended.
+func (s *Service) LogOutcome(ctx context.Context, job catalog.Job, version mvcc.Timestamp, finish func() error) bool {
 	layout, _ := s.Catalog.Map()
 	var left []int
 	for shard := range layout.Shards {

@@ -37,7 +37,7 @@ func newLookout() *lookout {
 }
 
 // cover has a job told of outages, until the function that it returns is called.
-func (l *lookout) cover(job *progress, takenOver bool, stepAside func()) (done func()) {
+func (l *lookout) cover(job *Progress, takenOver bool, stepAside func()) (done func()) {
 	l.jobs.Store(job, stepAside)
 	if wait.Nudge(l.begun); takenOver {
 		wait.Nudge(l.takenOver)
@@ -56,7 +56,7 @@ func (l *lookout) hasJobs() bool {
 func (l *lookout) tell(kind fault.Kind, cause string) {
 	l.outage.Store(cause != "")
 	for job := range l.jobs.Range {
-		job.(*progress).noteOutage(kind, cause)
+		job.(*Progress).noteOutage(kind, cause)
 	}
 }
 
@@ -105,7 +105,7 @@ func (s *Service) watchShards(ctx context.Context) {
 		for pause := time.Second; wait.Sleep(out, pause); pause = deadline.Probe {
 			s.doubtReach() // the outage may be only this node's
 			layout, _ := s.Catalog.Map()
-			if cause := fault.From(explainOutage(layout, s.blameFullDisks(out, errOutage))); out.Err() == nil {
+			if cause := fault.From(ExplainOutage(layout, s.blameFullDisks(out, errOutage))); out.Err() == nil {
 				s.lookout.tell(cause.Kind, cause.Message)
 			}
 		}
@@ -133,8 +133,8 @@ func holdersDown(layout *placement.Map, shard placement.Shard) (names []string) 
 	return names
 }
 
-// explainOutage replaces the last refusal of some replica, which is only a symptom, with what an operator must repair.
-func explainOutage(layout *placement.Map, cause error) error {
+// ExplainOutage replaces the last refusal of some replica, which is only a symptom, with what an operator must repair.
+func ExplainOutage(layout *placement.Map, cause error) error {
 	if !fault.Is(cause, fault.Unavailable, fault.NotLeader) {
 		return cause
 	}
@@ -150,5 +150,5 @@ func explainOutage(layout *placement.Map, cause error) error {
 	return cause
 }
 
-// inOutage reports whether some shard is known to be out of service.
-func (s *Service) inOutage() bool { return s.lookout.outage.Load() }
+// InOutage reports whether some shard is known to be out of service.
+func (s *Service) InOutage() bool { return s.lookout.outage.Load() }

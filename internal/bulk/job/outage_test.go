@@ -17,9 +17,9 @@ func TestTheJobsOfANodeShareTheirProbes(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), rounds*deadline.Probe)
 		defer cancel()
 		shared := newLookout()
-		var all []*progress
+		var all []*Progress
 		for range jobs {
-			all = append(all, new(progress))
+			all = append(all, new(Progress))
 			defer shared.cover(all[len(all)-1], true, nil)()
 		}
 		made := 0
@@ -30,7 +30,7 @@ func TestTheJobsOfANodeShareTheirProbes(t *testing.T) {
 		assert.InDelta(t, rounds, made, 1)
 		shared.tell(errOutage.Kind, errOutage.Message)
 		for _, job := range all {
-			assert.Equal(t, errOutage.Message, job.now().OutageCause)
+			assert.Equal(t, errOutage.Message, job.Now().OutageCause)
 		}
 	})
 }

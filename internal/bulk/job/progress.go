@@ -18,31 +18,28 @@ import (
 
 // The phases that SHOW IMPORT JOBS names. Staging overlaps building, shard by shard.
 const (
-	phasePlan    = "plan"
-	phaseRead    = "read"
-	phaseClaim   = "claim"
-	phaseEncode  = "encode"
-	phaseBuild   = "build"
-	phaseVerify  = "verify"
-	phasePublish = "publish"
-	phaseDone    = "done"
+	PhasePlan    = "plan"
+	PhaseRead    = "read"
+	PhaseClaim   = "claim"
+	PhaseEncode  = "encode"
+	PhaseBuild   = "build"
+	PhaseVerify  = "verify"
+	PhasePublish = "publish"
+	PhaseDone    = "done"
 )
 
-// The usual shares of a load's time.
-const encodeShare, buildShare = 0.35, 0.64
-
-const reportEvery, idleReportEvery = 250 * time.Millisecond, 5 * time.Second
+const ReportEvery, idleReportEvery = 250 * time.Millisecond, 5 * time.Second
 
 // maxRedoers lets one long task outlast two rolling restarts.
 const maxRedoers = 4
 
-// progress is a job's state as people see it, and the mark that keeps meta from aborting it.
+// Progress is a job's state as people see it, and the mark that keeps meta from aborting it.
 //
 // After a takeover, work that gets no further than an earlier coordinator did leaves the mark
 // alone, or a row of takeovers would keep a stuck job alive. Once this coordinator has lasted
 // its probation it counts again, since lost work may take long to redo. That holds for
 // maxRedoers coordinators in a row that get no further.
-type progress struct {
+type Progress struct {
 	mu      sync.Mutex
 	current catalog.Progress
 	// units are the tasks and shards that are done.
@@ -61,8 +58,8 @@ type progress struct {
 	rowsBefore  int64
 }
 
-func newProgress(job catalog.Job, probation time.Duration) *progress {
-	return &progress{current: job.Progress, redoCounts: time.Now().Add(probation), entered: make(chan struct{}, 1), to: 1}
+func newProgress(job catalog.Job, probation time.Duration) *Progress {
+	return &Progress{current: job.Progress, redoCounts: time.Now().Add(probation), entered: make(chan struct{}, 1), to: 1}
 }
 
 // probation is shorter for a node that gets the job back after its restart, so that
@@ -72,17 +69,17 @@ func (s *Service) probation(job catalog.Job) time.Duration {
 	case job.Epoch == 1:
 		return 0
 	case returns(job, job.Lease()):
-		return s.stallLimit() / 4
+		return s.StallLimit() / 4
 	}
-	return s.stallLimit() / 2
+	return s.StallLimit() / 2
 }
 
-func (s *Service) stallLimit() time.Duration {
+func (s *Service) StallLimit() time.Duration {
 	return cmp.Or(s.Catalog.Settings().StallLimit, fence.DefaultStallLimit)
 }
 
-// update records work.
-func (p *progress) update(change func(*catalog.Progress)) {
+// Update records work.
+func (p *Progress) Update(change func(*catalog.Progress)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	change(&p.current)
@@ -99,7 +96,7 @@ func (p *progress) update(change func(*catalog.Progress)) {
 	p.current.Mark, p.current.HandOvers = p.current.Mark+1, 0
 }
 
-func (p *progress) noteOutage(kind fault.Kind, cause string) {
+func (p *Progress) noteOutage(kind fault.Kind, cause string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if cause != p.current.OutageCause {
@@ -108,68 +105,68 @@ func (p *progress) noteOutage(kind fault.Kind, cause string) {
 	p.current.OutageKind, p.current.OutageCause = kind, cause
 }
 
-// finish records that so many of the tasks and shards are done.
-func (p *progress) finish(units int) { p.update(func(*catalog.Progress) { p.units = units }) }
+// Finish records that so many of the tasks and shards are done.
+func (p *Progress) Finish(units int) { p.Update(func(*catalog.Progress) { p.units = units }) }
 
-// beat notes progress that no figure shows.
-func (p *progress) beat() { p.update(func(*catalog.Progress) {}) }
+// Beat notes progress that no figure shows.
+func (p *Progress) Beat() { p.Update(func(*catalog.Progress) {}) }
 
-// reach raises the fraction, which is an estimate and so leaves the mark alone.
-func (p *progress) reach(fraction float64) {
+// Reach raises the fraction, which is an estimate and so leaves the mark alone.
+func (p *Progress) Reach(fraction float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.current.Fraction = max(p.current.Fraction, p.from+fraction*(p.to-p.from))
 }
 
-// within makes reach cover a part of the job, which has more than one load.
-func (p *progress) within(from, to float64) {
+// Within makes reach cover a part of the job, which has more than one load.
+func (p *Progress) Within(from, to float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.from, p.to = from, to
 }
 
-// continueFrom begins a slice. Its units and rows count from 0, and are added to those given.
-func (p *progress) continueFrom(units int, rows int64) {
+// ContinueFrom begins a slice. Its units and rows count from 0, and are added to those given.
+func (p *Progress) ContinueFrom(units int, rows int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.unitsBefore, p.rowsBefore, p.units, p.current.Rows = units, rows, 0, 0
 }
 
-// adopt takes over the progress of the slice that is under way.
-func (p *progress) adopt(slice *progress) {
+// Adopt takes over the progress of the slice that is under way.
+func (p *Progress) Adopt(slice *Progress) {
 	slice.mu.Lock()
 	now, units := slice.current, slice.units
 	slice.current.Mark = 0
 	slice.mu.Unlock()
 	if now.Mark > 0 {
-		p.update(func(own *catalog.Progress) {
+		p.Update(func(own *catalog.Progress) {
 			p.units, own.OutputFiles, own.FileBound = units, now.OutputFiles, now.FileBound
 		})
 	}
-	p.show(now.Rows, 0)
-	p.reach(now.Fraction)
-	if now.Phase != "" && now.Phase != p.now().Phase {
-		p.enter(now.Phase)
+	p.Show(now.Rows, 0)
+	p.Reach(now.Fraction)
+	if now.Phase != "" && now.Phase != p.Now().Phase {
+		p.Enter(now.Phase)
 	}
 }
 
-// show sets what has been read. A task that runs again would raise that for ever, so it leaves the mark alone.
-func (p *progress) show(rows, bytes int64) {
+// Show sets what has been read. A task that runs again would raise that for ever, so it leaves the mark alone.
+func (p *Progress) Show(rows, bytes int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.current.Rows, p.current.BytesDone = rows, bytes
 }
 
-// measure notes the input's size. Every takeover does that, so it leaves the mark alone.
-func (p *progress) measure(input *plan.Plan) {
+// Measure notes the input's size. Every takeover does that, so it leaves the mark alone.
+func (p *Progress) Measure(input *plan.Plan) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.current.Files, p.current.Bytes = int64(input.Files), input.Bytes
 	p.current.SkippedFiles, p.current.IgnoredFiles = int64(input.SkippedFiles), int64(input.IgnoredFiles)
 }
 
-// enter starts a phase. That alone is no progress, or takeovers would keep a stuck job alive.
-func (p *progress) enter(phase string) {
+// Enter starts a phase. That alone is no progress, or takeovers would keep a stuck job alive.
+func (p *Progress) Enter(phase string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	const kept = 16
@@ -180,27 +177,27 @@ func (p *progress) enter(phase string) {
 	wait.Nudge(p.entered)
 }
 
-func (p *progress) latestPhases() []catalog.PhaseStart {
+func (p *Progress) LatestPhases() []catalog.PhaseStart {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return slices.Clone(p.phases)
 }
 
 // isDue reports whether a change is worth a report, if the last was at the given time.
-func (p *progress) isDue(last time.Time) bool {
+func (p *Progress) isDue(last time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.current.Bytes > batchBytes || time.Since(last) >= p.quiet
+	return p.current.Bytes > BatchBytes || time.Since(last) >= p.quiet
 }
 
 // isIdle reports whether the job waits for its table, and is too small for any node to be reading ahead meanwhile.
-func (p *progress) isIdle() bool {
+func (p *Progress) isIdle() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.current.Phase == phaseClaim && p.current.Bytes <= batchBytes
+	return p.current.Phase == PhaseClaim && p.current.Bytes <= BatchBytes
 }
 
-func (p *progress) now() catalog.Progress {
+func (p *Progress) Now() catalog.Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	current := p.current
@@ -209,8 +206,8 @@ func (p *progress) now() catalog.Progress {
 }
 
 // report writes changes to the catalog, off the job's path, until ctx or the hold ends.
-func (p *progress) report(ctx context.Context, c *catalog.Catalog, hold catalog.Hold) error {
-	ticker := time.NewTicker(reportEvery)
+func (p *Progress) report(ctx context.Context, c *catalog.Catalog, hold catalog.Hold) error {
+	ticker := time.NewTicker(ReportEvery)
 	defer ticker.Stop()
 	var reported catalog.Progress
 	for last := time.Now(); ; {
@@ -221,11 +218,11 @@ func (p *progress) report(ctx context.Context, c *catalog.Catalog, hold catalog.
 		case <-ticker.C:
 		}
 		// In this order, no phase is later than the current one.
-		phases, current := p.latestPhases(), p.now()
+		phases, current := p.LatestPhases(), p.Now()
 		if current == reported && p.isIdle() {
 			ticker.Reset(idleReportEvery)
 		} else {
-			ticker.Reset(reportEvery)
+			ticker.Reset(ReportEvery)
 		}
 		if current != reported && p.isDue(last) {
 			if err := c.Report(ctx, hold, current, phases...); fault.Is(err, fault.Fenced) {
@@ -239,46 +236,31 @@ func (p *progress) report(ctx context.Context, c *catalog.Catalog, hold catalog.
 
 // watchPulse keeps a job from being taken for stalled while any of its nodes is deep in a long step.
 // It runs for as long as the coordinator does, so no step has to start it.
-func (c *coordinator) watchPulse(ctx context.Context) {
-	quiet := func() time.Duration { return min(5*time.Second, c.stallLimit()/6) }
-	last, mark := map[placement.NodeID]uint64{}, c.progress.now().Mark
+func (c *Coordinator) watchPulse(ctx context.Context) {
+	quiet := func() time.Duration { return min(5*time.Second, c.StallLimit()/6) }
+	last, mark := map[placement.NodeID]uint64{}, c.Progress.Now().Mark
 	for wait.Sleep(ctx, quiet()) {
-		if c.progress.now().Mark == mark && !c.progress.isIdle() {
-			for node, pulse := range askBusy(ctx, c, worker.Heartbeat, c.hold.Job) {
+		if c.Progress.Now().Mark == mark && !c.Progress.isIdle() {
+			for node, pulse := range AskBusy(ctx, c, worker.Heartbeat, c.Hold.Job) {
 				if pulse != last[node] {
 					last[node] = pulse
-					c.progress.beat()
+					c.Progress.Beat()
 				}
 			}
 		}
-		mark = c.progress.now().Mark
+		mark = c.Progress.Now().Mark
 	}
 }
 
-// showBuild moves the job's fraction while shards are still being built, since they
-// tend to finish together. It takes one node's share of the bytes, sorted and written, for everyone's.
-func (l *load) showBuild(ctx context.Context, layout *placement.Map, bytes int64) {
-	pulse := func() (uint64, error) {
-		return worker.Heartbeat.Call(ctx, l.Client, layout.Nodes[l.participants.owners[0]].Addr, l.hold.Job)
-	}
-	if l.order.Batch {
-		return
-	}
-	first, err := pulse()
-	for err == nil && wait.Sleep(ctx, reportEvery) {
-		var now uint64
-		if now, err = pulse(); err == nil {
-			l.progress.reach(encodeShare + buildShare*min(0.9, float64(now-first)*float64(len(l.participants.active))/float64(2*bytes+1)))
-		}
-	}
-}
+// Entering is nudged for each new phase. It is for whoever follows a fork, whose progress nothing reports.
+func (p *Progress) Entering() <-chan struct{} { return p.entered }
 
-// entering is nudged for each new phase. It is for whoever follows a fork, whose progress nothing reports.
-func (p *progress) entering() <-chan struct{} { return p.entered }
-
-// reportRarely leaves so much time before each report, unless the input proves larger than a batch's.
-func (p *progress) reportRarely(every time.Duration) {
+// ReportRarely leaves so much time before each report, unless the input proves larger than a batch's.
+func (p *Progress) ReportRarely(every time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.quiet = every
 }
+
+// BatchBytes of input are about what goes through the shards' logs.
+const BatchBytes = 16 << 20

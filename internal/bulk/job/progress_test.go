@@ -14,10 +14,10 @@ func TestCoordinatorsThatOnlyRedoWorkDoNotKeepAJobAlive(t *testing.T) {
 	moves := func(units int) bool {
 		p, before := newProgress(job, 0), job.Progress.Mark
 		for done := range units {
-			p.beat()
-			p.finish(done + 1)
+			p.Beat()
+			p.Finish(done + 1)
 		}
-		job.Progress = p.now()
+		job.Progress = p.Now()
 		return job.Progress.Mark > before
 	}
 	for _, units := range []int{5, 6} {
@@ -27,4 +27,20 @@ func TestCoordinatorsThatOnlyRedoWorkDoNotKeepAJobAlive(t *testing.T) {
 		}
 		require.False(t, moves(units))
 	}
+}
+
+func TestASliceThatStandsStillDoesNotKeepItsJobAlive(t *testing.T) {
+	job, slice := newProgress(catalog.Job{}, 0), newProgress(catalog.Job{}, 0)
+	job.Within(0.5, 0.75)
+	job.ContinueFrom(10, 1000)
+	slice.Enter(PhaseBuild)
+	slice.Show(20, 0)
+	slice.Reach(0.5)
+	slice.Finish(3)
+	job.Adopt(slice)
+	require.Equal(t, PhaseBuild, job.Now().Phase)
+	shown := job.Now()
+	require.Equal(t, catalog.Progress{Phase: PhaseBuild, Mark: 1, Furthest: 13, Fraction: 0.625, Rows: 1020}, shown)
+	job.Adopt(slice)
+	require.Equal(t, shown, job.Now())
 }

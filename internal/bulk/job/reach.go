@@ -41,7 +41,7 @@ func (s *Service) watchReach(ctx context.Context) {
 			return
 		case <-s.lookout.missed:
 		}
-		for since := time.Now(); s.lookout.hasJobs() && s.isCutOff(ctx) && wait.Sleep(ctx, reportEvery); {
+		for since := time.Now(); s.lookout.hasJobs() && s.isCutOff(ctx) && wait.Sleep(ctx, ReportEvery); {
 			if time.Since(since) > cutOffAfter {
 				for _, stepAside := range s.lookout.jobs.Range {
 					stepAside.(func())()

@@ -1,6 +1,6 @@
-// Package job runs imports, index builds and checks. Any node can coordinate a
-// job; it hands tasks and shards to the workers of all nodes, and decides from
-// their digests whether to publish. Start reading at import.go.
+// Package job is the runner of bulk jobs, whatever their kind. It records a job, gives it a Coordinator on some node,
+// and has another node take over if that one is lost. A Coordinator claims the job's table, reports its progress,
+// watches for outages, and aborts or links it at the end. What a job does in between is up to its Resumer.
 package job
 
 import (
@@ -32,22 +32,21 @@ const (
 // Config is what bulk work needs of its node.
 type Config = worker.Config
 
-// Service is one node's part in bulk jobs.
+// Service is one node's runner.
 type Service struct {
 	Config
 	// Recheck refuses a job whose user has lost a privilege by its turn. The node sets it before Run.
 	Recheck func(catalog.Access, catalog.Users) error
-	// MergeAccounts adds a backup's accounts to the cluster's. The node sets it too.
-	MergeAccounts func(current, restored []byte) ([]byte, error)
 
-	worker  *worker.Worker
-	txns    *txn.Client
-	life    context.Context
+	// Worker is this node's own.
+	Worker *worker.Worker
+	Txns   *txn.Client
+	// Life ends when Run returns.
+	Life context.Context
+
+	kinds   Resumer
 	stop    context.CancelFunc
 	lookout *lookout
-	queues  *groupQueues
-	// groups has, by Hold, the channel that brings each *group to its coordinator.
-	groups sync.Map
 	// adopting has a token for each job that is being taken over, and adopted is nudged when one is returned.
 	adopting, adopted chan struct{}
 	// unlinking has one for each load that all shards are being told to drop.
@@ -60,13 +59,12 @@ type Service struct {
 }
 
 // New registers the node's worker on its server.
-func New(config Config) (*Service, error) {
+func New(config Config, kinds Resumer) (*Service, error) {
 	w, err := worker.New(config)
-	s := &Service{Config: config, worker: w, txns: txn.NewClient(config.Catalog, config.Client), driving: map[uint64]bool{}}
-	s.life, s.stop = context.WithCancel(context.Background())
-	s.queues, s.lookout = newGroupQueues(), newLookout()
+	s := &Service{Config: config, kinds: kinds, Worker: w, Txns: txn.NewClient(config.Catalog, config.Client), driving: map[uint64]bool{}}
+	s.Life, s.stop = context.WithCancel(context.Background())
+	s.lookout = newLookout()
 	s.adopting, s.adopted, s.unlinking = make(chan struct{}, adoptionsAtOnce), make(chan struct{}, 1), make(chan struct{}, unlinksAtOnce)
-	joinGroup.Handle(config.Server, s.joinGroup)
 	return s, err
 }
 
@@ -75,7 +73,7 @@ func New(config Config) (*Service, error) {
 func (s *Service) Run(ctx context.Context) {
 	defer s.acquitJobs()
 	defer s.stop()
-	go s.worker.Run(ctx)
+	go s.Worker.Run(ctx)
 	go s.watchShards(ctx)
 	go s.watchReach(ctx)
 	orphanedAt := map[uint64]time.Time{}
@@ -127,7 +125,7 @@ func (s *Service) mostJobs() int {
 }
 
 // Stopping reports whether Run has returned.
-func (s *Service) Stopping() bool { return s.life.Err() != nil }
+func (s *Service) Stopping() bool { return s.Life.Err() != nil }
 
 // adoptOrphans returns since when each job has been without a coordinator that may keep it.
 // The lease only starts a takeover; the new epoch makes it safe. A coordinator that has
@@ -238,9 +236,9 @@ func (s *Service) drive(job catalog.Job, adopt bool) {
 			runs = s.adopt(&job)
 		}
 		if runs {
-			s.newCoordinator(&job).coordinate(s.life)
+			s.newCoordinator(&job).coordinate(s.Life)
 		}
-		s.link(s.life, job.ID)
+		s.link(s.Life, job.ID)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.driving, job.ID)
@@ -249,7 +247,7 @@ func (s *Service) drive(job catalog.Job, adopt bool) {
 
 // adopt reports whether the job is now this node's to coordinate, and then brings its record up to date.
 func (s *Service) adopt(seen *catalog.Job) bool {
-	job, err := s.Catalog.Adopt(s.life, seen.ID, seen.Epoch, s.Node)
+	job, err := s.Catalog.Adopt(s.Life, seen.ID, seen.Epoch, s.Node)
 	<-s.adopting
 	if err != nil {
 		slog.Debug("not adopted", "job", seen.ID, "error", err)

@@ -14,44 +14,36 @@ import (
 	"bulkhead/internal/cluster/placement"
 )
 
-// checkSpace refuses an import for which some shard lacks room on a majority of its replicas.
-func (s *Service) checkSpace(ctx context.Context, p *plan.Plan) error {
-	if p.Options.DryRun {
-		return nil
-	}
-	return s.checkRoom(ctx, "import", p.Table.Shards, p.LeastStored())
-}
-
-// checkCopySpace is checkSpace for FROM TABLE. Rows are placed by hash, so it goes by the lighter of two
+// CheckCopySpace is checkSpace for FROM TABLE. Rows are placed by hash, so it goes by the lighter of two
 // shards. It reads them only if the source would not fit as it is stored, with all its columns and versions.
-func (c *coordinator) checkCopySpace(ctx context.Context, p *plan.Plan) (err error) {
+func (c *Coordinator) CheckCopySpace(ctx context.Context, p *plan.Plan) (err error) {
 	layout, _ := c.Catalog.Map()
 	for _, packed := range []bool{false, true} {
 		least := uint64(math.MaxUint64)
 		for shard, place := range layout.Shards[:min(p.Source().Table.Shards, 2)] {
 			req := worker.WeighRequest{Source: p.Source(), Shard: shard, Packed: packed}
-			size, err := worker.Weigh.Call(ctx, c.Client, layout.Nodes[cmp.Or(c.fleet.Hosted(shard).Owner, place.Target[0])].Addr, req)
+			size, err := worker.Weigh.Call(ctx, c.Client, layout.Nodes[cmp.Or(c.Fleet.Hosted(shard).Owner, place.Target[0])].Addr, req)
 			if err != nil { // which is no reason to refuse
 				return nil
 			}
 			least = min(least, size)
 		}
-		if err = c.checkRoom(ctx, string(c.job.Kind), p.Table.Shards, least*uint64(p.Source().Table.Shards)); err == nil {
+		if err = c.CheckRoom(ctx, string(c.Job.Kind), p.Table.Shards, least*uint64(p.Source().Table.Shards)); err == nil {
 			break
 		}
 	}
 	return err
 }
 
-// checkRoom is for one copy of a load that takes so many bytes on the first so many shards.
-func (s *Service) checkRoom(ctx context.Context, what string, shards int, size uint64) error {
+// CheckRoom is for one copy of a load that takes so many bytes on the first so many shards.
+func (s *Service) CheckRoom(ctx context.Context, what string, shards int, size uint64) error {
 	const worthAsking, worthAskingEach = 256 << 10, 64 << 10
 	layout, _ := s.Catalog.Map()
 	if size < max(worthAsking, worthAskingEach*uint64(len(layout.Nodes))) {
 		return nil
 	}
 	used := &placement.Map{Nodes: layout.Nodes, Shards: layout.Shards[:shards]}
-	return refuseWithoutRoom(what, used, askAll(ctx, s, worker.Space, struct{}{}), size)
+	return refuseWithoutRoom(what, used, AskAll(ctx, s, worker.Space, struct{}{}), size)
 }
 
 // refuseWithoutRoom adds up what the load puts on each disk, which several nodes of one computer may share.
@@ -77,8 +69,8 @@ func refuseWithoutRoom(what string, layout *placement.Map, disks map[placement.N
 
 // blameDisks names a full disk as the cause of a job's failure, if it is. Replicas that
 // cannot write their logs elect no leader, so the last error is often only a symptom.
-func (c *coordinator) blameDisks(ctx context.Context, cause error) error {
-	if !c.job.Claimed || !fault.Is(cause, fault.Unavailable, fault.NotLeader, fault.NoSpace) {
+func (c *Coordinator) blameDisks(ctx context.Context, cause error) error {
+	if !c.Job.Claimed || !fault.Is(cause, fault.Unavailable, fault.NotLeader, fault.NoSpace) {
 		return cause
 	}
 	return c.blameFullDisks(ctx, cause)
@@ -86,7 +78,7 @@ func (c *coordinator) blameDisks(ctx context.Context, cause error) error {
 
 func (s *Service) blameFullDisks(ctx context.Context, cause error) error {
 	layout, _ := s.Catalog.Map()
-	disks := askAll(ctx, s, worker.Space, struct{}{})
+	disks := AskAll(ctx, s, worker.Space, struct{}{})
 	id, full := shortOfRoom(layout, disks, func(placement.NodeID) uint64 { return 1 })
 	if !full {
 		return cause
@@ -109,11 +101,18 @@ func shortOfRoom(layout *placement.Map, disks map[placement.NodeID]worker.Disk, 
 	return 0, false
 }
 
-// adviseOnRoom tells a job that has failed for lack of room how to free that of the past. Only a node whose disk is
+// AdviseOnRoom tells a job that has failed for lack of room how to free that of the past. Only a node whose disk is
 // really short gives the past up by itself.
-func (s *Service) adviseOnRoom(failure error) error {
+func (s *Service) AdviseOnRoom(failure error) error {
 	if settings := s.Catalog.Settings(); !fault.Is(failure, fault.NoSpace) || settings.Reach() == settings.FloorLag() {
 		return failure
 	}
 	return fault.New(fault.NoSpace, "%w; a lower version_retention_seconds frees the room of old versions and dropped tables", failure)
+}
+
+// HasRoom reports whether the disks take the files of even a small job.
+func (s *Service) HasRoom(ctx context.Context) bool {
+	const leastOnNode = 256 << 10
+	layout, _ := s.Catalog.Map()
+	return s.CheckRoom(ctx, "job", len(layout.Shards), leastOnNode*uint64(len(layout.Nodes))) == nil
 }

@@ -3,222 +3,35 @@ package job
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
-	"slices"
-	"strings"
-	"time"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
-	"bulkhead/internal/bulk/convert"
-	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
 )
 
-// CodeNotSent is the error of an import that names a client's file which its connection does not hold.
-const CodeNotSent = 1017
-
-// Import is an IMPORT INTO statement.
-type Import struct {
-	Table   *schema.Table
-	Columns []string
-	// The rows come from the files at URLs, or From a table.
-	URLs []string
-	From *schema.Table
-	// Sent has the files that the client has sent, of those that URLs name.
-	Sent []source.Object
-	// Transform is SET and WHERE, or nil.
-	Transform *convert.Transform
-	// Options has lower-case names. A bare option's value is "true".
-	Options map[string]string
-	// Removes is the option replace_where, read in the statement's session.
-	Removes    *schema.Condition
-	Access     catalog.Access
-	TimeZone   string
-	Connection *schema.Connection
-	LockWait   time.Duration
-	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
-	KeepZeroID bool
-	IsLoadData bool
-	// Originals and OriginalHead are as in plan.Spec.
-	Originals    []source.Object
-	OriginalHead uint64
-	// Former, if set, is the statement as 0.6 would have prepared it.
-	Former *Import
-}
-
-// Migration is a schema change that adds indexes or constraints.
-type Migration struct {
-	Table    *schema.Table
-	Change   schema.Change
-	Access   catalog.Access
-	LockWait time.Duration
-	// Turn is the statement's place in the queue, if it has waited already.
-	Turn fence.Turn
-}
-
-// Import records a job in the catalog, and starts to coordinate it on this node. It returns before any file
-// is read: catalog.Await gives the outcome. The job outlives ctx, and this node too, since another takes it over.
-// A mistake in the URL, options or columns is refused here, and makes no job. If an earlier job holds the label,
-// Import returns that one as Attached, or fault.BadInput if it had another source, columns or options.
-func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, error) {
-	job, spec, err := statement.job()
-	if err != nil {
-		return job, err
-	}
-	mistake := statement.check(spec)
-	if mistake == nil {
-		return s.submit(ctx, job, statement.Table, spec)
-	} else if job.Label == "" {
-		return catalog.Job{}, mistake
-	}
-	// The statement may have fitted the table when it first ran.
-	earlier, attached, err := s.Catalog.Attach(ctx, onTable(job, statement.Table))
-	if err == nil && !attached {
-		err = mistake
-	}
-	return earlier, err
-}
-
-func (i Import) job() (catalog.Job, plan.Spec, error) {
-	url, from, err := i.input()
-	if err != nil {
-		return catalog.Job{}, plan.Spec{}, err
-	}
-	options, err := plan.ParseOptions(i.Options)
-	if err != nil {
-		return catalog.Job{}, plan.Spec{}, err
-	}
-	spec := plan.Spec{URL: url, From: from, Columns: i.Columns, Options: options, Transform: i.Transform}
-	if len(i.URLs) > 1 {
-		spec.URLs = i.URLs
-	}
-	current, former, err := fingerprints(spec, i.Options)
-	if err != nil {
-		return catalog.Job{}, plan.Spec{}, err
-	}
-	spec.IsLoadData = i.IsLoadData
-	spec.TimeZone, spec.LockWait, spec.KeepZeroID = i.TimeZone, i.LockWait, i.KeepZeroID
-	spec.Removes, spec.Connection, spec.Rules = i.Removes, i.Connection, rules()
-	if spec.Sent = i.Sent; spec.IsLoadData {
-		spec.Originals, spec.OriginalHead = i.Originals, i.OriginalHead
-	}
-	spec.NoteOrder(i.Table)
-	job := catalog.Job{Kind: catalog.Import, Access: i.Access, Source: url, Label: options.Label, Fingerprint: current, FormerFingerprint: former}
-	sent := fingerprintOfBytes(i.Sent)
-	job.Fingerprint, job.FormerFingerprint = current+sent, former+sent
-	job.Shared, job.Corrects = sharesTable(spec), options.OnDuplicate != ""
-	job.Replaces = spec.Removes != nil && !options.DryRun
-	if options.DryRun {
-		job.Kind = catalog.DryRun
-	}
-	return job, spec, nil
-}
-
-// fingerprints returns what a label is bound to, and what it was before 0.5. Under MySQL's dialect the
-// two never match, since the former one stands for statements that now read a file differently.
-func fingerprints(spec plan.Spec, given map[string]string) (current, former string, err error) {
-	sum := func(spec plan.Spec) string {
-		encoded, failure := wire.Marshal(spec)
-		hash := sha256.Sum256(encoded)
-		err = cmp.Or(err, failure)
-		return hex.EncodeToString(hash[:])
-	}
-	earlier := spec
-	earlier.Options.Dialect = spec.Options.Dialect.AsFormerlyDerived(given)
-	former = sum(earlier)
-	if spec.Options.Dialect.Exporter != format.MySQL || rules() == 0 {
-		return former, former, err
-	}
-	current = "0.5 " + sum(spec)
-	return current, former, err
-}
-
-// fingerprintOfBytes binds a label to the files that a client has sent, since it may send any bytes under a name.
-func fingerprintOfBytes(sent []source.Object) string {
-	if len(sent) == 0 {
-		return ""
-	}
-	var versions []byte
-	for _, file := range sent {
-		versions = append(versions, file.Version...)
-	}
-	hash := sha256.Sum256(versions)
-	return fence.WithBytes + hex.EncodeToString(hash[:16])
-}
-
-// input returns the URL and From of the statement's Spec.
-func (i Import) input() (url string, from *catalog.Name, err error) {
-	if i.From == nil && source.AreLocal(i.URLs) {
-		return strings.Join(i.URLs, ", "), nil, nil
-	} else if i.From == nil {
-		return strings.Join(i.URLs, ", "), nil, source.CheckAll(i.URLs)
-	}
-	from = &catalog.Name{Database: i.From.Database, Table: i.From.Name}
-	return fence.CopySource + from.String(), from, plan.CheckCopyOptions(i.Options)
-}
-
-// check refuses a mistake in the statement itself before it becomes a job.
-func (i Import) check(spec plan.Spec) error {
-	if kind := spec.Options.Dialect.Kind; kind.IsLake() && (len(i.URLs) != 1 || source.CheckPlace(i.URLs[0]) != nil) {
-		return fault.New(fault.BadInput, "format = '%s' takes the URL of one table's folder, as in s3://bucket/folder", kind)
-	}
-	if err := i.checkSent(spec.Options); err != nil {
-		return err
-	}
-	recipe, err := plan.NewRecipe(spec, i.Table, time.Now())
-	if err != nil || i.From == nil {
-		return err
-	}
-	return recipe.ReadFrom(spec, i.From, 0)
-}
-
-func (i Import) checkSent(options plan.Options) error {
-	if !source.AreLocal(i.URLs) {
-		return nil
-	} else if options.Manifest {
-		return fault.NotSupported("a manifest that the client has sent")
-	}
-	for _, url := range i.URLs {
-		if !slices.ContainsFunc(i.Sent, func(o source.Object) bool { return o.URL == url }) {
-			return fault.New(fault.NotFound, "this connection has not sent %s, or has imported it already", url).WithCode(CodeNotSent)
-		}
-	}
-	return nil
-}
-
-// BuildIndexes starts a job as Import does. The change is made when that publishes, and not at all if it fails.
-func (s *Service) BuildIndexes(ctx context.Context, m Migration) (catalog.Job, error) {
-	job := catalog.Job{Kind: catalog.IndexBuild, Access: m.Access, Source: m.Change.String(), Turn: m.Turn, AdmitsLoads: m.Change.AdmitsLoads(m.Table)}
-	return s.submit(ctx, job, m.Table, plan.Spec{Change: &m.Change, LockWait: m.LockWait, Rules: rules()})
-}
-
-func (s *Service) submit(ctx context.Context, job catalog.Job, t *schema.Table, spec plan.Spec) (catalog.Job, error) {
+func (s *Service) Submit(ctx context.Context, job catalog.Job, t *schema.Table, spec plan.Spec) (catalog.Job, error) {
 	record := func(job catalog.Job) (catalog.Job, bool, error) { return s.Catalog.Submit(ctx, job) }
-	return s.start(onTable(job, t), spec, record)
+	return s.Start(OnTable(job, t), spec, record)
 }
 
-func onTable(job catalog.Job, t *schema.Table) catalog.Job {
+func OnTable(job catalog.Job, t *schema.Table) catalog.Job {
 	job.Table, job.Database, job.TableName, job.Generation = t.ID, t.Database, t.Name, t.Generation
 	return job
 }
 
-// complete makes a job ready for the catalog, with this node as its coordinator.
-func (s *Service) complete(job catalog.Job, spec plan.Spec) (_ catalog.Job, err error) {
+// Complete makes a job ready for the catalog, with this node as its coordinator.
+func (s *Service) Complete(job catalog.Job, spec plan.Spec) (_ catalog.Job, err error) {
 	job.User, job.Host, job.AccountID, job.Coordinator = job.Access.User, job.Access.Address, job.Access.AccountID, s.Node
 	job.MostJobs = s.mostJobs()
 	job.Spec, err = wire.MarshalStrict(spec)
 	return job, cmp.Or(err, job.CheckSize())
 }
 
-// start has record put a job in the catalog, and coordinates it unless record has attached to another.
-func (s *Service) start(job catalog.Job, spec plan.Spec, record func(catalog.Job) (catalog.Job, bool, error)) (_ catalog.Job, err error) {
-	if job, err = s.complete(job, spec); err != nil {
+// Start has record put a job in the catalog, and coordinates it unless record has attached to another.
+func (s *Service) Start(job catalog.Job, spec plan.Spec, record func(catalog.Job) (catalog.Job, bool, error)) (_ catalog.Job, err error) {
+	if job, err = s.Complete(job, spec); err != nil {
 		return job, err
 	}
 	s.submitting.RLock()
@@ -230,11 +43,32 @@ func (s *Service) start(job catalog.Job, spec plan.Spec, record func(catalog.Job
 	return job, err
 }
 
-// launch has record put any jobs in the catalog, and coordinates those that it returns.
-func (s *Service) launch(record func() []catalog.Job) {
+// Launch has record put any jobs in the catalog, and coordinates those that it returns.
+func (s *Service) Launch(record func() []catalog.Job) {
 	s.submitting.RLock()
 	defer s.submitting.RUnlock()
 	for _, job := range record() {
 		s.drive(job, false)
 	}
+}
+
+// StartJoint is start for jobs that are complete, and are to succeed or fail together.
+func (s *Service) StartJoint(ctx context.Context, jobs []catalog.Job) ([]catalog.Job, error) {
+	s.submitting.RLock()
+	defer s.submitting.RUnlock()
+	jobs, err := s.Catalog.SubmitJoint(ctx, jobs)
+	if err != nil {
+		return nil, err
+	}
+	for _, job := range jobs {
+		if !job.Attached && job.Epoch == 1 {
+			s.drive(job, false)
+		}
+	}
+	return jobs, nil
+}
+
+func (s *Service) SubmitUnclaimed(ctx context.Context, kind fence.Kind, name catalog.Name, access catalog.Access, spec plan.Spec) (catalog.Job, error) {
+	job := catalog.Job{Kind: kind, Database: name.Database, TableName: name.Table, Access: access, Source: spec.URL}
+	return s.Start(job, spec, func(job catalog.Job) (catalog.Job, bool, error) { return s.Catalog.SubmitUnclaimed(ctx, job) })
 }

@@ -17,7 +17,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
-	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk"
 	"bulkhead/internal/bulk/upload"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/sql/account"
@@ -31,7 +31,7 @@ import (
 // Config is what the statements act on.
 type Config struct {
 	Catalog *catalog.Catalog
-	Bulk    *job.Service
+	Bulk    *bulk.Service
 	// RootPassword is root's, if this node is the first to start in its cluster.
 	RootPassword string
 	// Keyring protects the passwords in the catalog.

@@ -14,7 +14,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/backup"
 	"bulkhead/internal/bulk/format"
-	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/snapshot"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
@@ -116,7 +116,7 @@ func (a *Admin) readBackup(t *tokens) ast.Statement {
 		if err := refuseOthers(options, "BACKUP", "full and detached"); err != nil {
 			return none, err
 		}
-		return a.Bulk.Backup(call, name, url, full, call.Access())
+		return a.Bulk.Snapshots.Backup(call, name, url, full, call.Access())
 	})
 }
 
@@ -144,11 +144,11 @@ func (a *Admin) readRestore(t *tokens) ast.Statement {
 		}
 		request.URL, request.Access = url, call.Access()
 		request.Warn = func(message string) { call.Warn(1105, "%s", message) }
-		return a.Bulk.Restore(call, request)
+		return a.Bulk.Snapshots.Restore(call, request)
 	})
 }
 
-func authorizeRestore(call *statement.Call, from, to scope) (r job.Restore, err error) {
+func authorizeRestore(call *statement.Call, from, to scope) (r snapshot.Restore, err error) {
 	if r.To, err = to.authorize(call, sql.PrivilegeType_Create, sql.PrivilegeType_Insert); err != nil {
 		return r, err
 	}
@@ -165,7 +165,7 @@ func authorizeRestore(call *statement.Call, from, to scope) (r job.Restore, err 
 	return r, schema.CheckName(r.To.Table)
 }
 
-func readRestoreOptions(r *job.Restore, options map[string]string) (err error) {
+func readRestoreOptions(r *snapshot.Restore, options map[string]string) (err error) {
 	if text, given := options["backup"]; given {
 		if r.Backup, err = strconv.ParseUint(text, 10, 64); err != nil || r.Backup == 0 {
 			return fault.New(fault.BadInput, "the option backup is a backup_id of SHOW BACKUPS, not %q", text)

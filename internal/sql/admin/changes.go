@@ -10,6 +10,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/change"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -25,13 +26,13 @@ var changePrivileges = map[fence.Kind]sql.PrivilegeType{
 }
 
 // ChangesJob returns what applies a statement's file of changes, and then gives that statement's result.
-func (a *Admin) ChangesJob(changes job.Changes, result func(*sql.Context) sql.Row) ast.Statement {
+func (a *Admin) ChangesJob(changes change.Changes, result func(*sql.Context) sql.Row) ast.Statement {
 	return statement.Query(strings.ToUpper(string(changes.Kind)), types.OkResultSchema, func(call *statement.Call) ([]sql.Row, error) {
 		if err := requireToWrite(call, changes.Target, changePrivileges[changes.Kind]); err != nil {
 			return nil, err
 		}
 		changes.Access, changes.Patience = call.Access(), patienceOf(call)
-		record, err := a.Bulk.Apply(call, changes)
+		record, err := a.Bulk.Changes.Apply(call, changes)
 		if err == nil {
 			_, err = a.awaitWrite(call, record)
 		}
@@ -57,8 +58,8 @@ func WithTurn(ctx context.Context, turn *fence.Turn) context.Context {
 	return context.WithValue(ctx, turnKey{}, turn)
 }
 
-func patienceOf(call *statement.Call) job.Patience {
-	patience := job.Patience{ForTable: session.LockWait(call.Context), OnceClaimed: session.LockWaitTimeout(call.Context)}
+func patienceOf(call *statement.Call) change.Patience {
+	patience := change.Patience{ForTable: session.LockWait(call.Context), OnceClaimed: session.LockWaitTimeout(call.Context)}
 	if turn, ok := call.Value(turnKey{}).(*fence.Turn); ok && *turn != "" {
 		patience.Statement = fence.Statement{Turn: *turn, Tried: patience.ForTable == job.TriedWait}
 	}

@@ -10,7 +10,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
-	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/check"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/statement"
 	"bulkhead/internal/storage/scrub"
@@ -58,7 +58,7 @@ func (a *Admin) checkTables(tables []ast.TableName) ast.Statement {
 }
 
 // checkNamed begins again if another table takes the name meanwhile, as in a TRUNCATE.
-func (a *Admin) checkNamed(call *statement.Call, name statement.Name) (replicas scrub.Findings, rows job.Verdict, err error) {
+func (a *Admin) checkNamed(call *statement.Call, name statement.Name) (replicas scrub.Findings, rows check.Verdict, err error) {
 	for tried := schema.TableID(0); ; {
 		t, missing := call.Table(name)
 		if missing != nil || t.ID == tried {
@@ -72,7 +72,7 @@ func (a *Admin) checkNamed(call *statement.Call, name statement.Name) (replicas 
 }
 
 // showProgress keeps a check's progress in the State that SHOW PROCESSLIST gives for it.
-func showProgress(call *statement.Call, name statement.Name) job.CheckProgress {
+func showProgress(call *statement.Call, name statement.Name) check.CheckProgress {
 	shown := 0
 	return func(done, total int) {
 		call.ProcessList.AddTableProgress(call.Pid(), name.String(), int64(total))
@@ -83,22 +83,22 @@ func showProgress(call *statement.Call, name statement.Name) job.CheckProgress {
 
 // checkTable compares the replicas, which mostly waits for disks, while it checks the indexes, which mostly computes.
 func (a *Admin) checkTable(
-	ctx context.Context, id schema.TableID, progress job.CheckProgress,
-) (replicas scrub.Findings, rows job.Verdict, err error) {
+	ctx context.Context, id schema.TableID, progress check.CheckProgress,
+) (replicas scrub.Findings, rows check.Verdict, err error) {
 	early, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var indexes goroutines.Group
 	indexes.Go(func() (err error) {
-		rows, err = a.Bulk.Check(early, id, progress)
+		rows, err = a.Bulk.Checks.Check(early, id, progress)
 		return err
 	})
-	if replicas, err = a.Scrubber.CompareTable(ctx, id, a.Bulk.CheckReplicas); err == nil && len(replicas.Outvoted) == 0 {
+	if replicas, err = a.Scrubber.CompareTable(ctx, id, a.Bulk.Checks.CheckReplicas); err == nil && len(replicas.Outvoted) == 0 {
 		err = indexes.Wait()
 		return replicas, rows, err
 	}
 	cancel()
 	if _ = indexes.Wait(); err == nil { // it may have read a replica that no longer serves
-		rows, err = a.Bulk.Check(ctx, id, progress)
+		rows, err = a.Bulk.Checks.Check(ctx, id, progress)
 	}
 	return replicas, rows, err
 }

@@ -11,7 +11,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/change"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
@@ -66,13 +66,13 @@ func isColumn(node ast.SQLNode) bool {
 
 // IsQuicker reports whether a sample shows so many rows that a job is the better way. It uses no session.
 func (j *DeleteJob) IsQuicker(ctx context.Context) bool {
-	needed, err := j.admin.Bulk.SuitsJob(ctx, j.table, j.where)
+	needed, err := j.admin.Bulk.Changes.SuitsJob(ctx, j.table, j.where)
 	return needed && err == nil // a failure is left for the transaction to meet
 }
 
 // HasRows is as that of a SelectJob.
 func (j *DeleteJob) HasRows(ctx context.Context, rows int) bool {
-	has, err := j.admin.Bulk.HasRows(ctx, j.table, j.where, rows)
+	has, err := j.admin.Bulk.Changes.HasRows(ctx, j.table, j.where, rows)
 	return has && err == nil
 }
 
@@ -107,7 +107,7 @@ func (j *DeleteJob) Statement() ast.Statement {
 		if err != nil {
 			return nil, err
 		}
-		record, err := j.admin.Bulk.Delete(call, job.Deletion{Table: t, Where: j.where, Access: call.Access(), Patience: patienceOf(call)})
+		record, err := j.admin.Bulk.Changes.Delete(call, change.Deletion{Table: t, Where: j.where, Access: call.Access(), Patience: patienceOf(call)})
 		if err == nil {
 			record, err = j.admin.awaitWrite(call, record)
 		}

@@ -32,6 +32,6 @@ func (a *Admin) readExport(t *tokens) ast.Statement {
 		if err != nil {
 			return none, err
 		}
-		return a.Bulk.Export(call, definition, url, spec, call.Access())
+		return a.Bulk.Snapshots.Export(call, definition, url, spec, call.Access())
 	})
 }

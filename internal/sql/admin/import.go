@@ -10,7 +10,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/imports"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
@@ -27,7 +27,7 @@ func (a *Admin) importInto(requests []importRequest) ast.Statement {
 }
 
 func (a *Admin) runImport(call *statement.Call, requests []importRequest) (_ []catalog.Job, err error) {
-	parts := make([]job.Import, len(requests))
+	parts := make([]imports.Import, len(requests))
 	for i, request := range requests {
 		if parts[i], err = a.prepareImport(call, request); err != nil {
 			return nil, err
@@ -59,7 +59,7 @@ func (a *Admin) runImport(call *statement.Call, requests []importRequest) (_ []c
 }
 
 // prepareImport checks the privileges, and reads the statement in its session.
-func (a *Admin) prepareImport(call *statement.Call, request importRequest) (none job.Import, _ error) {
+func (a *Admin) prepareImport(call *statement.Call, request importRequest) (none imports.Import, _ error) {
 	name, err := authorizeImport(call, request.table)
 	if err != nil {
 		return none, err
@@ -98,7 +98,7 @@ func (a *Admin) prepareImport(call *statement.Call, request importRequest) (none
 	}
 	access := call.Access()
 	access.Detached = detached
-	return job.Import{
+	return imports.Import{
 		Table: t, Columns: request.columns, URLs: request.urls, From: from, Options: options, Removes: removes, Transform: transform,
 		Access: access, TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
 		KeepZeroID: sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero), Connection: sqltype.ConnectionOf(call.Context),
@@ -106,8 +106,8 @@ func (a *Admin) prepareImport(call *statement.Call, request importRequest) (none
 }
 
 // submitImport waits for the jobs unless they are detached. See statement.Await for cancels.
-func (a *Admin) submitImport(call *statement.Call, parts []job.Import, cancels func() bool) ([]catalog.Job, error) {
-	submitted, err := a.Bulk.ImportAll(call, parts)
+func (a *Admin) submitImport(call *statement.Call, parts []imports.Import, cancels func() bool) ([]catalog.Job, error) {
+	submitted, err := a.Bulk.Imports.ImportAll(call, parts)
 	for _, earlier := range submitted {
 		if err == nil && earlier.Attached && earlier.Ended() {
 			err = a.checkNotLost(call, earlier)

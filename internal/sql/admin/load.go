@@ -16,7 +16,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
-	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/imports"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/upload"
@@ -144,7 +144,7 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 		prepared.Former = l.asFormerly(call, prepared)
 	}
 	cancels := func() bool { return call.Killed() && !l.admin.Bulk.Stopping() }
-	submitted, err := l.admin.submitImport(call, []job.Import{prepared}, cancels)
+	submitted, err := l.admin.submitImport(call, []imports.Import{prepared}, cancels)
 	if len(submitted) == 0 {
 		return none, err
 	}
@@ -158,7 +158,7 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 }
 
 // asFormerly returns the statement that a label of 0.6 stands for, or nil if that release would have refused it.
-func (l *Load) asFormerly(call *statement.Call, former job.Import) *job.Import {
+func (l *Load) asFormerly(call *statement.Call, former imports.Import) *imports.Import {
 	request, file := l.request, loaded.WithoutFolders(former.Sent[0])
 	request.asConstants = true
 	transform, err := l.admin.readTransform(call.Context, former.Table, request)
@@ -199,7 +199,7 @@ func (l *Load) outcomeOf(call *statement.Call, job catalog.Job) (types.OkResult,
 	id := job.FirstID
 	if l.ignores {
 		var err error
-		if id, err = l.admin.Bulk.FirstStoredID(call, job); err != nil { // the load has succeeded all the same
+		if id, err = l.admin.Bulk.Imports.FirstStoredID(call, job); err != nil { // the load has succeeded all the same
 			call.Warn(mysql.ERUnknownError, "the first generated id is not known: %v", err)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
-	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/migrate"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
@@ -193,7 +193,7 @@ func (a *Admin) mendTable(call *statement.Call, loss *health.Loss) error {
 	if !found || len(view.Losses.UncheckedIndexes(table)) == 0 {
 		return nil
 	}
-	differing, broken, err := a.Bulk.Untrue(call, id)
+	differing, broken, err := a.Bulk.Checks.Untrue(call, id)
 	if err == nil && len(broken) > 0 {
 		table, err = a.dropConstraints(call, table, broken, loss)
 	}
@@ -212,7 +212,7 @@ func (a *Admin) mendTable(call *statement.Call, loss *health.Loss) error {
 	if err := a.Catalog.NoteChecked(call, id, view.Losses.Tables[id].AcceptedAt, matching); err != nil || len(rebuild.Clauses) == 0 {
 		return err
 	}
-	build, err := a.Bulk.BuildIndexes(call, job.Migration{Table: table, Change: rebuild, Access: call.Access()})
+	build, err := a.Bulk.Migrations.BuildIndexes(call, migrate.Migration{Table: table, Change: rebuild, Access: call.Access()})
 	if err == nil {
 		_, err = statement.Await(call, a.Catalog, build.ID, func() bool { return false })
 	}

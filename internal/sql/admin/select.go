@@ -13,8 +13,8 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/change"
 	"bulkhead/internal/bulk/convert"
-	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
@@ -170,7 +170,7 @@ func (j *SelectJob) nameOf(column string) string {
 
 // HasRows reports whether a sample shows that the statement reads at least about so many rows. It uses no session.
 func (j *SelectJob) HasRows(ctx context.Context, rows int) bool {
-	has, err := j.admin.Bulk.HasRows(ctx, j.source, j.where, rows)
+	has, err := j.admin.Bulk.Changes.HasRows(ctx, j.source, j.where, rows)
 	return has && err == nil // a failure is left for the transaction to meet
 }
 
@@ -203,7 +203,7 @@ func (j *SelectJob) Statement() ast.Statement {
 		selection.Where, selection.Access, selection.Patience = j.where, call.Access(), patienceOf(call)
 		selection.Serializable = j.serializable
 		selection.KeepZeroID = sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero)
-		record, err := j.admin.Bulk.Select(call, selection)
+		record, err := j.admin.Bulk.Changes.Select(call, selection)
 		if err == nil {
 			record, err = j.admin.awaitWrite(call, record)
 		}
@@ -225,7 +225,7 @@ func (j *SelectJob) resultOf(ctx *sql.Context, record catalog.Job) types.OkResul
 	return types.OkResult{RowsAffected: uint64(rows), InsertID: record.FirstID}
 }
 
-func (j *SelectJob) prepareUpdate(call *statement.Call) (s job.Selection, err error) {
+func (j *SelectJob) prepareUpdate(call *statement.Call) (s change.Selection, err error) {
 	needs := []sql.PrivilegeType{sql.PrivilegeType_Update}
 	readsColumn := func(e ast.Expr) bool { return sqltree.Contains(e, isColumn) }
 	if slices.ContainsFunc(j.expressions(), readsColumn) || j.update.Where != nil && readsColumn(j.update.Where.Expr) {
@@ -251,7 +251,7 @@ func (j *SelectJob) prepareUpdate(call *statement.Call) (s job.Selection, err er
 	return s, nil
 }
 
-func (j *SelectJob) prepareInsert(call *statement.Call) (s job.Selection, err error) {
+func (j *SelectJob) prepareInsert(call *statement.Call) (s change.Selection, err error) {
 	target, err := call.Authorize(j.insert.Table, sql.PrivilegeType_Insert)
 	if err == nil {
 		err = call.Require(j.source, sql.PrivilegeType_Select)

@@ -27,14 +27,14 @@ func (a *Admin) readUndo(t *tokens) ast.Statement {
 }
 
 func (a *Admin) undo(call *statement.Call, id uint64) ([]catalog.Job, error) {
-	loads, err := a.Bulk.FindUndoable(call, id)
+	loads, err := a.Bulk.Changes.FindUndoable(call, id)
 	for i := 0; i < len(loads) && err == nil; i++ {
 		err = authorizeUndo(call, fence.NameOf(loads[i].Table))
 	}
 	if err != nil {
 		return nil, cmp.Or(a.authorizeToKnow(call, id), err)
 	}
-	return a.Bulk.Undo(call, loads, call.Access(), session.LockWait(call.Context))
+	return a.Bulk.Changes.Undo(call, loads, call.Access(), session.LockWait(call.Context))
 }
 
 // authorizeUndo requires what an import with replace_where does.

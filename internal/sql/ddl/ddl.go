@@ -12,7 +12,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/sql/session"
@@ -22,7 +22,7 @@ import (
 // Runner runs schema changes.
 type Runner struct {
 	Catalog *catalog.Catalog
-	Bulk    *job.Service
+	Bulk    *bulk.Service
 }
 
 // Parser wraps inner, so that the engine hands every schema change to r.

@@ -9,7 +9,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
-	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/migrate"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
@@ -68,11 +68,11 @@ func (r *Runner) alterOnce(call *statement.Call, name statement.Name, stmt alter
 		if fault.Is(err, fault.Unsupported) || err == nil && len(change.Clauses) == 0 {
 			return build, err
 		}
-		if heir, found := r.Bulk.HeirOf(t, change); found && r.Catalog.Resume(call, heir.ID) == nil {
+		if heir, found := r.Bulk.Migrations.HeirOf(t, change); found && r.Catalog.Resume(call, heir.ID) == nil {
 			return heir, nil
 		}
 		if err == nil && work == fence.IndexBuild && change.OnlyIndexes() {
-			return r.Bulk.BuildIndexes(call, job.Migration{Table: t, Change: change, Access: call.Access(), LockWait: wait})
+			return r.Bulk.Migrations.BuildIndexes(call, migrate.Migration{Table: t, Change: change, Access: call.Access(), LockWait: wait})
 		}
 	}
 	err = r.Catalog.AtTurn(call, "ALTER TABLE", []statement.Name{name}, call.Permit(), wait, func(turn fence.Turn) (err error) {
@@ -102,12 +102,12 @@ func (r *Runner) alterInTurn(call *statement.Call, name statement.Name, stmt alt
 	if err != nil {
 		return build, err
 	}
-	migration := job.Migration{Table: t, Change: change, Access: call.Access(), LockWait: wait, Turn: turn}
+	migration := migrate.Migration{Table: t, Change: change, Access: call.Access(), LockWait: wait, Turn: turn}
 	switch work {
 	case fence.IndexBuild:
-		return r.Bulk.BuildIndexes(call, migration)
+		return r.Bulk.Migrations.BuildIndexes(call, migration)
 	case fence.Rewrite:
-		return r.Bulk.Rewrite(call, migration)
+		return r.Bulk.Migrations.Rewrite(call, migration)
 	}
 	return build, r.migrate(call, fence.Alter(name, func(current *schema.Table) (schema.Change, error) {
 		if current.ID == t.ID && current.Generation == t.Generation {

@@ -14,8 +14,8 @@ import (
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/bulk/change"
 	"bulkhead/internal/bulk/changes"
-	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/upload"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -130,7 +130,7 @@ func (g *Gateway) tryDiverted(ctx *sql.Context, stmt Statement, kind fence.Kind,
 	}
 	testhook.Wait(ctx, "after-diversion")
 	insertID := ctx.GetLastQueryInfo().LastInsertId.Load()
-	diverted := job.Changes{Changes: d.Changes, File: file, Kind: kind, Target: d.Target}
+	diverted := change.Changes{Changes: d.Changes, File: file, Kind: kind, Target: d.Target}
 	heading, rows, err := g.runAsJob(ctx, stmt, g.admin.ChangesJob(diverted, func(ctx *sql.Context) sql.Row {
 		ctx.GetLastQueryInfo().LastInsertId.Store(insertID)
 		return outcome

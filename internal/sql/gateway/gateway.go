@@ -22,7 +22,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
-	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/sqlexpr"
@@ -44,7 +44,7 @@ type Config struct {
 	Catalog *catalog.Catalog
 	Txns    *txn.Client
 	Store   *store.Store
-	Bulk    *job.Service
+	Bulk    *bulk.Service
 	Server  *wire.Server
 	Client  *wire.Client
 	// Admin's Catalog, Bulk and Keyring are filled in by New.

@@ -11,6 +11,7 @@ import (
 
 	"bulkhead/internal/base/pki"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog/catalogtest"
@@ -42,7 +43,7 @@ func startNode(t testing.TB, options ...func(*gateway.Config)) (*gateway.Gateway
 	}
 	shards, err := store.Open(store.Config{Node: id, Dir: t.TempDir(), Memory: memory, Catalog: cat, Server: server, Client: client})
 	require.NoError(t, err)
-	loads, err := job.New(job.Config{
+	loads, err := bulk.New(job.Config{
 		Node: id, Dir: t.TempDir(), Memory: memory, Catalog: cat, Store: shards,
 		Sources: source.New(source.Config{}), Server: server, Client: client,
 	})

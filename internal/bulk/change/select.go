@@ -1,0 +1,182 @@
+package change
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/bulk/convert"
+	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/loaded"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/stage"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// Selection is an UPDATE or an INSERT ... SELECT that is too large for a transaction.
+type Selection struct {
+	// From is the table of the SELECT, or nil for an UPDATE. A Table with no ID is to be created.
+	Table, From *schema.Table
+	Where       schema.Condition
+	// Set reads the columns of an UPDATE by their names, and those of From as inputs.
+	Set      []convert.Assignment
+	Access   catalog.Access
+	Patience Patience
+	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
+	KeepZeroID bool
+	// Serializable keeps out the imports whose rows an UPDATE would miss.
+	Serializable bool
+}
+
+// Select starts a job as Import does. All of its rows are written when that publishes, and none if it fails.
+func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) {
+	spec := w.Patience.addTo(plan.Spec{
+		Selects: &w.Where, Transform: &convert.Transform{Set: w.Set}, TimeZone: w.Where.TimeZone, Connection: w.Where.Connection,
+		KeepZeroID: w.KeepZeroID, Rules: job.Rules(),
+	})
+	job, source := catalog.Job{Kind: fence.Insert, Access: w.Access, Statement: w.Patience.Statement}, w.From
+	if source == nil {
+		job.Kind, job.Source, source = fence.Update, w.String(), w.Table
+		spec.Removes, spec.KeepZeroID = &w.Where, true
+	} else {
+		job.Source = fence.CopySource + fence.NameOf(source).String()
+	}
+	spec.From = new(fence.NameOf(source))
+	p, err := plan.Selection(spec, w.Table, 0)
+	if err == nil {
+		err = p.CopyFrom(spec, source, 0)
+	}
+	if err != nil {
+		return catalog.Job{}, beyondWorkers(err)
+	}
+	if job.Kind == fence.Update && s.suitsBackfill(ctx, spec, w.Table) {
+		job.Kind, job.AdmitsLoads = fence.Rewrite, true
+		return s.Submit(ctx, job, w.Table, spec)
+	}
+	job.Shared = !w.Serializable && NoteFor(spec, w.Table) == loaded.Unchanged
+	return s.submitWrite(ctx, job, w.Table, spec)
+}
+
+// String names the columns of an UPDATE, and its condition.
+func (w Selection) String() string {
+	var names []string
+	for _, a := range w.Set {
+		names = append(names, a.Column)
+	}
+	return "SET " + strings.Join(names, ", ") + " WHERE " + w.Where.Text()
+}
+
+// runSelection is an import from a table that keeps no record of its source, as the same statement in a transaction would not.
+func (c *changing) runSelection(ctx context.Context) error {
+	p, err := c.ClaimForStatement(ctx, func(t *schema.Table, origin mvcc.Timestamp) (*plan.Plan, error) {
+		return plan.Selection(c.Spec, t, origin)
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.readSelected(ctx, p); err != nil {
+		return err
+	}
+	l, err := c.stageWrite(ctx, p.Correcting())
+	if err != nil {
+		return err
+	}
+	written, found := l.Totals.Rows.Count, l.Totals.Corrected
+	if removed := found.Removed.Have[schema.PrimaryID].Count; c.Job.Kind == fence.Update && removed != written {
+		return stage.NotVerified(fmt.Errorf("the UPDATE removes %d rows, but writes %d", removed, written))
+	}
+	if written > 0 {
+		if err := c.leaveNote(ctx, NoteFor(c.Spec, p.Table)); err != nil {
+			return err
+		}
+		if err := c.HistoryOf(c.Job.Table).AddEdits(ctx, c.Job.ID, editsOf(c.Spec, p)); err != nil {
+			return err
+		}
+	}
+	c.Progress.Update(func(p *catalog.Progress) { p.Rows = int64(written) })
+	if c.Job.Kind == fence.Update {
+		CountUpdated(c.Progress, int64(written), found.Changed)
+	}
+	return c.publishWrite(ctx, l, catalog.Publication{MaxID: l.Totals.MaxID, Provenance: fence.Provenance{NoChange: written == 0}})
+}
+
+// readSelected has an UPDATE that begins again read at its first version, so that it leaves alone the rows that have
+// been imported beside it. Its own are unchanged, since it has held them all along.
+func (c *changing) readSelected(ctx context.Context, p *plan.Plan) error {
+	first := c.Job.FirstVersion()
+	if err := c.ReadSourceAt(ctx, p, c.Job.Version); err != nil || c.Job.Kind != fence.Update || first == c.Job.Version {
+		return err
+	}
+	table, err := c.Table(ctx)
+	if err != nil || table.LastLoad < first {
+		return err
+	}
+	then, err := c.Catalog.TableAt(ctx, table.ID, first)
+	if err != nil {
+		return err
+	} else if then == nil || fence.NameOf(then) != fence.NameOf(table) { // it has let go of its rows
+		return fault.New(fault.Conflict, "rows were imported into table %s while the job waited", c.Name)
+	}
+	p.Snapshot = then.Snapshot(first)
+	return p.CopyFrom(c.Spec, table.AsIn(p.Snapshot), first) // the build may have added a column
+}
+
+// CountUpdated gives a job the counts of an UPDATE.
+func CountUpdated(progress *job.Progress, picked, changed int64) {
+	progress.Update(func(p *catalog.Progress) { p.ReplacedRows, p.DuplicateRows = picked, picked-changed })
+}
+
+// NoteFor says whether the statement may give loaded rows other keys, after which their files could load again.
+func NoteFor(spec plan.Spec, t *schema.Table) loaded.Note {
+	t = loaded.AsLoaded(t)
+	if spec.Removes == nil {
+		return loaded.NoteFor(t, nil, []codec.Value{}, true)
+	}
+	return loaded.NoteForUpdate(t, UpdatedColumns(spec, t))
+}
+
+// editsOf lists the columns in which the statement may give the table's rows other values.
+func editsOf(spec plan.Spec, p *plan.Plan) []int {
+	if spec.Removes != nil {
+		return UpdatedColumns(spec, p.Table)
+	} else if p.Source().Table.ID == p.Table.ID {
+		return []int{loaded.AllColumns}
+	}
+	return nil
+}
+
+func UpdatedColumns(spec plan.Spec, t *schema.Table) []int {
+	return loaded.UpdatedColumns(t, func(c schema.Column) bool { return spec.Transform.Assigns(c.Name) || c.OnUpdate != "" })
+}
+
+// suitsBackfill reports whether an UPDATE picks at least half of a large table. In place, it would write each of those
+// rows and a deletion too, which costs more than a copy of all.
+func (s *Service) suitsBackfill(ctx context.Context, spec plan.Spec, t *schema.Table) bool {
+	const leastRows = 250_000
+	jobs := s.Catalog.Claimed()
+	mayNeverEnd := func(j *catalog.Job) bool { return j.Table == t.ID && j.ReservesTable() && j.Paused }
+	if NoteFor(spec, t) == loaded.Moved || slices.ContainsFunc(jobs, mayNeverEnd) {
+		return false
+	} else if testhook.On("backfill-any-rows") {
+		return true
+	}
+	// A failure is left for the job to meet.
+	tx, err := s.Txns.Begin(ctx)
+	if err != nil {
+		return false
+	}
+	defer tx.Rollback()
+	size, err := tx.EstimateSize(ctx, t)
+	if err != nil || size.Rows < leastRows {
+		return false
+	}
+	has, err := s.HasRows(ctx, fence.NameOf(t), *spec.Selects, max(leastRows, int(size.Rows/2)))
+	return has && err == nil
+}

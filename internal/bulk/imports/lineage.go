@@ -1,0 +1,31 @@
+package imports
+
+import (
+	"context"
+
+	"bulkhead/internal/bulk/stage"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/schema"
+)
+
+// provenance returns what the load adds to its table's lineage.
+func (c *importing) provenance(ctx context.Context, l *stage.Load) (p fence.Provenance, err error) {
+	removed := l.Totals.Corrected.Removed.Have[schema.PrimaryID].Count
+	p.NoChange = l.Totals.Rows.Count == 0 && removed == 0 && !l.Plan.Options.MarkLoaded
+	from := l.Plan.Source()
+	if from == nil {
+		return p, nil
+	}
+	p.Sources = from.Table.AsSource(from.At)
+	view, err := c.Catalog.ViewAt(ctx, c.Job.Version)
+	if err != nil {
+		return p, err
+	}
+	table, err := view.Find(c.Job.Name()) // the plan's may be from before the last load
+	if err != nil || !table.Lineage.HasCopyOf(p.Sources...) {
+		return p, err
+	}
+	stored, err := c.Txns.CountRows(ctx, table.ID, table.Snapshot(c.Job.Version))
+	p.KeepsRows = uint64(stored) > removed
+	return p, err
+}

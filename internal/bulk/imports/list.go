@@ -1,0 +1,79 @@
+package imports
+
+import (
+	"context"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/lake"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/catalog"
+)
+
+func (s *Service) readLake(ctx context.Context, options plan.Options, url string, found func(source.Batch)) (lake.Table, error) {
+	if options.Dialect.Kind == format.Delta {
+		return lake.Delta(ctx, s.Sources, url, options.OnDuplicate != "", found)
+	}
+	return lake.Iceberg(ctx, s.Sources, url, found)
+}
+
+func (c *importing) refuseLakeFiles(ctx context.Context, files []source.Object) error {
+	_, err := job.AskSource(ctx, c.Coordinator, func(ctx context.Context, step func(func())) (any, error) {
+		return nil, lake.RefuseMarked(ctx, files, func(ctx context.Context, o source.Object) (bool, error) {
+			defer step(c.Progress.Beat)
+			switch c.Spec.Options.Dialect.KindOf(o) {
+			case format.Parquet:
+				return lake.IsMarkedParquet(ctx, c.Sources, o)
+			case format.Avro:
+				return lake.IsMarkedAvro(ctx, c.Sources, o)
+			default:
+				return false, nil
+			}
+		})
+	})
+	return err
+}
+
+// list also applies expect_files. It gives the recipe the columns of a table in a lake.
+func (c *importing) list(ctx context.Context, recipe *plan.Recipe, found func(source.Batch)) ([]source.Object, error) {
+	list := c.Sources.ListAll
+	var table lake.Table
+	if c.Spec.Options.Dialect.Kind.IsLake() {
+		list = func(ctx context.Context, urls []string, found func(source.Batch)) (_ []source.Object, err error) {
+			table, err = c.service.readLake(ctx, c.Spec.Options, urls[0], found)
+			return table.Files, err
+		}
+	} else if c.Spec.Sent != nil {
+		list = func(context.Context, []string, func(source.Batch)) ([]source.Object, error) { return c.Spec.Sent, nil }
+	} else if c.Spec.Options.Manifest {
+		list = c.Sources.ListManifests
+	}
+	var belowHidden []source.Object
+	objects, err := job.AskSource(ctx, c.Coordinator, func(ctx context.Context, step func(func())) ([]source.Object, error) {
+		return list(ctx, c.Spec.Patterns(), func(batch source.Batch) {
+			step(func() {
+				belowHidden = append(belowHidden, batch.BelowHiddenLog...)
+				c.Progress.Update(func(p *catalog.Progress) {
+					p.Files, p.IgnoredFiles, p.Doubt = int64(batch.Files), int64(batch.Ignored), batch.Doubt
+				})
+				found(batch)
+			})
+		})
+	})
+	if err == nil && belowHidden != nil {
+		err = c.refuseLakeFiles(ctx, belowHidden)
+	}
+	if err == nil {
+		err = recipe.TakeLake(table)
+	}
+	if want := c.Spec.Options.ExpectFiles; err == nil && want > 0 && want != len(objects) {
+		kind := fault.BadInput
+		if len(objects) < want {
+			kind = fault.FilesMissing
+		}
+		return nil, fault.New(kind, "%s matches %d files, but expect_files is %d", c.Spec.URL, len(objects), want)
+	}
+	return objects, err
+}

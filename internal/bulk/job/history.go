@@ -1,0 +1,52 @@
+package job
+
+import (
+	"context"
+
+	"bulkhead/internal/bulk/loaded"
+	"bulkhead/internal/bulk/worker"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// RecentHistory returns the records of a table's loaded files that were written between two timestamps.
+func (c *Coordinator) RecentHistory(
+	ctx context.Context, table *schema.Table, since, at mvcc.Timestamp,
+) (all []loaded.Record, _ error) {
+	err := TableWork[int, []loaded.Record]{
+		Table: table, Items: loaded.Shards(table), Unit: c.Fleet.Hosted,
+		Call: func(ctx context.Context, addr string, order worker.Order, shard int) ([]loaded.Record, error) {
+			req := worker.RecentHistoryRequest{Order: order, At: at, Since: since, Shard: shard}
+			return worker.RecentHistory.Call(ctx, c.Client, addr, req)
+		},
+		Done: func(_ int, records []loaded.Record) error {
+			all = append(all, records...)
+			return nil
+		},
+	}.Do(ctx, c)
+	return all, err
+}
+
+// TakesSome reports whether a statement has a WHERE, so that its source's size says nothing of the room that it needs.
+func TakesSome(where *schema.Condition) bool { return where != nil && where.Expression != "true" }
+
+// ChangedSince is as in txn.Client.
+func (s *Service) ChangedSince(ctx context.Context, table schema.TableID, snapshot mvcc.Snapshot) (bool, error) {
+	return s.Txns.ChangedSince(ctx, table, snapshot)
+}
+
+func (s *Service) HistoryOf(table schema.TableID) loaded.History {
+	return loaded.History{Catalog: s.Catalog, Txns: s.Txns, Table: table}
+}
+
+func (c *Coordinator) HistoryOf(table schema.TableID) loaded.History {
+	return loaded.History{Catalog: c.Catalog, Txns: c.Txns, Table: table, Progress: c.Progress.Beat, Stuck: c.doubtReach}
+}
+
+// NoteEmptied is for a job that may remove rows.
+func (c *Coordinator) NoteEmptied(ctx context.Context) error {
+	if c.Spec.Removes == nil || TakesSome(c.Spec.Removes) || c.Spec.Options.DryRun {
+		return nil
+	}
+	return c.HistoryOf(c.Job.Table).NoteEmptied(ctx, c.Job)
+}

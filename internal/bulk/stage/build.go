@@ -1,0 +1,220 @@
+package stage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/schedule"
+	"bulkhead/internal/bulk/worker"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/schema"
+)
+
+// shardWork is the building of a shard or, once that is prepared, the check of its keys.
+type shardWork struct {
+	shard    int
+	owner    placement.NodeID
+	prepared bool
+	// others are built in the same call, if the load is inline.
+	others []int
+}
+
+func (w shardWork) shards() []int { return append([]int{w.shard}, w.others...) }
+
+// byLeader joins the work of the shards that one node probably leads, since that can log and check them without a call.
+func (l *Load) byLeader(todo []shardWork) (joined []shardWork) {
+	positions := map[placement.NodeID]int{}
+	for _, work := range todo {
+		work.owner = cmp.Or(l.Fleet.LikelyLeader(work.shard), work.owner)
+		if i, found := positions[work.owner]; found {
+			joined[i].others = append(joined[i].others, work.shard)
+		} else {
+			positions[work.owner], joined = len(joined), append(joined, work)
+		}
+	}
+	return joined
+}
+
+// Build is steps 4 and 5, for the shards that are not yet staged. It returns
+// early, with no error, if tasks must run again first.
+func (l *Load) Build(ctx context.Context) error {
+	l.Progress.Enter(job.PhaseBuild)
+	sources, mayFill := l.Results.Sources(), l.Results.MayFill()
+	if l.Plan.Options.DryRun { // each shard's part of its draft needs a keeper, even if it is empty
+		mayFill = func(int) bool { return l.Totals.Bytes > 0 }
+	} else if l.rechecking {
+		mayFill = l.WithFiles.Has
+	}
+	var todo []shardWork
+	for shard, staged := range l.staged {
+		if l.staged[shard] = staged || !mayFill(shard) && !l.keepsDraft(shard); !l.staged[shard] {
+			todo = append(todo, shardWork{shard: shard, owner: l.Participants.Owners[shard], prepared: l.rechecking})
+		}
+	}
+	l.unstaged = len(todo)
+	manifest, err := wire.Marshal(sources)
+	if err != nil {
+		return err
+	}
+	isTiedToKeepers := l.Plan.Drafted != nil && len(l.keepers) > 0 // to run those tasks again would take as much from them
+	orders := &buildOrders{Load: l, sources: sources, manifest: manifest, round: l.rounds}
+	orders.shunsSlow = len(l.slowRounds) < maxSlowRounds && !isTiedToKeepers
+	l.rounds++
+	l.stagedOnDisk = l.Plan.WritesRows() && !l.Plan.Options.DryRun && !orders.request().IsInline()
+	if orders.request().IsInline() && !l.rechecking {
+		todo = l.byLeader(todo)
+	}
+	orders.untilNearEnd.Store(int64(len(todo) - len(todo)/4))
+	layout, _ := l.Catalog.Map()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go l.showBuild(ctx, layout, l.Totals.Bytes)
+	err = schedule.Work[shardWork, []worker.Built]{
+		Fleet: l.Fleet, Map: l.Catalog.Map, Slots: l.BuildsAtOnce,
+		Items: todo, Place: l.placeShards, Run: orders.run, Failed: l.pullFailed(layout),
+		Done: l.acceptAll, Held: l.Relay.MayStage,
+	}.Do(ctx)
+	if l.duplicates.total > 0 && l.IfDuplicates != nil {
+		return l.IfDuplicates
+	}
+	// Whatever else went wrong, a duplicate is final.
+	if l.duplicates.total > 0 && !l.Plan.Options.DryRun && ctx.Err() == nil && (err != nil || l.IsStaged()) {
+		l.duplicates.more = l.duplicates.more || err != nil
+		return l.refuseDuplicates(ctx)
+	}
+	if l.duplicates.inUnfinishedIndex && !l.Plan.Options.DryRun && (errors.Is(err, errDuplicate) || l.IsStaged()) {
+		return errUnfinishedIndex
+	}
+	return err
+}
+
+// placeShards lets any node build, unless the build compares its keys with the shard as it goes.
+func (l *Load) placeShards(todo []shardWork) (units []schedule.Unit) {
+	for _, work := range todo {
+		unit := l.Fleet.Hosted(work.shard)
+		if work.prepared {
+			unit.Light = true
+		} else if unit.Portable = !l.Plan.Options.DryRun && !l.Plan.SetsAside(); unit.Portable || slices.Contains(unit.Hosts, work.owner) {
+			unit.Owner = work.owner
+		}
+		units = append(units, unit)
+	}
+	return units
+}
+
+// buildOrders sends one round's work. The manifest is large, so each node gets it once.
+type buildOrders struct {
+	*Load
+	sources   []plan.Source
+	manifest  []byte
+	round     int
+	shunsSlow bool
+	briefed   sync.Map // the nodes that are known to have it
+	// untilNearEnd is how many builds must yet begin before only a quarter are left.
+	untilNearEnd atomic.Int64
+}
+
+// request is what the round's builds have in common.
+func (o *buildOrders) request() worker.BuildRequest {
+	return worker.BuildRequest{
+		Order: o.Order, Round: o.round, Bytes: o.Totals.Bytes, Longest: o.Totals.Longest,
+		Snapshot: o.snapshot, ShunsSlow: o.shunsSlow,
+	}
+}
+
+// run returns the outcome of each of the work's shards.
+func (o *buildOrders) run(ctx context.Context, node placement.Node, work shardWork, release func()) ([]worker.Built, error) {
+	stage := worker.StageRequest{Order: o.Order, Shard: work.shard}
+	if work.prepared {
+		return only(worker.CheckKeys.Call(ctx, o.Client, node.Addr, stage))
+	}
+	if o.untilNearEnd.Add(-1) == 0 {
+		wait.Nudge(o.Relay.NearsEnd)
+	}
+	all, err := o.send(ctx, node, work)
+	if err != nil {
+		o.briefed.Delete(node.ID)
+		return nil, err
+	}
+	o.briefed.Store(node.ID, true)
+	for _, built := range all {
+		if built.Missing != nil {
+			return nil, built.Missing.Err()
+		}
+	}
+	if all[0].Unstaged == 0 {
+		return all, nil
+	}
+	release()
+	if err := o.awaitTurnToStage(ctx); err != nil {
+		return nil, err
+	}
+	stage.Unstaged = all[0].Unstaged
+	return only(worker.Stage.Call(ctx, o.Client, node.Addr, stage))
+}
+
+func (o *buildOrders) send(ctx context.Context, node placement.Node, work shardWork) ([]worker.Built, error) {
+	req := o.request()
+	req.Shard, req.Owned, req.KeepsDraft = work.shard, o.Participants.Owned[node.ID], o.keepsDraft(work.shard)
+	req.Owner = o.Participants.Owners[work.shard]
+	if _, has := o.briefed.Load(node.ID); !has {
+		req.Manifest = o.manifest
+	}
+	if req.IsInline() {
+		inline := worker.InlineRequest{BuildRequest: req, Shards: work.shards()}
+		if node.ID != o.Node {
+			o.Worker.Enclose(ctx, &inline, o.sources)
+		}
+		return worker.BuildInline.Call(ctx, o.Client, node.Addr, inline)
+	}
+	return only(worker.Build.Call(ctx, o.Client, node.Addr, req))
+}
+
+func only(built worker.Built, err error) ([]worker.Built, error) { return []worker.Built{built}, err }
+
+// acceptAll returns the checks of keys that are still to make.
+func (l *Load) acceptAll(work shardWork, all []worker.Built) (checks []shardWork, _ error) {
+	for i, shard := range work.shards() {
+		if all[i].Unchecked {
+			checks = append(checks, shardWork{shard: shard, prepared: true})
+		} else if err := l.accept(shard, all[i]); err != nil {
+			return nil, err
+		}
+	}
+	return checks, nil
+}
+
+var errDuplicate = errors.New("there are too many duplicates to count")
+
+func (l *Load) accept(shard int, built worker.Built) error {
+	l.staged[shard] = true
+	if l.rechecking {
+		l.rechecked.Merge(built.Report.Have[schema.PrimaryID])
+		built = worker.Built{Taken: built.Taken, Rivals: built.Rivals}
+	}
+	if built.Files > 0 {
+		l.WithFiles.Add(shard)
+	}
+	l.unstaged--
+	staged := len(l.staged) - l.unstaged
+	l.duplicates.add(l.Plan, built)
+	if l.Built.Merge(built); built.KeptBy != 0 {
+		l.keepers[shard] = built.KeptBy
+	}
+	l.Progress.Update(func(p *catalog.Progress) { p.OutputFiles = l.Built.Files })
+	l.Progress.Finish(len(l.Plan.Tasks) + staged)
+	l.Progress.Reach(encodeShare + buildShare*float64(staged)/float64(len(l.staged)))
+	if !l.Plan.Options.DryRun && l.duplicates.more {
+		return errDuplicate
+	}
+	return nil
+}

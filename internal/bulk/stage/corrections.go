@@ -1,0 +1,121 @@
+package stage
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"bulkhead/internal/base/compat"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/schedule"
+	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
+)
+
+// A job reads the stored rows that it removes, replaces or skips at its version, and publishes much later. In between
+// nobody may write them, or it would undo that write. A condition is known at the claim, which has all writers apply it.
+// The input's keys are known only once they are sorted. So a job with on_duplicate first stages its rows as a draft,
+// whose keys the shards guard, and only then takes the version at which it reads the store and makes its real load.
+// That load keeps the draft's files, unless a writer has changed meanwhile which rows are to be skipped.
+
+// draftShare is the part of such a job's time that its draft takes.
+const draftShare = 0.7
+
+// StageDraft does nothing for a job that needs none. The draft is verified by the load that is made from it.
+func (c *Pipeline) StageDraft(ctx context.Context, p *plan.Plan) (err error) {
+	if !p.NeedsDraft() {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if p.Drafted != nil && c.mayBeginAgain(compat.Oldest) { // its files are not read again, so verification could not tell
+		return fault.New(fault.Corrupt, "an earlier release may have made its draft")
+	} else if p.Drafted == nil {
+		c.Progress.Within(0, draftShare)
+		l := c.StartLoad(p.Draft(), c.Job.Version)
+		if err := l.EncodeBuildAndStage(ctx); err != nil {
+			return err
+		}
+		if err := l.OutwaitRivals(ctx); err != nil {
+			return err
+		}
+		// A coordinator that takes over will not read the files again.
+		p.Drafted = l.endDraft()
+		if err := l.SaveBadRows(ctx, l.Totals.BadRows); err != nil {
+			return err
+		}
+		if err := c.Catalog.Report(ctx, c.Hold, c.Progress.Now()); err != nil {
+			return err
+		}
+		if err := c.SavePlan(ctx, p); err != nil {
+			return err
+		}
+	}
+	// If an earlier coordinator waited after it had read the stored rows, this has the job begin again.
+	if _, err := c.Contend(ctx, nil); err != nil {
+		return err
+	}
+	c.Progress.Within(draftShare, 1)
+	testhook.Wait(ctx, "after-draft")
+	job, err := c.Catalog.Restamp(ctx, c.Hold)
+	if err == nil {
+		c.Job = job
+	}
+	testhook.Wait(ctx, "after-restamp")
+	return err
+}
+
+// input returns the results of the tasks that read the files.
+func (l *Load) input() *plan.Results { return cmp.Or(l.drafting, l.Results) }
+
+// endDraft returns what the job must remember of it.
+func (l *Load) endDraft() *plan.Drafted {
+	l.drafting = l.Results
+	return &plan.Drafted{Version: l.Job.Version, Rows: l.Totals.Rows, Dropped: l.Built.Report.Dropped, MaxID: l.Totals.MaxID, NeedIDs: l.Totals.NeedIDs}
+}
+
+func (l *Load) keepsDraft(shard int) bool { return slices.Contains(l.Totals.Corrected.Keeping, shard) }
+
+// correctorOf says where a shard's task may run.
+func (c *Pipeline) correctorOf(shard int) schedule.Unit {
+	unit := c.Fleet.Hosted(shard)
+	unit.Needs = c.keepers[shard]
+	if near := cmp.Or(unit.Needs, c.Participants.Owners[shard]); slices.Contains(unit.Hosts, near) { // its rows then need not travel
+		unit.Owner = near
+	}
+	return unit
+}
+
+// verifyCorrections holds the deletions to the rows that the tasks found, in every index, and what came of a draft to the input.
+func (l *Load) verifyCorrections(table *schema.Table) error {
+	found, deleted := &l.Totals.Corrected, cmp.Or(l.Built.Report.Deleted, new(verify.Report))
+	if staged, removed := deleted.Have[schema.PrimaryID], found.Removed.Have[schema.PrimaryID]; staged != removed {
+		return fmt.Errorf("of the rows to remove, %s", rowsDiffer(staged.Count, removed.Count))
+	}
+	calledFor := verify.Report{Want: found.Removed.Want, Have: deleted.Have}
+	if err := cmp.Or(deleted.Compare(table, nil), calledFor.Compare(table, nil)); err != nil {
+		return fmt.Errorf("of the entries to remove: %w", err)
+	}
+	if read := l.Totals.Rows; l.Plan.Pass == plan.FinalPass {
+		read.Merge(l.Plan.Drafted.Dropped)
+		if read.Merge(found.Skipped); read != l.Plan.Drafted.Rows {
+			return fmt.Errorf("with those that are left out, %s", rowsDiffer(read.Count, l.Plan.Drafted.Rows.Count))
+		}
+	}
+	return nil
+}
+
+// CountCorrections completes the job's figures, and the load's totals, with those of its draft.
+func (l *Load) CountCorrections() {
+	found, draft := &l.Totals.Corrected, cmp.Or(l.Plan.Drafted, new(plan.Drafted))
+	l.Totals.MaxID, l.Totals.NeedIDs = max(l.Totals.MaxID, draft.MaxID), l.Totals.NeedIDs+draft.NeedIDs
+	l.Progress.Update(func(p *catalog.Progress) {
+		p.Rows, p.ReplacedRows = int64(l.Totals.Rows.Count), found.Replaced
+		p.DuplicateRows = int64(draft.Dropped.Count + found.Skipped.Count)
+		p.DeletedRows = int64(found.Removed.Have[schema.PrimaryID].Count) - found.Replaced
+	})
+}

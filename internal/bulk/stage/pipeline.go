@@ -1,0 +1,54 @@
+// Package stage is the pipeline of a load, which every job that stores rows or entries uses: it has the workers encode
+// a plan's tasks, build each shard's files and stage them, verifies their digests, and publishes. These are steps 3 to 7
+// of an import, and package imports lists them all. It knows plans, and not the statements that they come from.
+// Start reading at load.go.
+package stage
+
+import (
+	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/schema"
+)
+
+// Pipeline runs the loads of one coordinator, one after another, and has what outlasts each.
+type Pipeline struct {
+	*job.Coordinator
+	// Resumed is set if workers may hold finished tasks of an earlier try.
+	Resumed bool
+	// Early, if set, returns the results of those of a plan's tasks that have run before its load began.
+	Early func(*plan.Plan) ([]plan.Result, error)
+	// Relay is empty unless the load takes turns with those of other pipelines.
+	Relay Relay
+	// Removal is what a DELETE was removing when a load that shares the table last looked.
+	Removal *schema.Removal
+	// WithFiles are the shards on which the latest load has staged any.
+	WithFiles placement.ShardSet
+
+	meter *taskMeter
+	// abandoned counts the versions that the job has given up, so that no task's output outlasts one.
+	abandoned uint64
+	// generation is the one that the catalog had with Removal. Workers verify against it, and so not on the word of the plan.
+	generation uint64
+	// drafting is the results of the draft's tasks, if this coordinator has run them.
+	drafting *plan.Results
+	// keepers has, by shard, the node with the draft of a dry run.
+	keepers map[int]placement.NodeID
+	// stagedOnDisk is set if the latest load's files have rows, and did not travel inside the log.
+	stagedOnDisk bool
+	// rounds counts those of all builds, since workers keep a manifest under that number.
+	rounds int
+	// slowRounds has those in which a slow node's outputs were given up.
+	slowRounds map[int]bool
+	// isReader is set for a batch that its own node reads.
+	isReader bool
+}
+
+// New returns the pipeline for a coordinator, which needs only one.
+func New(runner *job.Coordinator) *Pipeline {
+	c := &Pipeline{Coordinator: runner, Resumed: runner.Hold.Epoch > 1, meter: &taskMeter{progress: runner.Progress}, slowRounds: map[int]bool{}}
+	if c.MayBeBatch() && c.Hold.Epoch == 1 {
+		c.Progress.ReportRarely(c.batchReportEvery())
+	}
+	return c
+}
