@@ -152,6 +152,7 @@ func editsOf(spec plan.Spec, p *plan.Plan) []int {
 	return nil
 }
 
+// UpdatedColumns lists those that an UPDATE sets, by name or by ON UPDATE.
 func UpdatedColumns(spec plan.Spec, t *schema.Table) []int {
 	return loaded.UpdatedColumns(t, func(c schema.Column) bool { return spec.Transform.Assigns(c.Name) || c.OnUpdate != "" })
 }

@@ -88,8 +88,8 @@ func (s *Service) Undo(
 		record := catalog.Job{Kind: fence.Undo, Access: access, Source: fmt.Sprint("JOB ", u.Load.Job)}
 		spec := plan.Spec{Undoes: &u.Load, LockWait: lockWait, Rules: job.Rules()}
 		if len(loads) == 1 {
-			job, err := s.Submit(ctx, record, u.Table, spec)
-			return []catalog.Job{job}, err
+			record, err := s.Submit(ctx, record, u.Table, spec)
+			return []catalog.Job{record}, err
 		}
 		record, err := s.Complete(job.OnTable(record, u.Table), spec)
 		if err != nil {

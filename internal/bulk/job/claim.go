@@ -74,6 +74,7 @@ func (c *Coordinator) isThrottled(p *plan.Plan) bool {
 	return perSecond > 0 && p.Bytes > 2*perSecond
 }
 
+// SavePlan stores a plan for later coordinators.
 func (c *Coordinator) SavePlan(ctx context.Context, p *plan.Plan) error {
 	encoded, err := wire.MarshalStrict(p)
 	if err != nil {
@@ -86,6 +87,7 @@ func (c *Coordinator) SavePlan(ctx context.Context, p *plan.Plan) error {
 	return nil
 }
 
+// Permit refuses the job if its user lacks one of its privileges among these accounts.
 func (c *Coordinator) Permit(users catalog.Users) error {
 	if len(c.Job.Access.Privileges) == 0 {
 		return nil

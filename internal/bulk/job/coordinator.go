@@ -148,6 +148,7 @@ func (c *Coordinator) Table(ctx context.Context) (*schema.Table, error) {
 	return view.Find(c.Name)
 }
 
+// TableIn finds a table that a job or a check is using, and that may have gone meanwhile.
 func TableIn(view *catalog.View, id schema.TableID) (*schema.Table, error) {
 	table, ok := view.TableByID(id)
 	if !ok {

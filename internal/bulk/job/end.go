@@ -18,10 +18,12 @@ func (c *Coordinator) Abort(ctx context.Context, cause error) {
 	}
 }
 
+// Succeed ends a job that has claimed no table. A change, if any, is made in the same write.
 func (c *Coordinator) Succeed(ctx context.Context, change func(*kv.Tx) error) error {
 	return c.Catalog.Succeed(ctx, c.Hold, c.FinalProgress(), change)
 }
 
+// FinalProgress is that of a job which succeeds now.
 func (c *Coordinator) FinalProgress() catalog.Progress {
 	last := c.Progress.Now()
 	last.Phase, last.Fraction = PhaseDone, 1

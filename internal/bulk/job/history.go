@@ -35,10 +35,12 @@ func (s *Service) ChangedSince(ctx context.Context, table schema.TableID, snapsh
 	return s.Txns.ChangedSince(ctx, table, snapshot)
 }
 
+// HistoryOf returns a table's loaded files.
 func (s *Service) HistoryOf(table schema.TableID) loaded.History {
 	return loaded.History{Catalog: s.Catalog, Txns: s.Txns, Table: table}
 }
 
+// HistoryOf returns a table's loaded files, and counts the work on them as the job's progress.
 func (c *Coordinator) HistoryOf(table schema.TableID) loaded.History {
 	return loaded.History{Catalog: c.Catalog, Txns: c.Txns, Table: table, Progress: c.Progress.Beat, Stuck: c.doubtReach}
 }

@@ -18,6 +18,7 @@ func (s *Service) Workers(cores int) int {
 	return cores + 1
 }
 
+// NewFleet returns the nodes as they are now.
 func (s *Service) NewFleet() *schedule.Fleet {
 	fleet := &schedule.Fleet{Coordinator: s.Node}
 	layout, _ := s.Catalog.Map()

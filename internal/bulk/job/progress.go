@@ -28,6 +28,7 @@ const (
 	PhaseDone    = "done"
 )
 
+// ReportEvery is how often progress goes to the catalog, unless the job is idle.
 const ReportEvery, idleReportEvery = 250 * time.Millisecond, 5 * time.Second
 
 // maxRedoers lets one long task outlast two rolling restarts.
@@ -74,6 +75,7 @@ func (s *Service) probation(job catalog.Job) time.Duration {
 	return s.StallLimit() / 2
 }
 
+// StallLimit is how long a job may make no progress before it is aborted.
 func (s *Service) StallLimit() time.Duration {
 	return cmp.Or(s.Catalog.Settings().StallLimit, fence.DefaultStallLimit)
 }
@@ -177,6 +179,7 @@ func (p *Progress) Enter(phase string) {
 	wait.Nudge(p.entered)
 }
 
+// LatestPhases returns those that this coordinator has entered last.
 func (p *Progress) LatestPhases() []catalog.PhaseStart {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -197,6 +200,7 @@ func (p *Progress) isIdle() bool {
 	return p.current.Phase == PhaseClaim && p.current.Bytes <= BatchBytes
 }
 
+// Now returns what a report would say.
 func (p *Progress) Now() catalog.Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -17,6 +17,7 @@ func Rules() int {
 	return plan.Rules.Active()
 }
 
+// BeginAgain gives up the job's version and all that it has staged. It returns the error for its Resumer to return.
 func (c *Coordinator) BeginAgain(ctx context.Context, because string) error {
 	if err := c.Catalog.Restart(ctx, c.Hold); err != nil {
 		return err

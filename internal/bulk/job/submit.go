@@ -11,11 +11,13 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
+// Submit puts a job in the queue of a table, and coordinates it.
 func (s *Service) Submit(ctx context.Context, job catalog.Job, t *schema.Table, spec plan.Spec) (catalog.Job, error) {
 	record := func(job catalog.Job) (catalog.Job, bool, error) { return s.Catalog.Submit(ctx, job) }
 	return s.Start(OnTable(job, t), spec, record)
 }
 
+// OnTable makes a job one of a table.
 func OnTable(job catalog.Job, t *schema.Table) catalog.Job {
 	job.Table, job.Database, job.TableName, job.Generation = t.ID, t.Database, t.Name, t.Generation
 	return job
@@ -68,6 +70,7 @@ func (s *Service) StartJoint(ctx context.Context, jobs []catalog.Job) ([]catalog
 	return jobs, nil
 }
 
+// SubmitUnclaimed is Submit for a job that claims no table.
 func (s *Service) SubmitUnclaimed(ctx context.Context, kind fence.Kind, name catalog.Name, access catalog.Access, spec plan.Spec) (catalog.Job, error) {
 	job := catalog.Job{Kind: kind, Database: name.Database, TableName: name.Table, Access: access, Source: spec.URL}
 	return s.Start(job, spec, func(job catalog.Job) (catalog.Job, bool, error) { return s.Catalog.SubmitUnclaimed(ctx, job) })

@@ -23,6 +23,7 @@ type TableWork[Item, Result any] struct {
 	Done func(Item, Result) error
 }
 
+// Do makes the calls on the job's nodes.
 func (w TableWork[Item, Result]) Do(ctx context.Context, c *Coordinator) error {
 	layout, _ := c.Catalog.Map()
 	recipe := &plan.Recipe{Table: w.Table, Input: plan.AnyKind{Kind: plan.OnlyRead{}}}

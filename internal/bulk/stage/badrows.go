@@ -40,6 +40,7 @@ func (l *Load) refuseInput(ctx context.Context, t plan.Totals) error {
 	return fault.New(fault.BadInput, "%s", last)
 }
 
+// SaveBadRows keeps them for SHOW IMPORT ERRORS.
 func (l *Load) SaveBadRows(ctx context.Context, places []plan.Place, duplicates ...catalog.BadRow) error {
 	if len(places)+len(duplicates) == 0 {
 		return nil

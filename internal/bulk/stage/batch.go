@@ -14,6 +14,7 @@ import (
 // A batch is a small import that only adds rows. It takes the same steps as any other, but several may come each
 // second, so it must cost little beside its rows: on the metas, and on the nodes that get few of them.
 
+// MayBeBatch reports whether the job is one if its input proves small.
 func (c *Pipeline) MayBeBatch() bool {
 	addsRows := c.Job.Kind == catalog.Import || c.Job.Kind == fence.Group
 	return addsRows && c.Job.Shared && !c.Job.Corrects && c.Catalog.Settings().RateLimit <= 0

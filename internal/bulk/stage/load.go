@@ -44,6 +44,7 @@ type Load struct {
 	IfDuplicates error
 }
 
+// StartLoad returns a load that has taken no step yet. The version is 0 before the claim.
 func (c *Pipeline) StartLoad(p *plan.Plan, version mvcc.Timestamp) *Load {
 	c.Progress.Update(func(progress *catalog.Progress) { progress.FileBound = p.FileBound() })
 	c.meter.expect(p)

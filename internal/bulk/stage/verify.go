@@ -34,6 +34,7 @@ func (l *Load) Verify(ctx context.Context) error {
 	return nil
 }
 
+// NotVerified is the error of a job whose files or counts are not what they must be.
 func NotVerified(cause error) error {
 	return fault.New(fault.Corrupt, "verification failed, so nothing was published: %v", cause)
 }
