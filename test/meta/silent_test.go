@@ -17,7 +17,7 @@ import (
 
 // reboot empties what a stopped meta's machine kept in memory.
 func (c *cluster) reboot(name string) {
-	mark := volatile.Open(c.Member(name).DataDir)
+	mark := volatile.Machine.Open(c.Member(name).DataDir)
 	require.NoError(c.t, mark.Clear())
 	mark.Close()
 }

@@ -123,7 +123,7 @@ func TestAnOldDiskGetsNoMarkFromARestart(t *testing.T) {
 	for range 2 {
 		c.awaitProblem(2, "waits for [node-1]")
 		c.Kill("node-2")
-		marks := volatile.Open(filepath.Join(c.Node(2).DataDir, "store", "raft"))
+		marks := volatile.Machine.Open(filepath.Join(c.Node(2).DataDir, "store", "raft"))
 		require.Equal(t, make([]byte, 32), marks.Read())
 		marks.Close()
 		c.Launch("node-2")

@@ -207,7 +207,7 @@ func (c *cluster) cutPower(names ...string) {
 	c.Kill(names...)
 	for _, name := range names {
 		dir := c.Member(name).DataDir
-		for _, marks := range []*volatile.File{volatile.Open(dir), volatile.Open(filepath.Join(dir, "store", "raft"))} {
+		for _, marks := range []*volatile.File{volatile.Machine.Open(dir), volatile.Machine.Open(filepath.Join(dir, "store", "raft"))} {
 			require.NoError(c.t, marks.Clear())
 			marks.Close()
 		}

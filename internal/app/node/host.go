@@ -1,31 +1,31 @@
 package node
 
 import (
-	"fmt"
-	"hash/crc32"
+	"crypto/tls"
+	"net"
 
-	"github.com/prometheus/procfs"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"bulkhead/internal/base/network"
+	"bulkhead/internal/base/volatile"
+	"bulkhead/internal/base/wire"
 )
 
-// The functions here describe the computer to placement, which works out what nodes share.
-// Without /proc they return zero, and the address alone tells computers apart.
-
-// affinity is a short hash of the processors that this process may run on.
-func affinity() string {
-	self, err := procfs.Self()
-	if err != nil {
-		return ""
-	}
-	status, _ := self.NewStatus()
-	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Append(nil, status.CpusAllowedList)))
+// Host is what a member runs on. The zero value is a process of its own on this machine.
+// The tests on a virtual clock run a whole cluster in one process, and give each member another.
+type Host struct {
+	Network network.Network
+	// Disk is what a node's store and Raft logs write through. It must keep their files in the member's folder.
+	Disk  vfs.FS
+	Marks volatile.Place
+	// Shared says that the process has other members, so this one sets neither its memory limit nor its threads.
+	Shared bool
+	// Restart takes the place of starting the process anew. It must not return.
+	Restart func(cause error)
 }
 
-// processors counts the whole computer's, since each of its nodes may be pinned to different ones.
-func processors() int {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0
-	}
-	stat, _ := proc.Stat()
-	return len(stat.CPU)
+func (h Host) listen(addr string) (net.Listener, error) { return network.OrTCP(h.Network).Listen(addr) }
+
+func (h Host) newClient(config *tls.Config) *wire.Client {
+	return wire.NewClientOn(network.OrTCP(h.Network), config)
 }

@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"net"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +25,7 @@ type Member struct {
 	Listen  string
 	HTTP    string
 	Version string
+	Host    Host
 }
 
 // process is what both roles have: a locked folder, credentials and an HTTP port.
@@ -53,7 +53,7 @@ func (m Member) run(ctx context.Context, role string, body func(context.Context,
 		return err
 	}
 	defer release()
-	listener, err := net.Listen("tcp", m.HTTP)
+	listener, err := m.Host.listen(m.HTTP)
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/meta"
 )
@@ -27,7 +26,7 @@ type MetaConfig struct {
 // RunMeta runs a meta until ctx ends.
 func RunMeta(ctx context.Context, c MetaConfig) error {
 	return c.run(ctx, "meta", func(ctx context.Context, p process) error {
-		client := wire.NewClient(p.tls)
+		client := c.Host.newClient(p.tls)
 		defer client.Close()
 		p.console.Started(func(ctx context.Context) error {
 			if status := metarpc.Ask(ctx, client, []string{c.Listen})[0]; !status.Quorate {
@@ -40,7 +39,7 @@ func RunMeta(ctx context.Context, c MetaConfig) error {
 			Name: c.Name, Home: c.Dir, Dir: filepath.Join(c.Dir, "catalog"), Certs: c.Certs, Version: c.Version,
 			Listen: c.Listen, Peers: c.Peers,
 			Shards: c.Shards, ExpectNodes: c.Nodes, MustExist: c.Existing,
-			Raised: p.raise,
+			Raised: p.raise, Network: c.Host.Network, Marks: c.Host.Marks,
 		})
 	})
 }

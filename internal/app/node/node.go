@@ -71,7 +71,9 @@ func RunNode(ctx context.Context, c Config) (err error) {
 	if n.memory, err = budget.Divide(c.Memory); err != nil {
 		return err
 	}
-	defer n.memory.Apply()()
+	if !c.Host.Shared {
+		defer n.memory.Apply()()
+	}
 	if n.host, _, err = net.SplitHostPort(c.Advertise); err != nil {
 		return err
 	}
@@ -88,16 +90,16 @@ func RunNode(ctx context.Context, c Config) (err error) {
 }
 
 func (n *node) join(ctx context.Context) (err error) {
-	if n.memberPort, err = net.Listen("tcp", n.Listen); err != nil {
+	if n.memberPort, err = n.Host.listen(n.Listen); err != nil {
 		return err
 	}
 	defer n.memberPort.Close()
-	n.server, n.client = wire.NewServer(n.tls), wire.NewClient(n.tls)
+	n.server, n.client = wire.NewServer(n.tls), n.Host.newClient(n.tls)
 	defer n.client.Close()
 
 	joined := n.explainStart(ctx, n.client, n.Metas)
 	defer joined()
-	if n.catalog, err = catalog.Connect(ctx, catalog.Config{Metas: n.Metas, Client: n.client, Dir: n.Dir, Name: n.Name}); err != nil {
+	if n.catalog, err = catalog.Connect(ctx, catalog.Config{Metas: n.Metas, Client: n.client, Dir: n.Dir, Marks: n.Host.Marks, Name: n.Name}); err != nil {
 		return err
 	}
 	defer logClose("catalog", n.catalog.Close)
@@ -123,7 +125,7 @@ func (n *node) storeDir() string { return filepath.Join(n.Dir, "store") }
 
 func (n *node) openStore(ctx context.Context) (err error) {
 	config := store.Config{
-		Node: n.id, Dir: n.storeDir(), Memory: n.memory.Store, Restart: restart,
+		Node: n.id, Dir: n.storeDir(), Disk: n.Host.Disk, Marks: n.Host.Marks, Memory: n.memory.Store, Restart: n.Host.restart,
 		Catalog: n.catalog, Server: n.server, Client: n.client,
 	}
 	config.PeersIndependent = scrub.Config{Node: n.id, Catalog: n.catalog, Client: n.client}.PeersIndependent
@@ -180,13 +182,15 @@ func (n *node) serveSQL(ctx context.Context) error {
 		return err
 	}
 	defer sql.Close()
-	sqlPort, err := net.Listen("tcp", n.SQL)
+	sqlPort, err := n.Host.listen(n.SQL)
 	if err != nil {
 		return err
 	}
 
-	layout, _ := n.catalog.Map()
-	addThreads(layout.OwnCores(n.id)) // last, since the parts size themselves by the cores
+	if !n.Host.Shared {
+		layout, _ := n.catalog.Map()
+		addThreads(layout.OwnCores(n.id)) // last, since the parts size themselves by the cores
+	}
 
 	defer n.server.Close()
 	n.serve(ctx, func() error { return n.server.Serve(n.memberPort) })

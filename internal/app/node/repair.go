@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"os"
 	"runtime"
 	"sync/atomic"
@@ -26,7 +25,7 @@ func (n *node) repair(ctx context.Context, sql *gateway.Gateway) error {
 		sql.AwaitRunning(ctx)
 	})
 	if err == nil && ctx.Err() == nil {
-		restart(errors.New("its store is damaged, and the other nodes have good copies"))
+		n.Host.restart(errors.New("its store is damaged, and the other nodes have good copies"))
 	}
 	return err
 }
@@ -44,7 +43,7 @@ func (n *node) repairUnopened(ctx context.Context, config store.Config, cause er
 	defer n.server.Close()
 	serve := func() {
 		n.serve(ctx, func() error {
-			port, err := net.Listen("tcp", n.Listen)
+			port, err := n.Host.listen(n.Listen)
 			if err != nil {
 				return err
 			}
@@ -54,14 +53,17 @@ func (n *node) repairUnopened(ctx context.Context, config store.Config, cause er
 	if err := store.Condemn(ctx, config, cause, serve, func(why string) { reason.Store(&why) }); err != nil {
 		return err
 	}
-	restart(store.ErrDamaged)
+	n.Host.restart(store.ErrDamaged)
 	return nil
 }
 
 // restart replaces the process with a new one, and never returns. It closes nothing,
 // since a damaged store may never finish a write, and a crash loses nothing.
-func restart(cause error) {
+func (h Host) restart(cause error) {
 	slog.Warn("this node restarts itself", "cause", cause.Error())
+	if h.Restart != nil {
+		h.Restart(cause)
+	}
 	runtime.LockOSThread()
 	keepTether()
 	binary, err := os.Executable()

@@ -32,14 +32,21 @@ func BootID() string {
 // File is safe for concurrent use. A nil File is empty, and keeps nothing.
 type File struct{ file *os.File }
 
+// Place is where files are kept. The zero value is this machine's memory. Any other names a folder
+// that stands in for the memory of a simulated machine, which has one member.
+type Place string
+
+// Machine is this machine's memory.
+const Machine Place = ""
+
 // Open returns the file of the member that has a data folder, or nil if this machine has no place for one.
-func Open(dataDir string) *File { return openOrWarn(dataDir, syscall.LOCK_SH) }
+func (p Place) Open(dataDir string) *File { return p.openOrWarn(dataDir, syscall.LOCK_SH) }
 
 // OpenAlone is Open that also returns nil while another process has the file, and so may still write it.
-func OpenAlone(dir string) *File { return openOrWarn(dir, syscall.LOCK_EX) }
+func (p Place) OpenAlone(dir string) *File { return p.openOrWarn(dir, syscall.LOCK_EX) }
 
-func openOrWarn(dataDir string, lock int) *File {
-	file, err := open(dataDir, lock)
+func (p Place) openOrWarn(dataDir string, lock int) *File {
+	file, err := p.open(dataDir, lock)
 	if err != nil {
 		slog.Warn("nothing outside this member's folder will tell whether that is current after a crash", "error", err)
 		return nil
@@ -47,7 +54,10 @@ func openOrWarn(dataDir string, lock int) *File {
 	return &File{file}
 }
 
-func open(dataDir string, lock int) (*os.File, error) {
+func (p Place) open(dataDir string, lock int) (*os.File, error) {
+	if p != Machine {
+		return openLocked(filepath.Join(string(p), filepath.Base(dataDir)), lock)
+	}
 	boot := BootID()
 	if boot == "" {
 		return nil, errors.New("the kernel has no boot id")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/liveness"
+	"bulkhead/internal/base/network"
 )
 
 // Client calls other members. It is safe for concurrent use.
@@ -19,6 +20,7 @@ type Client struct {
 
 // pool is a client's connections.
 type pool struct {
+	network  network.Network
 	tls      *tls.Config
 	windows  *windows
 	detector *liveness.Detector
@@ -41,13 +43,16 @@ type member struct {
 }
 
 // NewClient makes a client that presents and checks certificates as config says.
-func NewClient(config *tls.Config) *Client {
+func NewClient(config *tls.Config) *Client { return NewClientOn(network.TCP{}, config) }
+
+// NewClientOn is NewClient for any network.
+func NewClientOn(links network.Network, config *tls.Config) *Client {
 	config = config.Clone()
 	config.NextProtos = offered
 	config.ClientSessionCache = tls.NewLRUClientSessionCache(1) // all members have one name
 	config.DynamicRecordSizingDisabled = true
 	cores := runtime.GOMAXPROCS(0)
-	p := &pool{tls: config, windows: newWindows(), dials: make(chan struct{}, dialsAtOnce), lanesPerPeer: min(cores/coresPerLane, mostLanes)}
+	p := &pool{network: links, tls: config, windows: newWindows(), dials: make(chan struct{}, dialsAtOnce), lanesPerPeer: min(cores/coresPerLane, mostLanes)}
 	p.spareLanes.Store(int64(cores))
 	p.ctx, p.close = context.WithCancel(context.Background())
 	p.detector = liveness.New(func(addr string) { p.peer(addr).probe() })

@@ -135,7 +135,7 @@ func (p *peer) open(main bool) (*session, error) {
 	if silent {
 		dialer.Timeout = reconnectLimit
 	}
-	conn, err := dialer.DialContext(p.pool.ctx, "tcp", p.addr)
+	conn, err := p.pool.network.Dial(p.pool.ctx, &dialer, p.addr)
 	if err != nil {
 		return nil, err
 	}

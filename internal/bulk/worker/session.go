@@ -52,7 +52,7 @@ type session struct {
 	end   context.CancelFunc
 	calls sync.WaitGroup
 
-	mu            sync.Mutex
+	mu            wait.Mutex
 	epoch         uint64 // 0 until the job is known to run
 	claimed       *codec.Table
 	idle          []*encode.Partitioner

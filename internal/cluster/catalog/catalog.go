@@ -23,6 +23,7 @@ import (
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/confirmed"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -76,7 +77,8 @@ type Config struct {
 	Metas  []string
 	Client *wire.Client
 	// Dir is where the node remembers which catalog it has seen, and how far.
-	Dir string
+	Dir   string
+	Marks volatile.Place
 	// Name is the node's, if the caller is one.
 	Name string
 }
@@ -87,6 +89,7 @@ type Catalog struct {
 	mirror *mirror
 	keeper keeper
 	herald herald
+	marks  volatile.Place
 	// confirmed outlasts the process once Reached has been called.
 	confirmed *confirmed.Marks
 	stamps    batch.Batcher[stampRequest, stamp]
@@ -141,7 +144,7 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	c.early = semaphore.NewWeighted(8)
 	c.stamps.Serve, c.submissions.Serve = c.fetchStamps, c.recordSubmissions
 	c.current, c.outdated = context.WithCancelCause(context.Background())
-	c.confirmed = confirmed.New()
+	c.confirmed, c.marks = confirmed.New(), config.Marks
 	c.startKeeper()
 	c.startHerald()
 	c.view.Store(&View{})

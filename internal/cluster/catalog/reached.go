@@ -29,7 +29,7 @@ const (
 // Reached returns, by shard, how far this node's earlier processes have held the committed log.
 // A node calls it once, before its store opens.
 func (c *Catalog) Reached(ctx context.Context) (positions map[int]placement.Position, err error) {
-	c.confirmed = confirmed.Open(filepath.Dir(c.metas.witness.path))
+	c.confirmed = confirmed.Open(c.marks, filepath.Dir(c.metas.witness.path))
 	err = untilReached(ctx, func() error {
 		return c.update(ctx, func(tx *kv.Tx) error {
 			cluster, err := topology.ReadCluster(tx)

@@ -35,8 +35,8 @@ type marker struct {
 	taken bool // by a session that runs
 }
 
-func newMarker(dir string) *marker {
-	m := &marker{file: volatile.Open(dir)}
+func newMarker(place volatile.Place, dir string) *marker {
+	m := &marker{file: place.Open(dir)}
 	if json.Unmarshal(m.file.Read(), &m.mark) != nil {
 		m.mark = metarpc.Mark{}
 	}

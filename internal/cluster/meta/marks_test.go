@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/topology"
 )
@@ -45,7 +46,7 @@ func TestMarksProveALogOnlyIfMostAreCurrentAndItReachesThem(t *testing.T) {
 
 func TestAMarkStandsStillBetweenSessionsAndOutlastsItsProcess(t *testing.T) {
 	dir := t.TempDir()
-	m, mark := newMarker(dir), metarpc.Mark{Era: "era", Member: 7}
+	m, mark := newMarker(volatile.Machine, dir), metarpc.Mark{Era: "era", Member: 7}
 	raise := func(index uint64) error {
 		_, err := m.raise(t.Context(), metarpc.Mark{Era: "era", Log: metarpc.LogPosition{LastTerm: 1, LastIndex: index}})
 		return err
@@ -56,5 +57,5 @@ func TestAMarkStandsStillBetweenSessionsAndOutlastsItsProcess(t *testing.T) {
 	m.end()
 	require.Error(t, raise(200))
 	mark.Log = metarpc.LogPosition{LastTerm: 1, LastIndex: 100}
-	require.Equal(t, mark, newMarker(dir).get())
+	require.Equal(t, mark, newMarker(volatile.Machine, dir).get())
 }

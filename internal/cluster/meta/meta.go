@@ -27,8 +27,10 @@ import (
 
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/network"
 	"bulkhead/internal/base/pki"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/confirmed"
@@ -57,10 +59,13 @@ type Config struct {
 	MustExist bool
 	// Raised, if set, is told of the cluster's version, and of each later one.
 	Raised func(compat.Version) error
+	// Network defaults to TCP. etcd's peers use TCP in any case, so only a lone meta can be on another.
+	Network network.Network
+	Marks   volatile.Place
 }
 
 func (c *Config) complete() error {
-	c.Listen = cmp.Or(c.Listen, c.Peers[c.Name])
+	c.Listen, c.Network = cmp.Or(c.Listen, c.Peers[c.Name]), network.OrTCP(c.Network)
 	switch addrs := slices.Compact(slices.Sorted(maps.Values(c.Peers))); {
 	case c.Peers[c.Name] == "":
 		return fault.New(fault.BadInput, "meta '%s' is not among its own peers", c.Name)
@@ -115,7 +120,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.complete(); err != nil {
 		return err
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.Listen)
+	listener, err := config.Network.Listen(config.Listen)
 	if err != nil {
 		return err
 	}
@@ -166,7 +171,7 @@ func newServer(config Config) (*server, *wire.Server, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	s := &server{Config: config, client: wire.NewClient(tls), relays: semaphore.NewWeighted(maxRelays)}
+	s := &server{Config: config, client: wire.NewClientOn(config.Network, tls), relays: semaphore.NewWeighted(maxRelays)}
 	s.self.Phase = metarpc.Starting
 	if err := s.loadRoster(); err != nil {
 		return nil, nil, err
@@ -174,8 +179,8 @@ func newServer(config Config) (*server, *wire.Server, error) {
 	if s.givenUp, err = loadGivenUp(config.Dir); err != nil {
 		return nil, nil, err
 	}
-	s.marker, s.process = newMarker(cmp.Or(config.Home, config.Dir)), rand.Text()
-	s.confirmed = confirmed.Open(cmp.Or(config.Home, config.Dir) + shardMarks)
+	s.marker, s.process = newMarker(config.Marks, cmp.Or(config.Home, config.Dir)), rand.Text()
+	s.confirmed = confirmed.Open(config.Marks, cmp.Or(config.Home, config.Dir)+shardMarks)
 	calls := wire.NewServer(tls)
 	s.handle(calls)
 	metarpc.Echo.Handle(calls, s.answerEcho)

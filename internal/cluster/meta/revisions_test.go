@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/topology"
@@ -83,7 +84,7 @@ func TestAChangeOfATableHasItsTimeBeforeAnyReplyShowsIt(t *testing.T) {
 func changeLacksItsTime(t *testing.T) bool {
 	store := newStore(t)
 	elected := electTerm(t, store)
-	elected.server, elected.feed = &server{marker: newMarker(t.TempDir())}, newFeed(store)
+	elected.server, elected.feed = &server{marker: newMarker(volatile.Machine, t.TempDir())}, newFeed(store)
 	elected.cluster.Eras = []topology.Era{{ID: "first"}}
 	require.NoError(t, elected.feed.load(t.Context()))
 	go elected.feed.follow(t.Context())

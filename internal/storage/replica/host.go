@@ -7,6 +7,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"bulkhead/internal/base/goroutines"
@@ -54,6 +56,8 @@ type Directory interface {
 type Config struct {
 	Node      placement.NodeID
 	Dir       string
+	Disk      vfs.FS // for the logs; nil is the operating system's
+	Marks     volatile.Place
 	Machine   Machine
 	Directory Directory
 	Server    *wire.Server
@@ -147,7 +151,7 @@ func Open(config Config) (*Host, error) {
 	if config.Tick == 0 {
 		config.Tick = 100 * time.Millisecond
 	}
-	logs, err := raftlog.Open(logDir(config.Dir), config.Memory, config.Events)
+	logs, err := raftlog.Open(cmp.Or(config.Disk, vfs.Default), logDir(config.Dir), config.Memory, config.Events)
 	if err != nil {
 		return nil, err
 	}

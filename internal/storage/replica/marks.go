@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/storage/replica/membership"
 )
 
@@ -16,7 +15,7 @@ const markBytes = 32
 
 // openMarks takes over the marks of the last process, for the logs that they prove.
 func (h *Host) openMarks() error {
-	h.marks = volatile.OpenAlone(h.config.Dir)
+	h.marks = h.config.Marks.OpenAlone(h.config.Dir)
 	content := h.marks.Read()
 	if err := h.marks.Clear(); err != nil {
 		return err

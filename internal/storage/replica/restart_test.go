@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -80,7 +81,7 @@ func TestLastDiskThatHasAppliedPastItsCommitIndexRebuildsTheOthers(t *testing.T)
 	require.NoError(t, c.node(3).machine.Sync())
 	c.kill(1, 2, 3)
 	c.wipe(1, 2)
-	logs, err := raftlog.Open(filepath.Join(c.dir(3), "log"), 0, nil)
+	logs, err := raftlog.Open(vfs.Default, filepath.Join(c.dir(3), "log"), 0, nil)
 	require.NoError(t, err)
 	log := logs.New(0, new(sync.Mutex))
 	require.NoError(t, log.Load(func(*pb.Entry) error { return nil }))

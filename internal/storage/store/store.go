@@ -14,11 +14,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/cluster/catalog"
@@ -37,6 +39,9 @@ import (
 type Config struct {
 	Node placement.NodeID
 	Dir  string
+	// Disk is what the store and the Raft logs write through. Nil is the operating system's.
+	Disk  vfs.FS
+	Marks volatile.Place
 	// Memory is for the data and the Raft logs together.
 	Memory  int64
 	Catalog *catalog.Catalog
@@ -98,7 +103,7 @@ func Open(c Config) (*Store, error) {
 	s.life, s.stop = context.WithCancel(context.Background())
 	opened := make(chan struct{})
 	options := mvcc.StoreOptions(c.Memory * 3 / 4)
-	options.FS, options.EventListener = headroom.Patient(s.life, mvcc.Paced(options.FS)), watch.Listener()
+	options.FS, options.EventListener = headroom.Patient(s.life, mvcc.Paced(cmp.Or(c.Disk, options.FS))), watch.Listener()
 	s.machine, err = shard.Open(shard.Config{
 		Node:     c.Node,
 		Dir:      c.Dir,
@@ -145,7 +150,7 @@ func hostConfig(c Config, watch *damage.Watch) replica.Config {
 	incarnation, predecessor := c.Catalog.Incarnations()
 	return replica.Config{
 		Incarnation: incarnation, Predecessor: predecessor,
-		Node: c.Node, Dir: raftDir(c.Dir), Directory: c.Catalog, Confirming: c.Catalog.NoteConfirmed,
+		Node: c.Node, Dir: raftDir(c.Dir), Disk: c.Disk, Marks: c.Marks, Directory: c.Catalog, Confirming: c.Catalog.NoteConfirmed,
 		CopyLimit: func() int64 { return c.Catalog.Settings().RateLimit },
 		Server:    c.Server, Client: c.Client, Memory: c.Memory / 4, Events: watch.Listener(), LogFailed: c.Restart,
 		Quarantined: watch.Record().Quarantined, Reached: c.Reached, Cutoffs: c.Cutoffs, Urgent: shard.OfTransaction,

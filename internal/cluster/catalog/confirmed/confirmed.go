@@ -47,9 +47,9 @@ type Marks struct {
 func New() *Marks { return &Marks{all: News{Positions: placement.Positions{}}} }
 
 // Open returns the marks that go by a folder's name.
-func Open(dir string) *Marks {
+func Open(place volatile.Place, dir string) *Marks {
 	m := New()
-	m.file = volatile.Open(dir)
+	m.file = place.Open(dir)
 	content := m.file.Read()
 	if len(content) < witnessBytes || json.Unmarshal(content[:witnessBytes], &m.all.Seen) != nil {
 		return m

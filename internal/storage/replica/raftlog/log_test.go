@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -18,7 +19,7 @@ import (
 
 // Appends, overwrites, truncations, snapshots and reloads leave the same log as in Raft's MemoryStorage.
 func TestLogMatchesRaftsOwn(t *testing.T) {
-	store, err := Open(t.TempDir(), 0, nil)
+	store, err := Open(vfs.Default, t.TempDir(), 0, nil)
 	require.NoError(t, err)
 	defer store.Close()
 	lengths := append(slices.Repeat([]int{1}, 40), longEntry+1, longEntry+pieceBytes)
@@ -84,10 +85,10 @@ func contents(t require.TestingT, s raft.Storage) (all []any) {
 
 func TestUnknownFormatIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	store, err := Open(dir, 0, nil)
+	store, err := Open(vfs.Default, dir, 0, nil)
 	require.NoError(t, err)
 	require.NoError(t, store.db.Set([]byte(formatKey), []byte("2"), pebble.Sync))
 	require.NoError(t, store.Close())
-	_, err = Open(dir, 0, nil)
+	_, err = Open(vfs.Default, dir, 0, nil)
 	require.True(t, fault.Is(err, fault.Unsupported), err)
 }

@@ -67,11 +67,11 @@ type write struct {
 }
 
 // Open opens or creates the store in dir. memory is the whole node's budget.
-func Open(dir string, memory int64, events *pebble.EventListener) (*Store, error) {
+func Open(disk vfs.FS, dir string, memory int64, events *pebble.EventListener) (*Store, error) {
 	memtable := min(max(memory/128, 2<<20), 32<<20)
 	ctx, stop := context.WithCancel(context.Background())
 	options := &pebble.Options{
-		FS:                          headroom.Patient(ctx, mvcc.Paced(vfs.Default)), // Pebble's own choice adds a ticker for each open file
+		FS:                          headroom.Patient(ctx, mvcc.Paced(disk)), // Pebble's own choice adds a ticker for each open file
 		FormatMajorVersion:          pebble.FormatVirtualSSTables,
 		MemTableSize:                uint64(memtable),
 		MemTableStopWritesThreshold: 4,
@@ -145,7 +145,7 @@ func (s *Store) Shards() ([]int, error) {
 
 // Ends returns where each log ends, in a store that is not open.
 func Ends(dir string) (map[int]membership.Position, error) {
-	s, err := Open(dir, 0, &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}, BackgroundError: func(error) {}})
+	s, err := Open(vfs.Default, dir, 0, &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}, BackgroundError: func(error) {}})
 	if err != nil {
 		return nil, err
 	}
