@@ -25,6 +25,7 @@ func SubmitUnclaimed(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, at
 		return Job{}, false, err
 	}
 	job.State, job.Epoch, job.Created, job.ID = Running, 1, now, nextJobID(tx)
+	job.Ticket = nextNumber(tx)
 	job.assign(tx, job.Coordinator)
 	tx.Put(activeKey(job.ID), job)
 	tx.Put(receiptPrefix+token, job.ID)

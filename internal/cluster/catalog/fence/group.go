@@ -40,6 +40,7 @@ func OpenGroup(tx *kv.Tx, token string, member Hold, coordinator placement.NodeI
 		ID: nextJobID(tx), Kind: Group, State: Running, Epoch: 1, Created: now, Claimed: true, Shared: true,
 		Database: sharer.Database, TableName: sharer.TableName, Table: sharer.Table, Generation: sharer.Generation,
 	}
+	group.Ticket = nextNumber(tx)
 	group.assign(tx, coordinator)
 	group.lock(tx)
 	tx.Put(activeKey(group.ID), group)

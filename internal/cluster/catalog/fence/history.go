@@ -6,8 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -47,6 +50,7 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 		return Job{}, false, err
 	}
 	job.ID = nextJobID(tx)
+	job.Ticket = cmp.Or(job.Ticket, nextNumber(tx))
 	tx.Put(activeKey(job.ID), job)
 	tx.Put(receiptPrefix+token, job.ID)
 	if err := job.takePlace(tx); err != nil {
@@ -116,6 +120,15 @@ func takenIDs(tx *kv.Tx) (stored, last uint64) {
 	tx.GetStored(lastJobKey, &stored)
 	tx.Get(lastJobKey, &last)
 	return stored, last
+}
+
+// nextNumber is for the job that has just taken an id.
+func nextNumber(tx *kv.Tx) mvcc.Timestamp {
+	if compat.Active() < 7 {
+		return 0
+	}
+	stored, last := takenIDs(tx)
+	return order.Number(tx.Revision(), uint32(last-stored))
 }
 
 // summary is what a label keeps of its job, beyond the history.

@@ -39,6 +39,8 @@ const (
 type Job struct {
 	ID   uint64
 	Kind Kind
+	// Ticket is the job's number in the order of all work. It never changes, and partners have the same. A job of 0.7 has none.
+	Ticket mvcc.Timestamp `cbor:",omitempty" since:"7"`
 	// Database and TableName are what the job is for. Table had that name when the statement
 	// was read or, once Claimed, at the claim.
 	Database, TableName string
@@ -137,6 +139,8 @@ type Job struct {
 	MostJobs int `cbor:"-"`
 	// Turn, for Submit, is a place in the queue that the job takes over. It is not stored.
 	Turn Turn `cbor:"-"`
+	// Removes, for Submit, is the condition of a removal, or nil if that may take any row. Only its ticket keeps it.
+	Removes *schema.Condition `cbor:"-"`
 }
 
 // Progress is a coordinator's report.

@@ -76,6 +76,9 @@ func SubmitJoint(tx *kv.Tx, token string, jobs []Job, now time.Time) ([]Job, err
 	var stored []Job
 	var ids []uint64
 	for i, job := range jobs {
+		if i > 0 {
+			job.Ticket = stored[0].Ticket
+		}
 		job, _, err := Submit(tx, tokenOf(i), job, now)
 		if err != nil {
 			return nil, err

@@ -1,0 +1,16 @@
+// Package order says in which order the work on a table is done: who has a ticket, who waits for whom, and who has a
+// seat. It does no I/O and stores nothing. Package fence keeps the tickets, and asks it.
+package order
+
+import "bulkhead/internal/data/mvcc"
+
+// Number returns that of a ticket, given the snapshot of the write that issues it and its index in that write.
+//
+// A write cannot know its own revision, so the number has the first that it could get. That is after every timestamp
+// from before the request, and no later than the revision of any timestamp from after the answer.
+func Number(snapshot int64, index uint32) mvcc.Timestamp { return mvcc.At(snapshot+1, index) }
+
+// LineAt returns the line of a statement, given its first timestamp. Imports that were accepted before the statement
+// have tickets up to the line, and those that are sent after that timestamp have higher ones.
+// The timestamp itself will not do, since its counter says nothing of the tickets of its revision.
+func LineAt(first mvcc.Timestamp) mvcc.Timestamp { return mvcc.Before(first.Revision() + 1) }
