@@ -57,6 +57,7 @@ func Read(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, tab
 	defer r.converter.Close()
 	target := recipe.Target()
 	target.IsRow, target.SkipsBadRows = rowTest(recipe), recipe.Options.Tolerance() > 0
+	target.SamplesAllRows = !recipe.GivesKeys(true)
 	target.DefaultBytes = r.converter.DefaultBytes()
 	r.reader = format.NewReader(sources, recipe.Options.Dialect, target)
 	extents, err := r.reader.Read(ctx, a.Pieces, r)
@@ -64,6 +65,7 @@ func Read(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, tab
 		err = r.flush()
 	}
 	result := r.result
+	result.Contents = r.reader.Contents()
 	result.Sightings = slices.Concat(r.reader.Sightings(), r.converter.Sightings())
 	for _, extent := range extents {
 		extent.Lines += result.Extent.Lines

@@ -62,6 +62,7 @@ func (r *Reader) readAvro(ctx context.Context, piece Piece) error {
 	defer closeInput(file)
 	if piece.Start == 0 {
 		err = r.readAvroHeader(ctx, file)
+		_, _ = r.content.Expanded.Write([]byte(a.header.Metadata["avro.schema"]))
 	} else if w.reset(file, r.firstSpan(piece).Start, piece.End); !piece.Exact {
 		err = r.skipToBlock(ctx)
 		r.extent.Start = w.offset
@@ -160,6 +161,7 @@ func (r *Reader) readAvroBlock(ctx context.Context) error {
 			return unreadableAvro(r.extent.Lines+1, "", err)
 		}
 	}
+	_, _ = r.content.Expanded.Write(data)
 	a.records.Start(data)
 	a.room -= int64(len(data))
 	for left := block.Records; left > 0; left -= int64(len(a.lines)) {

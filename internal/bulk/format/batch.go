@@ -238,6 +238,7 @@ func (r *Reader) send(lines []int64) error {
 		}
 	}
 	r.batch.Piece, r.batch.Lines = r.piece, lines
+	r.sample()
 	if err := r.sink.Rows(&r.batch); err != nil {
 		return sinkError{err}
 	}

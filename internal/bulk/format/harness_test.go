@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/schema"
 )
@@ -20,7 +21,7 @@ import (
 // that ends in {} is JSON, and in # binary. A row is what has a number, or nothing, for id.
 // The others are text and take NULL, and a has a default.
 func target(names string) Target {
-	var t Target
+	t := Target{SamplesAllRows: true}
 	for name := range strings.FieldsSeq(names) {
 		plain := strings.TrimRight(name, "!{}#")
 		t.Columns = append(t.Columns, TargetColumn{Name: plain, Required: strings.HasSuffix(name, "!"), JSON: strings.HasSuffix(name, "{}"), Binary: strings.HasSuffix(name, "#")})
@@ -41,6 +42,7 @@ type transcript struct {
 	entries      []string
 	lines, skips int64
 	rereads      int
+	content      content.File
 }
 
 func (s *transcript) Rows(batch *Batch) error {
@@ -105,7 +107,7 @@ func (in input) read(t testing.TB, dir string) *transcript {
 		kept := len(s.entries)
 		extents, err := reader.Read(t.Context(), []Piece{piece}, s)
 		if extents[0].Start != end {
-			s.entries, piece.Start, piece.Exact = s.entries[:kept], end, true
+			s.entries, piece.Moved, piece.Start, piece.Exact = s.entries[:kept], end-piece.Start, end, true
 			s.rereads++
 			extents, err = reader.Read(t.Context(), []Piece{piece}, s)
 			require.Equal(t, end, extents[0].Start)
@@ -115,9 +117,13 @@ func (in input) read(t testing.TB, dir string) *transcript {
 			return s
 		}
 		require.NoError(t, err)
+		s.content.Append(reader.Contents()[0])
 		end, s.lines, s.skips = extents[0].End, s.lines+extents[0].Lines, s.skips+extents[0].SkippedLines
 	}
 	require.EqualValues(t, len(in.content), end, "every byte is consumed")
+	var stored content.Sum
+	_, _ = stored.Write([]byte(in.content))
+	require.Equal(t, stored, s.content.Stored, "every byte is summed once")
 	return s
 }
 

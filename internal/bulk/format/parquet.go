@@ -64,7 +64,7 @@ func (r *Reader) readParquet(ctx context.Context, piece Piece) error {
 		}
 	}
 	rows.Close()
-	r.extent.Share, err = file.Check(ctx, source.Span{Start: piece.Start, End: piece.End})
+	r.content.Stored, r.extent.Share, err = file.Check(ctx, source.Span{Start: piece.Start, End: piece.End})
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/format/avro"
 	"bulkhead/internal/bulk/format/parquet"
 	"bulkhead/internal/bulk/source"
@@ -46,12 +47,18 @@ type Reader struct {
 	// ahead holds the requests that were sent for pieces not yet begun.
 	ahead     map[Piece]io.ReadCloser
 	sightings []Sighting
+	contents  []content.File
+	// seeds are for hashRow.
+	seeds []uint64
 
 	// The piece being read.
-	sink   Sink
-	piece  int
-	extent Extent
-	share  func(context.Context) (source.Share, error)
+	sink    Sink
+	piece   int
+	extent  Extent
+	share   func(context.Context) (source.Share, error)
+	content content.File
+	// tap is nil until the piece's own bytes are opened.
+	tap *source.Tap
 	// holding has the lines of the records that hold other rows, until the sink has had them.
 	holding []int64
 	// emptyRow is the line of the first skipped one that may be a row of NULLs, or 0. No row may follow it.
@@ -73,6 +80,7 @@ func NewReader(sources *source.Sources, dialect Dialect, target Target) *Reader 
 		row:      make([]Field, len(target.Columns)+len(target.Views)),
 		batch:    Batch{Columns: make([]Column, len(target.Columns)+len(target.Views))},
 		ahead:    map[Piece]io.ReadCloser{},
+		seeds:    seedsOf(target),
 	}
 	r.window.lease = r.lease
 	return r
@@ -91,7 +99,7 @@ func (r *Reader) Read(ctx context.Context, pieces []Piece, sink Sink) ([]Extent,
 	defer r.window.close()
 	defer r.plain.close()
 	extents := make([]Extent, 0, len(pieces))
-	r.sink, r.before, r.size, r.sightings = sink, 0, 0, nil
+	r.sink, r.before, r.size, r.sightings, r.contents = sink, 0, 0, nil, nil
 	asked := 0
 	for i, piece := range pieces {
 		for asked = max(asked, i); asked < min(i+maxPrefetch, len(pieces)) && r.prefetch(ctx, pieces[asked]); {
@@ -110,6 +118,7 @@ func (r *Reader) Read(ctx context.Context, pieces []Piece, sink Sink) ([]Extent,
 		if err != nil {
 			return extents, err
 		}
+		r.contents = append(r.contents, r.content)
 	}
 	return extents, nil
 }
@@ -119,7 +128,7 @@ func (r *Reader) Consumed() int64 { return r.before + min(max(r.position(), 0), 
 
 func (r *Reader) readPiece(ctx context.Context, piece Piece) error {
 	r.columns.startFile(piece.Object.URL)
-	r.emptyRow = 0
+	r.emptyRow, r.content, r.tap = 0, content.File{}, nil
 	kind, _, err := r.dialect.fileType(piece.Object.URL)
 	switch {
 	case err != nil:
@@ -135,6 +144,9 @@ func (r *Reader) readPiece(ctx context.Context, piece Piece) error {
 		err = r.readLaterPiece(ctx, piece, kind)
 	}
 	if err != nil {
+		return err
+	}
+	if err := r.addStored(ctx, piece); err != nil {
 		return err
 	}
 	return r.addShare(ctx, piece)

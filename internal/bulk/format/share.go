@@ -7,11 +7,15 @@ import (
 	"bulkhead/internal/bulk/source"
 )
 
-// openText is open for a text file. It sums the piece's bytes as they are read, for addShare.
+// openText is open for a text file. It sums the piece's bytes as they are read, for addShare and addStored.
 func (r *Reader) openText(ctx context.Context, piece Piece) (io.ReadCloser, error) {
 	file, err := r.open(ctx, piece)
-	r.share = source.ShareOf(file, source.Span{Start: piece.Start, End: piece.End})
-	return file, err
+	if err != nil {
+		return nil, err
+	}
+	own := source.Span{Start: piece.Start, End: piece.End}
+	r.share, r.tap = source.ShareOf(file, own), source.NewTap(file, r.firstSpan(piece).Start, own)
+	return r.tap, nil
 }
 
 // addShare gives the extent of a piece that has been read its share in the store's checksum. The shares are of the

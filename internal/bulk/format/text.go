@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"bulkhead/internal/base/yield"
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/schema"
 )
@@ -56,7 +57,7 @@ func (r *Reader) startText(ctx context.Context, file io.Reader, kind Kind, compr
 		if err := r.decompress.start(ctx, file, compression, r.lease); err != nil {
 			return false, err
 		}
-		file, r.position = &r.decompress, func() int64 { return r.decompress.file.count.Load() }
+		file, r.position = r.expanded(&r.decompress), func() int64 { return r.decompress.file.count.Load() }
 	}
 	w.reset(file, 0, math.MaxInt64/2)
 	top, _, err := w.peek()
@@ -166,6 +167,7 @@ func (r *Reader) readLaterPiece(ctx context.Context, piece Piece, kind Kind) err
 			return err
 		}
 		err = r.readTop(ctx, o, top)
+		r.content.Expanded = content.Sum{} // the first piece has all of that
 		closeInput(top)
 		if inFile, ok := errors.AsType[*Error](err); ok {
 			inFile.Line = 0 // it is not a line of this piece; the first piece reports it too

@@ -64,6 +64,6 @@ func readParquet(ctx context.Context, sources *source.Sources, lease *source.Lea
 			return err
 		}
 	}
-	_, err = file.Check(ctx, source.Span{End: o.Size})
+	_, _, err = file.Check(ctx, source.Span{End: o.Size})
 	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/verify"
@@ -81,6 +82,8 @@ type Result struct {
 	Unlisted int `cbor:",omitempty"`
 	// Unskippable is the first bad row of a dry run that would fail the import whatever max_bad_rows allows.
 	Unskippable *format.Error `cbor:",omitempty"`
+	// Contents has one for each of the task's pieces.
+	Contents []content.File `cbor:",omitempty" since:"7"`
 	// Sightings are the writers' conventions that the task met.
 	Sightings []format.Sighting `cbor:",omitempty"`
 	// Failure is what stopped the task: a broken file, or one bad row too many.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"  //nolint:gosec // the uploader chose it, to notice accidents
 	"crypto/sha1" //nolint:gosec // the uploader chose it, to notice accidents
 	"crypto/sha256"
 	"crypto/sha512"
@@ -12,15 +13,17 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
-	"math/bits"
 	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/cespare/xxhash/v2"
 	"github.com/minio/crc64nvme"
+	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/content"
 )
 
 // algorithm is a kind of checksum that stores keep.
@@ -36,9 +39,13 @@ var algorithms = []algorithm{
 	{"CRC32C", func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }, crc32.Castagnoli},
 	{"CRC32", func() hash.Hash { return crc32.NewIEEE() }, crc32.IEEE},
 	{"CRC64NVME", func() hash.Hash { return crc64nvme.New() }, crc64nvme.NVME},
+	{"XXHASH3", func() hash.Hash { return xxh3.New() }, 0},
+	{"XXHASH128", func() hash.Hash { return xxh3.New128() }, 0},
+	{"XXHASH64", func() hash.Hash { return xxhash.New() }, 0},
 	{"SHA256", sha256.New, 0},
 	{"SHA1", sha1.New, 0},
 	{"SHA512", sha512.New, 0},
+	{"MD5", md5.New, 0},
 }
 
 // checksum is what a store says of a whole object's bytes. The zero value says nothing.
@@ -51,7 +58,7 @@ type checksum struct {
 
 func askForChecksum(header http.Header) { header.Set("X-Amz-Checksum-Mode", "ENABLED") }
 
-func checksumIn(header http.Header) checksum {
+func checksumInHeaders(header http.Header) checksum {
 	for _, a := range algorithms {
 		text := header.Get("X-Amz-Checksum-" + a.name)
 		if text == "" && a.name == "CRC32C" {
@@ -66,10 +73,27 @@ func checksumIn(header http.Header) checksum {
 			return checksum{algorithm: a, value: value}
 		}
 	}
-	return checksumInETag(header)
+	return checksum{}
 }
 
 func (o Object) checksumName() string { return cmp.Or(o.Checksum, "MD5") }
+
+// IsCheckedWhole reports whether the object's checksum has no shares, so that one reader must see all of its bytes.
+func (o Object) IsCheckedWhole() bool {
+	a := crcNamed(o.Checksum)
+	return a.new != nil && a.polynomial == 0
+}
+
+// checkWhole fails once a whole object has passed that differs from its checksum.
+func (d *download) checkWhole() error {
+	switch {
+	case !d.whole.isDone() || bytes.Equal(d.whole.sum(), d.whole.value):
+		return nil
+	case d.whole.isETag:
+		return d.wrongETag()
+	}
+	return damaged(d.object.URL, d.whole.name)
+}
 
 func mismatch(algorithm string) string {
 	return "its bytes do not match the store's " + algorithm + " checksum, so they were damaged in the store or on the way"
@@ -121,8 +145,6 @@ func (s *summing) sum() []byte {
 	return s.hash.Sum(nil)
 }
 
-func (s *summing) passed() Span { return Span{Start: s.start, End: s.left.Start} }
-
 // share is that of the bytes which have passed.
 func (s *summing) share(objectSize int64) Share {
 	share := Share{Bytes: s.left.Start - s.start}
@@ -163,9 +185,9 @@ func (o Object) NeedsShares(span Span) bool {
 	return span.End-span.Start < o.Size && o.sharedCRC().polynomial != 0
 }
 
-// sharedCRC is the algorithm of the object's shares. Any CRC will do for one that has only an ETag: see withWhole.
+// sharedCRC is the algorithm of the object's shares. Any CRC will do if its listing names no known one: see withWhole.
 func (o Object) sharedCRC() algorithm {
-	if o.Checksum == "" && o.Remote() && md5ETag.MatchString(o.Version) {
+	if o.Remote() && crcNamed(o.Checksum).new == nil {
 		return algorithms[0]
 	}
 	return crcNamed(o.Checksum)
@@ -193,12 +215,14 @@ func (d *download) share(ctx context.Context, span Span) (Share, error) {
 func (d *download) withStored(ctx context.Context, span Span, share Share) (Share, error) {
 	if span.Start > 0 || span.End == 0 {
 		return share, nil
-	} else if d.object.Checksum == "" {
+	} else if crcNamed(d.object.Checksum).new == nil {
 		return d.withWhole(ctx, share)
 	}
 	stored, err := d.storedChecksum(ctx)
-	if err != nil || stored.name != d.object.Checksum {
+	if err != nil {
 		return Share{}, err
+	} else if stored.name != d.object.Checksum {
+		return d.withWhole(ctx, share)
 	}
 	if stored.isComposite() {
 		assumed, err := d.assumeParts(ctx)
@@ -225,26 +249,29 @@ func (d *download) withWhole(ctx context.Context, share Share) (Share, error) {
 	summed := whole.sumPart(d.object.sharedCRC(), Span{End: size})
 	if err := discard(ctx, whole, 1); err != nil || whole.whole.hash == nil { // only the reply says whether there is a checksum
 		return Share{}, err
-	} else if err := discard(ctx, whole, size-1); err != nil {
+	}
+	if whole.whole.name == summed.name && !summed.isComposite() {
+		share.CRC ^= number(whole.whole.value)
+		return share, nil
+	}
+	if err := discard(ctx, whole, size-1); err != nil {
 		return Share{}, err
 	}
 	share.CRC ^= summed.share(size).CRC
 	return share, nil
 }
 
-// storedChecksum takes a request of its own, since the reply for a range has no checksum.
+// storedChecksum takes a request of its own, since the reply for a range has no checksum. It is empty if the store refuses.
 func (d *download) storedChecksum(ctx context.Context) (stored checksum, err error) {
 	_, key := splitURL(d.object.URL)
 	header := ifMatch(d.object)
 	askForChecksum(header)
-	err = retry(ctx, d.object.URL, func() error {
-		return pinned(d.object, d.call(ctx, func(client *s3.Client, options func(*s3.Options)) error {
-			reply, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &d.bucket, Key: &key}, options, withHeader(header))
-			if err == nil {
-				stored = checksumIn(rawReply(reply.ResultMetadata).Header) //nolint:bodyclose // the SDK has closed it
-			}
-			return err
-		}))
+	err = d.askOptional(ctx, func(client *s3.Client, options func(*s3.Options)) error {
+		reply, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &d.bucket, Key: &key}, options, withHeader(header))
+		if err == nil {
+			stored = checksumInHeaders(rawReply(reply.ResultMetadata).Header) //nolint:bodyclose // the SDK has closed it
+		}
+		return err
 	})
 	return stored, err
 }
@@ -269,22 +296,4 @@ func number(bigEndian []byte) (n uint64) {
 	return n
 }
 
-// shift returns what a CRC contributes to that of a text which goes on for n more bytes: the CRC times x^(8n).
-func (a algorithm) shift(crc uint64, n int64) uint64 {
-	one := uint64(1) << (bits.Len64(a.polynomial) - 1)
-	times := func(p, q uint64) (product uint64) {
-		for bit := one; bit != 0; bit >>= 1 {
-			if p&bit != 0 {
-				product ^= q
-			}
-			q = q>>1 ^ q&1*a.polynomial
-		}
-		return product
-	}
-	for power := one >> 8; n > 0; n, power = n>>1, times(power, power) {
-		if n&1 != 0 {
-			crc = times(crc, power)
-		}
-	}
-	return crc
-}
+func (a algorithm) shift(crc uint64, n int64) uint64 { return content.ShiftCRC(a.polynomial, crc, n) }

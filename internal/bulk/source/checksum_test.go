@@ -40,15 +40,14 @@ func readInPieces(t *testing.T, s *source.Sources, o source.Object, ends ...int6
 	return all.Mismatch(o)
 }
 
-// readRange reads the start of one span, as of Parquet, and returns the ledger's verdict.
+// readRange reads the start of one span, as of Parquet, and returns the verdict.
 func readRange(t *testing.T, s *source.Sources, o source.Object, used source.Span) error {
-	ledger := s.NewLedger(o)
+	ranges := s.NewRanges(o)
 	in, err := s.Open(t.Context(), o, used)
 	require.NoError(t, err)
-	ledger.Note(in, used)
-	_, err = io.CopyN(io.Discard, in, 50)
+	_, err = io.CopyN(io.Discard, ranges.Note(in, used), 50)
 	require.NoError(t, cmp.Or(err, in.Close()))
-	_, err = ledger.Settle(t.Context(), source.Span{End: o.Size})
+	_, _, err = ranges.Settle(t.Context(), source.Span{End: o.Size})
 	return err
 }
 

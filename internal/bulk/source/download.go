@@ -36,8 +36,6 @@ type download struct {
 	parts       *assumedParts
 	// partEnds is what askPartEnds has found, or nil.
 	partEnds []int64
-	// mayMismatch is set once no witness has shown the ETag to be a sum, and in the downloads of those witnesses.
-	mayMismatch bool
 	// ignoresETag is for a backup's files. Their own sums tell a damaged chain from a store that is down.
 	ignoresETag bool
 	// byRange is set if a reply came without its length, so that only a Content-Range can show that it is all there.
@@ -168,12 +166,9 @@ func (d *download) send(acceptGzip bool) error {
 	d.body = reply.Body
 	d.store.reads.open.Store(d, nil)
 	if whole {
-		d.whole = summing{checksum: checksumIn(reply.Header), left: Span{End: o.Size}}
-		if d.whole.value != nil && o.Size > 0 && (!d.whole.isETag || !d.ignoresETag) {
+		d.whole = summing{checksum: d.checksumIn(reply.Header), left: Span{End: o.Size}}
+		if d.whole.value != nil && o.Size > 0 {
 			d.whole.hash = d.whole.new()
-		}
-		if d.whole.isETag && promisesMD5(d.bucket, reply.Header) {
-			d.store.summingETags.Store(d.etagKind(), true)
 		}
 	}
 	// Not every server honours If-Match or Range, so the reply is checked too.

@@ -1,7 +1,6 @@
 package source
 
 import (
-	"bytes"
 	"crypto/md5" //nolint:gosec // the store chose it, to notice accidents
 	"encoding/hex"
 	"net/http"
@@ -12,13 +11,16 @@ import (
 )
 
 // S3's ETag is the MD5 sum of an object, or of its parts' sums, unless a KMS key encrypts it. Most other stores follow
-// that, but an ETag may be any text. So a match always proves the bytes sound, and a mismatch needs a second witness.
+// that. A mismatch cannot tell damage from a store whose ETags only look so, and so the user must name such a bucket.
 
 // md5ETag leaves out capitals, which Alibaba's OSS gives to sums and to other ETags alike.
 var md5ETag = regexp.MustCompile(`^"?([\da-f]{32})(-\d+)?"?$`)
 
-// checksumInETag is for a reply that has no other.
-func checksumInETag(header http.Header) checksum {
+// checksumIn returns the best that a reply offers.
+func (d *download) checksumIn(header http.Header) checksum {
+	if sum := checksumInHeaders(header); sum.value != nil || !d.hasSummingETag() {
+		return sum
+	}
 	match := md5ETag.FindStringSubmatch(header.Get("ETag"))
 	if cipher := header.Get("X-Amz-Server-Side-Encryption"); match == nil || cipher != "" && cipher != "AES256" {
 		return checksum{}
@@ -31,43 +33,14 @@ func checksumInETag(header http.Header) checksum {
 	return sum
 }
 
-// etagKind is a bucket's ETags of one form.
-type etagKind struct{ bucket, algorithm string }
-
-func (d *download) etagKind() etagKind { return etagKind{d.bucket, d.whole.name} }
-
-// promisesMD5 is true of Amazon's ordinary buckets. Its other kinds have endings such as --x-s3.
-func promisesMD5(bucket string, reply http.Header) bool {
-	return reply.Get("Server") == "AmazonS3" && (!strings.Contains(bucket, "--") || !strings.HasSuffix(bucket, "-s3"))
+func (d *download) hasSummingETag() bool {
+	// Amazon's other kinds of bucket have endings such as --x-s3.
+	isOrdinary := !strings.Contains(d.bucket, "--") || !strings.HasSuffix(d.bucket, "-s3")
+	return isOrdinary && !d.ignoresETag && !d.store.hasOpaqueETags(d.bucket)
 }
 
-// checkWhole fails once a whole object has passed that differs from its checksum.
-func (d *download) checkWhole() error {
-	if !d.whole.isDone() {
-		return nil
-	}
-	if bytes.Equal(d.whole.sum(), d.whole.value) {
-		if d.whole.isETag {
-			d.store.summingETags.Store(d.etagKind(), true)
-		}
-		return nil
-	}
-	if !d.whole.isETag {
-		return damaged(d.object.URL, d.whole.name)
-	} else if d.mayMismatch {
-		return nil
-	}
-	again := d.store.open(d.ctx, d.object, Span{End: d.object.Size})
-	defer again.Close()
-	again.mayMismatch, again.partEnds = true, d.partEnds
-	if err := discard(d.ctx, again, d.object.Size); err != nil {
-		return err
-	} else if again.whole.isDone() && !bytes.Equal(again.whole.sum(), d.whole.sum()) {
-		return damaged(d.object.URL, d.whole.name)
-	}
-	if _, isSum := d.store.summingETags.Load(d.etagKind()); isSum { // no other node may be asked, since it might not know that
-		return fault.New(fault.BadInput, "%s: %s", d.object.URL, mismatch(d.whole.name))
-	}
-	d.mayMismatch = true
-	return nil
+// wrongETag ends the import at once, since another node would only download the file to find the same.
+func (d *download) wrongETag() error {
+	return fault.New(fault.BadInput, "%s: its bytes do not match the MD5 checksum in its ETag, so they were damaged in the store or on the way. "+
+		"If this store's ETags are no MD5 sums, name the bucket in SET GLOBAL opaque_etag_buckets = '%s'", d.object.URL, d.bucket)
 }

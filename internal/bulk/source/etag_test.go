@@ -3,8 +3,10 @@ package source_test
 import (
 	"bytes"
 	"crypto/md5" //nolint:gosec // as stores do
-	"errors"
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -15,12 +17,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
-	"bulkhead/test/knownbug"
 )
 
 // taggedStore has one object, with no checksum but its ETag.
@@ -29,14 +32,22 @@ type taggedStore struct {
 	object source.Object
 	// damages is how many more downloads of the middle byte get another.
 	damages atomic.Int64
+	// isOpaque is the setting, and refusal the status with which any HEAD is answered, if it is not 0.
+	isOpaque           atomic.Bool
+	refusal, downloads atomic.Int64
 }
 
 const always = 1000
 
-// startTagged gives the object S3's ETag, unless the header has another.
-func startTagged(t *testing.T, header map[string]string, partEnds ...int) *taggedStore {
+func taggedContent() []byte {
 	content := make([]byte, 3_000_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	return content
+}
+
+// startTagged gives the object S3's ETag, unless the header has another.
+func startTagged(t *testing.T, header map[string]string, partEnds ...int) *taggedStore {
+	content := taggedContent()
 	damaged, middle := slices.Clone(content), len(content)/2
 	damaged[middle]++
 	etag, bounds := fmt.Sprintf(`"%x"`, md5.Sum(content)), slices.Concat([]int{0}, partEnds, []int{len(content)}) //nolint:gosec // as stores do
@@ -54,6 +65,12 @@ func startTagged(t *testing.T, header map[string]string, partEnds ...int) *tagge
 	store := &taggedStore{object: source.Object{URL: "s3://bucket/a", Size: int64(len(content)), Version: etag}}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		assert.Equal(t, "/bucket/a", r.URL.Path)
+		if status := store.refusal.Load(); r.Method == http.MethodHead && status != 0 {
+			w.WriteHeader(int(status))
+			return
+		} else if r.Method == http.MethodGet {
+			store.downloads.Add(1)
+		}
 		w.Header().Set("ETag", etag)
 		for name, value := range header {
 			w.Header().Set(name, value)
@@ -69,7 +86,8 @@ func startTagged(t *testing.T, header map[string]string, partEnds ...int) *tagge
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(body))
 	}))
 	t.Cleanup(server.Close)
-	store.Sources = sourcesAt(t, server.URL)
+	sourcesAt(t, server.URL)
+	store.Sources = source.New(source.Config{HasOpaqueETags: func(string) bool { return store.isOpaque.Load() }})
 	return store
 }
 
@@ -84,30 +102,86 @@ func (s *taggedStore) verdicts(t *testing.T, damages int64) (isDamaged []bool) {
 	return []bool{whole != nil, byRange != nil, readInPieces(t, s.Sources, o, o.Size/2+99) != ""}
 }
 
+var allSound, allDamaged = []bool{false, false, false}, []bool{true, true, true}
+
 func TestAnETagThatIsAnMD5SumIsChecked(t *testing.T) {
-	sound, damaged := []bool{false, false, false}, []bool{true, true, true}
 	for _, partEnds := range [][]int{nil, {}, {1_000_000, 2_000_000}, {1_200_000, 1_300_000}, {7, 2_000_000}} {
-		require.Equal(t, damaged, startTagged(t, map[string]string{"Server": "AmazonS3"}, partEnds...).verdicts(t, always), partEnds)
-		other := startTagged(t, nil, partEnds...)
-		require.Equal(t, damaged, other.verdicts(t, 1), "a second download is the witness: %v", partEnds)
-		require.Equal(t, sound, other.verdicts(t, 0), partEnds)
-		require.Equal(t, damaged, other.verdicts(t, always), "the bucket's ETags have proved to be sums: %v", partEnds)
-		_, err := read(t, other.Sources, other.object, source.Span{End: other.object.Size})
-		require.True(t, fault.Is(err, fault.BadInput), "the task must not move to a node with no witness: %v", err)
+		store := startTagged(t, nil, partEnds...)
+		require.Equal(t, allDamaged, store.verdicts(t, always), partEnds)
+		require.Equal(t, allDamaged, store.verdicts(t, 1), partEnds)
+		require.Equal(t, allSound, store.verdicts(t, 0), partEnds)
 	}
-	opaque := `"` + strings.Repeat("1f", 16) + `"`
-	require.Equal(t, sound, startTagged(t, map[string]string{"ETag": strings.ToUpper(opaque), "Server": "AmazonS3"}).verdicts(t, 0))
-	unlike := startTagged(t, map[string]string{"ETag": opaque})
-	require.Equal(t, sound, unlike.verdicts(t, 0))
-	require.Equal(t, sound, startTagged(t, map[string]string{"ETag": opaque, "Server": "AmazonS3", "X-Amz-Server-Side-Encryption": "aws:kms"}).verdicts(t, 0))
 }
 
-func TestLastingDamageIsFoundByANodeThatHasSeenNoETagMatch(t *testing.T) {
-	store := startTagged(t, nil)
-	knownbug.Open(t, "damaged-object-with-only-an-etag-loads", func() error {
-		if slices.Contains(store.verdicts(t, always), false) {
-			return errors.New("the damage passed for an ETag that is no sum")
+func TestAnETagThatOnlyLooksLikeASumNeedsTheSetting(t *testing.T) {
+	opaque := `"` + strings.Repeat("1f", 16) + `"`
+	store := startTagged(t, map[string]string{"ETag": opaque})
+	_, err := read(t, store.Sources, store.object, source.Span{End: store.object.Size})
+	require.ErrorContains(t, err, "opaque_etag_buckets = 'bucket'")
+	require.True(t, fault.Is(err, fault.BadInput), "another node would download it again: %v", err)
+	require.EqualValues(t, 1, store.downloads.Load())
+	store.isOpaque.Store(true)
+	require.Equal(t, allSound, store.verdicts(t, 0))
+
+	require.Equal(t, allSound, startTagged(t, map[string]string{"ETag": strings.ToUpper(opaque)}).verdicts(t, 0))
+	require.Equal(t, allSound, startTagged(t, map[string]string{"ETag": opaque, "X-Amz-Server-Side-Encryption": "aws:kms"}).verdicts(t, 0))
+}
+
+func TestAnyChecksumThatAStoreOffersIsUsed(t *testing.T) {
+	content := taggedContent()
+	md5Sum, wide := md5.Sum(content), xxh3.Hash128(content).Bytes() //nolint:gosec // as stores do
+	for algorithm, sum := range map[string][]byte{
+		"MD5": md5Sum[:], "XXHASH128": wide[:],
+		"XXHASH3":  binary.BigEndian.AppendUint64(nil, xxh3.Hash(content)),
+		"XXHASH64": binary.BigEndian.AppendUint64(nil, xxhash.Sum64(content)),
+		"CRC32C":   binary.BigEndian.AppendUint32(nil, crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli))),
+	} {
+		// Neither the listing nor the ETag gives the checksum away.
+		store := startTagged(t, map[string]string{"ETag": `"opaque"`, "X-Amz-Checksum-" + algorithm: base64.StdEncoding.EncodeToString(sum)})
+		require.Equal(t, allSound, store.verdicts(t, 0), algorithm)
+		require.Equal(t, allDamaged, store.verdicts(t, always), algorithm)
+	}
+}
+
+func TestAnUnknownChecksumLeavesTheETagInUse(t *testing.T) {
+	store := startTagged(t, map[string]string{"X-Amz-Checksum-Future": "AAAA"})
+	store.object.Checksum = "FUTURE"
+	require.Equal(t, allSound, store.verdicts(t, 0))
+	require.Equal(t, allDamaged, store.verdicts(t, always))
+}
+
+func TestARefusedQuestionFailsNoDownload(t *testing.T) {
+	for _, status := range []int64{http.StatusBadRequest, http.StatusForbidden, http.StatusConflict, http.StatusInternalServerError, http.StatusNotImplemented} {
+		inParts := startTagged(t, nil, 1_000_000)
+		inParts.refusal.Store(status)
+		require.Equal(t, allSound, inParts.verdicts(t, 0), status)
+
+		sum := binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(taggedContent()))
+		summed := startTagged(t, map[string]string{"X-Amz-Checksum-Crc32": base64.StdEncoding.EncodeToString(sum)})
+		summed.object.Checksum = "CRC32"
+		summed.refusal.Store(status)
+		require.Equal(t, allSound, summed.verdicts(t, 0), status)
+		require.Equal(t, allDamaged, summed.verdicts(t, always), status)
+	}
+}
+
+func TestABucketThatTakesNoContentMD5GetsACRCAndKeepsTheCondition(t *testing.T) {
+	var taken []http.Header
+	var refused int
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Content-MD5") != "" {
+			refused++
+			w.WriteHeader(http.StatusNotImplemented)
+			return
 		}
-		return nil
-	})
+		taken = append(taken, r.Header)
+	}))
+	defer server.Close()
+	place, err := sourcesAt(t, server.URL).Place("s3://bucket/backups")
+	require.NoError(t, err)
+	require.NoError(t, place.Create(t.Context(), "manifest", []byte("text")))
+	require.NoError(t, place.Put(t.Context(), "rows", source.Content([]byte("text"))))
+	require.Equal(t, 1, refused)
+	require.Equal(t, "*", taken[0].Get("If-None-Match"))
+	require.NotEmpty(t, taken[1].Get("X-Amz-Checksum-Crc32"))
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/yield"
 )
@@ -35,7 +34,7 @@ const mostParts = 10_000
 
 // mayBeComposite reports whether a download of the whole object may need its parts.
 func (o Object) mayBeComposite() bool {
-	return crcNamed(o.Checksum).isComposite() || o.Checksum == "" && strings.Contains(o.Version, "-") && md5ETag.MatchString(o.Version)
+	return crcNamed(o.Checksum).isComposite() || crcNamed(o.Checksum).new == nil && strings.Contains(o.Version, "-") && md5ETag.MatchString(o.Version)
 }
 
 // cutAt comes before a summing gets bytes. It ends one that cannot be checked.
@@ -93,14 +92,27 @@ func (d *download) askPart(ctx context.Context, number int32) (size, count int64
 		}
 		return err
 	}
-	err = retry(ctx, d.object.URL, func() error {
+	err = d.askOptional(ctx, ask)
+	return size, count, err
+}
+
+// askOptional sends a request that the download can do without. It fails only if the store is out of reach or throttles.
+// Stores refuse what they lack with any status, also with those that otherwise pass, so these get only a few tries.
+func (d *download) askOptional(ctx context.Context, ask func(*s3.Client, func(*s3.Options)) error) error {
+	const tries = 3
+	refusals := 0
+	return retry(ctx, d.object.URL, func() error {
 		err := d.store.reads.do(ctx, d.object.URL, func() error { return d.call(ctx, ask) })
-		if err != nil && (transient(err) || fault.Is(err, fault.SourceDown) || ctx.Err() != nil) {
+		refused := refusalIn(err)
+		if refused.status == 0 || refused.slowDown() {
+			return err
+		}
+		refusals++
+		if refused.transient() && refusals < tries {
 			return err
 		}
 		return nil
 	})
-	return size, count, err
 }
 
 // askPartEnds returns where each part ends, or nothing if the store's answers do not add up to the object.

@@ -2,10 +2,13 @@ package source
 
 import (
 	"context"
-	"crypto/md5" //nolint:gosec // it is the one sum of an upload that every store checks
+	"crypto/md5" //nolint:gosec // it is the sum of an upload that most stores check
 	"encoding/base64"
+	"hash"
+	"hash/crc32"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -91,28 +94,41 @@ func (p *remotePlace) Create(ctx context.Context, name string, content []byte) e
 	return p.put(ctx, name, Content(content), new("*"))
 }
 
+// put gives up the MD5 sum, as on Amazon's directory buckets, before it gives up the condition. A store says
+// only that it lacks something, so each way is tried in turn.
 func (p *remotePlace) put(ctx context.Context, name string, content *io.SectionReader, ifNoneMatch *string) error {
 	fromStart := func() io.Reader { return io.NewSectionReader(content, 0, content.Size()) }
-	sum := md5.New() //nolint:gosec // see the import
-	if _, err := io.Copy(sum, fromStart()); err != nil {
+	sum, crc := md5.New(), crc32.NewIEEE() //nolint:gosec // see the import
+	if _, err := io.Copy(io.MultiWriter(sum, crc), fromStart()); err != nil {
 		return err
 	}
-	return unwritable(p.request(ctx, name, func(client *s3.Client, options func(*s3.Options)) error {
-		for {
-			_, err := client.PutObject(ctx, &s3.PutObjectInput{
-				Bucket: &p.bucket, Key: new(p.prefix + name), Body: fromStart(), IfNoneMatch: ifNoneMatch,
-				ContentMD5: new(base64.StdEncoding.EncodeToString(sum.Sum(nil))),
-			}, options)
-			switch status := refusalIn(err).status; {
-			case ifNoneMatch == nil:
-				return err
-			case status == http.StatusPreconditionFailed:
-				return nil
-			case status != http.StatusNotImplemented:
-				return err
-			}
-			ifNoneMatch = nil // the store has no conditional writes
+	spell := func(h hash.Hash) *string { return new(base64.StdEncoding.EncodeToString(h.Sum(nil))) }
+	ways := []s3.PutObjectInput{{ContentMD5: spell(sum)}, {ChecksumCRC32: spell(crc)}}
+	if _, refuses := p.store.refusesMD5.Load(p.bucket); refuses {
+		ways = ways[1:]
+	}
+	if ifNoneMatch != nil {
+		conditional := slices.Clone(ways)
+		for i := range conditional {
+			conditional[i].IfNoneMatch = ifNoneMatch
 		}
+		ways = append(conditional, ways...)
+	}
+	return unwritable(p.request(ctx, name, func(client *s3.Client, options func(*s3.Options)) (err error) {
+		for _, way := range ways {
+			way.Bucket, way.Key, way.Body = &p.bucket, new(p.prefix+name), fromStart()
+			_, err = client.PutObject(ctx, &way, options)
+			switch status := refusalIn(err).status; {
+			case status == http.StatusNotImplemented:
+				continue
+			case status == http.StatusPreconditionFailed && way.IfNoneMatch != nil:
+				return nil
+			case err == nil && way.ContentMD5 == nil:
+				p.store.refusesMD5.Store(p.bucket, true)
+			}
+			break
+		}
+		return err
 	}))
 }
 

@@ -43,8 +43,10 @@ type objectStore struct {
 	routes sync.Map // the route of each bucket that has refused the usual one
 	// addresses has the address of each bucket whose reads are made directly.
 	addresses sync.Map
-	// summingETags has each etagKind that is known to be a sum of the bytes.
-	summingETags sync.Map
+	// hasOpaqueETags is as in Config.
+	hasOpaqueETags func(bucket string) bool
+	// refusesMD5 has the buckets that take a CRC of an upload, and no Content-MD5.
+	refusesMD5 sync.Map
 	// acceptGzip says how the last object was read. See download.request.
 	acceptGzip atomic.Bool
 	reads      throttle
@@ -56,14 +58,14 @@ type route struct {
 	pathStyle bool
 }
 
-func newObjectStore() (*objectStore, error) {
+func newObjectStore(hasOpaqueETags func(bucket string) bool) (*objectStore, error) {
 	settings, err := loadSettings()
 	if err != nil {
 		return nil, err
 	}
 	s := &objectStore{
 		keys:  &keyring{provider: settings.Credentials},
-		usual: route{region: settings.Region}, settings: settings,
+		usual: route{region: settings.Region}, settings: settings, hasOpaqueETags: hasOpaqueETags,
 		quick: newTransport(settings, firstSilence), patient: newTransport(settings, retryFor),
 	}
 	custom := s.signersFor(aws.Credentials{}).client.Options().BaseEndpoint

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -123,11 +124,7 @@ func pageOf(reply *s3.ListObjectsV2Output) (p page, err error) {
 		if o.LastModified != nil {
 			f.modified = o.LastModified.UnixNano()
 		}
-		if len(o.ChecksumAlgorithm) > 0 && o.ChecksumType == types.ChecksumTypeComposite {
-			f.checksum = composite + string(o.ChecksumAlgorithm[0])
-		} else if len(o.ChecksumAlgorithm) > 0 {
-			f.checksum = string(o.ChecksumAlgorithm[0])
-		}
+		f.checksum = listedChecksum(o)
 		const dateLag = 2 // seconds: servers keep the header's text for a while
 		if ahead := aws.ToTime(o.LastModified).Unix() - date.Unix(); !isETag(f.version) && 0 <= ahead && ahead <= dateLag {
 			f.settles = time.Now().Add(time.Second)
@@ -138,4 +135,17 @@ func pageOf(reply *s3.ListObjectsV2Output) (p page, err error) {
 		p.folders = append(p.folders, name(folder.Prefix))
 	}
 	return p, err
+}
+
+// listedChecksum names the cheapest of an object's algorithms that is known here, if there is one.
+func listedChecksum(o types.Object) string {
+	for _, a := range algorithms {
+		if !slices.Contains(o.ChecksumAlgorithm, types.ChecksumAlgorithm(a.name)) {
+			continue
+		} else if o.ChecksumType == types.ChecksumTypeComposite {
+			return composite + a.name
+		}
+		return a.name
+	}
+	return ""
 }

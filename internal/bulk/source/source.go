@@ -37,6 +37,8 @@ type Config struct {
 	Memory int64
 	// IsData reports whether a file's name has a format's ending. Others that begin with _ are markers.
 	IsData func(name string) bool
+	// HasOpaqueETags reports whether a bucket's ETags only look like MD5 sums. If it is nil, none do.
+	HasOpaqueETags func(bucket string) bool
 	// OpenHeld is Open for an Object that is Held.
 	OpenHeld func(context.Context, Object, Span) io.ReadCloser
 }
@@ -65,9 +67,10 @@ func (o Object) Remote() bool { return strings.HasPrefix(o.URL, s3Scheme) }
 
 // Sources is a node's access to input files. It is safe for concurrent use.
 type Sources struct {
-	folder   func() (*folder, error)
-	isData   func(name string) bool
-	openHeld func(context.Context, Object, Span) io.ReadCloser
+	folder         func() (*folder, error)
+	isData         func(name string) bool
+	hasOpaqueETags func(bucket string) bool
+	openHeld       func(context.Context, Object, Span) io.ReadCloser
 	// ahead is held by the requests that were sent before their readers need them, each for the bytes that it may leave in its socket.
 	ahead *semaphore.Weighted
 	// leastAhead is the weight of the smallest, which bounds their number.
@@ -86,13 +89,14 @@ func New(config Config) *Sources {
 	memory := cmp.Or(config.Memory, defaultMemory)
 	shared, ahead := memory/sharedPart, max(memory/aheadPart, aheadSize)
 	return &Sources{
-		memory:     memory,
-		shared:     &sharedMemory{size: shared, free: shared},
-		folder:     func() (*folder, error) { return newFolder(config) },
-		isData:     config.IsData,
-		openHeld:   config.OpenHeld,
-		ahead:      semaphore.NewWeighted(ahead),
-		leastAhead: ahead / maxAhead,
+		memory:         memory,
+		shared:         &sharedMemory{size: shared, free: shared},
+		folder:         func() (*folder, error) { return newFolder(config) },
+		isData:         config.IsData,
+		openHeld:       config.OpenHeld,
+		hasOpaqueETags: func(bucket string) bool { return config.HasOpaqueETags != nil && config.HasOpaqueETags(bucket) },
+		ahead:          semaphore.NewWeighted(ahead),
+		leastAhead:     ahead / maxAhead,
 	}
 }
 
@@ -101,7 +105,7 @@ func (s *Sources) store() (_ *objectStore, err error) {
 	s.connecting.Lock()
 	defer s.connecting.Unlock()
 	if s.connected == nil {
-		s.connected, err = newObjectStore()
+		s.connected, err = newObjectStore(s.hasOpaqueETags)
 	}
 	return s.connected, err
 }

@@ -27,9 +27,14 @@ type setting struct {
 	set         func(*catalog.Settings, int64)
 	// show takes the place of both for one that the shard map keeps. That reads what is in force.
 	show func(*placement.Map) int
+	// text takes the place of all the others for one that is no number. That is empty until it is set.
+	text func(*catalog.Settings) *string
 }
 
-const maxSeconds = 366 * 24 * 60 * 60
+const (
+	maxSeconds     = 366 * 24 * 60 * 60
+	maxSettingText = 4096
+)
 
 var settings = map[string]setting{
 	"bulk_workers":              counted(1, 4096, 1, func(s *catalog.Settings) *int { return &s.Workers }),
@@ -43,6 +48,7 @@ var settings = map[string]setting{
 	"replicas":                  {least: placement.DefaultCopies, most: placement.MostCopies, show: (*placement.Map).Copies},
 	"shards":                    {least: 1, most: placement.MostShards, show: (*placement.Map).OpenShards},
 	"replica_rebuild_seconds":   counted(1, maxSeconds, time.Second, func(s *catalog.Settings) *time.Duration { return &s.RebuildAfter }),
+	"opaque_etag_buckets":       {text: func(s *catalog.Settings) *string { return &s.OpaqueETags }},
 }
 
 func counted[T ~int | ~int64](least, most int64, unit T, field func(*catalog.Settings) *T) setting {
@@ -62,12 +68,12 @@ func (v variable) GetSessionScope() sql.SystemVariableScope { return v.Scope }
 // installSettings lets SELECT @@name and SHOW GLOBAL VARIABLES read the settings.
 func (a *Admin) installSettings(ctx context.Context) error {
 	for name, s := range settings {
-		sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{variable{&sql.MysqlSystemVariable{
-			Name:    name,
-			Scope:   sql.GetMysqlScope(sql.SystemVariableScope_Global),
-			Type:    types.NewSystemIntType(name, 0, s.most, false),
-			Default: int64(0),
-		}}})
+		v := &sql.MysqlSystemVariable{Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Global)}
+		v.Type, v.Default = types.NewSystemIntType(name, 0, s.most, false), int64(0)
+		if s.text != nil {
+			v.Type, v.Default = types.NewSystemStringType(name), ""
+		}
+		sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{variable{v}})
 	}
 	return follow(ctx, "settings", a.Catalog.SettingsChanged, a.showSettings)
 }
@@ -77,11 +83,15 @@ func (a *Admin) showSettings(context.Context) error {
 	defer a.showing.Unlock()
 	values := map[string]any{}
 	layout, _ := a.Catalog.Map()
+	stored := a.Catalog.Settings()
 	for name, s := range settings {
-		if s.show != nil {
+		switch {
+		case s.show != nil:
 			values[name] = int64(s.show(layout))
-		} else {
-			values[name] = s.get(a.Catalog.Settings())
+		case s.text != nil:
+			values[name] = *s.text(&stored)
+		default:
+			values[name] = s.get(stored)
 		}
 	}
 	return sql.SystemVariables.AssignValues(values)
@@ -111,7 +121,7 @@ func setsGlobal(set *ast.Set) bool {
 // setGlobal stores the statement's cluster settings together, and leaves its session's and user variables
 // to the engine. It refuses any other global variable, which the engine would set on this node alone.
 func (a *Admin) setGlobal(call *statement.Call, set *ast.Set) error {
-	values := map[string]int64{}
+	values, texts := map[string]int64{}, map[string]string{}
 	var others ast.SetVarExprs
 	for _, e := range set.Exprs {
 		name, global := assignee(e)
@@ -126,14 +136,18 @@ func (a *Admin) setGlobal(call *statement.Call, set *ast.Set) error {
 		if !global {
 			return fault.New(fault.BadInput, "Variable '%s' is a GLOBAL variable and should be set with SET GLOBAL", name).WithCode(1229)
 		}
-		n, err := s.read(name, e.Expr)
+		var err error
+		if s.text != nil {
+			texts[name], err = readText(name, e.Expr)
+		} else {
+			values[name], err = s.read(name, e.Expr)
+		}
 		if err != nil {
 			return err
 		}
-		values[name] = n
 	}
 	if len(others) > 0 {
-		if err := delegate(call.Context, a.engine.Analyzer, &ast.Set{Exprs: others}); err != nil || len(values) == 0 {
+		if err := delegate(call.Context, a.engine.Analyzer, &ast.Set{Exprs: others}); err != nil || len(values)+len(texts) == 0 {
 			return err
 		}
 	}
@@ -145,6 +159,9 @@ func (a *Admin) setGlobal(call *statement.Call, set *ast.Set) error {
 			if set := settings[name].set; set != nil {
 				set(stored, n)
 			}
+		}
+		for name, text := range texts {
+			*settings[name].text(stored) = text
 		}
 	})
 	if err != nil {
@@ -179,4 +196,14 @@ func (s setting) read(name string, e ast.Expr) (int64, error) {
 			name, text, s.least, s.most).WithCode(1231)
 	}
 	return n, nil
+}
+
+func readText(name string, e ast.Expr) (string, error) {
+	if _, ok := e.(*ast.Default); ok {
+		return "", nil
+	}
+	if value, ok := e.(*ast.SQLVal); ok && value.Type == ast.StrVal && len(value.Val) <= maxSettingText {
+		return string(value.Val), nil
+	}
+	return "", fault.New(fault.BadInput, "Variable '%s' takes DEFAULT or a quoted text of up to %d bytes", name, maxSettingText).WithCode(1231)
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -50,8 +51,8 @@ type Config struct {
 // File is an open Parquet file. It serves one goroutine.
 type File struct {
 	Config
-	// ledger gets every range that is fetched.
-	ledger *source.Ledger
+	// ranges gets every range that is fetched.
+	ranges *source.Ranges
 	writer writer
 	groups []rowGroup
 	fields []*node
@@ -72,12 +73,11 @@ func Tail(o source.Object) source.Span {
 }
 
 // Open reads the footer. Tail must read the span that Tail gives.
-func Open(ctx context.Context, config Config, tail io.Reader) (*File, error) {
+func Open(ctx context.Context, config Config, tail io.ReadCloser) (*File, error) {
 	span := Tail(config.Object)
 	f := &File{Config: config, block: make([]byte, span.End-span.Start), blockStart: span.Start}
-	f.ledger = f.Sources.NewLedger(f.Object)
-	f.ledger.Note(tail, span)
-	if _, err := io.ReadFull(tail, f.block); err != nil {
+	f.ranges = f.Sources.NewRanges(f.Object)
+	if _, err := io.ReadFull(f.ranges.Note(tail, span), f.block); err != nil {
 		return nil, err
 	}
 	ending := f.block[max(len(f.block)-8, 0):]
@@ -171,9 +171,9 @@ func (f *File) Groups(span source.Span) (first, end int) {
 	return first, end
 }
 
-// Check follows the reading of a span's Groups. It returns their share in the store's checksum, or checks a whole file itself.
-func (f *File) Check(ctx context.Context, span source.Span) (source.Share, error) {
-	return f.ledger.Settle(ctx, f.aligned(span))
+// Check follows the reading of a span's Groups. It returns their sum and their share in the store's checksum, or checks a whole file itself.
+func (f *File) Check(ctx context.Context, span source.Span) (content.Sum, source.Share, error) {
+	return f.ranges.Settle(ctx, f.aligned(span))
 }
 
 // aligned moves a span's ends to where its Groups lie. Spans that tile the file still do.
@@ -213,7 +213,7 @@ func (f *File) fetch(ctx context.Context, span source.Span) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		f.ledger.Note(in, wider)
+		in = f.ranges.Note(in, wider)
 		f.block, f.blockStart = make([]byte, wider.End-wider.Start), wider.Start
 		_, err = io.ReadFull(in, f.block)
 		if err = errors.Join(err, in.Close()); err != nil {

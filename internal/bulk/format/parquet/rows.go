@@ -110,7 +110,9 @@ func (c *column) start(ctx context.Context) (err error) {
 	if c.in = f.Sources.Prefetch(ctx, f.Object, span); c.in == nil {
 		c.in, err = f.Sources.Open(ctx, f.Object, span)
 	}
-	f.ledger.Note(c.in, span)
+	if err == nil {
+		c.in = f.ranges.Note(c.in, span)
+	}
 	return err
 }
 

@@ -2,6 +2,8 @@ package fence
 
 import (
 	"cmp"
+	"slices"
+	"strings"
 	"time"
 
 	"bulkhead/internal/base/deadline"
@@ -25,6 +27,8 @@ type Settings struct {
 	RebuildAfter time.Duration
 	// StallLimit is how long a job may go without progress.
 	StallLimit time.Duration
+	// OpaqueETags lists the buckets whose ETags only look like MD5 sums, between commas. A * stands for all.
+	OpaqueETags string `cbor:",omitempty" since:"7"`
 }
 
 // The defaults of the settings that the catalog itself uses.
@@ -43,6 +47,16 @@ func (s Settings) Reach() time.Duration { return cmp.Or(s.Retention, DefaultRete
 
 // FloorLag is how far the Floor stays behind the present. An older transaction needs a pin.
 func (s Settings) FloorLag() time.Duration { return min(s.Reach(), longestFloorLag) }
+
+// HasOpaqueETags reports whether OpaqueETags names a bucket.
+func (s Settings) HasOpaqueETags(bucket string) bool {
+	for name := range strings.SplitSeq(s.OpaqueETags, ",") {
+		if slices.Contains([]string{bucket, "*"}, strings.TrimSpace(name)) {
+			return true
+		}
+	}
+	return false
+}
 
 // ChangeSettings edits the stored settings.
 func ChangeSettings(tx *kv.Tx, edit func(*Settings)) {
