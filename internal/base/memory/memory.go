@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 )
 
 const (
@@ -74,7 +75,7 @@ type Account struct {
 	budget *Budget
 	guest  bool
 
-	mu   sync.Mutex
+	mu   wait.Mutex
 	kept int64
 
 	// The budget's mutex guards these. taken is written under both.

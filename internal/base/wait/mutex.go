@@ -1,26 +1,41 @@
 package wait
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // Mutex is for a lock that is held across a call to another member, a sleep or any other wait. Use sync.Mutex for all
-// others. A virtual clock moves only while every goroutine waits, and waiting for a sync.Mutex does not count.
-// So the holder's wait would never end. The zero value is unlocked.
+// others. A virtual clock moves only while every goroutine waits, and waiting for a sync.Mutex does not count,
+// so the holder's wait would never end. Without a rival it costs what sync.Mutex does. The zero value is unlocked.
 type Mutex struct {
-	once sync.Once
-	held chan struct{}
+	// users counts the holder and those who wait.
+	users atomic.Int32
+	once  sync.Once
+	next  chan struct{}
 }
 
 // Lock waits for the lock.
 func (m *Mutex) Lock() {
-	m.once.Do(func() { m.held = make(chan struct{}, 1) })
-	m.held <- struct{}{}
+	if m.users.Add(1) > 1 {
+		<-m.handOver()
+	}
 }
+
+// TryLock takes the lock if it is free.
+func (m *Mutex) TryLock() bool { return m.users.CompareAndSwap(0, 1) }
 
 // Unlock gives it back.
 func (m *Mutex) Unlock() {
-	select {
-	case <-m.held:
-	default:
+	switch waiters := m.users.Add(-1); {
+	case waiters > 0:
+		m.handOver() <- struct{}{}
+	case waiters < 0:
 		panic("unlock of an unlocked wait.Mutex")
 	}
+}
+
+func (m *Mutex) handOver() chan struct{} {
+	m.once.Do(func() { m.next = make(chan struct{}, 1) })
+	return m.next
 }

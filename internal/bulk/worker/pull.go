@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"bulkhead/internal/base/delay"
@@ -15,6 +14,7 @@ import (
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/exchange"
@@ -129,7 +129,7 @@ type shardPull struct {
 	perOutput  int64
 	receive    exchange.Receiver
 
-	mu  sync.Mutex
+	mu  wait.Mutex
 	err error // after which the rest is thrown away
 }
 

@@ -3,8 +3,8 @@ package meta
 import (
 	"context"
 	"slices"
-	"sync"
 
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -12,7 +12,7 @@ import (
 
 // schemas has the entries of the latest view, which are read once for all nodes.
 type schemas struct {
-	mu      sync.Mutex
+	mu      wait.Mutex
 	stamp   int64
 	entries []kv.Entry
 }

@@ -48,7 +48,7 @@ type session struct {
 	// changed is notified when etcd's leader changes, when a term begins here, and when the session ends.
 	changed *notify.Notifier
 	// reconfiguring keeps this meta's changes to etcd's members apart.
-	reconfiguring sync.Mutex
+	reconfiguring wait.Mutex
 }
 
 // serveSession returns when etcd should be stopped, with an error only if the process should too.

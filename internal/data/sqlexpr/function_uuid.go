@@ -1,13 +1,13 @@
 package sqlexpr
 
 import (
-	"sync"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 )
 
 // A value of UUID_SHORT() is a second, a node and a count. The engine's has no node, and its values all lie below these.
@@ -18,7 +18,7 @@ const (
 
 // shortIDs is the last value's second and count. The second in which the process starts is used up, since its predecessor may have run then.
 var shortIDs = struct {
-	sync.Mutex
+	wait.Mutex
 	node, second, count int64
 }{second: time.Now().Unix(), count: 1<<countBits - 1}
 

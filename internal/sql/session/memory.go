@@ -2,12 +2,12 @@ package session
 
 import (
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/base/memory"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/data/sqlexpr"
 )
 
@@ -52,7 +52,7 @@ func Hold(ctx *sql.Context, key any, bytes int) error {
 
 // values are the long ones that the running statement's expressions have made for its present row.
 type values struct {
-	sync.Mutex
+	wait.Mutex
 	byMaker map[any]int
 	// reserved is the most that they have taken at once, so that a statement need not wait its turn for each row.
 	bytes, reserved int

@@ -10,13 +10,13 @@ package session
 import (
 	"context"
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/base/memory"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
@@ -52,7 +52,7 @@ type Session struct {
 	surplus       surplus
 	staleWarnings bool
 
-	mu sync.Mutex // the engine evaluates GROUP BY on two goroutines
+	mu wait.Mutex // the engine evaluates GROUP BY on two goroutines
 	transaction
 	statement statement
 	origin    origin
@@ -69,7 +69,7 @@ type Session struct {
 	// usedIDs are as in UsedIDs, and of one table.
 	usedIDs   []IDSpan
 	usedIDsOf schema.TableID
-	reserving sync.Mutex
+	reserving wait.Mutex
 	// ids are what a blind try of the running statement reserved, and the next has yet to use.
 	ids      []reservation
 	zoneName string

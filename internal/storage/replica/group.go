@@ -26,7 +26,7 @@ type group struct {
 	shard int
 
 	// machine is held during calls that change or capture the shard's state. It is taken before mu.
-	machine sync.Mutex
+	machine wait.Mutex
 
 	mu      sync.Mutex
 	closed  bool

@@ -125,7 +125,7 @@ type Host struct {
 	retiring    atomic.Bool // it may be about to discard its replicas
 	sweepDue    atomic.Bool // see SweepLogsSoon
 
-	settingAside sync.Mutex                 // taken before a group's mu
+	settingAside wait.Mutex                 // taken before a group's mu
 	setAsideAt   map[int]placement.Position // where the logs ended in the last copy that was set aside
 
 	ctx   context.Context

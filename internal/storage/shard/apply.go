@@ -57,7 +57,7 @@ type change struct {
 	// mirror repeats in memory what batch does to the store.
 	mirror []func()
 	// held are unlocked after the commit, or the failure.
-	held []*sync.Mutex
+	held []sync.Locker
 	// endTurn gives up its turn at the memory.
 	endTurn func()
 	err     error
@@ -100,7 +100,7 @@ func (c *change) turnToResolve(start mvcc.Timestamp) {
 }
 
 // hold takes a lock until the change is committed.
-func (c *change) hold(lock *sync.Mutex) {
+func (c *change) hold(lock sync.Locker) {
 	lock.Lock()
 	c.held = append(c.held, lock)
 }

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bulkhead/internal/base/batch"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/cluster/placement"
@@ -131,7 +132,7 @@ type state struct {
 	// placing is held, before erasing, by whoever places or ends a load that has files, or replaces all data.
 	placing sync.Mutex
 	// erasing is held, before mu, by whoever takes entries away, stores copies of them or links a load.
-	erasing sync.Mutex
+	erasing wait.Mutex
 	// installs counts the times that all its data was replaced. It changes under both locks.
 	installs int
 	// freed counts the bytes collected from each index since it was last compacted.

@@ -3,12 +3,12 @@ package backend
 import (
 	"crypto/sha256"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
@@ -25,7 +25,7 @@ func (t *Table) losesIdentity() bool {
 // what the engine sees of them. Rows that look the same to it are interchangeable.
 type seenRows struct {
 	table *Table
-	mu    sync.Mutex
+	mu    wait.Mutex
 	rows  map[string][][]byte
 	ids   map[string]bool
 }

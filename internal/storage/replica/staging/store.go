@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bulkhead/internal/base/headroom"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 )
@@ -118,7 +119,7 @@ const (
 
 type record struct {
 	// work admits one check, sync or fetch at a time, and naming one partial file to take the name.
-	work, naming sync.Mutex
+	work, naming wait.Mutex
 	arrived      chan struct{} // a partial file has taken the name
 
 	// Store.mu guards the rest.
