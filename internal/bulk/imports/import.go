@@ -10,8 +10,8 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// runImport takes an import through its eight steps. They have files of their names,
-// here for the coordinator's side and in package worker for the workers'.
+// runImport takes an import through its eight steps. They have files of their names: here (1), in package job (2 and 8)
+// and in package stage (3 to 7) for the coordinator's side, and in package worker for the workers'.
 //
 //  1. Plan: note the table's generation, list the files, and cut them into tasks.
 //  2. Claim: take the table if its generation is still that one; otherwise re-plan.
@@ -21,9 +21,9 @@ import (
 //  5. Stage: it copies them to the replicas and logs them. A replica that has caught up checks their keys.
 //  6. Verify: the digests of the files must match each other, and those of the tasks.
 //  7. Publish: one catalog write. This, and nothing before it, makes the rows visible.
-//  8. Link: each shard logs the outcome, whatever that is. See Service.link.
+//  8. Link: each shard logs the outcome, whatever that is. See job/link.go.
 //
-// With on_duplicate, steps 3 to 6 run twice: see corrections.go. Most other imports share their table: see sharing.go.
+// With on_duplicate, steps 3 to 6 run twice: see stage/corrections.go. Most other imports share their table: see sharing.go.
 // Small ones may leave steps 4 to 8 to a group: see group.go.
 //
 // After a takeover the same steps run again, and find most of their work done.

@@ -15,7 +15,7 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// runRewritePass is a load of a rewrite's hidden table. It takes the eight steps of any other: see runImport.
+// runRewritePass is a load of a rewrite's hidden table. It takes the eight steps of any other: see imports/import.go.
 func (c *migrating) runRewritePass(ctx context.Context) error {
 	pass := c.Spec.RewritePass
 	_, view, err := c.Catalog.Now(ctx)

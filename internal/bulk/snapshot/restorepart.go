@@ -16,7 +16,7 @@ import (
 // filling is the part of a restore that has one table, under one coordinator.
 type filling struct{ *stage.Pipeline }
 
-// runRestorePart is the import that fills one staged table. It takes the eight steps of any other: see runImport.
+// runRestorePart is the import that fills one staged table. It takes the eight steps of any other: see imports/import.go.
 func (c filling) runRestorePart(ctx context.Context) error {
 	place, err := c.Sources.Place(c.Spec.URL)
 	if err != nil {
