@@ -19,9 +19,6 @@ var (
 	errNotBase64    = errors.New("is not base64: check the option binary_format")
 	errNotBytea     = errors.New(`is not a bytea value, which begins with \x: export with bytea_output = 'hex', or give the option binary_format`)
 	errNotBracketed = errors.New("is not bytes as Spark writes them, such as [00 4B]: if it is a string, give binary_format = 'raw'")
-	errMayBeHex     = errors.New("may be hexadecimal or the bytes themselves: give binary_format = 'hex' or 'raw'")
-	errMayBeEscaped = errors.New("may spell bytes as DuckDB does: export hex() of the column and give binary_format = 'hex', or else give 'raw'")
-	errMayBeBase64  = errors.New("may be base64 or the bytes themselves: give binary_format = 'base64' or 'raw'")
 )
 
 // binaryString is BINARY, VARBINARY or one of the BLOB types.
@@ -29,6 +26,8 @@ type binaryString struct {
 	schema.Type
 	spelling        format.BinaryFormat
 	decoded, padded []byte
+	// suspects is nil if an option says how the column is spelt.
+	suspects *suspects
 }
 
 func (t *binaryString) parse(v *codec.Value, field *format.Field) (err error) {
@@ -60,20 +59,23 @@ func (t *binaryString) decode(field *format.Field) ([]byte, error) {
 		if !isBytea && t.spelling == format.Bytea {
 			return nil, errNotBytea
 		} else if !isBytea {
-			digits = bytes.TrimPrefix(digits, []byte("0x"))
+			digits = bytes.TrimPrefix(bytes.TrimPrefix(digits, []byte("0x")), []byte("0X"))
 		}
 		return t.decodeHex(digits, errNotHex)
 	case format.Base64OrRaw:
 		if t.mayBeBase64(text) {
-			return nil, errMayBeBase64
+			return nil, format.MayBeBase64
 		}
 	case format.Bracketed, "":
+		if t.suspects != nil && t.suspects.doubt != nil && !field.Typed {
+			return nil, t.suspects.doubt
+		}
 		if doubt := t.doubtOf(text); doubt != nil && t.spelling == "" && !field.Typed {
 			return nil, doubt
 		}
 		// JSON has no bytes, and most of its writers use base64.
 		if field.Delimiter == 0 && !field.Typed && t.mayBeBase64(text) && !isWord(text) {
-			return nil, errMayBeBase64
+			return nil, format.MayBeBase64
 		} else if list, opens := bytes.CutPrefix(text, []byte("[")); opens && t.spelling == format.Bracketed {
 			return t.decodeHex(bytes.ReplaceAll(bytes.TrimSuffix(list, []byte("]")), []byte(" "), nil), errNotBracketed)
 		}
@@ -92,9 +94,9 @@ func (t *binaryString) decodeHex(digits []byte, refusal error) (_ []byte, err er
 // doubtOf is the refusal of a text that may spell other bytes, or nil.
 func (t *binaryString) doubtOf(text []byte) error {
 	if t.mayBeBytea(text) {
-		return errMayBeHex
+		return format.MayBeHex
 	} else if mayBeEscaped(text) {
-		return errMayBeEscaped
+		return format.MayBeEscaped
 	}
 	return nil
 }

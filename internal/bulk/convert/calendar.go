@@ -14,7 +14,6 @@ import (
 
 var (
 	errNotDate   = errors.New("is not a valid date")
-	errTwoDates  = errors.New("has two readings as a date: set the option date_format, such as '%d/%m/%Y' or '%m/%d/%Y'")
 	errOtherDate = errors.New("is not a valid date in the given date_format")
 )
 
@@ -103,12 +102,20 @@ func monthLength(year, month int) int {
 	return int([...]uint8{31, 28, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31}[month-1])
 }
 
-// fullYear reads a year of two digits as MySQL does.
-func fullYear(year int) int {
-	if year < 70 {
-		return 2000 + year
-	}
-	return 1900 + year
+// Programs read two digits as one of a hundred years. Excel's begin first, and MySQL's last.
+const excelsFirstYear, mysqlsFirstYear = 1930, 1970
+
+// fullYear reads a year of two digits, as MySQL does if first is 0.
+func fullYear(year, first int) int {
+	first = cmp.Or(first, mysqlsFirstYear)
+	return first + (year+100-first%100)%100
+}
+
+// hasTwoCenturies reports whether programs differ on a date's year. Numbers with the year in front are SQL's own spelling.
+func hasTwoCenturies(parts [3]datePart, order string) bool {
+	year := parts[strings.IndexByte(order, 'y')]
+	isSQLs := order == "ymd" && parts[1].digits > 0
+	return year.digits == 2 && !isSQLs && fullYear(year.value, excelsFirstYear) != fullYear(year.value, mysqlsFirstYear)
 }
 
 // datePart is a number in a date, or the name of a month.
@@ -120,14 +127,16 @@ type datePart struct {
 // readDate reads the date at the start of b. If order is empty, the text must
 // have one reading. A year of four digits in front needs no order.
 // If the text could have had any order, and is valid in only one, shown is that one.
-func readDate(b []byte, order string) (days int64, rest []byte, shown format.Convention, err error) {
+func readDate(b []byte, order string, firstYear int) (days int64, rest []byte, shown format.Convention, err error) {
 	parts, rest, orders := splitDate(b, order)
-	found := false
+	found, twoCenturies := false, false
 	for i, o := range orders {
-		switch d, ok := arrange(parts, o); {
+		d, ok := arrange(parts, o, firstYear)
+		twoCenturies = twoCenturies || ok && firstYear == 0 && hasTwoCenturies(parts, o)
+		switch {
 		case !ok:
 		case found && d != days:
-			return 0, nil, 0, errTwoDates
+			return 0, nil, 0, format.TwoDates
 		case found || orders != anyOrder:
 			days, found, shown = d, true, 0
 		default:
@@ -135,6 +144,8 @@ func readDate(b []byte, order string) (days int64, rest []byte, shown format.Con
 		}
 	}
 	switch {
+	case twoCenturies:
+		return 0, nil, 0, format.TwoCenturies
 	case found:
 		return days, rest, shown, nil
 	case order != "":
@@ -211,8 +222,8 @@ func splitCompactDate(b []byte, n int, order string) (parts [3]datePart, rest []
 	}
 	// A year in front needs no order. The other reading of such a date, if it has one, is before 1232.
 	yearFirst, _, _ := split("ymd")
-	_, valid := arrange(parts, order)
-	_, validYearFirst := arrange(yearFirst, "ymd")
+	_, valid := arrange(parts, order, 0)
+	_, validYearFirst := arrange(yearFirst, "ymd", 0)
 	front, year := yearFirst[0].value, parts[strings.IndexByte(order, 'y')].value
 	if year < 1300 && (front >= 1900 || front >= 1300 && validYearFirst) && (front < 2200 || !valid) {
 		return split("ymd")
@@ -220,7 +231,7 @@ func splitCompactDate(b []byte, n int, order string) (parts [3]datePart, rest []
 	return parts, rest, orders
 }
 
-func arrange(parts [3]datePart, order string) (days int64, ok bool) {
+func arrange(parts [3]datePart, order string, firstYear int) (days int64, ok bool) {
 	if order == "" {
 		return 0, false
 	}
@@ -229,7 +240,7 @@ func arrange(parts [3]datePart, order string) (days int64, ok bool) {
 		return 0, false
 	}
 	if y.digits == 2 {
-		y.value = fullYear(y.value)
+		y.value = fullYear(y.value, firstYear)
 	}
 	return daysOf(y.value, m.value, d.value)
 }

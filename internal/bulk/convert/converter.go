@@ -31,7 +31,8 @@ type Settings struct {
 	// DateFormat and DecimalSeparator are the options of those names, or empty.
 	DateFormat       string
 	DecimalSeparator string
-	BinaryFormat     format.BinaryFormat
+	// Dialect has the options of the files that say how values are spelt.
+	Dialect format.Dialect
 	// KeepZeroID stores a 0 in an AUTO_INCREMENT column, where it would generate an id.
 	KeepZeroID bool
 	// Exported is set for the files of an export, which spell JSON as it was stored.
@@ -173,6 +174,9 @@ func (c *Converter) Begin(piece uint64, file string) {
 	c.expressions.seed(piece)
 	for _, col := range c.all {
 		col.sighted = 0
+		if binary, ok := col.parser.(*binaryString); ok && binary.suspects != nil {
+			*binary.suspects = suspects{}
+		}
 	}
 	if c.transformer != nil {
 		c.transformer.file.Bytes = []byte(strings.ToValidUTF8(file, "\uFFFD"))
@@ -234,7 +238,7 @@ func (c *column) read(v *codec.Value, field *format.Field) *BadValue {
 		return nil
 	}
 	if err := c.parser.parse(v, field); err != nil {
-		return &BadValue{c.Name, fmt.Sprintf("%s %v", quote(field.Text), err), c.codeOf(err)}
+		return &BadValue{c.Name, fmt.Sprintf("%s %v%s", quote(field.Text), err, format.HintAtMarker(field)), c.codeOf(err)}
 	}
 	v.Null = c.zeroIsNull && v.Int == 0
 	return nil
@@ -277,6 +281,10 @@ type spelling struct {
 	// point is the decimal separator, or 0 if it is not known.
 	point  byte
 	binary format.BinaryFormat
+	// doubtsBinary is set if no option says who wrote the files, or how.
+	doubtsBinary bool
+	// firstYear is the option two_digit_years, or 0.
+	firstYear int
 	// exactJSON refuses a typed number that a JSON column would round.
 	exactJSON bool
 	// storedJSON keeps the digits of the decimals in a document.
@@ -284,7 +292,8 @@ type spelling struct {
 }
 
 func newSpelling(settings Settings) (s spelling, err error) {
-	s.binary, s.exactJSON, s.storedJSON = settings.BinaryFormat, true, settings.Exported
+	s.binary, s.exactJSON, s.storedJSON = settings.Dialect.BinaryFormat, true, settings.Exported
+	s.doubtsBinary, s.firstYear = s.binary == "" && settings.Dialect.Exporter == "", settings.Dialect.TwoDigitYears
 	switch settings.DecimalSeparator {
 	case "":
 	case ".", ",":
@@ -308,7 +317,7 @@ func (s spelling) parser(t schema.Type) parser {
 	case schema.Float:
 		return &float{numerals: newNumerals(t, s.point)}
 	case schema.Year:
-		return &year{numerals: newNumerals(t, s.point)}
+		return &year{numerals: newNumerals(t, s.point), firstYear: s.firstYear}
 	case schema.Date, schema.DateTime, schema.Timestamp:
 		return newInstant(t, s)
 	case schema.Time:
@@ -316,7 +325,11 @@ func (s spelling) parser(t schema.Type) parser {
 	case schema.Text:
 		return &text{t}
 	case schema.Binary:
-		return &binaryString{Type: t, spelling: s.binary}
+		parser := &binaryString{Type: t, spelling: s.binary}
+		if s.doubtsBinary {
+			parser.suspects = new(suspects)
+		}
+		return parser
 	case schema.Enum:
 		return newEnum(t)
 	case schema.JSON:
@@ -329,7 +342,7 @@ func (s spelling) parser(t schema.Type) parser {
 // Parser returns what reads text as a value of type t, for INSERT to share. It
 // needs v to be zero, and its errors read as a sentence about the text.
 func Parser(t schema.Type, zone *time.Location) func(v *codec.Value, field *format.Field) error {
-	return spelling{zone: zone, order: "ymd", inSQL: true}.parser(t).parse
+	return spelling{zone: zone, order: "ymd", inSQL: true, firstYear: mysqlsFirstYear}.parser(t).parse
 }
 
 // Causes that MySQL tells apart.

@@ -69,7 +69,7 @@ func (d *doubted) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		_, err := n.read(&field)
 		switch {
 		case (err != nil || n.shown == format.PointOrThousands) && !hasThreeAfterPoint(written):
-		case errors.Is(err, errTwoNumbers):
+		case errors.Is(err, format.TwoNumbers):
 			return nil, fault.New(fault.BadInput, "%s %v", quote(field.Text), err)
 		case n.shown != 0 && from.Same == nil:
 			d.t.converter.sight(col, n.shown, from, d.t.row)

@@ -89,7 +89,10 @@ func (n *numerals) readWhole(field *format.Field) (magnitude uint64, negative bo
 	return magnitude, x.negative, nil
 }
 
-type year struct{ numerals }
+type year struct {
+	numerals
+	firstYear int
+}
 
 func (t *year) parse(v *codec.Value, field *format.Field) error {
 	y, negative, err := t.readWhole(field)
@@ -100,7 +103,10 @@ func (t *year) parse(v *codec.Value, field *format.Field) error {
 		return outOfRange(t.Type)
 	case y == 0 && (field.Typed || len(field.Text) == len("0000")):
 	case y < 100:
-		v.Int = int64(fullYear(int(y)))
+		v.Int = int64(fullYear(int(y), t.firstYear))
+		if v.Int < 1901 || v.Int > 2155 {
+			return outOfRange(t.Type)
+		}
 	default:
 		v.Int = int64(y)
 	}

@@ -14,7 +14,6 @@ import (
 var (
 	errNotNumber   = errors.New("is not a number")
 	errUnit        = errors.New("is not a number: a currency or percent sign would be lost, so save the file without it")
-	errTwoNumbers  = errors.New("has two readings, with decimals or with thousands: set the option decimal_separator to ',' or '.'")
 	errComma       = errors.New("is not a number: if the comma begins its decimals, set the option decimal_separator = ','")
 	errOtherMarker = errors.New("is not a number with the given decimal_separator")
 )
@@ -158,7 +157,7 @@ func (n *numerals) wholeDigits(field *format.Field, hasExponent bool) (int, erro
 		n.shown = format.PointOrThousands
 		return byPoint, nil
 	}
-	return 0, errTwoNumbers
+	return 0, format.TwoNumbers
 }
 
 // mayMeanThousands reports whether a numeral such as 1.200, which is SQL's own spelling, is in doubt. It

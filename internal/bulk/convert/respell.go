@@ -84,8 +84,8 @@ func (r *respelt) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if !isText || strings.TrimSpace(text) == "" || r.t.isTyped(r.field) {
 		return value, nil
 	}
-	read, inSQL := r.t.spelling.respellTime, spelling{order: "ymd"}.respellTime
-	differs := r.t.spelling.order != "" && r.t.spelling.order != "ymd"
+	read, inSQL := r.t.spelling.respellTime, spelling{order: "ymd", firstYear: mysqlsFirstYear}.respellTime
+	differs := r.t.spelling.order != "" && r.t.spelling.order != "ymd" || r.t.spelling.firstYear != 0
 	if r.as == sqlexpr.AsNumber {
 		read, inSQL, differs = r.t.spelling.respellNumber, respellSQLNumber, true
 	}
@@ -97,7 +97,9 @@ func (r *respelt) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	case r.as == sqlexpr.AsTime && (err != nil || !strings.Contains(text, ":")):
 		return value, nil
 	case r.as != sqlexpr.AsNumber && r.t.spelling.order == "" && !r.t.loadData && hasTwoDates(text):
-		return nil, fault.New(fault.BadInput, "%s %v", quote([]byte(text)), errTwoDates)
+		return nil, fault.New(fault.BadInput, "%s %v", quote([]byte(text)), format.TwoDates)
+	case errors.Is(err, format.TwoCenturies):
+		return nil, fault.New(fault.BadInput, "%s %v", quote([]byte(text)), err)
 	case !differs && !strings.HasSuffix(spelt, "+00:00"):
 		return value, nil
 	case err != nil && r.field == NoField:
@@ -116,7 +118,7 @@ func (r *respelt) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 
 func hasTwoDates(text string) bool {
 	_, _, err := newInstant(schema.Type{}, spelling{}).readDateTime(&format.Field{Text: []byte(text)})
-	return errors.Is(err, errTwoDates)
+	return errors.Is(err, format.TwoDates)
 }
 
 func respellSQLNumber(text string) (string, error) {

@@ -113,7 +113,7 @@ func (t *instant) readDateTime(field *format.Field) (micros int64, absolute bool
 	var days int64
 	if plain, ok := readPlainDateTime(b[:min(len(b), 10)]); ok && order != "ydm" && len(b) > 10 && !isDigit(b[10]) {
 		days, b = plain/day, b[10:]
-	} else if days, b, t.shown, err = readDate(b, order); err != nil && t.inSQL {
+	} else if days, b, t.shown, err = readDate(b, order, t.firstYear); err != nil && t.inSQL {
 		return 0, false, errNotDate
 	} else if err != nil {
 		return 0, false, err
@@ -121,10 +121,10 @@ func (t *instant) readDateTime(field *format.Field) (micros int64, absolute bool
 	if len(b) == 0 {
 		return days * day, false, nil
 	}
-	if b[0] == 'T' || b[0] == ',' {
+	if b[0] == 'T' || b[0] == ',' || b[0] == '-' && !t.inSQL && hasPoints(b[1:]) { // Db2 writes the dash
 		b = b[1:]
 	}
-	clock, b, ok := readClock(bytes.TrimLeft(b, " "))
+	clock, b, ok := t.readClock(bytes.TrimLeft(b, " "))
 	if !ok || clock.hours > 23 || clock.compact && clock.digits != 6 {
 		return 0, false, errors.New("has no valid time of day after its date")
 	}
@@ -132,11 +132,30 @@ func (t *instant) readDateTime(field *format.Field) (micros int64, absolute bool
 	if len(b) == 0 {
 		return micros, false, nil
 	}
-	offset, ok := readOffset(bytes.TrimLeft(b, " "))
+	b = bytes.TrimLeft(b, " ")
+	offset, ok := readOffset(b)
+	if !ok && !t.inSQL && bytes.ContainsRune(b, '/') {
+		return inRegion(micros, b)
+	}
 	if !ok {
 		return 0, false, errors.New("ends in something other than an offset from UTC, such as +02:00 or Z")
 	}
 	return micros - offset, true, nil
+}
+
+// inRegion takes a time on the clocks of a named zone, as Oracle writes one: EUROPE/OSLO.
+func inRegion(wall int64, name []byte) (micros int64, absolute bool, _ error) {
+	zone, err := sqltype.Zone(string(name))
+	if err != nil {
+		return 0, false, errors.New("ends in the name of no known time zone")
+	}
+	v := sqltype.ToUTC(codec.Value{Int: wall}, zone)
+	if sqltype.FromUTC(v, zone).Int != wall {
+		return 0, false, fmt.Errorf("is a time that the clocks of %s %w", zone, ErrSkipped)
+	} else if sqltype.FromUTC(codec.Value{Int: v.Int + hour}, zone).Int == wall {
+		return 0, false, fmt.Errorf("is a time that the clocks of %s show twice: export it with its offset", zone)
+	}
+	return v.Int, true, nil
 }
 
 func readOffset(b []byte) (micros int64, ok bool) {
@@ -171,8 +190,21 @@ func (c clock) micros() int64 {
 	return int64(c.hours*hour + c.minutes*minute + c.seconds*second + c.fraction)
 }
 
-// readClock reads h:m[:s[.f]] or hhmmss[.f], and then perhaps AM or PM.
-func readClock(b []byte) (c clock, rest []byte, ok bool) {
+// hasPoints reports whether b begins as a time of Oracle's or Db2's does: h.mm.ss.
+func hasPoints(b []byte) bool {
+	_, n := leadingDigits(0, b)
+	if b = b[n:]; n == 0 || n > 2 || len(b) < len(".mm.ss") || b[0] != '.' || b[3] != '.' {
+		return false
+	}
+	return twoDigits(b[1], b[2]) < 100 && twoDigits(b[4], b[5]) < 100 && (len(b) == len(".mm.ss") || !isDigit(b[6]))
+}
+
+// readClock reads h:m[:s[.f]], hhmmss[.f] or in a file h.mm.ss[.f], and then perhaps AM or PM.
+func (t *instant) readClock(b []byte) (c clock, rest []byte, ok bool) {
+	separator := byte(':')
+	if !t.inSQL && hasPoints(b) {
+		separator = '.'
+	}
 	c.hours, c.digits = leadingDigits(0, b)
 	if c.digits == 0 || c.digits > 9 {
 		return c, nil, false
@@ -180,7 +212,7 @@ func readClock(b []byte) (c clock, rest []byte, ok bool) {
 	b = b[c.digits:]
 	parts := 1
 	for _, part := range []*uint64{&c.minutes, &c.seconds} {
-		if len(b) < 2 || b[0] != ':' || !isDigit(b[1]) {
+		if len(b) < 2 || b[0] != separator || !isDigit(b[1]) {
 			break
 		}
 		var n int
@@ -223,7 +255,7 @@ func (t *instant) parseTime(v *codec.Value, field *format.Field) error {
 	} else {
 		days = 0
 	}
-	c, rest, ok := readClock(b)
+	c, rest, ok := t.readClock(b)
 	if hasDays && c.compact { // "3 12" is three days and twelve hours
 		c, ok = clock{hours: c.seconds}, ok && c.digits <= 2 && c.fraction == 0
 	}

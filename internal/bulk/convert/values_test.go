@@ -126,19 +126,19 @@ func TestPointsThatMayGroupThousands(t *testing.T) {
 
 func TestBinaryFormats(t *testing.T) {
 	text := format.Field{UTF8: true}
-	readings{"binary": {"616263": "abc", `\x616263`: "abc", "0x61626A": "abj", "616": "!hexadecimal", "61626364": "!too long"}}.check(t, Settings{BinaryFormat: format.Hex}, text)
-	readings{"binary": {`\x616263`: "abc", "616263": "!bytea"}}.check(t, Settings{BinaryFormat: format.Bytea}, text)
-	readings{"binary": {"YWJj": "abc", "YW\nI=": `ab\x00`, "Y*": "!base64"}, "varchar": {"YQ": "YQ"}}.check(t, Settings{BinaryFormat: format.Base64}, text)
-	readings{"binary": {"abc": "abc"}}.check(t, Settings{BinaryFormat: format.Hex}, format.Field{})
+	readings{"binary": {"616263": "abc", `\x616263`: "abc", "0x61626A": "abj", "616": "!hexadecimal", "61626364": "!too long"}}.check(t, Settings{Dialect: format.Dialect{BinaryFormat: format.Hex}}, text)
+	readings{"binary": {`\x616263`: "abc", "616263": "!bytea"}}.check(t, Settings{Dialect: format.Dialect{BinaryFormat: format.Bytea}}, text)
+	readings{"binary": {"YWJj": "abc", "YW\nI=": `ab\x00`, "Y*": "!base64"}, "varchar": {"YQ": "YQ"}}.check(t, Settings{Dialect: format.Dialect{BinaryFormat: format.Base64}}, text)
+	readings{"binary": {"abc": "abc"}}.check(t, Settings{Dialect: format.Dialect{BinaryFormat: format.Hex}}, format.Field{})
 	delimited := format.Field{UTF8: true, Delimiter: ','}
 	for _, field := range []format.Field{text, delimited} {
 		readings{"binary": {`\x01\xC3\xA9`: "!as DuckDB does", `a\x00b`: "!as DuckDB does", `a\xyz`: "!too long"}}.check(t, Settings{}, field)
 	}
-	readings{"binary": {`a\x00b`: "!too long"}}.check(t, Settings{BinaryFormat: format.Raw}, delimited)
-	readings{"binary": {"[61 62 6A]": "abj", "abc": "abc", "[B@1f": "!as Spark writes"}}.check(t, Settings{BinaryFormat: format.Bracketed}, delimited)
-	readings{"binary": {"abcd": "!may be base64", "a-c": "a-c"}}.check(t, Settings{BinaryFormat: format.Base64OrRaw}, delimited)
+	readings{"binary": {`a\x00b`: "!too long"}}.check(t, Settings{Dialect: format.Dialect{BinaryFormat: format.Raw}}, delimited)
+	readings{"binary": {"[61 62 6A]": "abj", "abc": "abc", "[B@1f": "!as Spark writes"}}.check(t, Settings{Dialect: format.Dialect{BinaryFormat: format.Bracketed}}, delimited)
+	readings{"binary": {"abcd": "!may be base64", "a-c": "a-c"}}.check(t, Settings{Dialect: format.Dialect{BinaryFormat: format.Base64OrRaw}}, delimited)
 	readings{"binary": {"YQ==": "!may be base64", "YWJj": "!may be base64", "Oslo": "!too long", "abc": "abc"}}.check(t, Settings{}, text)
-	readings{"binary": {"YQ==": "!too long"}}.check(t, Settings{BinaryFormat: format.Raw}, text)
+	readings{"binary": {"YQ==": "!too long"}}.check(t, Settings{Dialect: format.Dialect{BinaryFormat: format.Raw}}, text)
 }
 
 func TestTypedNumbersInJSONKeepTheirDigits(t *testing.T) {

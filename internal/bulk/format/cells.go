@@ -32,7 +32,10 @@ func newCutter(s syntax) cutter {
 	if s.nulls.quotedEmpty {
 		c.quotedEmpty = nullAt
 	}
-	c.unusual['\\'] = true
+	c.unusual['\\'], c.unusual[0] = true, true
+	if s.nulls.doubted&(sqlWords|otherWords) != 0 {
+		c.unusual['N'], c.unusual['n'] = true, true
+	}
 	if s.nulls.marker != "" {
 		c.unusual[s.nulls.marker[0]] = true
 	}
@@ -42,10 +45,11 @@ func newCutter(s syntax) cutter {
 // nextCells is next, into the grid's next row. It reports false, and leaves the
 // splitter anywhere in the record, unless that is whole and has a field for each column.
 func (s *splitter) nextCells(g *grid, c *cutter) bool {
-	s.start, s.breaks, s.unescaped = s.end, 0, s.unescaped[:0]
+	s.start, s.breaks, s.unescaped, s.marked = s.end, 0, s.unescaped[:0], s.marked[:0]
+	s.fields = s.fields[:0]
 	c.row = len(g.lines)
 	for cells, from := g.cells, s.start; len(cells) > 0; {
-		if ends := s.found.At[s.visited:s.found.Count]; len(ends) > 0 && !s.padded {
+		if ends := s.found.At[s.visited:s.found.Count]; len(ends) > 0 && s.cutsQuickly() {
 			if origin := cap(g.window) - cap(s.data) + s.base; uint32(origin) != c.origin {
 				c.origin, c.text = uint32(origin), (*[marks.Stretch]byte)(g.window[origin:origin+marks.Stretch])
 			}
@@ -67,7 +71,7 @@ func (s *splitter) nextCells(g *grid, c *cutter) bool {
 			}
 		}
 		text, null, stop, result := s.field(from)
-		if result != gotRecord || s.start == len(s.data) || len(s.unescaped) > batchBytes {
+		if result != gotRecord || s.start == len(s.data) || len(s.unescaped) > batchBytes || len(s.marked) > 0 {
 			return false
 		}
 		if cells[0][c.row], cells = g.cellOf(text, null), cells[1:]; s.endsRecord(stop) {

@@ -19,6 +19,8 @@ type matcher struct {
 	ignoreUnknown bool
 	nullFolder    string
 	slots         map[string]int
+	// namesLen is that of all the table's names.
+	namesLen int
 	// url names the file being read.
 	url string
 	// lacking has what each column and view gets if the file being read lacks it.
@@ -36,7 +38,7 @@ func newMatcher(target Target, dialect Dialect) matcher {
 		slots: map[string]int{}, lacking: make([]Field, len(target.Columns)+len(target.Views)),
 	}
 	for _, name := range target.Known {
-		m.slots[foldName(name)] = dropped
+		m.slots[foldName(name)], m.namesLen = dropped, m.namesLen+len(name)
 	}
 	for i, column := range target.Columns {
 		if column.Input {

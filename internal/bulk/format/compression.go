@@ -93,10 +93,27 @@ func (d Dialect) fileType(url string) (kind Kind, compression string, err error)
 	case compression != "" && !decompresses(compression):
 		return "", "", fault.New(fault.BadInput, "%s: %s", url, unreadCompression(compression, ""))
 	}
-	if kind == "" {
-		return "", "", fault.New(fault.BadInput, "%s: the name doesn't end in .csv, .tsv, .jsonl, .json, .parquet or .avro: narrow the pattern, or give the format option", url)
+	if kind == "" && strings.EqualFold(path.Ext(url), orcEnding) {
+		return "", "", fault.New(fault.BadInput, "%s: %s", url, unreadORC)
+	} else if kind == "" && d.Exporter != "" {
+		kind = CSV
+	} else if kind == "" {
+		return "", "", fault.New(fault.BadInput, "%s: the name doesn't end in .csv, .tsv, .jsonl, .json, .parquet or .avro: narrow the pattern, "+
+			"or give the format option or a dialect", url)
 	}
 	return kind, compression, nil
+}
+
+const orcEnding, unreadORC = ".orc", "the file is ORC, which cannot be read: export Parquet instead"
+
+// isORC tells its magic from text that begins with those letters: the header of a chunk follows, or the magic ends the file too.
+func isORC(top []byte) bool {
+	rest, found := bytes.CutPrefix(top, []byte("ORC"))
+	if !found || len(rest) < 3 {
+		return false
+	}
+	isCompressedChunk := rest[2] == 0 && rest[0] != ',' && rest[0] != '\t' // its length takes three bytes
+	return isCompressedChunk || bytes.HasSuffix(top[:len(top)-1], []byte("\x03ORC"))
 }
 
 // compressionOf names what a file that begins with top is packed with, or returns "".

@@ -21,6 +21,9 @@ func (r *Reader) readDelimited(ctx context.Context, l *layout, end int64) error 
 		if w.final {
 			data = l.trimEnd(data)
 		}
+		if err := r.checkEscapes(l, data); err != nil {
+			return err
+		}
 		s.reset(l.syntax, data, w.final)
 		r.grid.start(w, l.slots, l.delimiter)
 		cutter.origin = 0 // the window may have moved
@@ -98,11 +101,18 @@ func (r *Reader) sendRecords(l *layout, cutter *cutter, end int64) (outcome, err
 			if result == gotRecord && l.bareFeeds && s.endsInBareFeed() {
 				result, err = r.checkBareFeed(l, line)
 			}
+			passed := false
+			if result == gotRecord && err == nil {
+				passed, result = r.passReport(l)
+			}
 			if result != gotRecord || err != nil {
 				s.end = before
 				return result, err
+			} else if passed {
+				r.extent.SkippedLines += int64(1 + s.breaks)
+			} else {
+				err = r.sendUnusual(l, line)
 			}
-			err = r.sendUnusual(l, line)
 		}
 		if r.extent.Lines += int64(1 + s.breaks); err != nil {
 			return gotRecord, err
@@ -125,7 +135,7 @@ func (r *Reader) isUsual(l *layout) bool {
 			return false
 		}
 	}
-	if l.copies.mayHaveNewNames(g) || l.endsInNULs(s) || r.dialect.NullInDoubt && r.hasDoubtfulNull(l) {
+	if l.copies.mayHaveNewNames(g) || l.endsInNULs(s) || r.mayBeOfReport(l) {
 		return false
 	}
 	if s.breaks > 0 && r.swallowsRows(l) || s.mayHideBytes() || r.mayEndLines(l) || l.bareFeeds && s.endsInBareFeed() {
@@ -155,7 +165,7 @@ func (r *Reader) isRow(l *layout, line int64) (bool, *Error) {
 		return false, nil
 	}
 	if likeness := l.copies.match(s.fields, s.quote, r.top.charset); likeness == sameHeader && r.mayBeValue(l) {
-		return false, fatal(line, "this line repeats the header, but may be a value of the file's one column: give repeated_header = 'skip' or 'load'")
+		return false, fatal(line, "%v", mayBeLoneValue)
 	} else if likeness == sameHeader {
 		return false, nil
 	} else if likeness == otherHeader || likeness == headerUnlessRow && !r.columns.readsAsRow(&l.mapping, s) || r.mayBeNewHeader(l) {
@@ -166,8 +176,11 @@ func (r *Reader) isRow(l *layout, line int64) (bool, *Error) {
 		return false, fatal(line, "this line begins with Ctrl-Z, which may end a joined file or belong to the value: "+
 			"import the files one by one, or quote such values, or give the dialect that wrote them")
 	}
-	if r.dialect.NullInDoubt && r.hasDoubtfulNull(l) {
-		return false, fatal(line, `a field reads NULL, which is how MySQL writes NULL with no escape: give null = 'NULL', or null = '\\N' if it is text`)
+	if refusal := r.checkMarkers(l, line); refusal != nil {
+		return false, refusal
+	}
+	if l.doubtsLastWords && isLastWords(s.data[s.start:s.end]) {
+		return false, fatal(line, "%v", mayBeRowCount)
 	}
 	if s.breaks > 0 && r.swallowsRows(l) {
 		return false, fatal(line, "a quote on this line closes %s, but the lines between read as rows: "+
@@ -218,7 +231,9 @@ func (r *Reader) sendUnusual(l *layout, line int64) error {
 
 func (r *Reader) wrongWidth(got int, l *layout) string {
 	want := len(l.slots)
-	if l.trailing {
+	if s := &r.split; r.dialect.ReportLines == "" && isLastWords(s.data[s.start:s.end]) {
+		return mayBeRowCount.Error()
+	} else if l.trailing {
 		return fmt.Sprintf("the file's first rows have %d fields and then a delimiter, but this one doesn't", want-1)
 	}
 	count := fmt.Sprintf("%d fields", got)
@@ -232,7 +247,7 @@ func (r *Reader) wrongWidth(got int, l *layout) string {
 		return fmt.Sprintf("the row has %s, but there are %d columns to fill: check the column list, and if values hold line breaks or delimiters, "+
 			"have Hive escape them and give the escape option", count, want)
 	} else if r.dialect.NoHeader {
-		return fmt.Sprintf("the row has %s, but there are %d columns to fill: check the column list and the separator of fields", count, want)
+		return fmt.Sprintf("the row has %s, but there are %d columns to fill: check the column list and the separator of fields, or give the dialect that wrote it", count, want)
 	}
 	return fmt.Sprintf("the row has %s, but the header has %d", count, want)
 }

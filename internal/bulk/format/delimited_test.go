@@ -195,3 +195,15 @@ func TestPiecesOfJoinedFilesGiveEachRowOnce(t *testing.T) {
 		require.Equal(t, want, in.read(t, dir).entries, "pieces of %d", in.pieceSize)
 	}
 }
+
+func TestHeaderOfTheWidestTable(t *testing.T) {
+	names := make([]string, MaxFields)
+	for i := range names {
+		names[i] = fmt.Sprintf("%s%04d", strings.Repeat("名", 60), i)
+	}
+	row := strings.Repeat("x,", MaxFields-1) + "x\n"
+	in := input{name: "in.csv", content: strings.Join(names, ",") + "\n" + row + row, columns: strings.Join(names, " ")}
+	for _, in.pieceSize = range []int64{0, 400_000} {
+		requireEntries(t, []string{"2: x|x|...", "3: x|x|..."}, in.read(t, t.TempDir()))
+	}
+}

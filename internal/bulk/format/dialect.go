@@ -72,24 +72,30 @@ type Dialect struct {
 	TrailingDelimiter string `cbor:",omitempty"`
 	EmptyRows         string `cbor:",omitempty"`
 	NullFolder        string `cbor:",omitempty"`
+	ReportLines       string `cbor:",omitempty" since:"7"`
+	NulField          string `cbor:",omitempty" since:"7"`
+	// TwoDigitYears is the first of the hundred years that two digits stand for, or 0.
+	TwoDigitYears int `cbor:",omitempty" since:"7"`
 	// ColumnsAdded is set if the table has gained columns since the statement, so that an extra field may be for them.
 	ColumnsAdded bool `cbor:",omitempty"`
 }
 
-// The values of line_end, repeated_header and empty_rows, missing_member, trailing_delimiter and null_folder.
+// The values of line_end, repeated_header, empty_rows and report_lines, missing_member, trailing_delimiter, null_folder and nul_field.
 const (
 	lineFeed, returnAndFeed       = "lf", "crlf"
 	skipLines, loadLines          = "skip", "load"
 	missingIsNull, missingDefault = "null", "default"
 	spareDelimiter, beforeField   = "spare", "field"
 	folderIsNull, folderIsText    = "null", "text"
+	nulIsEmpty, nulIsText         = "empty", "text"
 )
 
 // ParseDialect takes the options that it knows out of options.
 func ParseDialect(options map[string]string) (Dialect, error) {
 	var d Dialect
 	if !d.applyExporter(options) {
-		return d, fault.New(fault.BadInput, "option dialect must be mysql, postgresql, postgresql_text, hive or spark, not %q", options["dialect"])
+		return d, fault.New(fault.BadInput, "option dialect must be mysql, postgresql, postgresql_text, hive, spark, bigquery, snowflake, bcp, sqlcmd, oracle or db2, not %q",
+			options["dialect"])
 	}
 	const character, boolean = "one ASCII character that is not a line break", "true or false"
 	for _, option := range []struct {
@@ -111,6 +117,9 @@ func ParseDialect(options map[string]string) (Dialect, error) {
 		{"trailing_delimiter", "spare or field", oneOf(&d.TrailingDelimiter, spareDelimiter, beforeField)},
 		{"empty_rows", "skip or load", oneOf(&d.EmptyRows, skipLines, loadLines)},
 		{"null_folder", "null or text", oneOf(&d.NullFolder, folderIsNull, folderIsText)},
+		{"report_lines", "skip or load", oneOf(&d.ReportLines, skipLines, loadLines)},
+		{"nul_field", "empty or text", oneOf(&d.NulField, nulIsEmpty, nulIsText)},
+		{"two_digit_years", "the first of a hundred years, such as 1950", d.setTwoDigitYears},
 		{"skip_rows", "a number, 0 or more", d.setSkipRows},
 		{"encoding", "a name such as utf-8, utf-16le, windows-1252 or shift_jis", d.setEncoding},
 	} {
@@ -167,6 +176,12 @@ func (d *Dialect) setSkipRows(value string) bool {
 	var err error
 	d.SkipRows, err = strconv.ParseInt(value, 10, 64)
 	return err == nil && d.SkipRows >= 0
+}
+
+func (d *Dialect) setTwoDigitYears(value string) bool {
+	var err error
+	d.TwoDigitYears, err = strconv.Atoi(value)
+	return err == nil && d.TwoDigitYears >= 1000 && d.TwoDigitYears <= 9900
 }
 
 // mysqlEncodings are MySQL's names that the Encoding Standard lacks.

@@ -58,6 +58,5 @@ func (r *Reader) checkEmptyRowIsLast(ctx context.Context, l *layout) error {
 }
 
 func (r *Reader) emptyRowInDoubt() *Error {
-	return fatal(r.emptyRow, "this line has only delimiters, and may be a row of NULLs or a spreadsheet's empty row: "+
-		"give empty_rows = 'load' or 'skip'")
+	return fatal(r.emptyRow, "%v", mayBeNulls)
 }

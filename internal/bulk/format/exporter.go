@@ -1,13 +1,11 @@
 package format
 
 import (
-	"bytes"
 	"maps"
-	"regexp"
 	"strings"
 )
 
-// Exporter is a program whose delimited text the dialect option names.
+// Exporter is a program whose files the dialect option names.
 type Exporter string
 
 // The exporters, named as in the option.
@@ -17,6 +15,12 @@ const (
 	PostgreSQLText Exporter = "postgresql_text"
 	Hive           Exporter = "hive"
 	Spark          Exporter = "spark"
+	BigQuery       Exporter = "bigquery"
+	Snowflake      Exporter = "snowflake"
+	BCP            Exporter = "bcp"
+	SQLCmd         Exporter = "sqlcmd"
+	Oracle         Exporter = "oracle"
+	Db2            Exporter = "db2"
 )
 
 // BinaryFormat is how text spells a binary column's bytes. Empty means that they are the field's own.
@@ -40,9 +44,6 @@ func (f BinaryFormat) IsRaw() bool { return f == "" || f == Raw }
 
 var binaryFormats = map[Exporter]BinaryFormat{PostgreSQL: Bytea, PostgreSQLText: Bytea, Spark: Bracketed, Hive: Base64OrRaw}
 
-// sparkPart matches the names that Spark gives its files.
-var sparkPart = regexp.MustCompile(`/part-\d+-[0-9a-f-]{36}[^/]*[-.]c\d{3,}\.[^/]*$`)
-
 // exporters holds the options that each exporter stands for. Dialect.syntax has what no option can say.
 var exporters = map[Exporter]map[string]string{
 	MySQL:          {"format": "tsv", "header": "false", "delimiter": "\t", "quote": "", "escape": `\`, "null": `\N`},
@@ -50,6 +51,14 @@ var exporters = map[Exporter]map[string]string{
 	Hive:           {"format": "csv", "header": "false", "delimiter": "\x01", "quote": "", "null": `\N`},
 	PostgreSQL:     {"format": "csv", "delimiter": ",", "quote": `"`},
 	Spark:          {"format": "csv", "delimiter": ",", "quote": `"`, "escape": `\`},
+	// BigQuery and Snowflake also write JSON, so a file's name gives its format.
+	BigQuery:  {"delimiter": ",", "quote": `"`, "binary_format": "base64", "missing_member": "null"},
+	Snowflake: {"header": "false", "delimiter": ",", "quote": "", "escape": `\`, "null": snowflakeNull, "binary_format": "hex", "missing_member": "null"},
+	BCP:       {"format": "tsv", "header": "false", "delimiter": "\t", "quote": "", "nul_field": "empty", "binary_format": "hex"},
+	SQLCmd:    {"format": "csv", "quote": "", "null": wordNull, "report_lines": "skip", "binary_format": "hex"},
+	// Oracle has no empty string, and SQLcl writes a NULL of a text column as "".
+	Oracle: {"format": "csv", "quote": `"`, "null": "", "report_lines": "skip", "binary_format": "hex", "two_digit_years": "1950"},
+	Db2:    {"format": "csv", "header": "false", "delimiter": ",", "quote": `"`, "binary_format": "raw"},
 }
 
 // applyExporter replaces the dialect option by those that it stands for, unless they are given.
@@ -71,6 +80,9 @@ func (d *Dialect) applyExporter(options map[string]string) (ok bool) {
 			merged["null"] = escape + "N"
 		}
 	}
+	if d.Exporter == Snowflake && options["quote"] != "" { // it escapes only what it does not enclose
+		delete(merged, "escape")
+	}
 	maps.Copy(merged, options)
 	maps.Copy(options, merged)
 	delete(options, "dialect")
@@ -83,29 +95,6 @@ func (d Dialect) AsFormerlyDerived(options map[string]string) Dialect {
 		d.Null, d.NullInDoubt = exporters[MySQL]["null"], false
 	}
 	return d
-}
-
-// wordNull is how MySQL writes NULL if it has no escape.
-const wordNull = "NULL"
-
-// hasDoubtfulNull reports whether the splitter's record has that word for a column, without quotes.
-func (r *Reader) hasDoubtfulNull(l *layout) bool {
-	record := r.split.data[r.split.start:r.split.end]
-	if !bytes.Contains(record, []byte(wordNull)) {
-		return false
-	}
-	var again splitter
-	spelt := l.syntax
-	spelt.nulls.marker = wordNull
-	if again.reset(spelt, record, true); again.next() != gotRecord || !l.fits(&again) {
-		return false
-	}
-	for i, slot := range l.slots {
-		if slot >= 0 && again.fields[i].Null && string(again.fields[i].Text) == wordNull {
-			return true
-		}
-	}
-	return false
 }
 
 func (d *Dialect) setNull(value string) bool {

@@ -45,7 +45,7 @@ func (m *matcher) startFile(fileURL string) {
 
 // folderInDoubt is the cause for a column of mayBeNull that the file does not fill itself.
 func (m *matcher) folderInDoubt(slot int) string {
-	return "its folder has the value " + excerpt(m.lacking[slot].Text) + ", which may stand for NULL: give null_folder = 'null' or 'text'"
+	return "its folder has the value " + excerpt(m.lacking[slot].Text) + ", which " + folderMayBeNull.Error()
 }
 
 // unescapeFolder undoes the writers' percent-encoding. A name that is not so encoded stands as it is.

@@ -182,6 +182,6 @@ func (h headerSearch) noHeader(syntax syntax) (layout, *Error) {
 	if !utf8.Valid(first) || bytes.IndexByte(first, 0) >= 0 {
 		return layout{}, fatal(above+1, "%s is not UTF-8 text: give the encoding option, or end the name in .gz, .zst or .parquet if the file is one", excerpt(first))
 	}
-	return layout{}, fatal(above+1, "no header: %s names none of the table's columns, such as %s: give header = false, or the delimiter option",
+	return layout{}, fatal(above+1, "no header: %s names none of the table's columns, such as %s: give header = false, or the delimiter option, or the dialect that wrote it",
 		excerpt(withoutReturn(first)), h.Columns[0].Name)
 }

@@ -27,6 +27,9 @@ type jsonRows struct {
 	missing string
 	// pieces counts those that were begun.
 	pieces int
+	// inLine is set if the window begins in a line that has several objects, and unread is what parse has left of one.
+	inLine bool
+	unread int
 }
 
 type jsonKey struct {
@@ -49,16 +52,17 @@ func (r *Reader) readJSONLines(ctx context.Context, end int64) error {
 	for i := range slots {
 		slots[i] = i
 	}
-	if r.json.missing = r.dialect.MissingMember; r.json.missing == "" && r.dialect.Exporter != Spark && !sparkPart.MatchString(r.top.object.URL) {
+	if r.json.missing = r.dialect.MissingMember; r.json.missing == "" && !r.top.omitsNulls {
 		r.json.missing = missingDefault
 	}
 	r.json.pieces++
+	r.json.inLine = r.top.runsOn
 	if err := r.noteWholeDocument(ctx); err != nil {
 		return err
 	}
 	for {
 		r.grid.start(w, slots, 0)
-		if err := cmp.Or(r.sendObjects(ctx, end), r.flush()); err != nil || w.offset >= end || w.final {
+		if err := cmp.Or(r.sendObjects(ctx, end), r.flush()); err != nil || w.offset >= end && !r.json.inLine || w.final {
 			return err
 		}
 		if err := w.fill(ctx); err != nil {
@@ -69,8 +73,9 @@ func (r *Reader) readJSONLines(ctx context.Context, end int64) error {
 
 // sendObjects takes the lines that start before end, as far as the window holds them.
 func (r *Reader) sendObjects(ctx context.Context, end int64) (err error) {
-	for r.window.offset < end && err == nil {
-		text, ok := r.window.takeLine('\n')
+	for w := &r.window; (w.offset < end || r.json.inLine) && err == nil; {
+		before := w.data
+		text, ok := r.takeObject()
 		if !ok {
 			break
 		}
@@ -85,6 +90,10 @@ func (r *Reader) sendObjects(ctx context.Context, end int64) (err error) {
 		} else if column, cause := r.json.parse(&r.columns, &r.grid, text); cause != nil {
 			err = r.badObject(ctx, text, column, cause.Error())
 		} else {
+			if unread := r.json.unread; unread > 0 {
+				text, r.json.inLine = text[:len(text)-unread], true
+				w.putBack(before[cap(before)-cap(text)+len(text):])
+			}
 			err = r.addRow(r.extent.Lines, len(text))
 		}
 	}
@@ -156,8 +165,12 @@ func (j *jsonRows) parse(m *matcher, g *grid, text []byte) (column string, cause
 			}
 		}
 	}
+	j.unread = 0
 	if s.at < len(text) {
-		return "", s.expected("the end of the line")
+		if s.peek() != '{' {
+			return "", s.expected("the end of the line")
+		}
+		j.unread, text = len(text)-s.at, text[:s.at]
 	}
 	if filled == lists && dropsNested && m.outline(text).isPage() {
 		return "", errors.New("the object has a plain value for none of the table's columns, but wraps rows: write each row as an object on a line of its own")
@@ -220,7 +233,7 @@ func (j *jsonRows) fillMissing(m *matcher, g *grid, i int) error {
 		case column.Required:
 			return errors.New("the object lacks this column, which belongs to a unique key: write null if that is meant, or give missing_member = 'null'")
 		case column.Nullable && column.HasDefault && j.missing == "":
-			return errors.New("the object lacks this column, which has a default, but Spark leaves out NULLs: give missing_member = 'null' or 'default'")
+			return mayBeLeftOut
 		}
 	}
 	g.set(i, field)

@@ -25,7 +25,7 @@ func TestJSONLines(t *testing.T) {
 		{`{"id":7,"Id":8}`, "7: bad Id: the object has this member twice"},
 		{`[1,2]`, "8: bad : each line must be one JSON object..."},
 		{`{"id":9,}`, "9: bad : invalid JSON..."},
-		{`{"id":10}{"id":11}`, "10: bad : invalid JSON: expected the end of the line..."},
+		{`{"id":10},{"id":11}`, "10: bad : invalid JSON: expected the end of the line..."},
 		{`{"id":11,"a":"\ud83d"}`, "11: bad a: invalid JSON: a string holds half of a surrogate pair"},
 		{`{"id":12,"doc":` + deep + `}`, "12: bad doc: the value is nested more than 100 deep"},
 		{"{\"id\":13,\"a\":\"\xff\"}", "13: bad : ..."},

@@ -94,7 +94,7 @@ func (w *window) peekLine(ctx context.Context) (line, below []byte, err error) {
 
 // noteWholeDocument is for a file of one line, which may be a table in one object: {"rows": [...]}, or a member for each column.
 func (r *Reader) noteWholeDocument(ctx context.Context) error {
-	if !r.columns.SkipsBadRows || r.window.offset != r.top.size {
+	if !r.columns.SkipsBadRows || r.window.offset != r.top.size || r.top.runsOn {
 		return nil
 	}
 	for w := &r.window; ; {

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -22,6 +23,10 @@ type layout struct {
 	bareFeeds bool
 	// hasRows is set if the top has one, and mayHaveRowOfNulls if a line of only delimiters may be one.
 	hasRows, mayHaveRowOfNulls bool
+	// hasRulers is set if they are to be skipped, and doubtsLastWords if a report's count would pass for a row.
+	hasRulers, doubtsLastWords bool
+	// mayHaveEscapes is set if the file's name shows a writer whose backslashes are no text.
+	mayHaveEscapes bool
 	// size, lines and skipped describe what comes before the first row.
 	size           int64
 	lines, skipped int64
@@ -39,6 +44,10 @@ func (l *layout) name(field int) string {
 func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 	w := &r.window
 	top, final, err := w.peek()
+	if err == nil && !final && r.columns.mayOutgrow(top) {
+		w.widen()
+		top, final, err = w.peek()
+	}
 	if err != nil {
 		return layout{}, err
 	}
@@ -74,6 +83,10 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 	if doubt := doubts[result.delimiter]; doubt != nil {
 		return layout{}, doubt
 	}
+	if refusal := r.findRuler(&result, top[result.size:]); refusal != nil {
+		refusal.Line += skipped
+		return layout{}, refusal
+	}
 	var doubt string
 	if result.mapping, doubt = r.shapeOf(header, result.syntax, top[result.size:], final); doubt != "" {
 		return layout{}, fatal(skipped+1, "%s", doubt)
@@ -96,6 +109,9 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 			}
 		}
 	}
+	result.nulls.doubted = r.doubtedMarkers(&result, top)
+	result.doubtsLastWords = len(result.slots) == 1 && r.dialect.heedsReports()
+	result.mayHaveEscapes = r.dialect.Exporter == "" && r.dialect.Escape == 0 && isNamedAsSnowflakes(r.columns.url)
 	result.hasRows = r.findFirstRow(&result, top[result.size:], final)
 	result.mayHaveRowOfNulls = r.mayHaveRowOfNulls(&result)
 	result.padding = r.paddingOf(&result, top)
@@ -103,6 +119,11 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 	w.consume(int(result.size))
 	result.size, result.lines, result.skipped = w.offset, result.lines+skipped, result.skipped+skipped
 	return result, nil
+}
+
+// mayOutgrow reports whether a header may be longer than top: that has no line end, or the table's names would fill half of it.
+func (m *matcher) mayOutgrow(top []byte) bool {
+	return 2*m.namesLen > len(top) || !bytes.ContainsAny(top, "\r\n")
 }
 
 // findFirstRow leaves the first of rows that is not empty in the splitter, and reports whether there is one.

@@ -3,13 +3,9 @@ package format
 import (
 	"bytes"
 	"encoding/base64"
-	"regexp"
 )
 
 // MySQL Shell writes MySQL's dialect, except that it encodes binary columns: in base64, unless it is told otherwise.
-
-// shellChunk matches the names of a dump's data files: schema@table.tsv, or schema@table@0.tsv with one @ or two.
-var shellChunk = regexp.MustCompile(`/[^/@]+@[^/@.]+(@@?\d+)?\.(tsv|csv|txt)(\.zst|\.gz)?$`)
 
 // checkShellEncoding refuses to take a binary column's fields for its bytes if the file seems to be MySQL Shell's.
 func (r *Reader) checkShellEncoding(l *layout, rows []byte, final bool) *Error {
@@ -21,8 +17,7 @@ func (r *Reader) checkShellEncoding(l *layout, rows []byte, final bool) *Error {
 			continue
 		}
 		if shellChunk.MatchString(r.columns.url) || r.dialect.Exporter == MySQL && r.beginsInBase64(l, i, rows, final) {
-			return &Error{Column: l.name(i), Cause: "the file may be MySQL Shell's, which writes binary columns in base64: " +
-				"give binary_format = 'base64', or 'raw' if the fields are the bytes themselves"}
+			return &Error{Column: l.name(i), Cause: mayBeShells.Error()}
 		}
 	}
 	return nil

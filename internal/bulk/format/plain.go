@@ -77,13 +77,17 @@ type plainCutter struct {
 // start takes the splitter's first whole lines, which are known to be UTF-8.
 func (p *plainCutter) start(s *splitter, c *cutter, g *grid, valid int) {
 	*p = plainCutter{memory: p.memory, origin: cap(g.window) - cap(s.data)}
-	if !lanes.HasAVX2 || s.padded || s.newline != '\n' || s.delimiter == '\\' || s.delimiter == '\r' {
+	if !lanes.HasAVX2 || !s.cutsQuickly() || s.newline != '\n' || s.delimiter == '\\' || s.delimiter == '\r' {
 		return
+	}
+	marker := (s.nulls.marker + `\`)[0]
+	if s.nulls.doubted&otherWords != 0 {
+		marker = 'N'
 	}
 	p.data, p.syntax = s.data[:valid], plainSyntax{
 		quotes: allIf(s.quote != 0), escapes: allIf(s.escape != 0), returns: allIf(!s.keepReturns),
 		delimiter: uint32(s.delimiter), quote: cmp.Or(uint32(s.quote), noByte), escape: uint32(s.escape),
-		marker: uint32((s.nulls.marker + `\`)[0]), empty: c.empty, quotedEmpty: c.quotedEmpty,
+		marker: uint32(marker), empty: c.empty, quotedEmpty: c.quotedEmpty,
 	}
 	if p.memory == nil {
 		p.memory = pool.Slices[plainCuts]{}.Get(1)
@@ -147,7 +151,7 @@ func (p *plainCutter) cut(from int) bool {
 	}
 	p.base, p.limit, p.at, p.cell, p.taken = from, min(from+plainStretch, len(p.data)), from, 0, 0
 	cuts, blocks := &p.memory[0], (p.limit-from+plainBlock-1)/plainBlock
-	cuts.places[0], cuts.around[0] = -1, [4]byte{2: p.data[from]}
+	cuts.places[0], cuts.around[0] = -1, [4]byte{2: p.data[from], 3: p.data[from : from+2][1]}
 	marks := markPlain(cuts, p.data[from:from+blocks*plainBlock+plainOverhang], &p.syntax) // the window has room after its text
 	clear(cuts.places[1+marks:][:8])                                                       // or their stops could have any bits
 	p.stops = cuts.stops[:cutMarked(cuts, marks, uint32(p.origin+from), &p.syntax)]

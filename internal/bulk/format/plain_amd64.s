@@ -7,6 +7,10 @@ EIGHT(oneByte<>, 0xFF)
 EIGHT(lineFeed<>, 0x0A)
 EIGHT(lineReturn<>, 0x0D)
 EIGHT(backslash<>, 0x5C)
+EIGHT(zero<>, 0)
+EIGHT(twoCapitals<>, 0xDFDF)
+EIGHT(startOfNull<>, 0x554E) // NU
+EIGHT(pastMarker<>, 7)       // a marker, a CR and a separator are shorter
 EIGHT(odd<>, const_oddStop)
 EIGHT(last<>, const_lineStop)
 EIGHT(eightOn<>, 0x80000)
@@ -183,13 +187,23 @@ TEXT ·cutMarked(SB), NOSPLIT, $0-40
 	XORQ         DX, DX
 
 eight:
-	// Y2 marks the fields that are quoted, and Y3 those that may spell NULL.
+	// Y2 marks the fields that are quoted, and Y3 those that may be markers: they begin with the syntax's, a backslash
+	// or a NUL, or are short and begin as NULL does.
 	VPMOVSXWD plainCuts_places(DI)(CX*2), Y0
 	VPMOVSXWD (plainCuts_places+2)(DI)(CX*2), Y1
 	VMOVDQU   (plainCuts_around+2)(DI)(CX*4), Y4
+	VPAND     twoCapitals<>(SB), Y4, Y5
+	VPCMPEQD  startOfNull<>(SB), Y5, Y5
+	VPSUBD    Y0, Y1, Y6
+	VPSUBD    pastMarker<>(SB), Y6, Y6
+	VPSRAD    $31, Y6, Y6
+	VPAND     Y6, Y5, Y5
 	VPAND     oneByte<>(SB), Y4, Y4
+	VPCMPEQD  zero<>(SB), Y4, Y6
+	VPOR      Y6, Y5, Y5
 	VPCMPEQD  Y9, Y4, Y2
 	VPCMPEQD  Y10, Y4, Y3
+	VPOR      Y5, Y3, Y3
 	VPCMPEQD  backslash<>(SB), Y4, Y4
 	VPOR      Y4, Y3, Y3
 

@@ -23,7 +23,7 @@ func mostlyPlain(r *rand.Rand, width, size, rarity int) string {
 			value := strings.Repeat("7", r.IntN(longest+1))
 			switch {
 			case r.IntN(rarity) == 0:
-				odd := pick(`"`, `""`, "\n", "\r", "\r\r", ",", `\`, "^", `\N`, "NULL", "\x1a", byteOrderMark, "\x00", "é", " ", "id")
+				odd := pick(`"`, `""`, "\n", "\r", "\r\r", ",", `\`, "^", `\N`, "NULL", "null", "\x1a", byteOrderMark, "\x00", "é", " ", "id")
 				value = pick(odd, odd+value, value+odd, `"`+value+odd+`"`, `"`+odd+value+`"`, `"`+value+`"`+odd)
 			case r.IntN(6) == 0:
 				value = `"` + value + pick("", "", ",") + `"`
@@ -50,7 +50,7 @@ func TestPlainRecordsHaveTheSplittersFields(t *testing.T) {
 		dialect := syntax{
 			delimiter: pick(",", ",", "\t", "|")[0], newline: '\n', quote: pick(`"`, `"`, `"`, "\x00")[0], escape: pick("\x00", "\x00", `\`, "^")[0],
 			keepReturns: r.IntN(4) == 0, sequences: sequences(r.IntN(3)),
-			nulls: nulls{marker: pick("", "", "NULL", `\N`), only: r.IntN(3) == 0, quotedEmpty: r.IntN(3) == 0},
+			nulls: nulls{marker: pick("", "", "NULL", `\N`), only: r.IntN(3) == 0, quotedEmpty: r.IntN(3) == 0, doubted: sqlWords | snowflakeMarker | nulMarker},
 		}
 		width := 1 + r.IntN(20)
 		text := mostlyPlain(r, width, r.IntN(40<<10), 10<<r.IntN(8))
@@ -65,7 +65,7 @@ func TestPlainRecordsHaveTheSplittersFields(t *testing.T) {
 			plain.resumeAt = 0
 			for row, stop := range plain.run(&g, s.end, 1+r.IntN(BatchLen)) {
 				record := data[s.end:]
-				if s.next() != gotRecord || len(s.fields) != width || s.breaks > 0 || s.end != plain.base+stop.end() {
+				if s.next() != gotRecord || len(s.fields) != width || s.breaks > 0 || len(s.marked) > 0 || s.end != plain.base+stop.end() {
 					t.Fatalf("%+v ends %.80q in two ways", dialect, record)
 				}
 				for i, want := range s.fields {

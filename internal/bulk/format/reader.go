@@ -42,6 +42,8 @@ type Reader struct {
 		layout
 		charset charset
 		whole   bool
+		// omitsNulls is set if a JSON file's writer seems to, and runsOn if its first object has another after it on its line.
+		omitsNulls, runsOn bool
 	}
 	// ahead holds the requests that were sent for pieces not yet begun.
 	ahead     map[Piece]io.ReadCloser

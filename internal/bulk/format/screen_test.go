@@ -28,8 +28,13 @@ func TestTheScreenPassesOnlyUsualRecords(t *testing.T) {
 		s.reset(l.syntax, r.window.data, true)
 		r.grid.start(&r.window, l.slots, l.delimiter)
 		r.screen.survey(r, l, r.window.data)
-		for s.nextCells(&r.grid, &c) {
-			if r.screen.passes(s) {
+		for start := s.position(); ; start = s.position() {
+			if !s.nextCells(&r.grid, &c) {
+				s.rewind(start)
+				if s.next() != gotRecord {
+					break
+				}
+			} else if r.screen.passes(s) {
 				valid := r.screen.valid
 				r.screen.valid = 0
 				require.True(t, r.isUsual(l), "seed %d: %q", seed, s.data[s.start:s.end])

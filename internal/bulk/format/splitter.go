@@ -42,6 +42,8 @@ type splitter struct {
 	// unpadded counts, if padded, the unquoted values since reset that lack the space.
 	unpadded  int
 	unescaped []byte
+	// marked has the positions of the last record's fields that are doubted markers.
+	marked []int
 
 	// found has the marks of the stretch at data[base], of which so many have been visited.
 	base, visited int
@@ -97,7 +99,7 @@ func (s *splitter) isASCII() bool {
 // next reads one record into fields.
 func (s *splitter) next() outcome {
 	s.start, s.breaks, s.open = s.end, 0, false
-	s.fields, s.unescaped = s.fields[:0], s.unescaped[:0]
+	s.fields, s.unescaped, s.marked = s.fields[:0], s.unescaped[:0], s.marked[:0]
 	if s.start == len(s.data) && s.final {
 		return noMoreRecords
 	}
@@ -182,7 +184,20 @@ func (s *splitter) unquotedField(from int) (field []byte, null bool, stop int, r
 		end = text.from + len(s.lastField(s.data[text.from:stop]))
 	}
 	raw := s.data[from:end]
-	return s.join(text, end), s.nulls.spell(raw) || s.isEscapedNull(raw), stop, gotRecord
+	if s.trims {
+		end = text.from + len(bytes.TrimRight(s.data[text.from:end], " "))
+		raw = bytes.Trim(raw, " ") // a NULL stands to the right among numbers
+	}
+	null = s.nulls.spell(raw) || s.isEscapedNull(raw)
+	if len(raw) <= longestMarker && !null {
+		switch marker := markerOf(raw); {
+		case marker == nulMarker && s.nulls.nulIsEmpty:
+			return raw[:0], false, stop, gotRecord
+		case marker&s.nulls.doubted != 0 && len(s.fields) <= MaxFields:
+			s.marked = append(s.marked, len(s.fields))
+		}
+	}
+	return s.join(text, end), null, stop, gotRecord
 }
 
 // isEscapedNull knows \N, which as a whole field is NULL wherever sequences are decoded.

@@ -11,7 +11,9 @@ type syntax struct {
 	// keepReturns makes text of a carriage return before the line feed.
 	keepReturns bool
 	// padded says that a space after a delimiter belongs to it.
-	padded    bool
+	padded bool
+	// trims takes the spaces off the end of an unquoted field, where a report pads it.
+	trims     bool
 	sequences sequences
 	nulls     nulls
 }
@@ -33,6 +35,10 @@ type nulls struct {
 	only   bool
 	// quotedEmpty takes "" as well.
 	quotedEmpty bool
+	// nulIsEmpty makes the empty string of a field that is one NUL.
+	nulIsEmpty bool
+	// doubted are the markers that the splitter notes.
+	doubted markers
 }
 
 func isNull(text []byte) bool {
@@ -42,17 +48,24 @@ func isNull(text []byte) bool {
 // spell reports whether an unquoted field, as the file has it, is NULL.
 func (n *nulls) spell(raw []byte) bool { return string(raw) == n.marker || !n.only && isNull(raw) }
 
+// cutsQuickly reports whether a field is just the text between its delimiters or quotes.
+func (s *syntax) cutsQuickly() bool { return !s.padded && !s.trims }
+
 // syntaxes lists the ways in which a file with this top may be written, likeliest first.
 func (d Dialect) syntaxes(kind Kind, top []byte) []syntax {
 	base := syntax{
 		delimiter: d.Delimiter, newline: '\n', quote: d.quote(), escape: d.Escape,
-		nulls: nulls{marker: d.Null, only: d.Exporter != "", quotedEmpty: d.EmptyIsNull},
+		nulls: nulls{marker: d.Null, only: d.Exporter != "", quotedEmpty: d.EmptyIsNull, nulIsEmpty: d.NulField == nulIsEmpty},
 	}
 	switch d.Exporter {
 	case PostgreSQL, PostgreSQLText:
 		base.sequences = postgresSequences
 	case Spark:
 		base.sequences = sparkSequences
+	case Snowflake:
+		base.nulls.only = d.NoQuote // otherwise all text is in quotes
+	case SQLCmd:
+		base.trims = true
 	default:
 	}
 	delimiters := ",;\t|"
@@ -78,7 +91,7 @@ func (d Dialect) syntaxes(kind Kind, top []byte) []syntax {
 
 // leavesReturnsBare reports whether a value may end in a carriage return with nothing to show it, as MySQL's and Hive's do.
 func (d Dialect) leavesReturnsBare() bool {
-	return d.NoQuote && (d.Exporter != "" || d.Escape != 0) && d.Exporter != PostgreSQLText
+	return d.NoQuote && (d.Exporter == MySQL || d.Exporter == Hive || d.Exporter == PostgreSQL || d.Exporter == Spark || d.Exporter == "" && d.Escape != 0)
 }
 
 // endsLinesInCRLF reports whether top, which has no quotes, has lines and all of them end so. A header speaks for the rest.

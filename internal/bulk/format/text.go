@@ -69,6 +69,9 @@ func (r *Reader) startText(ctx context.Context, file io.Reader, kind Kind, compr
 		}
 		return io.MultiReader(bytes.NewReader(bytes.Clone(top)), file)
 	}
+	if isORC(top) {
+		return false, fatal(0, "%s", unreadORC)
+	}
 	if packed := compressionOf(top); packed != "" && r.dialect.Compression != noCompression {
 		if compression != "" || !decompresses(packed) {
 			return false, fatal(0, "%s", unreadCompression(packed, compression))
@@ -124,6 +127,13 @@ func (r *Reader) readTop(ctx context.Context, o source.Object, file io.Reader) e
 			return err
 		}
 		r.top.layout = layout{syntax: lines, size: r.window.offset, lines: skipped, skipped: skipped}
+		top, _, err := r.window.peek()
+		if err != nil {
+			return err
+		}
+		r.top.omitsNulls = r.dialect.Exporter == Spark || isNamedAsOmittingNulls(o.URL) || r.columns.quotesIntegers(top)
+		r.top.runsOn = followedObjectLen(top) > 0
+		r.top.whole = r.top.whole || r.top.runsOn // no later piece could find its first row
 	} else if r.top.layout, err = r.readLayout(ctx, kind); err != nil {
 		return err
 	}

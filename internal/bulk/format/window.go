@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// windowSize fits the processor's cache, and bounds the search for a header.
+	// windowSize fits the processor's cache, and bounds the search for most headers.
 	windowSize = 256 << 10
 	// A window that grows past this takes a lease.
 	unleasedSize = 1 << 20
@@ -37,6 +37,8 @@ type window struct {
 	final bool
 	// wanted is the offset after which little more will be needed.
 	wanted int64
+	// widened is how much peek returns after widen.
+	widened int
 
 	// buffer is text without the slack at its ends. The capacity of text is for the grid.
 	buffer, text, small []byte
@@ -71,6 +73,11 @@ func (w *window) consume(n int) {
 	w.offset += int64(n)
 }
 
+// putBack makes data longer again, by text that was consumed last.
+func (w *window) putBack(data []byte) {
+	w.data, w.offset = data, w.offset-int64(len(data)-len(w.data))
+}
+
 // fill reads more text after data, which it moves.
 func (w *window) fill(ctx context.Context) error {
 	if len(w.data) == len(w.buffer) {
@@ -82,12 +89,21 @@ func (w *window) fill(ctx context.Context) error {
 	return w.read(have, int(min(max(w.wanted-w.offset+readPast, int64(2*have+readPast)), int64(len(w.buffer)))))
 }
 
-// peek returns the next windowSize bytes, or all that are left.
+// peek returns the next windowSize bytes, or more after widen, or all that are left.
 func (w *window) peek() (data []byte, final bool, err error) {
-	if len(w.data) < windowSize && !w.final {
-		err = w.read(copy(w.buffer, w.data), windowSize)
+	size := max(windowSize, w.widened)
+	if len(w.data) < size && !w.final {
+		err = w.read(copy(w.buffer, w.data), size)
 	}
-	return w.data[:min(len(w.data), windowSize)], len(w.data) < windowSize, err
+	return w.data[:min(len(w.data), size)], len(w.data) < size, err
+}
+
+// widen makes room for the longest header that a table can have. Peek must follow.
+func (w *window) widen() {
+	if w.widened = unleasedSize; len(w.buffer) < unleasedSize {
+		w.use(newText(unleasedSize))
+		w.data = w.buffer[:copy(w.buffer, w.data)]
+	}
 }
 
 // read is not io.ReadFull, which would confuse the end of the text with a

@@ -105,7 +105,7 @@ func (r *Recipe) Converter() (*convert.Converter, error) {
 		Transform: r.Transform, Inputs: inputs, FromTable: r.Source() != nil, LoadData: r.Options.Dialect.IsLoadData(),
 		TimeZone: r.TimeZone, Now: r.Now, DateFormat: r.Options.DateFormat, DecimalSeparator: r.Options.DecimalSeparator,
 		Exported: r.Exported, KeepZeroID: r.KeepZeroID,
-		BinaryFormat: r.Options.Dialect.BinaryFormat, Connection: r.Connection, Required: r.required(),
+		Dialect: r.Options.Dialect, Connection: r.Connection, Required: r.required(),
 		Secret: r.Secret, Updates: r.updates(),
 	})
 }

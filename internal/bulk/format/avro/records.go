@@ -249,7 +249,11 @@ func (r *Records) bytes(n *avro.SchemaNode, to target) reading {
 			return spell.UUID(dst, id[:]), Bytes
 		}
 	}
-	return func(dst []byte) ([]byte, Class) { return append(dst, next()...), Bytes }
+	class := Bytes
+	if to.Kind == schema.JSON { // its numbers are judged as those of JSON Lines are
+		class = Typed
+	}
+	return func(dst []byte) ([]byte, Class) { return append(dst, next()...), class }
 }
 
 // document reads a record, an array or a map as JSON.

@@ -84,6 +84,8 @@ func Open(ctx context.Context, config Config, tail io.Reader) (*File, error) {
 	switch {
 	case len(ending) == 8 && string(ending[4:]) == "PARE":
 		return nil, refuse("encrypted Parquet files can't be read")
+	case len(ending) == 8 && string(ending[3:7]) == "\x03ORC":
+		return nil, refuse("the file is ORC, which cannot be read: export Parquet instead")
 	case len(ending) < 8 || string(ending[4:]) != magic:
 		return nil, refuse("the file doesn't end as Parquet does: it is cut short, compressed as a whole, or of another format")
 	}

@@ -1,0 +1,117 @@
+package sources_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestDefaultsOfExporters(t *testing.T) {
+	const table = "id INT PRIMARY KEY, note VARCHAR(20), seal VARBINARY(20), kg DECIMAL(6,2), seen DATETIME(2)"
+	want := []string{`1|a, b\|ok!|12.50|2027-01-05 13:05:06.25`, "2|<null>|<null>|<null>|<null>"}
+	for _, e := range []struct{ name, dialect, file, content, asks string }{
+		{"BigQuery's CSV", "bigquery", "t-000000000000.csv", "id,note,seal,kg,seen\n1,\"a, b\\\",b2sh,12.5,2027-01-05 13:05:06.25 UTC\n2,,,,\n", ""},
+		{"BigQuery's JSON", "bigquery", "t.json", `{"id":"1","note":"a, b\\","seal":"b2sh","kg":"12.5","seen":"2027-01-05T13:05:06.25"}` + "\n" + `{"id":"2"}`, ""},
+		{"Snowflake", "snowflake", "data_0_0_0.csv", `1,a\, b\\,6F6B21,12.50,2027-01-05 05:05:06.250 -0800` + "\n" + `2,\\N,\\N,\\N,\\N` + "\n", "dialect"},
+		{"bcp", "bcp", "t.dat", "1\ta, b\\\t6F6B21\t12.50\t2027-01-05 13:05:06.2500000\r\n2\t\t\t\t\r\n", "dialect"},
+		{"sqlcmd", "sqlcmd", "t.csv", "id;note ;seal    ;kg   ;seen\r\n--;-----;--------;-----;----\r\n 1;a, b\\;0x6F6B21;12.50;2027-01-05 13:05:06.250\r\n" +
+			" 2;NULL ;NULL    ; NULL;NULL\r\n\r\n(2 rows affected)\r\n", "report_lines"},
+		{"Oracle", "oracle", "t.csv", "\n\"ID\",\"NOTE\",\"SEAL\",\"KG\",\"SEEN\"\n1,\"a, b\\\",6F6B21,12.5,05-JAN-27 02.05.06.250000000 PM EUROPE/OSLO\n" +
+			"2,\"\",,,\n\n2 rows selected.\n\n", "binary_format"},
+		{"Db2", "db2", "t.del", "1,\"a, b\\\",\"ok!\",+0012.50,\"2027-01-05-13.05.06.250000\"\n2,,,,\n", "dialect"},
+	} {
+		requireReadings(t, []reading{{e.name, table, e.file, e.content, "dialect = '" + e.dialect + "'", want, ""}})
+		if e.asks != "" {
+			requireReadings(t, []reading{{e.name + " with no option", table, e.file, e.content, "", nil, e.asks}})
+		}
+	}
+}
+
+func TestMarkersInDoubt(t *testing.T) {
+	const table = "id INT PRIMARY KEY, note VARCHAR(20)"
+	var far strings.Builder // past the top of the file, and among records that are cut many at a time
+	for id := range 30_000 {
+		fmt.Fprintf(&far, "%d,Nuuk %d\n", 10_000+id, id)
+	}
+	var readings []reading
+	for marker, option := range map[string]string{"NULL": "null", "null": "null", `\\N`: "snowflake", "\x00": "nul_field"} {
+		readings = append(readings, reading{"late " + option, table, "a.csv", "id,note\n" + far.String() + "99998," + marker + "\r\n99999,x\n", "", nil, option})
+	}
+	requireReadings(t, append(readings, []reading{
+		{"NULL", table, "a.csv", "id,note\n1,NULL\n2,\"NULL\"\n", "null = 'NULL'", []string{"1|<null>", "2|NULL"}, ""},
+		{"a word", table, "a.csv", "id,note\n1,NULL\n", `null = '\\N'`, []string{"1|NULL"}, ""},
+		{"its writer has another", table, "a.csv", "id,note\n1,NULL\n2,\\N\n", "", []string{"1|NULL", "2|<null>"}, ""},
+		{"the column takes no NULL", table + " NOT NULL", "a.csv", "id,note\n1,NULL\n", "", []string{"1|NULL"}, ""},
+		{"Namibia", table, "a.csv", "id,note\n1,NA\n", "", []string{"1|NA"}, ""},
+		{"R", table, "a.csv", "\"id\",\"note\"\n1,NA\n", "", nil, "may stand for NULL"},
+		{"in a number", "id INT, n INT", "a.csv", "id,n\n1,NULL\n", "", nil, "null = 'NULL'"},
+		{"bcp's empty string", table, "a.csv", "id,note\n1,\x00\n", "nul_field = 'empty'", []string{"1|"}, ""},
+		{"Snowflake's escapes", table, "data_0_1_0.csv", "id,note\n1,c:\\\\x\n", "", nil, "dialect = 'snowflake'"},
+		{"a date in the name", table, "scans_2027_1_5.csv", "id,note\n1,c:\\\\x\n", "", []string{`1|c:\\x`}, ""},
+		{"Snowflake with quotes", table, "a.csv", "1,\"c:\\n\"\n2,\\\\N\n", `dialect = 'snowflake', quote = '"'`, []string{`1|c:\n`, "2|<null>"}, ""},
+	}...))
+}
+
+func TestLinesOfAReport(t *testing.T) {
+	const one, two, skip = "code VARCHAR(20)", "code VARCHAR(20), hub VARCHAR(9)", "report_lines = 'skip'"
+	requireReadings(t, []reading{
+		{"a ruler", two, "a.csv", "code,hub\n----,---\nA1,OSL\n", "", nil, "report_lines"},
+		{"rulers of pages", two, "a.csv", "code,hub\n----,---\nA1,OSL\n\ncode,hub\n----,---\n-,-\n(2 rows)\n", skip, []string{"-|-", "A1|OSL"}, ""},
+		{"a row of dashes", two, "a.csv", "code,hub\n----,---\n", "report_lines = 'load'", []string{"----|---"}, ""},
+		{"short dashes", two, "a.csv", "code,hub\n-,-\n", "", []string{"-|-"}, ""},
+		{"a count", one, "a.csv", "code\nA1\n(1 row)\n", "", nil, "report_lines"},
+		{"a count with no header", one, "a.csv", "A1\r\n\r\n(1 rows affected)\r\n", "header = false", nil, "report_lines"},
+		{"a count among columns", two, "a.csv", "code|hub\nA1|OSL\n(1 row)\n", "", nil, "report_lines"},
+		{"its blank lines", one, "a.csv", "code\nA1\n\n\n2 rows selected.\n\nSQL> spool off\n", skip, []string{"<null>", "A1"}, ""},
+		{"a quoted count", one, "a.csv", "code\n\"(1 row)\"\n", "", []string{"(1 row)"}, ""},
+	})
+}
+
+func TestEncodedBytesInDoubt(t *testing.T) {
+	const table = "id INT PRIMARY KEY, seal VARBINARY(20)"
+	nulls := "id,seal\n"
+	for id := range 300 {
+		nulls += fmt.Sprintf("%d,\n", 10+id)
+	}
+	requireReadings(t, []reading{
+		{"base64", table, "a.csv", nulls + "1,AP8Qqw==\n", "", nil, "binary_format = 'base64'"},
+		{"base64 with no padding", table, "a.csv", "id,seal\n1,AP8Q\n2,qwAP8Qqw\n", "", nil, "binary_format = 'base64'"},
+		{"0x", table, "a.csv", "id,seal\n1,0x\n2,0x00ff\n", "", nil, "binary_format = 'hex'"},
+		{"capitals", table, "a.json", `{"id":1,"seal":"00FF10"}`, "", nil, "binary_format = 'hex'"},
+		{"by chance", table, "a.csv", "id,seal\n1,AB12\n2,LF-1\n", "", []string{"1|AB12", "2|LF-1"}, ""},
+		{"raw", table, "a.csv", "id,seal\n1,0x00\n", "binary_format = 'raw'", []string{"1|0x00"}, ""},
+	})
+}
+
+func TestMembersThatAnExporterLeavesOut(t *testing.T) {
+	const table, plain = "id INT PRIMARY KEY, kg INT DEFAULT 7", `{"id":1}`
+	requireReadings(t, []reading{
+		{"BigQuery's name", table, "t000000000012.json", plain, "", nil, "missing_member"},
+		{"BigQuery's integers", table, "t.json", `{"id":"1"}`, "", nil, "missing_member"},
+		{"Snowflake's name", table, "data_0_3_0.json", plain, "", nil, "missing_member"},
+		{"no sign", table, "t-202701051305.json", plain, "", []string{"1|7"}, ""},
+	})
+}
+
+func TestCenturiesInDoubt(t *testing.T) {
+	const table, file = "id INT, built DATE", "id,built\n1,17-DEC-65\n2,17-DEC-49\n"
+	requireReadings(t, []reading{
+		{"no option", table, "a.csv", file, "", nil, "two_digit_years"},
+		{"only an order", table, "a.csv", "id,built\n1,01/02/30\n", "date_format = 'dmy'", nil, "two_digit_years"},
+		{"Oracle", table, "a.csv", file, "dialect = 'oracle'", []string{"1|1965-12-17", "2|2049-12-17"}, ""},
+		{"Excel", table, "a.csv", file, "two_digit_years = 1930", []string{"1|1965-12-17", "2|1949-12-17"}, ""},
+		{"all agree", table, "a.csv", "id,built\n1,17-DEC-29\n2,17-DEC-70\n", "", []string{"1|2029-12-17", "2|1970-12-17"}, ""},
+		{"SQL's own", table, "a.csv", "id,built\n1,65-12-17\n", "", []string{"1|2065-12-17"}, ""},
+		{"Db2's time", "id INT, t TIME", "a.csv", "id,t\n1,13.05.06\n2,13.05\n", "", []string{"1|13:05:06", "2|00:00:13"}, ""},
+	})
+}
+
+func TestORCIsNamed(t *testing.T) {
+	const table, orc = "id INT", "ORC\n\x06\x00\x08\x01\x82\xf4\x03\x03ORC\x17"
+	requireReadings(t, []reading{
+		{"by its name", table, "a.snappy.orc", orc, "", nil, "is ORC"},
+		{"as text", table, "000000_0", orc, "dialect = 'hive'", nil, "is ORC"},
+		{"as Parquet", table, "a.parquet", orc, "", nil, "is ORC"},
+		{"a header", "orc INT", "a.csv", "ORC\n1\n", "", []string{"1"}, ""},
+	})
+}
