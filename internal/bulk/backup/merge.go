@@ -38,8 +38,8 @@ func (s Slice) Memory() int {
 	return s.LargestPage() * (outputCopies + layerCopies*min(len(s.Layers), s.fanIn()))
 }
 
-// Only returns the slice's part, if it has just one, whose rows are all of the slice's.
-func (s Slice) Only() (_ Part, ok bool) {
+// only returns the slice's part, if it has just one, whose rows are all of the slice's.
+func (s Slice) only() (_ Part, ok bool) {
 	part := s.Layers[0][0]
 	return part, len(s.Layers) == 1 && len(s.Layers[0]) == 1 && !part.Deletes && s.holds(part.First) && s.holds(part.Last)
 }
@@ -69,7 +69,7 @@ type layer struct {
 func (r SliceReader) Rows(ctx context.Context, s Slice, visit func(*columns.Batch) error) (entries int64, err error) {
 	backfiller := r.Table.NewBackfiller(nil)
 	whole := func(rows *columns.Batch) error { return backfiller.Each(ctx, rows, visit) }
-	if part, only := s.Only(); only {
+	if part, only := s.only(); only {
 		return int64(part.Rows.Count), part.Read(ctx, r.Place, r.Table.Layout(0), func(page Page) error {
 			if err := r.Read(page.Size, page.Stored); err != nil {
 				return err

@@ -30,6 +30,9 @@ func Copy(ctx context.Context, scan Scan, from plan.CopyRows, recipe *plan.Recip
 	}
 	defer c.builder.Close()
 	c.copier, c.batchLen = from.Copier(c.converter), format.BatchLenWith(c.converter.DefaultBytes())
+	if from.KeepsRows() && c.stamper != nil {
+		c.stamp = c.inherit
+	}
 	if from.Updates {
 		c.updater = convert.NewUpdater(c.converter, recipe.Transform)
 	}
@@ -73,6 +76,8 @@ type copying struct {
 	part   columns.Batch
 	lines  [format.BatchLen]int64
 	key    []byte
+	// sources has the position in batch of each row that is being flushed.
+	sources []int
 }
 
 func (c *copying) addBatch(batch *columns.Batch) (err error) {

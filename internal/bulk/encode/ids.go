@@ -10,6 +10,7 @@ import (
 // judge gives rows their ids, and finds those that break a rule. Only one that doesn't raises the table's counter.
 func (r *rows) judge(bad []*convert.BadValue) error {
 	generated := r.giveAutoIDs(bad)
+	r.numbered = generated
 	r.giveRowIDs(len(bad))
 	var unjudged []int
 	if r.assignment.FirstID == 0 && r.converter.Judges(r.auto) { // the task only counts these rows, and runs again with their ids

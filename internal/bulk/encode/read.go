@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/schema"
 )
 
 // Rows is a batch of a task's rows.
@@ -107,6 +108,15 @@ type rows struct {
 	// filtered counts the rows that WHERE has left out since the last flush.
 	filtered int
 	builder  *codec.RowBuilder
+	// stamp gives a batch its provenance, with stamper.
+	stamp   func(*columns.Batch)
+	stamper *codec.Stamper
+	// origins has one for each place. fileOrigin is the current piece's, which all rows get if byFile is set.
+	origins    []int64
+	fileOrigin schema.Origin
+	byFile     bool
+	// numbered lists the rows in the vectors that have got a generated id.
+	numbered []int
 	places   []Place
 	hasher   verify.Hasher
 	result   plan.Result
@@ -121,8 +131,9 @@ func newRows(ctx context.Context, recipe *plan.Recipe, table *codec.Table, a pla
 	r := &rows{
 		ctx: ctx, recipe: recipe, table: table, assignment: a, converter: converter, visit: visit, builder: table.NewRowBuilder(),
 		rowID: -1, auto: -1, piece: -1, vectors: make([]codec.Vector, len(recipe.Table.Columns)),
-		generator: table.NewGenerator(),
+		generator: table.NewGenerator(), stamper: table.NewStamper(), byFile: recipe.OriginByFile(),
 	}
+	r.stamp = r.originate
 	if position, ok := recipe.Table.RowIDColumn(); ok {
 		r.rowID = position
 	}
@@ -145,7 +156,7 @@ func (r *rows) Rows(fields *format.Batch) error {
 }
 
 func (r *rows) begin(piece int) {
-	r.piece = piece
+	r.piece, r.fileOrigin = piece, r.originOfFile(piece)
 	var file string
 	if piece < len(r.assignment.Pieces) {
 		file = r.assignment.Pieces[piece].Object.URL
@@ -194,6 +205,7 @@ func (r *rows) addFilled(lines []int64) error {
 		}
 	}
 	r.builder.Append(r.vectors, len(bad)-len(refused))
+	r.noteOrigins(len(bad), refused, r.numbered)
 	size := r.builder.Size()
 	r.result.Longest = max(r.result.Longest, min(r.table.MostRowSize(r.vectors), size))
 	for i := range r.vectors {
@@ -273,7 +285,10 @@ func (r *rows) flush() error {
 	if r.reader != nil {
 		batch.Consumed = r.reader.Consumed()
 	}
-	r.places = r.places[:0]
+	if batch.Len > 0 {
+		r.stamp(batch.Batch)
+	}
+	r.places, r.origins = r.places[:0], r.origins[:0]
 	r.result.Rows.Merge(r.hasher.Rows(batch.Batch))
 	if r.result.NeedIDs > 0 && r.assignment.FirstID == 0 {
 		batch.Len = 0

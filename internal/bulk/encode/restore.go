@@ -10,7 +10,7 @@ import (
 )
 
 // Restore is Read for a slice of a backup. The rows were stored under this very definition, so no default or
-// CHECK applies again. Only hidden keys change: the old ones hold timestamps that this cluster may yet give out.
+// CHECK applies again. Only hidden keys and tickets change: the old ones hold timestamps that this cluster may yet give out.
 // The result counts as Filtered the deletions, and the rows that a later backup has superseded.
 func Restore(
 	ctx context.Context, reader backup.SliceReader, recipe *plan.Recipe, a plan.Assignment, visit func(Rows) error,
@@ -21,15 +21,11 @@ func Restore(
 		consumed, count  int64
 		origins, numbers [columns.BatchLen]int64
 		places           [columns.BatchLen]Place
+		renumbered       columns.Batch
+		inOrder          [columns.BatchLen]int
 	)
 	_, hiddenKey := recipe.Table.RowIDColumn()
-	layout := reader.Table.Layout(0)
-	part, unchanged := a.Slice.Only()
-	unchanged = unchanged && !hiddenKey && part.Fields == len(layout.Key)+len(layout.Payload)
-	if unchanged {
-		result.Rows = part.Rows // so what is staged is verified against the digest of the backup's own scan
-	}
-	read := reader.Read
+	stamper, read := reader.Table.NewStamper(), reader.Read
 	reader.Read = func(size, stored int) error {
 		consumed += int64(stored)
 		return read(size, stored)
@@ -37,14 +33,16 @@ func Restore(
 	entries, err := reader.Rows(ctx, *a.Slice, func(rows *columns.Batch) error {
 		if hiddenKey {
 			for i := range rows.Len {
-				origins[i], numbers[i] = int64(recipe.Origin), rowNumber(a.ID, uint64(count)+uint64(i))
+				origins[i], numbers[i], inOrder[i] = int64(recipe.Origin), rowNumber(a.ID, uint64(count)+uint64(i)), i
 			}
-			rows.Key()[0] = columns.Column{Field: columns.Number, Numbers: origins[:rows.Len]}
-			rows.Key()[1] = columns.Column{Field: columns.Number, Numbers: numbers[:rows.Len]}
+			rows.Slice(&renumbered, 0, rows.Len)
+			renumbered.Key()[0] = columns.Column{Field: columns.Number, Numbers: origins[:rows.Len]}
+			renumbered.Key()[1] = columns.Column{Field: columns.Number, Numbers: numbers[:rows.Len]}
+			stamper.Inherit(&renumbered, reader.Table, rows, inOrder[:rows.Len])
+			rows = &renumbered
 		}
-		if !unchanged {
-			result.Rows.Merge(hasher.Rows(rows))
-		}
+		stamper.SetTicket(rows, 0)
+		result.Rows.Merge(hasher.Rows(rows))
 		size := columns.Size(rows.Columns)
 		count += int64(rows.Len)
 		result.Longest = max(result.Longest, size/rows.Len) // a long row has a batch nearly to itself

@@ -29,6 +29,12 @@ type CopyRows struct {
 // Backfills reports whether the copy is a pass of a rewrite that runs an UPDATE.
 func (s CopyRows) Backfills() bool { return s.Rewrites != nil && s.Updates }
 
+// Imports reports whether the copy is FROM TABLE.
+func (s CopyRows) Imports() bool { return s.Where == nil && s.Rewrites == nil }
+
+// KeepsRows reports whether its rows stay those of the source. An INSERT makes new ones.
+func (s CopyRows) KeepsRows() bool { return s.Where == nil || s.Updates }
+
 // copyOptions are those that do not speak of files.
 var copyOptions = []string{"detached", "dry_run", "ignore_unknown_columns", "label", "max_bad_rows", "on_duplicate", "reload", "replace_where"}
 
@@ -119,11 +125,14 @@ func (s CopyRows) Copier(converter *convert.Converter) *convert.Copier {
 	return convert.NewCopier(converter, types)
 }
 
-// Needed marks the columns that are read: those to copy, and the primary key, which names a row in messages.
+// Needed marks the columns that are read: those to copy, the primary key, and any provenance that is kept.
 func (s CopyRows) Needed() []bool {
 	needed := make([]bool, len(s.Table.Columns))
 	for _, position := range slices.Concat(s.Columns, s.Table.Indexes[0].Columns) {
 		needed[position] = true
+	}
+	for position := range needed {
+		needed[position] = needed[position] || s.KeepsRows() && s.Table.IsProvenance(position)
 	}
 	return needed
 }

@@ -25,7 +25,7 @@ func (p *Plan) Objects() []source.Object {
 // Skip takes files out of a plan whose tasks have not begun.
 func (p *Plan) Skip(skip func(source.Object) bool) {
 	for i, task := range p.Tasks {
-		p.Tasks[i].Pieces = slices.DeleteFunc(task.Pieces, func(piece format.Piece) bool { return skip(piece.Object) })
+		p.Tasks[i] = task.only(func(piece format.Piece) bool { return !skip(piece.Object) })
 	}
 	p.Tasks = slices.DeleteFunc(p.Tasks, func(task Task) bool { return len(task.Pieces) == 0 })
 	before := p.Files

@@ -31,8 +31,8 @@ func (p *Plan) partUnordered() {
 			if piece.Object.URL != p.LastUnordered {
 				continue
 			}
-			if rest := task.Pieces[j+1:]; len(rest) > 0 {
-				p.Tasks = slices.Replace(p.Tasks, i, i+1, Task{Pieces: task.Pieces[:j+1]}, Task{Pieces: rest})
+			if j+1 < len(task.Pieces) {
+				p.Tasks = slices.Replace(p.Tasks, i, i+1, task.slice(0, j+1), task.slice(j+1, len(task.Pieces)))
 			}
 			p.UnorderedTasks = i + 1
 			return

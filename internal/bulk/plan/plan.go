@@ -30,6 +30,9 @@ type Recipe struct {
 	Table *schema.Table
 	// Origin is a timestamp that no other plan or transaction has. Hidden keys begin with it.
 	Origin mvcc.Timestamp
+	// RowOrigin and Ticket are the provenance of the rows that the job makes. A copy's rows get only the Ticket.
+	RowOrigin schema.Origin  `cbor:",omitempty" since:"7"`
+	Ticket    mvcc.Timestamp `cbor:",omitempty" since:"7"`
 	// MaxFiles bounds the output files of one index on one shard.
 	MaxFiles int
 

@@ -66,6 +66,8 @@ type Result struct {
 	Rows verify.Digest
 	// Keys bounds the rows of a batch.
 	Keys verify.KeyRange `cbor:",omitzero"`
+	// Origins are those of the rows of an import, a copy or an undo.
+	Origins Origins `cbor:",omitzero"`
 	// Want digests the entries that an index build's rows call for.
 	Want map[schema.IndexID]verify.Digest `cbor:",omitempty"`
 	// Corrected belongs to the task of a shard.
@@ -216,6 +218,8 @@ type Totals struct {
 	Tasks int
 	Rows  verify.Digest
 	Keys  verify.KeyRange
+	// Origins are of all rows that the tasks made, before on_duplicate has left any out.
+	Origins Origins
 	// Scanned has what an index build's rows call for.
 	Scanned      verify.Report
 	Corrected    Corrected
@@ -281,6 +285,7 @@ func (l *Results) Totals() Totals {
 		}
 		t.Rows.Merge(r.Rows)
 		t.Keys.Merge(r.Keys)
+		t.Origins.Merge(r.Origins)
 		t.Scanned.Merge(verify.Report{Want: r.Want})
 		t.Corrected.Merge(r.Corrected)
 		t.Bytes += r.Bytes

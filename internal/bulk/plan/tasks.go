@@ -4,9 +4,11 @@ import (
 	"slices"
 	"strings"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/backup"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/schema"
 )
 
 const (
@@ -33,6 +35,8 @@ type Task struct {
 	// ID stays with the task, wherever it stands in a plan. An index build's is the shard.
 	ID     int
 	Pieces []format.Piece
+	// Files has the number of each piece's file in the job, for schema.Origin.File.
+	Files []uint32 `cbor:",omitempty" since:"7"`
 	// Table names the table whose shard the task reads, in place of files.
 	Table string `cbor:",omitempty"`
 	// Slice is some rows of the recipe's backup, in place of both.
@@ -54,6 +58,21 @@ func (t Task) Bytes() (n int64) {
 	return n + t.Span.End - t.Span.Start
 }
 
+// slice returns a task of some neighbouring pieces.
+func (t Task) slice(from, to int) Task { return Task{Pieces: t.Pieces[from:to], Files: t.Files[from:to]} }
+
+// only returns the task with some of its pieces.
+func (t Task) only(keep func(format.Piece) bool) Task {
+	pieces, files := t.Pieces, t.Files
+	t.Pieces, t.Files = nil, nil
+	for i, piece := range pieces {
+		if keep(piece) {
+			t.Pieces, t.Files = append(t.Pieces, piece), append(t.Files, files[i])
+		}
+	}
+	return t
+}
+
 // Size estimates the task's work, as a share of the largest early one in a small cluster.
 func (t Task) Size() float64 {
 	return float64(max(t.Bytes()+int64(len(t.Pieces))*fileCost, smallestTask)) / largestEarlyTask
@@ -70,6 +89,7 @@ type Cutter struct {
 	pages  [][]source.Object // that are listed and not yet cut
 	weight int64             // of all files that are listed
 	next   int
+	files  uint32 // that have been cut, some of them twice
 }
 
 // Weigh estimates the work of reading some files, in bytes.
@@ -159,6 +179,9 @@ func (c *Cutter) cut(objects []source.Object, size, shortFrom int64) (tasks []Ta
 		if err != nil {
 			return nil, err
 		}
+		if c.files++; c.files > schema.MaxOriginFiles {
+			return nil, fault.New(fault.BadInput, "one import cannot read over %d files", schema.MaxOriginFiles/2)
+		}
 		for _, piece := range pieces {
 			if len(pieces) > 1 {
 				begin(false)
@@ -169,7 +192,8 @@ func (c *Cutter) cut(objects []source.Object, size, shortFrom int64) (tasks []Ta
 					room /= shortBy
 				}
 			}
-			tasks[len(tasks)-1].Pieces, room = append(tasks[len(tasks)-1].Pieces, piece), room-cost
+			last := &tasks[len(tasks)-1]
+			last.Pieces, last.Files, room = append(last.Pieces, piece), append(last.Files, c.files), room-cost
 		}
 	}
 	return tasks, nil

@@ -26,16 +26,14 @@ func (c *Catalog) CreateTable(ctx context.Context, t *schema.Table) (*schema.Tab
 func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID uint64) (*schema.Table, error) {
 	token := rand.Text()
 	var id uint64
-	var shards int
-	var lineage schema.Lineage
+	var created *schema.Table
 	create := func(tx *kv.Tx) (err error) {
 		id, err = fence.Once(tx, token, func() (uint64, error) {
-			shards = fence.ShardsOfNewTable(tx)
 			id, err := fence.CreateTable(tx, t)
 			fence.StartIDs(tx, id, firstID)
 			return uint64(id), cmp.Or(heldIn(ctx).Check(tx), err)
 		})
-		lineage = fence.LineageOf(tx, schema.TableID(id))
+		created = fence.Created(tx, t, schema.TableID(id))
 		return err
 	}
 	err := c.decide(ctx, func(ctx context.Context) error {
@@ -47,9 +45,12 @@ func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID 
 	if err != nil {
 		return nil, err
 	}
-	t = fence.FirstGeneration(t, schema.TableID(id)).WithShards(shards)
-	t.Lineage = lineage
-	return t, nil
+	return created, nil
+}
+
+// Origins returns the cluster's own. It makes no call.
+func (c *Catalog) Origins() schema.OriginSpace {
+	return schema.OriginSpaceOf(c.metas.witness.get().Cluster)
 }
 
 // Migrate makes a schema change at its turn at the fence, if the permit still holds then. It waits for at

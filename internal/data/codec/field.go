@@ -32,6 +32,8 @@ type field struct {
 	absent []byte
 	// fixed is what every new row holds, whatever the caller gives, while SQL does not show the column.
 	fixed *Value
+	// provenance is set for the columns of a schema.Provenance.
+	provenance bool
 	// generated is set for a column that a row which lacks it works out instead, from those that reads lists.
 	generated bool
 	reads     []int

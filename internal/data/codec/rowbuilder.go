@@ -98,13 +98,16 @@ func (b *RowBuilder) Size() (size int) {
 }
 
 // Append adds the n rows that the vectors hold. Those of dropped and pending columns are ignored.
+// The rows lack their provenance until a Stamper gives it.
 func (b *RowBuilder) Append(vectors []Vector, n int) {
 	if n == 0 {
 		return
 	}
 	for i := range b.outputs {
 		o := &b.outputs[i]
-		if columns.Numeric(o.kind) {
+		if o.provenance {
+			continue
+		} else if columns.Numeric(o.kind) {
 			o.numbers = allNumbers.Grow(o.numbers, n)
 		} else {
 			o.cells = allCells.Grow(o.cells, n)

@@ -29,6 +29,8 @@ type Table struct {
 	// stored are the fields of a row's value: all that its key doesn't give back.
 	stored  []field
 	indexes []indexLayout
+	// provenanceAt is the place among those fields of the first column of the schema.Provenance.
+	provenanceAt int
 	// generated has the positions of such columns, and generators some that work on one row at a time.
 	generated  []int
 	generators sync.Pool
@@ -52,6 +54,12 @@ func New(t *schema.Table) *Table {
 	for position, column := range t.Columns {
 		f := newField(column.Type)
 		f.position, f.absent = position, column.Backfill
+		if f.provenance = t.IsProvenance(position); f.provenance {
+			f.absent = absentProvenance(t, position)
+		}
+		if position == t.ProvenanceAt {
+			c.provenanceAt = len(c.stored)
+		}
 		if len(f.absent) == 0 {
 			f.absent = []byte{nullTag}
 		}
@@ -199,12 +207,16 @@ func (c *Table) damaged(key []byte) error {
 	return fault.New(fault.Corrupt, "table %s: a record under the key prefix %x cannot be decoded", c.Schema.Name, prefix)
 }
 
-// CheckSize refuses a row or an entry that is past the limits.
+// CheckSize refuses a row or an entry that is past the limits. A row's provenance does not count.
 func (c *Table) CheckSize(key, value []byte) error {
-	if len(key) <= MaxKeySize && len(key)+len(value) <= MaxRowSize {
+	size := len(value)
+	if len(key)+size > MaxRowSize && IndexOf(key) == schema.PrimaryID {
+		size -= c.provenanceLen(value)
+	}
+	if len(key) <= MaxKeySize && len(key)+size <= MaxRowSize {
 		return nil
 	}
-	return tooLarge(len(key), len(value))
+	return tooLarge(len(key), size)
 }
 
 // CheckKeys refuses a batch of entries if one has a key that is past the limit.

@@ -74,7 +74,7 @@ func (t *Table) validate() error {
 	switch {
 	case len(t.Visible) == 0:
 		return fault.New(fault.BadInput, "A table must have at least 1 column").WithCode(1090)
-	case len(t.Columns) > MaxColumns:
+	case t.ownColumns() > MaxColumns:
 		return fault.New(fault.BadInput, "Too many columns: the limit is %d, dropped ones included", MaxColumns).WithCode(1117)
 	case len(t.Indexes) > MaxIndexes+1:
 		return fault.New(fault.BadInput, "Too many keys specified; max %d keys allowed", MaxIndexes).WithCode(1069)

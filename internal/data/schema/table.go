@@ -59,6 +59,9 @@ type Table struct {
 	Columns []Column `json:"columns"`
 	// Visible lists the positions of the columns that SQL shows, in SQL's order.
 	Visible []int `json:"visible"`
+	// ProvenanceAt is the position of the first column of the Provenance, or 0. OldRows is the OldOrigin of a table that has it.
+	ProvenanceAt int    `json:"provenance_at,omitempty" since:"7"`
+	OldRows      Origin `json:"old_rows,omitempty" since:"7"`
 	// Indexes[0] is the primary key. Without a declared one it covers a hidden RowID column.
 	Indexes     []Index `json:"indexes"`
 	NextIndexID IndexID `json:"next_index_id"`
@@ -120,6 +123,8 @@ type Condition struct {
 	Variables  []Variable  `json:"variables,omitempty"`
 	// Shown is Expression with the values of its variables, if it has any. It is for people and labels.
 	Shown string `json:"shown,omitempty"`
+	// Line, unless 0, leaves out the rows of the imports that were accepted after it: see IsLater.
+	Line mvcc.Timestamp `json:"line,omitempty" since:"7"`
 	// InDefinition is set by Constraint.Breaking, and is never stored.
 	InDefinition bool `json:"-"`
 }
@@ -265,5 +270,5 @@ func (t *Table) Pending(position int) bool {
 	if column.IsKeyExpression() {
 		return !column.Dropped && !t.isIndexed(position)
 	}
-	return !column.Dropped && column.Type.Kind != RowID && !slices.Contains(t.Visible, position)
+	return !column.Dropped && column.Type.Kind != RowID && !t.IsProvenance(position) && !slices.Contains(t.Visible, position)
 }

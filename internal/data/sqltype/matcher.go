@@ -11,6 +11,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlvalue"
 	"bulkhead/internal/data/timezone"
@@ -26,6 +27,8 @@ type Matcher struct {
 	// columns are all that it reads, and boxed those that the rest do.
 	columns, boxed []int
 	row            sql.Row
+	// line is the condition's, if the table has tickets.
+	line mvcc.Timestamp
 }
 
 // NewMatcher binds a condition to t's columns.
@@ -62,6 +65,10 @@ func NewMatcher(t *schema.Table, c schema.Condition) (_ *Matcher, err error) {
 		} else {
 			m.rest, m.boxed = append(m.rest, part), append(m.boxed, reads...)
 		}
+	}
+	if p, ok := t.Provenance(); ok && c.Line != 0 {
+		m.line, m.columns = c.Line, append(m.columns, p.Ticket)
+		m.tests = append(m.tests, func(row []codec.Value) bool { return !schema.IsLater(mvcc.Timestamp(row[p.Ticket].Int), c.Line) })
 	}
 	m.columns, m.boxed = slices.Compact(slices.Sorted(slices.Values(m.columns))), slices.Compact(slices.Sorted(slices.Values(m.boxed)))
 	m.ctx.ClearWarnings() // those of the constants that were tried
@@ -144,7 +151,12 @@ func (m *Matcher) Matches(row []codec.Value) (bool, error) {
 }
 
 // Bounds returns values that a column of every matching row lies between, both included. Either may be nil.
-func (m *Matcher) Bounds(position int) (least, most *codec.Value) { return m.bounds(m.parts, position) }
+func (m *Matcher) Bounds(position int) (least, most *codec.Value) {
+	if p, _ := m.table.Provenance(); m.line != 0 && position == p.Ticket {
+		return nil, &codec.Value{Int: int64(m.line)}
+	}
+	return m.bounds(m.parts, position)
+}
 
 // StoredLimits is Matcher.Bounds for the rows that meet some conditions, each of which has a StoredTest.
 func StoredLimits(ctx *sql.Context, t *schema.Table, conditions []sql.Expression) codec.Limits {

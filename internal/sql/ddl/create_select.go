@@ -40,7 +40,11 @@ func (c *CreateSelect) Define(call *statement.Call, describe func() ([]schema.Co
 	}
 	stmt := *c.tree
 	stmt.TableSpec = cmp.Or(stmt.TableSpec, new(ast.TableSpec))
-	return readTable(call.Context, database, &stmt, selected...)
+	def, err := readTable(call.Context, database, &stmt, selected...)
+	if err == nil { // the statement may encode rows before the catalog has the table
+		def.Table = def.Table.WithProvenance()
+	}
+	return def, err
 }
 
 // withSelected orders a table's columns as MySQL does: those that are only declared, and then the query's.

@@ -119,7 +119,11 @@ func (w *Writer) NotCurrent() error {
 // Change replaces the row before with the row after. It inserts if before is nil,
 // and deletes if after is. The error for a value that is taken is a *Duplicate, or a conflict if only an unfinished index has it.
 // It refuses a before that is not the current row, since it would remove the wrong entries.
+// A row that replaces another is given that one's provenance.
 func (w *Writer) Change(ctx context.Context, before, after []codec.Value) error {
+	if before != nil && after != nil {
+		w.Codec.Inherit(after, before)
+	}
 	if err := checkRemoval(w.Codec.Schema, before, after); err != nil {
 		return err
 	}

@@ -158,6 +158,14 @@ func Driven(start mvcc.Timestamp, view *catalog.View, stored Getter) *Txn {
 	}
 }
 
+// Origins returns those of the cluster. A Driven transaction has none.
+func (t *Txn) Origins() schema.OriginSpace {
+	if t.client == nil {
+		return 0
+	}
+	return t.client.catalog.Origins()
+}
+
 // View returns the databases and tables as of the transaction's snapshot.
 func (t *Txn) View() *catalog.View { return t.view }
 

@@ -12,12 +12,6 @@ import (
 // NewIdentity is above all ids, and exact as a JSON number. The simulation replaces it, since its seeds must repeat.
 var NewIdentity = func(schema.TableID) int64 { return 1<<52 + rand.Int64N(1<<52) }
 
-// LineageOf is empty for a table that does not exist.
-func LineageOf(tx *kv.Tx, id schema.TableID) schema.Lineage {
-	t, _ := getTable(tx, id)
-	return t.Lineage
-}
-
 // restoreLineage lets a restored table stay the one that others have copied, and a copy of its own sources.
 func restoreLineage(tx *kv.Tx, hold Hold, staged, backedUp *schema.Table) {
 	if job, _ := activeJob(tx, hold.Job); job.Kind == Restore {

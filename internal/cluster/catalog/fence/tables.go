@@ -3,6 +3,7 @@ package fence
 import (
 	"math"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -40,6 +41,7 @@ func CreateDatabase(tx *kv.Tx, db Database) error {
 func CreateTable(tx *kv.Tx, t *schema.Table) (schema.TableID, error) {
 	t, err := newTable(tx, t)
 	if err == nil {
+		t.OldRows = 0
 		err = takeName(tx, t)
 	}
 	if err != nil {
@@ -47,6 +49,24 @@ func CreateTable(tx *kv.Tx, t *schema.Table) (schema.TableID, error) {
 	}
 	putTable(tx, t)
 	return t.ID, nil
+}
+
+// Created returns the table that CreateTable has made of a definition, unless it has been dropped again.
+func Created(tx *kv.Tx, definition *schema.Table, id schema.TableID) *schema.Table {
+	if t, found := getTable(tx, id); found {
+		return t
+	}
+	return FirstGeneration(definition, id).WithShards(ShardsOfNewTable(tx))
+}
+
+// withProvenance adds those columns once all members know them. It reads the version, so that no table is made
+// without them beside the write that raises it.
+func withProvenance(tx *kv.Tx, t *schema.Table) *schema.Table {
+	var version compat.Version
+	if tx.Get(topology.VersionKey, &version); version < 7 {
+		return t
+	}
+	return t.WithProvenance()
 }
 
 // newTable returns t's first generation under the next id.
@@ -57,7 +77,7 @@ func newTable(tx *kv.Tx, t *schema.Table) (*schema.Table, error) {
 		return nil, fault.New(fault.NoSpace, "the cluster has used up its table ids")
 	}
 	tx.Put(lastTableKey, last+1)
-	t = FirstGeneration(t, last+1).WithShards(ShardsOfNewTable(tx))
+	t = FirstGeneration(withProvenance(tx, t), last+1).WithShards(ShardsOfNewTable(tx))
 	t.Lineage.Identity = NewIdentity(t.ID)
 	return t, nil
 }

@@ -98,7 +98,7 @@ func Undrop(from, to Name) Migration {
 			return fault.New(fault.Corrupt, "the catalog lacks the definition of the dropped table '%s'", from)
 		}
 		t.Database, t.Name, t.FrozenBy = to.Database, to.Table, ""
-		if err := takeName(tx, nextGeneration(tx, t, t)); err != nil {
+		if err := takeName(tx, nextGeneration(tx, t, withProvenance(tx, t))); err != nil {
 			return err
 		}
 		tx.Delete(droppedKey(t.ID))

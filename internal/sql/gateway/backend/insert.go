@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqljson"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/table"
@@ -154,6 +155,10 @@ func (i *insertion) take(ctx *sql.Context, source sql.Row) (size int, err error)
 }
 
 func (i *insertion) flush(ctx *sql.Context) error {
+	origin := i.origin()
+	for _, row := range i.batch {
+		i.codec.Originate(row.values, origin)
+	}
 	if position, keyless := i.stored.RowIDColumn(); keyless {
 		for _, row := range i.batch {
 			row.values[position] = codec.RowID(uint64(i.writer.Txn.ReadAt()), i.provider.rowIDs.Add(1))
@@ -172,6 +177,15 @@ func (i *insertion) flush(ctx *sql.Context) error {
 	}
 	i.batch = nil
 	return i.raiseIDs(ctx, i.ids.above)
+}
+
+// origin needs no call, since no other transaction has this one's timestamp.
+func (i *insertion) origin() schema.Origin {
+	tx := i.writer.Txn
+	if i.copies {
+		return tx.Origins().Query(tx.ReadAt())
+	}
+	return tx.Origins().Insert(tx.ReadAt())
 }
 
 // generate works out the generated columns of the batch's first rows. The batch's size did not count those.
@@ -237,6 +251,9 @@ func (i *insertion) add(ctx *sql.Context, row newRow) error {
 		}
 		if err := i.change(ctx, duplicate.Existing, nil); err != nil {
 			return err
+		}
+		if !i.replacing { // of several rows that make way, the new one continues the first
+			i.codec.Inherit(row.values, duplicate.Existing)
 		}
 		if err := i.noteNewKeys(ctx, duplicate.Existing, row.values); err != nil { // another unique key may have found it
 			return err

@@ -1,0 +1,157 @@
+package codec
+
+import (
+	"bytes"
+
+	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/lanes"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// firstKeyAfterMove is the one rule by which a row gets another primary key. A nil first key is NULL.
+func firstKeyAfterMove(first, from, to []byte) []byte {
+	if first == nil {
+		first = from
+	}
+	if bytes.Equal(first, to) {
+		return nil
+	}
+	return first
+}
+
+// absentProvenance returns what a row that is older than one of these columns reads there, or nil for NULL.
+func absentProvenance(t *schema.Table, position int) []byte {
+	switch p, _ := t.Provenance(); position {
+	case p.Origin:
+		return appendInt(nil, int64(t.OldOrigin()))
+	case p.Ticket:
+		return appendInt(nil, 0)
+	}
+	return nil
+}
+
+// Originate gives a row that a statement has made its provenance.
+func (c *Table) Originate(row []Value, origin schema.Origin) {
+	if p, ok := c.Schema.Provenance(); ok {
+		row[p.Origin], row[p.Ticket], row[p.FirstKey] = Value{Int: int64(origin)}, Value{}, Value{Null: true}
+	}
+}
+
+// Inherit gives a row the provenance of the stored one whose place it takes, under the same key or another.
+func (c *Table) Inherit(row, stored []Value) {
+	p, ok := c.Schema.Provenance()
+	if !ok {
+		return
+	}
+	var room [2][64]byte
+	from, to := c.AppendRowKey(room[0][:0], stored)[PrefixLen:], c.AppendRowKey(room[1][:0], row)[PrefixLen:]
+	first := bytes.Clone(firstKeyAfterMove(stored[p.FirstKey].Bytes, from, to))
+	row[p.Origin], row[p.Ticket], row[p.FirstKey] = stored[p.Origin], stored[p.Ticket], Value{Bytes: first, Null: first == nil}
+}
+
+// IsLater is schema.IsLater for a row whose ticket has been decoded.
+func (c *Table) IsLater(row []Value, line mvcc.Timestamp) bool {
+	p, ok := c.Schema.Provenance()
+	return ok && schema.IsLater(mvcc.Timestamp(row[p.Ticket].Int), line)
+}
+
+// WantProvenance marks those columns.
+func (c *Table) WantProvenance(want []bool) {
+	for position := range want {
+		want[position] = want[position] || c.Schema.IsProvenance(position)
+	}
+}
+
+// provenanceLen is how many bytes of a row's value those columns take.
+func (c *Table) provenanceLen(value []byte) (size int) {
+	for i := 0; i < len(c.stored) && len(value) > 0; i++ {
+		n := min(c.stored[i].quickLen(value), len(value))
+		if value = value[n:]; c.stored[i].provenance {
+			size += n
+		}
+	}
+	return size
+}
+
+// Provenance is those three columns in a batch of rows.
+type Provenance struct{ Origins, Tickets, FirstKeys *columns.Column }
+
+// ProvenanceOf finds them in a batch of the table's rows. The table must have them.
+func (c *Table) ProvenanceOf(rows *columns.Batch) Provenance {
+	at := rows.Keys + c.provenanceAt
+	return Provenance{&rows.Columns[at], &rows.Columns[at+1], &rows.Columns[at+2]}
+}
+
+// FirstKey returns that of row i, or nil for NULL. The rows must not lack the column: see Backfiller.
+func (p Provenance) FirstKey(i int) []byte {
+	stored := p.FirstKeys.Cells[i].In(p.FirstKeys.Text)
+	if stored[0] == nullTag {
+		return nil
+	}
+	return stored[numberLen(stored[0]):]
+}
+
+// Stamper fills in the provenance of batches of a table's rows, which a RowBuilder leaves out. What it gives a batch is
+// valid until the next. It does nothing for a table without those columns, and belongs to one goroutine.
+type Stamper struct {
+	table            *Table
+	origins, tickets [columns.BatchLen]int64
+	nulls, firstKeys columns.Scratch
+	from, to         columns.Joiner
+}
+
+// NewStamper returns one for the table.
+func (c *Table) NewStamper() *Stamper {
+	if _, ok := c.Schema.Provenance(); !ok {
+		return nil
+	}
+	s := &Stamper{table: c}
+	s.nulls.Reset()
+	for range columns.BatchLen {
+		s.nulls.Add(append(s.nulls.Text, nullTag))
+	}
+	return s
+}
+
+// Originate is for new rows, and takes the origin of each.
+func (s *Stamper) Originate(rows *columns.Batch, origins []int64, ticket mvcc.Timestamp) {
+	if s == nil {
+		return
+	}
+	p := s.table.ProvenanceOf(rows)
+	*p.Origins, *p.FirstKeys = columns.Column{Field: columns.Number, Numbers: origins}, s.nulls.Column(columns.Counted)
+	p.FirstKeys.Cells = p.FirstKeys.Cells[:rows.Len]
+	s.SetTicket(rows, ticket)
+}
+
+// SetTicket gives all rows one.
+func (s *Stamper) SetTicket(rows *columns.Batch, ticket mvcc.Timestamp) {
+	if s == nil {
+		return
+	}
+	lanes.Fill(s.tickets[:rows.Len], int64(ticket))
+	*s.table.ProvenanceOf(rows).Tickets = columns.Column{Field: columns.Number, Numbers: s.tickets[:rows.Len]}
+}
+
+// Inherit is Table.Inherit for rows that were made of the stored ones of a source table. Row i comes from row from[i].
+func (s *Stamper) Inherit(rows *columns.Batch, source *Table, stored *columns.Batch, from []int) {
+	if s == nil {
+		return
+	}
+	was, is := source.ProvenanceOf(stored), s.table.ProvenanceOf(rows)
+	oldKeys, newKeys := s.from.Join(nil, stored.Key(), nil, stored.Len), s.to.Join(nil, rows.Key(), nil, rows.Len)
+	s.firstKeys.Reset()
+	for i, j := range from {
+		s.origins[i], s.tickets[i] = was.Origins.Numbers[j], was.Tickets.Numbers[j]
+		first := firstKeyAfterMove(was.FirstKey(j), oldKeys.Cells[j].In(oldKeys.Text), newKeys.Cells[i].In(newKeys.Text))
+		if first == nil {
+			s.firstKeys.Add(append(s.firstKeys.Text, nullTag))
+		} else {
+			s.firstKeys.Add(append(appendUint(s.firstKeys.Text, uint64(len(first))), first...))
+		}
+	}
+	*is.Origins = columns.Column{Field: columns.Number, Numbers: s.origins[:rows.Len]}
+	*is.Tickets = columns.Column{Field: columns.Number, Numbers: s.tickets[:rows.Len]}
+	*is.FirstKeys = s.firstKeys.Column(columns.Counted)
+}
