@@ -59,7 +59,9 @@ func (t Task) Bytes() (n int64) {
 }
 
 // slice returns a task of some neighbouring pieces.
-func (t Task) slice(from, to int) Task { return Task{Pieces: t.Pieces[from:to], Files: t.Files[from:to]} }
+func (t Task) slice(from, to int) Task {
+	return Task{Pieces: t.Pieces[from:to], Files: t.Files[from:to]}
+}
 
 // only returns the task with some of its pieces.
 func (t Task) only(keep func(format.Piece) bool) Task {
