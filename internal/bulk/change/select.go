@@ -76,7 +76,9 @@ func (w Selection) String() string {
 // runSelection is an import from a table that keeps no record of its source, as the same statement in a transaction would not.
 func (c *changing) runSelection(ctx context.Context) error {
 	p, err := c.ClaimForStatement(ctx, func(t *schema.Table, origin mvcc.Timestamp) (*plan.Plan, error) {
-		return plan.Selection(c.Spec, t, origin)
+		p, err := plan.Selection(c.Spec, t, origin)
+		p.RowOrigin = c.Catalog.Origins().Query(origin)
+		return p, err
 	})
 	if err != nil {
 		return err

@@ -49,6 +49,7 @@ func (c *importing) planFor(ctx context.Context, table *schema.Table) (*plan.Pla
 	if recipe.Origin, _, err = c.Catalog.Now(ctx); err != nil {
 		return nil, err
 	}
+	recipe.RowOrigin, recipe.Ticket = c.Catalog.Origins().Import(c.Job.ID), c.Job.Ticket
 	if c.Spec.From != nil {
 		return plan.Copy(recipe), nil
 	}
