@@ -1,33 +1,194 @@
 package loaded
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
-	"fmt"
-	"path"
+	"maps"
 	"slices"
 	"strings"
 
-	"github.com/zeebo/xxh3"
+	"github.com/fxamacker/cbor/v2"
 
-	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/txn"
 )
 
-// Releases before 0.6 packed each job's digests into a few values, and the catalog mapped the job's listing to it
-// once it was published. The table's first job under this release converts those records to marks.
+// This file reads what releases before 0.8 recorded, in a table or a backup, and turns it into Loads. A table's old rows
+// have one origin, which has read the table itself and every input in those records. An old mark's Reading and its
+// range of keys hold unless a note says that rows of its job may have got other keys. The table's first job converts
+// its records. Until then a copy or a backup reads them where they are.
 
 const (
+	kindFormerMarks     = 'd' // + a digest
+	kindFormerJob       = 'j' // + a job
+	kindFormerSpan      = 's' // + its id
+	kindFormerConverted = 'v' // the marks include those of the heads
+	kindFormerDeclared  = 'w' // + a job under mark_loaded
+	// A note is followed by the version of the last load that it covers, and its writer's snapshot.
+	noteMoved, noteCopied, noteRecopied = 'n', 'q', 'y'
+
+	// Releases before 0.6 packed each job's digests into a few parts, and the catalog mapped its listing to it once it was published.
 	kindFormerHead = 'h' // + the last URL + 0 + version
 	kindFormerPart = 'p' // + version + number
+	// copyListing begins the listing of a copy.
+	copyListing = "copy-"
 
-	// formerCopyPrefix begins the listing of a copy.
-	formerCopyPrefix = "copy-"
+	// formerMaxRepeaters is the length at which a list of them stopped growing.
+	formerMaxRepeaters = 8
+	// ownKeys is the Reading under which a table's rows have the keys that the table itself gave them.
+	ownKeys = 1
 )
 
-// formerRecord is the head of such a record.
-type formerRecord struct {
+// Entry is a mark as the backups of those releases have it.
+type Entry struct {
+	Digest          Digest
+	Job             uint64
+	Reading, Filter uint64 `cbor:",omitempty"`
+	// Lost is Partial. OfRows is set under a digest that names no file, if it stands for a file with rows or for a whole table.
+	Lost          bool `cbor:",omitempty"`
+	OfRows, Moved bool `cbor:",omitempty"`
+	Absent        bool `cbor:",omitempty"`
+	// Span, unless 0, is the id of one that has the keys of all the rows. The first entry with that id has it as Keys.
+	Span uint64    `cbor:",omitempty"`
+	Keys *txn.Span `cbor:",omitempty"`
+}
+
+// Converter gathers a table's entries into Loads.
+type Converter struct {
+	table *schema.Table
+	visit func(job uint64, load Load) error
+	spans map[uint64]*txn.Span
+	open  map[formerKey][]File
+	// waiting counts the files in open.
+	waiting int
+	any     bool
+}
+
+type formerKey struct {
+	job     uint64
+	holding Holding
+}
+
+// NewConverter is for the backup of a table.
+func NewConverter(t *schema.Table, visit func(Load) error) *Converter {
+	return newConverter(t, func(_ uint64, load Load) error { return visit(load) })
+}
+
+func newConverter(t *schema.Table, visit func(job uint64, load Load) error) *Converter {
+	return &Converter{table: t, visit: visit, spans: map[uint64]*txn.Span{}, open: map[formerKey][]File{}}
+}
+
+func (c *Converter) oldRows() schema.OriginRange {
+	return schema.OriginRange{First: c.table.OldOrigin(), Last: c.table.OldOrigin()}
+}
+
+// Add takes the next entry.
+func (c *Converter) Add(e Entry) error {
+	if e.Span != 0 {
+		c.spans[e.Span] = cmp.Or(e.Keys, c.spans[e.Span])
+		e.Keys = c.spans[e.Span]
+	}
+	return c.add(0, e, true)
+}
+
+// add takes an entry that counts for as long as a job does.
+func (c *Converter) add(job uint64, e Entry, hasRows bool) error {
+	h := Holding{Since: Moment{Job: e.Job}, Filter: e.Filter, Partial: e.Lost}
+	if hasRows {
+		h.Origins = c.oldRows()
+	}
+	if !e.Moved {
+		h.Reading = e.Reading
+	}
+	if e.Keys != nil {
+		h.Lo, h.Hi = cbor.ByteString(e.Keys.Lo), cbor.ByteString(e.Keys.Hi)
+	}
+	file := File{Aliases: []Digest{e.Digest}}
+	if e.OfRows || namesAFile(e.Digest) { // the others may be of files without rows, which are often alike
+		file = File{Same: file.Aliases}
+	}
+	key := formerKey{job, h}
+	c.open[key], c.waiting, c.any = append(c.open[key], file), c.waiting+1, true
+	if c.waiting < 16*digestsAtOnce {
+		return nil
+	}
+	return c.flush()
+}
+
+func (c *Converter) flush() error {
+	for key, files := range c.open {
+		for some := range slices.Chunk(files, filesInALoad) {
+			if err := c.visit(key.job, Load{Holding: key.holding, Files: some, Former: true}); err != nil {
+				return err
+			}
+		}
+	}
+	clear(c.open)
+	c.waiting = 0
+	return nil
+}
+
+// Finish takes the Summary that came with the entries, and returns that of the Loads.
+func (c *Converter) Finish(former Summary) (Summary, error) {
+	if err := c.flush(); err != nil {
+		return Summary{}, err
+	}
+	itself := Load{Holding: Holding{Origins: c.oldRows(), Reading: ownKeys}, Files: []File{{Same: []Digest{byTable(c.table)}}}}
+	if former.Renumbered {
+		itself.Holding.Reading = 0
+	}
+	return Summary{Gap: former.Gap, Former: c.any, Converted: former.Converted}, c.visit(0, itself)
+}
+
+// formerMark says that a job has read an input.
+type formerMark struct {
+	job, reading, filter, span uint64
+	// loader is the job that read the input, if its rows came by a copy or the mark stands for several jobs.
+	loader                              uint64
+	lost, folded, ofRows, absent, moved bool
+}
+
+// UnmarshalBinary reads varints, of which the zeros at the end were left out.
+func (m *formerMark) UnmarshalBinary(encoded []byte) error {
+	var flags uint64
+	for _, field := range []*uint64{&m.job, &m.loader, &m.reading, &m.filter, &flags, &m.span} {
+		value, length := binary.Uvarint(encoded)
+		*field, encoded = value, encoded[max(length, 0):]
+	}
+	if len(encoded) > 0 {
+		return fault.New(fault.Corrupt, "the mark of a loaded file is malformed")
+	}
+	for bit, flag := range []*bool{&m.lost, &m.folded, &m.ofRows, &m.absent, &m.moved} {
+		*flag = flags>>bit&1 != 0
+	}
+	return nil
+}
+
+// formerJob is a job's record.
+type formerJob struct {
+	Version   mvcc.Timestamp
+	Published bool
+	// UndoneBy is the last job that set out to take this one back. Repeaters are copies that relied on its marks.
+	UndoneBy  uint64
+	Repeaters []uint64
+	// Keys, if known, spans the primary keys of its rows. Generated is set if AUTO_INCREMENT made some.
+	Keys              *txn.Span
+	NoRows, Generated bool
+	// From is the source of a copy, and ChangedKeys is set if that may have had other keys.
+	From        schema.TableID
+	ChangedKeys bool
+	Gap
+	LossSeen int64
+	// These are of no use any more.
+	StageReading, DeclaredEmpty, Source any
+}
+
+// formerHead is the record of a job before 0.6.
+type formerHead struct {
 	Job         uint64
 	Version     mvcc.Timestamp
 	Listing     string
@@ -38,146 +199,305 @@ type formerRecord struct {
 	Rows        *txn.Span
 	// Displaced is the job that had last published the same listing.
 	Displaced uint64
-
-	published bool
 }
 
-// formerDigests returns those under which an earlier release may have recorded a file of a listing.
-func formerDigests(o source.Object, listing string) []Digest {
-	digests := []Digest{byVersion(o, "")}
-	if o.Sum != 0 {
-		digests = append(digests, byVersion(o, fmt.Sprint(" sum ", o.Sum)))
-	}
-	if listing != "" {
-		digests = append(digests, byListing(listing))
-	}
-	return digests
+// formerLedger is a table's old records, but for their marks.
+type formerLedger struct {
+	*reader
+	records map[uint64]formerJob
+	spans   map[uint64]*txn.Span
+	// heads has those of published jobs, unless a release has turned them into marks.
+	heads   []formerHead
+	summary Summary
+	// strayedUntil is the version below which loads may have got other keys.
+	strayedUntil mvcc.Timestamp
 }
 
-func byListing(listing string) Digest { return xxh3.HashString128("listing " + listing).Bytes() }
-
-// convertFormer reports whether the history has digests of an earlier release. Several jobs may run it at once.
-func (h History) convertFormer(ctx context.Context) (converted bool, err error) {
-	err = h.view(ctx, func(r *reader) error {
-		done, records, err := h.formerRecords(ctx, r)
-		converted = done || len(records) > 0
-		if err != nil || len(records) == 0 {
-			return err
+func (l Ledger) readFormer(ctx context.Context, r *reader) (f formerLedger, err error) {
+	f = formerLedger{reader: r, records: map[uint64]formerJob{}, spans: map[uint64]*txn.Span{}}
+	for _, read := range []func(context.Context) error{
+		f.readRecords, f.readNotes, func(ctx context.Context) error { return f.readHeads(ctx, l) },
+	} {
+		if err := read(ctx); err != nil {
+			return f, err
 		}
-		// A job that is still running keeps its marks, since a copy with a draft does not inherit again.
-		err = h.write(ctx, 0, func(add func(Digest, mark) error) error {
-			return r.eachFormerDigest(ctx, records, func(f formerRecord, d Digest) error {
-				if strings.HasPrefix(f.Listing, formerCopyPrefix) {
-					return add(d, mark{Job: f.Job, Origin: f.Job})
-				}
-				return add(d, mark{Job: f.Job})
-			})
-		})
+	}
+	if r.table.LastImport == 0 {
+		f.summary.UnknownUntil = max(r.table.RestoredAt, r.lossAt())
+	} else if last := f.records[r.table.LastImport]; last.LossSeen != r.lossAt() {
+		f.summary.Gap = last.join(Gap{UnknownUntil: r.lossAt()})
+	} else {
+		f.summary.Gap = last.Gap
+	}
+	err = scan(ctx, r, r.rangeOf(kindFormerDeclared, nil), func(_ []byte, job uint64) error {
+		f.summary.Converted = f.summary.Converted && !f.stands(job)
+		return nil
+	})
+	return f, err
+}
+
+func (f *formerLedger) readRecords(ctx context.Context) error {
+	err := scan(ctx, f.reader, f.rangeOf(kindFormerJob, nil), func(job []byte, record formerJob) error {
+		record.Source = nil
+		f.records[binary.BigEndian.Uint64(job)] = record
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, recent := range f.table.RecentImports() {
+		record := f.records[recent.Job]
+		record.Published, record.NoRows, record.Generated = true, recent.Keys.NoRows, recent.Keys.Generated
+		if len(recent.Keys.Lo) > 0 {
+			record.Keys = &txn.Span{Lo: recent.Keys.Lo, Hi: recent.Keys.Hi}
+		}
+		f.records[recent.Job] = record
+	}
+	return scan(ctx, f.reader, f.rangeOf(kindFormerSpan, nil), func(id []byte, span *txn.Span) error {
+		f.spans[binary.BigEndian.Uint64(id)] = span
+		return nil
+	})
+}
+
+func (f *formerLedger) readNotes(ctx context.Context) error {
+	for _, kind := range []byte{noteMoved, noteCopied, noteRecopied} {
+		notes := f.rangeOf(kind, nil)
+		notes.Reverse = true
+		key, err := f.firstKey(ctx, notes)
 		if err != nil {
 			return err
-		}
-		for batch := range slices.Chunk(records, digestsAtOnce) {
-			if err := h.update(ctx, func(r *reader) error { return r.putPublished(batch) }); err != nil {
-				return err
-			}
-		}
-		return h.update(ctx, func(r *reader) error { return r.put(r.key(0, kindConverted), true) })
-	})
-	return converted, err
-}
-
-func (r *reader) putPublished(records []formerRecord) error {
-	for _, f := range records {
-		if !f.published {
+		} else if key == nil {
 			continue
 		}
-		if err := r.put(r.jobKey(f.Job), record{Version: f.Version, Published: true, Keys: f.Rows}); err != nil {
-			return err
-		}
+		f.strayedUntil = max(f.strayedUntil, 1+mvcc.Timestamp(binary.BigEndian.Uint64(key[codec.PrefixLen+1:])))
 	}
+	f.summary.Renumbered = f.strayedUntil != 0
 	return nil
 }
 
-// formerRecords reports whether some have been converted, and returns those that are yet to be.
-func (h History) formerRecords(ctx context.Context, r *reader) (converted bool, records []formerRecord, err error) {
-	_, converted, err = r.tx.Get(ctx, r.key(0, kindConverted))
-	if err != nil || converted || r.table.LastImport != 0 {
-		return converted, nil, err
+func (f *formerLedger) readHeads(ctx context.Context, l Ledger) (err error) {
+	_, f.summary.Converted, err = f.tx.Get(ctx, f.key(kindFormerConverted, nil))
+	if err != nil || f.summary.Converted || f.table.LastImport != 0 || f.table.LastLoad == 0 {
+		return err
 	}
-	err = scan(ctx, r, r.rangeOf(0, kindFormerHead, nil), func(_ []byte, f formerRecord) error {
-		f.First, f.Last, f.Origins = nil, nil, nil // they are of no use here, and may be long
-		records = append(records, f)
+	var heads []formerHead
+	err = scan(ctx, f.reader, f.rangeOf(kindFormerHead, nil), func(_ []byte, head formerHead) error {
+		head.First, head.Last, head.Origins = nil, nil, nil // they may be long
+		heads = append(heads, head)
 		return nil
 	})
-	if err != nil || r.table.LastLoad == 0 {
-		return false, records, err
+	if err != nil {
+		return err
 	}
-	listings, err := h.Catalog.ListingsAt(ctx, r.tx.Snapshot(r.table).At, h.Table)
-	return false, withPublication(records, listings), err
+	listings, err := l.Catalog.ListingsAt(ctx, f.tx.Snapshot(f.table).At, f.id)
+	f.heads = publishedOf(heads, listings)
+	f.summary.Converted = len(f.heads) > 0
+	for _, head := range f.heads {
+		f.records[head.Job] = formerJob{Version: head.Version, Published: true, Keys: head.Rows}
+	}
+	return err
 }
 
-// withPublication says which records were published, given the last job that published each listing.
-// It adds a record with no parts for each job before 0.4, which left only its listing.
-func withPublication(records []formerRecord, listings map[string]uint64) []formerRecord {
+// publishedOf takes the last job that published each listing. It adds a head with no parts for each job before 0.4.
+func publishedOf(heads []formerHead, listings map[string]uint64) []formerHead {
 	publishers, recorded := map[uint64]string{}, map[uint64]bool{}
 	for listing, job := range listings {
 		publishers[job] = listing
 	}
-	for _, f := range records {
-		recorded[f.Job] = true
-		if f.Displaced != 0 {
-			publishers[f.Displaced] = f.Listing
+	for _, head := range heads {
+		recorded[head.Job] = true
+		if head.Displaced != 0 {
+			publishers[head.Displaced] = head.Listing
 		}
-		if f.Job < listings[f.Listing] && f.Rows != nil { // 0.4 named no displaced job. If this one failed, its keys are empty.
-			publishers[f.Job] = f.Listing
+		if head.Job < listings[head.Listing] && head.Rows != nil { // 0.4 named no displaced job. If this one failed, its keys are empty.
+			publishers[head.Job] = head.Listing
 		}
 	}
-	for i, f := range records {
-		_, records[i].published = publishers[f.Job]
-	}
+	heads = slices.DeleteFunc(heads, func(head formerHead) bool { _, published := publishers[head.Job]; return !published })
 	for job, listing := range publishers {
-		if !recorded[job] && !strings.HasPrefix(listing, formerCopyPrefix) {
-			records = append(records, formerRecord{Job: job, Listing: listing, published: true})
+		if !recorded[job] && !strings.HasPrefix(listing, copyListing) {
+			heads = append(heads, formerHead{Job: job, Listing: listing})
 		}
 	}
-	return records
+	return heads
 }
 
-func (r *reader) eachFormerDigest(ctx context.Context, records []formerRecord, visit func(formerRecord, Digest) error) error {
-	for _, f := range records {
-		if f.Parts == 0 {
-			if err := visit(f, byListing(f.Listing)); err != nil {
+func (f formerLedger) isUndone(job uint64) bool { return f.records[f.records[job].UndoneBy].Published }
+
+func (f formerLedger) stands(job uint64) bool {
+	return (f.records[job].Published || f.tx.View().Losses.LostJob(f.id, job)) && !f.isUndone(job)
+}
+
+func (f formerLedger) undos() (undos []undo) {
+	for job, record := range f.records {
+		if f.isUndone(job) {
+			undos = append(undos, undo{Job: job, By: record.UndoneBy, Version: record.Version, ByVersion: f.records[record.UndoneBy].Version})
+		}
+	}
+	return undos
+}
+
+// eachLoad visits each with the job whose undo would free it, or 0.
+func (f formerLedger) eachLoad(ctx context.Context, visit func(job uint64, load Load) error) (Summary, error) {
+	c, undos := newConverter(f.table, visit), f.undos()
+	take := func(digest []byte, marks []formerMark) error {
+		for _, m := range marks {
+			if err := f.convert(c, Digest(digest), m, marks, undos); err != nil {
 				return err
 			}
 		}
-		for part := f.FirstPart; part < f.FirstPart+f.Parts; part++ {
-			key := appendVersion(r.key(int(f.Job)+part, kindFormerPart), f.Version)
-			digests, _, err := r.tx.Get(ctx, binary.BigEndian.AppendUint32(key, uint32(part)))
-			if err != nil {
-				return err
+		return nil
+	}
+	for _, head := range f.heads {
+		if err := f.eachDigestOf(ctx, head, take); err != nil {
+			return Summary{}, err
+		}
+	}
+	for job, record := range f.records {
+		if record.Published && record.Version == 0 && f.summary.Converted { // it is from before 0.4
+			if err := c.add(job, Entry{Digest: byListingOf(job), Job: job}, false); err != nil {
+				return Summary{}, err
 			}
-			for d := range slices.Chunk(digests, len(Digest{})) {
-				if err := visit(f, Digest(d)); err != nil {
-					return err
-				}
+		}
+	}
+	if err := scan(ctx, f.reader, f.spreadRangeOf(kindFormerMarks, nil), take); err != nil {
+		return Summary{}, err
+	}
+	return c.Finish(f.summary)
+}
+
+func (f formerLedger) eachDigestOf(ctx context.Context, head formerHead, take func([]byte, []formerMark) error) error {
+	m := formerMark{job: head.Job}
+	if strings.HasPrefix(head.Listing, copyListing) {
+		m.loader = head.Job
+	}
+	if head.Parts == 0 {
+		digest := byListing(head.Listing)
+		return take(digest[:], []formerMark{m})
+	}
+	for part := head.FirstPart; part < head.FirstPart+head.Parts; part++ {
+		key := f.prefixed(int(head.Job)+part, kindFormerPart, binary.BigEndian.AppendUint32(bigEndian(uint64(head.Version)), uint32(part)))
+		digests, _, err := f.tx.Get(ctx, key)
+		if err != nil {
+			return err
+		}
+		for digest := range slices.Chunk(digests, len(Digest{})) {
+			if err := take(digest, []formerMark{m}); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
 }
 
-// WithoutFolders is the file of a LOAD DATA as 0.6 named it.
-func WithoutFolders(o source.Object) source.Object {
-	o.URL = source.LocalScheme + path.Base(o.URL)
-	return o
+// convert takes one of the marks under a digest.
+func (f formerLedger) convert(c *Converter, digest Digest, m formerMark, all []formerMark, undos []undo) error {
+	record, job := f.records[m.job], m.job
+	isShared := m.folded || m.loader != 0 && (len(record.Repeaters) == formerMaxRepeaters || slices.ContainsFunc(record.Repeaters, f.stands))
+	if f.isUndone(m.job) && isShared { // later jobs relied on it
+		job = 0
+	} else if !f.stands(m.job) {
+		return nil
+	}
+	e := Entry{Digest: digest, Job: cmp.Or(m.loader, m.job), Filter: m.filter, OfRows: m.ofRows, Moved: m.moved, Lost: f.isPartial(m, all, undos)}
+	if record.Version >= f.strayedUntil {
+		if !record.Generated && (m.loader == 0 || !record.ChangedKeys) {
+			e.Reading = m.reading
+		}
+		if e.Reading != 0 && m.loader == 0 && record.From != 0 && !record.ChangedKeys { // the digest is that of its source
+			e.Reading = ownKeys
+		}
+		if e.Keys = f.spans[m.span]; m.span == 0 && (m.loader == 0 || m.loader != m.job && !m.folded && len(record.Repeaters) == 0) {
+			e.Keys = record.Keys
+		}
+	}
+	return c.add(job, e, m.loader != 0 || !record.NoRows)
 }
 
-// LoadedWithoutFolders is Loaded for such a file, and only for the loads of 0.6. Their marks are never OfRows.
-func (h History) LoadedWithoutFolders(ctx context.Context, o source.Object) (bool, error) {
-	digests := [][]Digest{byName(WithoutFolders(o)), {byBytesWith(o, "")}}
-	marks, err := h.lookUp(ctx, len(digests), func(i int) []Digest { return digests[i] })
-	return slices.ContainsFunc(marks[0], func(named mark) bool {
-		isFormer := func(m mark) bool { return m.Job == named.Job && m.Origin == named.Origin && !m.OfRows }
-		return !named.Lost && named.Filter == 0 && slices.ContainsFunc(marks[1], isFormer)
-	}), err
+// isPartial is also true if a job may have relied on the rows of another, which has been undone since.
+func (f formerLedger) isPartial(m formerMark, all []formerMark, undos []undo) bool {
+	record := f.records[m.job]
+	replaced := func(s schema.Source) bool { return s.Replaced && s.ID == record.From }
+	if m.lost || f.isUndone(m.job) || f.tx.View().Losses.LostJob(f.id, m.job) ||
+		m.absent && record.From != 0 && !slices.ContainsFunc(f.table.Lineage.Sources, replaced) {
+		return true
+	}
+	return slices.ContainsFunc(undos, func(u undo) bool {
+		sameRows := func(other formerMark) bool { return other.job == u.Job && m.loader != 0 && other.loader == m.loader }
+		return u.Version < record.Version && record.Version < u.ByVersion && (record.relied() || slices.ContainsFunc(all, sameRows))
+	})
+}
+
+// relied reports whether the job is not known to have stored all of its input.
+func (r formerJob) relied() bool { return r.Keys == nil && !r.NoRows }
+
+// convert takes in the table's old records. Several jobs may run it at once, and its last write ends the need for it.
+func (l Ledger) convert(ctx context.Context) error {
+	return l.PersistMoving(ctx, func(quiet Ledger, step func()) error {
+		return quiet.within(ctx, l.Txns.Begin, func(r *reader) error {
+			if err := r.readState(ctx); err != nil || !r.state.unconverted {
+				return err
+			}
+			f, err := l.readFormer(ctx, r)
+			if err != nil {
+				return err
+			}
+			for jobs := range slices.Chunk(slices.Collect(maps.Keys(f.records)), digestsAtOnce) {
+				if err := quiet.update(ctx, func(r *reader) error { return f.putJobs(r, jobs) }); err != nil {
+					return err
+				}
+				step()
+			}
+			var summary Summary
+			w := writer{Ledger: quiet}
+			err = w.write(ctx, func(add func(stamp, Load) error) (err error) {
+				summary, err = f.eachLoad(ctx, func(job uint64, load Load) error {
+					step()
+					return add(stamp{Job: job}, load)
+				})
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			return quiet.update(ctx, func(r *reader) error { return r.putEvent(event{Summary: summary}) })
+		})
+	})
+}
+
+// putJobs lets those that were published count in the ledger, so that they can still be undone.
+func (f formerLedger) putJobs(r *reader, jobs []uint64) error {
+	for _, job := range jobs {
+		record := f.records[job]
+		if !record.Published {
+			continue
+		}
+		err := r.put(r.jobKey(kindPublished, job), true)
+		if err == nil && record.relied() {
+			err = r.put(r.jobKey(kindAttempt, job), attempt{ReliedAt: record.Version})
+		}
+		if err == nil && f.isUndone(job) {
+			u := undo{Job: job, By: record.UndoneBy, Version: record.Version, ByVersion: f.records[record.UndoneBy].Version}
+			err = r.putEvent(event{Job: u.By, Undo: u})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// NoteMoved is for a transaction that may give loaded rows other keys while an upgrade is unfinished, when no row can
+// remember its first. Its reads must not be locking ones.
+func NoteMoved(ctx context.Context, tx *txn.Txn, id schema.TableID) error {
+	r, err := newReader(tx, id)
+	if err != nil {
+		return err
+	}
+	lastLoad := bigEndian(uint64(r.table.LastLoad))
+	if noted, err := r.firstKey(ctx, r.rangeOf(noteMoved, lastLoad)); noted != nil || err != nil {
+		return err
+	}
+	// The key is the transaction's own, so that two which both miss the note don't conflict.
+	return tx.Put(r.key(noteMoved, append(lastLoad, bigEndian(uint64(tx.ReadAt()))...)), []byte{})
 }

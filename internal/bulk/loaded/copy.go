@@ -1,0 +1,188 @@
+package loaded
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// Rows describes those that a copy or an undo brings.
+type Rows struct {
+	// Counts has those of each origin that is no INSERT's.
+	Counts map[schema.Origin]int64
+	// Inserted spans the origins of the others.
+	Inserted schema.OriginRange
+}
+
+// origins also returns the least last origin of a Load that may concern the rows.
+func (r Rows) origins(own schema.OriginSpace) (set schema.OriginSet, from schema.Origin) {
+	ranges := []schema.OriginRange{r.Inserted}
+	for o := range maps.Keys(r.Counts) {
+		ranges = append(ranges, schema.OriginRange{First: o, Last: o})
+	}
+	if set = schema.Origins(ranges...); len(set) == 0 {
+		return nil, math.MaxInt64
+	}
+	// A Load that is Mingled concerns the rows of earlier jobs. It also concerns those of INSERTs and of other clusters, which sort elsewhere.
+	_, firstIsOwn := own.JobOf(set[0].First)
+	if _, lastIsOwn := own.JobOf(set[len(set)-1].Last); firstIsOwn && lastIsOwn {
+		return set, set[0].First
+	}
+	return set, 0
+}
+
+// hasWhole reports whether the rows are known to be all that a Load's files gave to its table.
+// Of one file it is enough that any came, since the others were deleted on purpose.
+func (r Rows) hasWhole(load Load) bool {
+	count := r.Counts[load.Holding.Origins.First]
+	return count > 0 && (load.OneFile || count == load.Rows)
+}
+
+// concerns is false for the records of labels.
+func (load Load) concerns(origins schema.OriginSet) bool {
+	h := load.Holding
+	return h.HeirOf == 0 && !h.Origins.First.IsInserted() && h.rows().Overlaps(origins)
+}
+
+// Copy is the input of a FROM TABLE.
+type Copy struct {
+	From *schema.Table
+	// At is the timestamp of its rows.
+	At   mvcc.Timestamp
+	Rows Rows
+	// MayReplace is set if the table may be left with no other rows, and so may come to take its source's name.
+	MayReplace bool
+}
+
+// copiedInPart returns what a copy with a WHERE makes of a Filter. No import is known to keep the same rows.
+// The same copy changes it no further, so that copies to and fro add no marks.
+func copiedInPart(filter, own uint64) uint64 {
+	if own == 0 {
+		return filter
+	}
+	if filter>>32 == 0 {
+		filter = own << 32
+	}
+	return filter&^math.MaxUint32 | own&math.MaxUint32 | 1
+}
+
+// EnterCopy records the files of the origins that a copy brings, and says what stands in their way. It may be repeated.
+func (l Ledger) EnterCopy(ctx context.Context, a Attempt, in Copy) (verdict Verdict, _ error) {
+	space := l.Catalog.Origins()
+	origins, from := in.Rows.origins(space)
+	if in.MayReplace = in.MayReplace && !a.DryRun && in.From.ID != l.Table; in.MayReplace {
+		from = 0
+	}
+	err := l.PersistMoving(ctx, func(quiet Ledger, step func()) error {
+		j := quiet.newJudge(a)
+		j.from = "table " + in.From.Name
+		var brought Summary
+		var bringsFiles bool
+		err := j.enter(ctx, func(add func(stamp, Load) error) error {
+			label := copyLabel{Label: a.Job.Label, add: func(load Load) error { return add(a.stamp(), load) }}
+			visit := func(load Load) error {
+				step()
+				isBrought, whole := load.concerns(origins), in.Rows.hasWhole(load)
+				var taken []Load
+				if isBrought {
+					taken, bringsFiles = append(taken, load.copied(a.Filters[0], whole)), true
+					if err := label.cover(load, in.Rows); err != nil {
+						return err
+					}
+				}
+				if in.MayReplace && (!isBrought || !whole) && !load.Holding.Undone {
+					taken = append(taken, load.inherited(a.Filters[0], in.From))
+				}
+				for _, load := range taken {
+					brought.Former = brought.Former || load.Former
+					if err := add(a.stamp(), load); err != nil {
+						return err
+					}
+				}
+				return nil
+			}
+			summary, err := quiet.of(in.From.ID).export(ctx, in.At, from, in.MayReplace, visit)
+			if len(origins) > 0 || in.MayReplace {
+				brought.Gap, brought.Converted = summary.Gap, summary.Converted && brought.Former
+			}
+			if err != nil {
+				return err
+			}
+			return label.finish(in, Moment{Space: space, Job: a.Job.ID, At: in.At})
+		})
+		if err == nil {
+			err = quiet.noteEvent(ctx, a, brought)
+		}
+		if err != nil || a.Reloads {
+			return err
+		}
+		if bringsFiles && a.State.Gap != (Gap{}) {
+			j.State.Converted = false // its files' names are not known
+			if err := j.doubtUnknown(ctx, []source.Object{aFileOf(in.From)}); err != nil {
+				return err
+			}
+		}
+		if len(origins) > 0 {
+			j.verdict.Doubts = append(j.verdict.Doubts, sameRows(j.from, origins))
+		}
+		verdict, err = j.conclude(ctx)
+		return err
+	})
+	return verdict, err
+}
+
+// copied returns a Load as a copy with some Filter brings it.
+func (load Load) copied(filter uint64, whole bool) Load {
+	h := &load.Holding
+	h.Partial = h.Partial || h.Undone || !whole && filter == 0
+	h.Filter, h.Undone = copiedInPart(h.Filter, filter), false
+	return load
+}
+
+// inherited returns a Load as it counts once a copy has taken the name of its source.
+func (load Load) inherited(filter uint64, from *schema.Table) Load {
+	h := &load.Holding
+	if h.Filter = copiedInPart(h.Filter, filter); h.HeirOf == 0 {
+		h.HeirOf = from.Identity()
+	}
+	return load
+}
+
+// undoing is a judge's source if that is its own table's past.
+const undoing = "the past"
+
+// JudgeReturn says what stands in the way of the rows that an undo brings back.
+func (l Ledger) JudgeReturn(ctx context.Context, job catalog.Job, t *schema.Table, rows Rows) (verdict Verdict, _ error) {
+	state, err := l.Open(ctx)
+	if err != nil {
+		return verdict, err
+	}
+	origins, from := rows.origins(l.Catalog.Origins())
+	err = l.PersistMoving(ctx, func(quiet Ledger, step func()) error {
+		j := quiet.newJudge(Attempt{Job: job, Table: t, State: state, DryRun: true})
+		j.from = undoing
+		err := j.enter(ctx, func(add func(stamp, Load) error) error {
+			return quiet.within(ctx, l.Txns.Begin, func(r *reader) error {
+				return r.eachLoad(ctx, from, func(load Load) error {
+					if step(); !load.concerns(origins) {
+						return nil
+					}
+					return add(stamp{}, load)
+				})
+			})
+		})
+		if err != nil {
+			return err
+		}
+		j.verdict.Doubts = append(j.verdict.Doubts, sameRows(undoing, origins))
+		verdict, err = j.conclude(ctx)
+		return err
+	})
+	return verdict, err
+}

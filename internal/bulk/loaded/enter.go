@@ -1,0 +1,145 @@
+package loaded
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
+)
+
+// Attempt is what the ledger must know of a job that wants to add rows.
+type Attempt struct {
+	Job   catalog.Job
+	Table *schema.Table
+	// State is as Open gave it. Occupied says whether the table then had rows, and is needed only beside a Gap.
+	State    State
+	Occupied bool
+	// Filters has the job's, and then any other that an earlier release gave to the same WHERE.
+	Filters []uint64
+	// KeysNotice is set if some unique key takes all of its values from the input. Any writer may change such values,
+	// so that counts only for a file of which the ledger knows nothing.
+	KeysNotice bool
+	// These are its options. Reloads is also set by those that imply it.
+	DryRun, Reloads, AllowsTwins, Declares, SkipsLoaded, ResolvesDuplicates bool
+}
+
+func (a Attempt) stamp() stamp { return stamp{Job: a.Job.ID, Epoch: a.Job.Epoch} }
+
+// Files is the input of an import.
+type Files struct {
+	Reads []Read
+	// Since is when the job was planned. Origin is the job's own.
+	Since  Moment
+	Origin schema.Origin
+	// Rows counts those that the tasks made, by origin.
+	Rows map[schema.Origin]int64
+	// Reading is that of the rows with the job's origin, and FileReading that of those with their file's.
+	Reading, FileReading uint64
+	// Listing is as in Listed.
+	Listing string
+	// LakeFolder is set if they are the files of a table in a lake. LakeID may be too.
+	LakeFolder, LakeID string
+}
+
+// loads sorts the files by the origins of their rows. One that gives only some of its keys has rows under two.
+func (in Files) loads(a Attempt) (loads []Load) {
+	holding := func(origins schema.OriginRange, reading uint64) Holding {
+		return Holding{Origins: origins, Since: in.Since, Reading: reading, Filter: a.Filters[0]}
+	}
+	only := func(o schema.Origin) schema.OriginRange { return schema.OriginRange{First: o, Last: o} }
+	rowless := Load{Holding: Holding{Filter: a.Filters[0]}}
+	shared := Load{Holding: holding(only(in.Origin), in.Reading), Rows: in.Rows[in.Origin]}
+	for _, read := range in.Reads {
+		file, own := read.file(), in.Origin.File(read.Number)
+		if a.State.Former && read.Rows > 0 {
+			file.Former = append(file.Former, a.State.byName(read.Object, in.Listing)[1:]...)
+		}
+		apart := in.Rows[own]
+		if apart > 0 {
+			loads = append(loads, Load{Holding: holding(only(own), in.FileReading), Files: []File{file}, OneFile: true})
+		}
+		if apart < read.Rows && (shared.Rows > 0 || a.Declares) {
+			shared.Files = append(shared.Files, file)
+		} else if apart == 0 {
+			rowless.Files = append(rowless.Files, file)
+		}
+	}
+	shared.OneFile = len(shared.Files) == 1
+	if in.LakeFolder != "" && len(loads)+len(shared.Files) > 0 {
+		reading := in.Reading
+		if len(loads) > 0 {
+			reading = in.FileReading
+		}
+		loads = append(loads, Load{Holding: holding(in.Origin.WithFiles(), reading), Files: []File{lakeFile(in.LakeID, in.LakeFolder)}})
+	}
+	return append(loads, shared, rowless)
+}
+
+// EnterFiles records an import's files, and says what stands in their way. It may be repeated.
+func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (Verdict, error) {
+	j, loads := l.newJudge(a), in.loads(a)
+	j.verdict.Files = len(in.Reads)
+	// Files with given keys collide if they are alike, and a lake's log knows best what its files are.
+	if !a.AllowsTwins && in.FileReading == 0 && in.LakeFolder == "" {
+		j.refuseTwins(loads)
+	}
+	err := j.enter(ctx, func(add func(stamp, Load) error) (err error) {
+		for i := 0; i < len(loads) && err == nil; i++ {
+			err = add(a.stamp(), loads[i])
+		}
+		return err
+	})
+	if err == nil {
+		err = l.noteEvent(ctx, a, Summary{})
+	}
+	if err != nil || a.Reloads {
+		return j.verdict, err
+	}
+	var withRows []source.Object
+	for _, read := range in.Reads {
+		if read.Rows > 0 {
+			withRows = append(withRows, read.Object)
+		}
+	}
+	if err := j.doubtUnknown(ctx, withRows); err != nil {
+		return j.verdict, err
+	}
+	return j.conclude(ctx)
+}
+
+// noteEvent is for the few jobs that change a ledger's State. Brought is the Summary of a copy's source.
+func (l Ledger) noteEvent(ctx context.Context, a Attempt, brought Summary) error {
+	hasGap := a.State.Gap != Gap{}
+	e := event{Job: a.Job.ID, Summary: brought, Declares: a.Declares && (hasGap || a.State.Converted), FoundEmpty: hasGap && !a.Occupied}
+	isKnown := brought.Gap == Gap{} || !e.FoundEmpty && a.State.join(brought.Gap) == a.State.Gap
+	isKnown = isKnown && (a.State.Former || !brought.Former) && (a.State.Converted || !brought.Converted)
+	if a.DryRun || isKnown && !e.Declares && !e.FoundEmpty {
+		return nil
+	}
+	return l.update(ctx, func(r *reader) error { return r.putEvent(e) })
+}
+
+// doubtUnknown is for files that may be in the table although its ledger cannot say so.
+func (j *judge) doubtUnknown(ctx context.Context, files []source.Object) error {
+	// Under skip_loaded with on_duplicate the keys refuse nothing, and an old file would undo the writes since.
+	if !j.Occupied || j.KeysNotice && (!j.SkipsLoaded || !j.ResolvesDuplicates) {
+		return nil
+	}
+	gap := j.State.Gap
+	if i := slices.IndexFunc(files, func(o source.Object) bool { return gap.hides(o.Modified) }); i >= 0 {
+		j.verdict.Unknown = predatesLedger(j.Table, files[i].URL, gap)
+		return nil
+	}
+	if !j.State.Converted {
+		return nil
+	}
+	return j.doubtTouched(ctx, slices.DeleteFunc(files, func(o source.Object) bool { return j.known[o.URL] }))
+}
+
+// aFileOf stands for those of a copy's source, whose times are not known.
+func aFileOf(t *schema.Table) source.Object {
+	return source.Object{URL: "a file of table " + t.Name, Modified: math.MaxInt64}
+}

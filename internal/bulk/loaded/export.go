@@ -1,0 +1,163 @@
+package loaded
+
+import (
+	"context"
+	"slices"
+
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// Between two snapshots, what Export gives usually only grows, by the Loads and labels of the jobs that were published.
+// It also changes with what fence.HistoryChanged reports, and when the table takes the name of a source.
+
+// loadsAtOnce are resolved together.
+const loadsAtOnce = 1024
+
+// resolving returns a function that takes stored Loads and visits those that count, and one that ends them.
+func (r *reader) resolving(ctx context.Context, visit func(Load) error) (add func(storedLoad) error, finish func() error) {
+	var batch []storedLoad
+	var files int
+	finish = func() error {
+		var jobs []uint64
+		for _, stored := range batch {
+			jobs = append(jobs, stored.By.Job)
+		}
+		err := r.readJobs(ctx, jobs)
+		for i := 0; i < len(batch) && err == nil; i++ {
+			load, counts := batch[i].Load, false
+			if load.Holding, counts = r.resolve(batch[i].By, load.Holding); counts {
+				err = visit(load)
+			}
+		}
+		batch, files = nil, 0
+		return err
+	}
+	return func(stored storedLoad) error {
+		batch, files = append(batch, stored), files+len(stored.Load.Files)
+		if len(batch) < loadsAtOnce && files < 4*digestsAtOnce {
+			return nil
+		}
+		return finish()
+	}, finish
+}
+
+// eachLoad visits those that count, and whose last origins are not below one.
+func (r *reader) eachLoad(ctx context.Context, from schema.Origin, visit func(Load) error) error {
+	if err := r.readState(ctx); err != nil {
+		return err
+	}
+	add, finish := r.resolving(ctx, visit)
+	err := scan(ctx, r, r.spreadRangeOf(kindLoad, bigEndian(uint64(from))), func(_ []byte, stored storedLoad) error { return add(stored) })
+	if err != nil {
+		return err
+	}
+	return finish()
+}
+
+// Export visits the table's Loads, and its labels as more, as of a timestamp that the safe point has not passed.
+func (l Ledger) Export(ctx context.Context, at mvcc.Timestamp, visit func(Load) error) (Summary, error) {
+	return l.export(ctx, at, 0, true, visit)
+}
+
+func (l Ledger) export(ctx context.Context, at mvcc.Timestamp, from schema.Origin, withLabels bool, visit func(Load) error) (summary Summary, _ error) {
+	if withLabels {
+		labels, err := l.Catalog.LabelsAt(ctx, at, l.Table)
+		if err == nil {
+			err = visitLabels(labels, visit)
+		}
+		if err != nil {
+			return summary, err
+		}
+	}
+	err := l.viewAt(ctx, at, func(r *reader) error {
+		if err := r.readState(ctx); err != nil {
+			return err
+		}
+		if !r.state.unconverted {
+			summary = r.state.Summary
+			return r.eachLoad(ctx, from, visit)
+		}
+		former, err := l.readFormer(ctx, r)
+		if err != nil {
+			return err
+		}
+		summary, err = former.eachLoad(ctx, func(_ uint64, load Load) error { return visit(load) })
+		return err
+	})
+	return summary, err
+}
+
+// Record is a key of a table's ledger, without its prefix, and its value.
+type Record struct {
+	_          struct{} `cbor:",toarray"`
+	Key, Value []byte
+}
+
+// Growth is what a ledger has gained since an earlier snapshot.
+type Growth struct {
+	// Records include all that were written since the first claim of a job that had not been published by then.
+	Records []Record
+	// Labels has the jobs that were published since.
+	Labels map[string]uint64
+}
+
+// ExportGrowth is Export for that alone, given the Summary of the earlier snapshot. It may repeat some of its Loads.
+func (l Ledger) ExportGrowth(ctx context.Context, at mvcc.Timestamp, earlier Summary, g Growth, visit func(Load) error) (summary Summary, _ error) {
+	err := l.viewAt(ctx, at, func(r *reader) error {
+		if err := r.readState(ctx); err != nil {
+			return err
+		}
+		if summary = r.state.Summary; r.state.unconverted {
+			summary = earlier
+		}
+		if err := visitLabels(g.Labels, visit); err != nil {
+			return err
+		}
+		add, finish := r.resolving(ctx, visit)
+		for _, record := range g.Records {
+			if record.Key[0] != kindLoad {
+				continue
+			}
+			var stored storedLoad
+			if err := wire.Unmarshal(record.Value, &stored); err != nil {
+				return err
+			}
+			if err := add(stored); err != nil {
+				return err
+			}
+		}
+		return finish()
+	})
+	return summary, err
+}
+
+// Adopt gives a restored table the Loads that export passes to add. They count once the job has been published as Sealed.
+// It may be repeated.
+func (l Ledger) Adopt(ctx context.Context, job catalog.Job, export func(add func(Load) error) (Summary, error)) error {
+	var summary Summary
+	w := writer{Ledger: l, job: job}
+	err := w.write(ctx, func(add func(stamp, Load) error) (err error) {
+		summary, err = export(func(load Load) error { return add(stamp{Job: job.ID, Epoch: job.Epoch}, load) })
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return l.update(ctx, func(r *reader) error { return r.putEvent(event{Summary: summary}) })
+}
+
+// Continues reports whether a table's Loads still count as they did when it had an earlier definition.
+func Continues(earlier, t *schema.Table) bool {
+	replaced := func(t *schema.Table) (sources []int64) {
+		for _, s := range t.Lineage.Sources {
+			if s.Replaced {
+				sources = append(sources, s.TableIdentity())
+			}
+		}
+		return sources
+	}
+	return slices.Equal(replaced(earlier), replaced(t))
+}

@@ -1,0 +1,105 @@
+package loaded
+
+import (
+	"encoding/binary"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"bulkhead/internal/bulk/content"
+	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/bulk/source"
+)
+
+// Tables store these digests, so they must never change.
+
+// Read is a file as a task has read it.
+type Read struct {
+	Object source.Object
+	content.File
+	// FolderValues spells those that its rows get from its folders.
+	FolderValues string
+	// Set stands for the statement's SET, or is 0.
+	Set uint64
+	// Original, for a file that was stored in another spelling, sums the bytes that its client sent.
+	Original content.Sum
+	// Number is its own among its job's: see schema.Origin.File.
+	Number uint32
+}
+
+func digestOf(text string, number int64) Digest {
+	return xxh3.Hash128(binary.BigEndian.AppendUint64([]byte(text), uint64(number))).Bytes()
+}
+
+// byVersion is zero for an object whose listing says too little: one with no ETag. A local file's lasts until it is touched.
+func byVersion(o source.Object) Digest {
+	switch {
+	case !o.NeedsSum():
+		return digestOf(o.URL+"\x00"+o.Version, o.Size)
+	case o.Stamp != 0:
+		return digestOf(fmt.Sprint(o.URL, "\x00", o.Version, " stamp ", o.Stamp), o.Size)
+	}
+	return Digest{}
+}
+
+// byName stays the same when a file is compressed where it lies.
+func byName(o source.Object) Digest { return digestOf("name "+format.WithoutCompression(o.URL), 0) }
+
+func (f File) nameHash() uint64 { return binary.BigEndian.Uint64(f.Name[:]) }
+
+func byContent(held Digest, values string) Digest {
+	return digestOf("content "+string(held[:])+values, 0)
+}
+
+// partitionOf spells all the folders that could fill a column, since a migration may change which of them do.
+func partitionOf(o source.Object) string {
+	if !strings.Contains(o.URL, "=") {
+		return ""
+	}
+	folders := slices.DeleteFunc(strings.Split(path.Dir(o.URL), "/"), func(f string) bool { return !strings.Contains(f, "=") })
+	if slices.Sort(folders); len(folders) == 0 {
+		return ""
+	}
+	return "in " + strings.Join(folders, "/")
+}
+
+// file leaves out the content of one without rows. Those are often alike, and do no harm.
+func (r Read) file() File {
+	f := File{Version: byVersion(r.Object), what: r.Object.URL}
+	if r.Rows == 0 {
+		return f
+	}
+	held := r.Digest()
+	f.Name, f.Sample, f.Size = byName(r.Object), r.Sample, r.Object.Size
+	f.Same, f.Former = []Digest{byContent(held, r.FolderValues)}, r.formerDigests()
+	if format.MayBePacked(r.Object.URL) {
+		f.Size = -1
+	}
+	if r.FolderValues != "" {
+		f.Sought = append(f.Sought, byContent(held, ""))
+	}
+	if partition := partitionOf(r.Object); partition != "" {
+		f.Same = append(f.Same, byContent(held, partition))
+	}
+	if r.Original.Size > 0 && r.Original.Digest() != held {
+		f.Same = append(f.Same, byContent(r.Original.Digest(), ""))
+	}
+	// Snapshots of a slowly changing table begin alike. They are other rows if a folder or SET tells them apart.
+	if first, known := r.Sample.Beginning(); known {
+		f.Beginning = digestOf("beginning "+string(first[:])+r.FolderValues, int64(r.Set))
+	}
+	return f
+}
+
+// lakeFile stands for a table in a lake, whichever files have its rows by now. Its id outlasts a move, and may be missing.
+func lakeFile(id, folder string) File {
+	f := File{what: folder, isLake: true}
+	if id != "" {
+		f.Same = append(f.Same, digestOf("lake id "+id, 0))
+	}
+	f.Same = append(f.Same, digestOf("lake "+folder, 0))
+	return f
+}

@@ -1,0 +1,256 @@
+package loaded
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// The catalog knows a table's own labels. The ledger has those that it inherits, and says what a label still vouches for.
+
+func byLabel(label string) Digest { return namelessDigest("label "+label, 0) }
+
+func visitLabels(labels map[string]uint64, visit func(Load) error) error {
+	for label, job := range labels {
+		if err := visit(Load{Holding: Holding{Since: Moment{Job: job}}, Files: []File{{Aliases: []Digest{byLabel(label)}}}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func standing(marks []mark) []mark {
+	return slices.DeleteFunc(marks, func(m mark) bool { return m.Holding.Undone })
+}
+
+// CheckLabel refuses a label of a table whose place this one has taken.
+func (l Ledger) CheckLabel(ctx context.Context, label string) error {
+	marks, err := l.lookUp(ctx, 1, func(int) []Digest { return []Digest{byLabel(label)} })
+	if marks[0] = standing(marks[0]); err != nil || len(marks[0]) == 0 {
+		return err
+	}
+	return fault.New(fault.BadInput, "job %d has already loaded label '%s', into a table that job %d copied into this one",
+		marks[0][0].Holding.Since.Job, label, marks[0][0].By.Job)
+}
+
+// CheckAttach refuses the label of a job that has left out files or rows for the sake of a load that may be undone.
+func (s State) CheckAttach(job catalog.Job) error {
+	if job.Progress.SkippedFiles+job.Progress.DuplicateRows == 0 {
+		return nil
+	}
+	for _, u := range s.undos {
+		if (u.Job < job.ID || u.Version < job.Version) && job.ID < u.By {
+			return fault.New(fault.BadInput, "job %d loaded label '%s', but what it left out may have been undone with job %d: "+
+				"load its files under another label", job.ID, job.Label, u.Job)
+		}
+	}
+	return nil
+}
+
+// Attachable leaves out the jobs that CheckAttach would refuse at a timestamp. A restored table has no record of undos.
+func (l Ledger) Attachable(ctx context.Context, at mvcc.Timestamp, jobs []catalog.Job) ([]catalog.Job, error) {
+	if len(jobs) == 0 {
+		return nil, nil
+	}
+	var state State
+	err := l.persist(ctx, func() error {
+		return l.viewAt(ctx, at, func(r *reader) error {
+			if err := r.readState(ctx); err != nil {
+				return err
+			}
+			if state = *r.state; !state.unconverted {
+				return nil
+			}
+			former, err := l.readFormer(ctx, r)
+			state.undos = former.undos()
+			return err
+		})
+	})
+	return slices.DeleteFunc(slices.Clone(jobs), func(job catalog.Job) bool { return state.CheckAttach(job) != nil }), err
+}
+
+// NeverLoaded returns the files of which no load under their names and versions counts. Where the ledger has a Gap, a file
+// that has not been written since a job was sent is the one that it read.
+func (l Ledger) NeverLoaded(ctx context.Context, state State, job uint64, sent time.Time, files []source.Object) (never []source.Object, _ error) {
+	marks, err := l.lookUp(ctx, len(files)+1, func(i int) []Digest {
+		if i == len(files) {
+			return []Digest{byListingOf(job)}
+		}
+		digests := state.byName(files[i], "")
+		for _, d := range slices.Clone(digests) {
+			if state.Former {
+				digests = append(digests, byFruitlessRead(d))
+			}
+		}
+		return digests
+	})
+	if len(marks[len(files)]) > 0 {
+		return nil, err
+	}
+	for i, file := range files {
+		if len(standing(marks[i])) == 0 && (file.Modified == 0 || file.Modified > min(state.UnknownUntil, sent.UnixNano())) {
+			never = append(never, file)
+		}
+	}
+	return never, err
+}
+
+// HasHad reports whether the table has had a file's content under its name, and whether a job has read it under any, or may have skipped it.
+func (l Ledger) HasHad(ctx context.Context, job catalog.Job, read Read) (byName, byJob bool, _ error) {
+	file := read.file()
+	marks, err := l.lookUp(ctx, 1, func(int) []Digest { return slices.Concat(file.Same, formerByBytes(read.Object, read.FolderValues)) })
+	for _, m := range standing(marks[0]) {
+		byName = byName || m.Name == file.nameHash()
+		byJob = byJob || m.By.Job == job.ID || m.Holding.Since.Job == job.ID || job.Progress.SkippedFiles > 0 && m.Holding.covers(nil)
+	}
+	return byName, byJob, err
+}
+
+// Identity is the same for two files that would give the same rows.
+func (r Read) Identity() Digest { return r.file().identity() }
+
+// copyLabel records what a copy has brought under its label. With no label it does nothing.
+type copyLabel struct {
+	Label string
+	add   func(Load) error
+	files []File
+}
+
+func (c *copyLabel) digest(what ...any) Digest { return digestOf(fmt.Sprintln("copied under", c.Label, what), 0) }
+
+// The Filter tells apart the parts of one input that a staging table has had.
+func (c *copyLabel) byFile(load Load, file File) Digest { return c.digest(file.identity(), load.Holding.Filter) }
+func (c *copyLabel) byOrigin(load Load) Digest {
+	return c.digest(load.Holding.Origins, load.Holding.Filter)
+}
+
+// cover takes a Load of the source. If only some of its rows came, nothing says of which files, and only their number is kept.
+func (c *copyLabel) cover(load Load, rows Rows) error {
+	if c.Label == "" {
+		return nil
+	}
+	c.files = append(c.files, File{Aliases: []Digest{c.byOrigin(load)}, Size: rows.Counts[load.Holding.Origins.First]})
+	if rows.hasWhole(load) || load.Holding.Origins.First != load.Holding.Origins.Last {
+		for _, file := range load.Files {
+			c.files = append(c.files, File{Aliases: []Digest{c.byFile(load, file)}})
+		}
+	}
+	if len(c.files) < filesInALoad {
+		return nil
+	}
+	return c.flush()
+}
+
+func (c *copyLabel) flush() error {
+	files := c.files
+	c.files = nil
+	return c.add(Load{Files: files})
+}
+
+func (c *copyLabel) finish(in Copy, at Moment) error {
+	if c.Label == "" {
+		return nil
+	}
+	if err := c.flush(); err != nil {
+		return err
+	}
+	return c.add(Load{Holding: Holding{Origins: in.Rows.Inserted, Since: at}, Files: []File{{Aliases: []Digest{c.digest(), c.digest(in.From.ID)}}}})
+}
+
+// Picker scans a copy's source at a timestamp, and describes the rows that its WHERE picks.
+// It also reports whether one of them has an origin in a set.
+type Picker func(ctx context.Context, at mvcc.Timestamp, sought schema.OriginSet) (_ Rows, found bool, _ error)
+
+// CheckCopyAttach refuses the label of a copy whose WHERE now picks a row of a file that it did not bring, or only rows
+// that were inserted since. Any other write is one that the copy may have missed anyway.
+func (l Ledger) CheckCopyAttach(ctx context.Context, job catalog.Job, from *schema.Table, pick Picker) error {
+	if from.ID == l.Table {
+		return nil
+	}
+	label := copyLabel{Label: job.Label}
+	marks, err := l.lookUp(ctx, 2, func(i int) []Digest { return [][]Digest{{label.digest()}, {label.digest(from.ID)}}[i] })
+	if err != nil {
+		return err
+	}
+	own, sameSource := standing(marks[0]), standing(marks[1])
+	if len(sameSource) > 0 && sameSource[0].Holding.Since.Space == l.Catalog.Origins() {
+		then := sameSource[0].Holding.Since.At
+		if changed, err := l.Txns.ChangedSince(ctx, from.ID, mvcc.Snapshot{At: then, LastLoad: then}); !changed || err != nil {
+			return err
+		}
+	}
+	var inserted schema.OriginSet
+	if len(own) > 0 {
+		h := own[0].Holding
+		inserted = h.Since.Space.Until(h.Since.Job, h.Since.At).Within(h.Origins)
+	}
+	at, _, err := l.Catalog.Now(ctx)
+	if err != nil {
+		return err
+	}
+	release, err := l.Catalog.Pin(ctx, at, from.ID)
+	if err != nil {
+		return err
+	}
+	defer release()
+	rows, keepsInserted, err := pick(ctx, at, inserted)
+	if err != nil {
+		return err
+	}
+	covered := len(rows.Counts) > 0 || keepsInserted || rows.Inserted == schema.OriginRange{}
+	if covered {
+		covered, err = l.labelCovers(ctx, label, len(own) == 0, l.of(from.ID), at, rows)
+	}
+	if covered || err != nil {
+		return err
+	}
+	return fault.New(fault.BadInput, "job %d loaded label '%s', but table %s has been given other rows since: copy those under another label",
+		job.ID, job.Label, from.Name)
+}
+
+// labelCovers reports whether a copy has brought the files of some rows. An earlier release did not record that, so
+// for its labels it is enough that the table has had them.
+func (l Ledger) labelCovers(ctx context.Context, label copyLabel, isFormer bool, source Ledger, at mvcc.Timestamp, rows Rows) (bool, error) {
+	origins, from := Rows{Counts: rows.Counts}.origins(l.Catalog.Origins())
+	var loads []Load
+	err := l.persist(ctx, func() error {
+		loads = nil
+		_, err := source.export(ctx, at, from, false, func(load Load) error {
+			if load.Holding.HeirOf == 0 && schema.Origins(load.Holding.Origins).Overlaps(origins) {
+				loads = append(loads, load)
+			}
+			return nil
+		})
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+	byOrigin, err := l.lookUp(ctx, len(loads), func(i int) []Digest { return []Digest{label.byOrigin(loads[i])} })
+	if err != nil {
+		return false, err
+	}
+	var files [][]Digest
+	for i, load := range loads {
+		hasAll := func(m mark) bool { return rows.Counts[load.Holding.Origins.First] <= m.Size }
+		if slices.ContainsFunc(standing(byOrigin[i]), hasAll) {
+			continue
+		}
+		for _, file := range load.Files {
+			if !isFormer {
+				files = append(files, []Digest{label.byFile(load, file)})
+			} else if len(file.Same) > 0 {
+				files = append(files, slices.Concat([]Digest{file.Version}, file.Same, file.Former))
+			}
+		}
+	}
+	marks, err := l.lookUp(ctx, len(files), func(i int) []Digest { return files[i] })
+	return !slices.ContainsFunc(marks, func(marks []mark) bool { return len(standing(marks)) == 0 }), err
+}

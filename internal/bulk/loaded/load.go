@@ -1,0 +1,199 @@
+package loaded
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"bulkhead/internal/bulk/content"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// Digest stands for one way to recognize an input. With fewer bytes, a false match could skip a file.
+type Digest = [16]byte
+
+func compareDigests(a, b Digest) int { return bytes.Compare(a[:], b[:]) }
+
+// Moment is when a job read its input, in the terms of its own cluster.
+type Moment struct {
+	_     struct{} `cbor:",toarray"`
+	Space schema.OriginSpace
+	Job   uint64
+	At    mvcc.Timestamp
+}
+
+// Holding is what a table holds of some files.
+type Holding struct {
+	// Origins are those of their rows. A file that gave no row has none.
+	Origins schema.OriginRange `cbor:"1,keyasint,omitzero"`
+	Since   Moment             `cbor:"2,keyasint,omitzero"`
+	// Reading stands for all that decides the rows' first keys beside the files themselves. Zero equals no Reading.
+	Reading uint64 `cbor:"3,keyasint,omitempty"`
+	// Filter stands for the WHERE that left out some of the rows. It is 0 if there was none.
+	Filter uint64 `cbor:"4,keyasint,omitempty"`
+	// Mingled is set if any older row may be one of the files' too: they were only marked, or some of their rows met stored ones.
+	Mingled bool `cbor:"5,keyasint,omitempty"`
+	// Partial is set if the table may never have had some of the rows, or has lost them other than by a DELETE.
+	Partial bool `cbor:"6,keyasint,omitempty"`
+	// Undone is set if the job has been taken back. A later copy may have brought the same origins again.
+	Undone bool `cbor:"7,keyasint,omitempty"`
+	// HeirOf, unless 0, is the Identity of the table whose name this one must take for the Holding to count.
+	HeirOf int64 `cbor:"8,keyasint,omitempty"`
+	// Lo and Hi, if set, span the rows' first keys. All that earlier releases loaded has one origin, and only this tells it apart.
+	Lo cbor.ByteString `cbor:"9,keyasint,omitempty"`
+	Hi cbor.ByteString `cbor:"10,keyasint,omitempty"`
+}
+
+// rows returns the origins that the files' rows may have.
+func (h Holding) rows() schema.OriginSet {
+	if h.Mingled && !h.Undone {
+		return schema.Origins(append(h.Since.Space.Until(h.Since.Job, h.Since.At), h.Origins)...)
+	}
+	return schema.Origins(h.Origins)
+}
+
+// covers reports whether the table has had all the rows that an import would take under one of some Filters.
+func (h Holding) covers(filters []uint64) bool {
+	return !h.Partial && !h.Undone && (h.Filter == 0 || slices.Contains(filters, h.Filter))
+}
+
+// join returns a Holding that claims only what both do, and suspects every row that either does.
+func (h Holding) join(later Holding) Holding {
+	joined := Holding{Origins: h.Origins.Union(later.Origins), Since: h.Since, Mingled: h.Mingled || later.Mingled, Partial: true}
+	if joined.Mingled {
+		joined.Since = later.Since
+	}
+	if h.Reading == later.Reading {
+		joined.Reading = h.Reading
+	}
+	return joined
+}
+
+// Load lists files that have one Holding. It refers to no record of its table, so it can go wherever the rows go.
+type Load struct {
+	Holding Holding `cbor:"1,keyasint"`
+	Files   []File  `cbor:"2,keyasint"`
+	// Rows counts those of the origin, if it has several files and the count is known.
+	Rows int64 `cbor:"3,keyasint,omitempty"`
+	// OneFile is set if the origin has no other.
+	OneFile bool `cbor:"4,keyasint,omitempty"`
+	// Former is set if an earlier release made the digests.
+	Former bool `cbor:"5,keyasint,omitempty"`
+}
+
+// filesInALoad bounds a record. An origin with more has several.
+const filesInALoad = 256
+
+// File has the digests by which a ledger knows one input.
+type File struct {
+	// Version stands for its name and its ETag or time, which a listing gives. It may be missing.
+	Version Digest `cbor:"1,keyasint,omitzero"`
+	// Same stand for what it holds, the surest first. Another file with one of them has the same rows.
+	Same []Digest `cbor:"2,keyasint,omitempty"`
+	// Sought are digests that it does not get, but that the same file may have got in another folder. Former are those of earlier releases.
+	Sought []Digest `cbor:"3,keyasint,omitempty"`
+	Former []Digest `cbor:"9,keyasint,omitempty"`
+	// Aliases are digests that it gets, and that say too little to be sought.
+	Aliases []Digest `cbor:"4,keyasint,omitempty"`
+	// Name and Beginning find its other editions. The Sample tells those from other rows under the same name.
+	Name      Digest         `cbor:"5,keyasint,omitzero"`
+	Beginning Digest         `cbor:"6,keyasint,omitzero"`
+	Sample    content.Sample `cbor:"7,keyasint,omitzero"`
+	// Size is that of its text, or -1 if it is compressed. For a label it counts rows.
+	Size int64          `cbor:"8,keyasint,omitempty"`
+
+	// what names it in the messages of the job that has read it.
+	what   string
+	isLake bool
+}
+
+// identity is the same for a file that is loaded again.
+func (f File) identity() Digest {
+	if len(f.Same) > 0 {
+		return f.Same[0]
+	}
+	return cmp.Or(append([]Digest{f.Version}, f.Aliases...)...)
+}
+
+// likeness says what it means that two files have a digest in common.
+type likeness uint8
+
+const (
+	sameVersion likeness = iota
+	sameContent
+	formerContent
+	sameName
+	sameBeginning
+	// alias is for a digest that is only marked.
+	alias
+)
+
+// probe is one of a file's digests.
+type probe struct {
+	digest   Digest
+	likeness likeness
+	// marked is false for one that is only sought.
+	marked bool
+	file   *File
+	load   *Load
+}
+
+func (f *File) probes(load *Load) (probes []probe) {
+	add := func(l likeness, marked bool, digests ...Digest) {
+		for _, d := range digests {
+			if d != (Digest{}) {
+				probes = append(probes, probe{d, l, marked, f, load})
+			}
+		}
+	}
+	add(sameVersion, true, f.Version)
+	add(sameContent, true, f.Same...)
+	add(sameContent, false, f.Sought...)
+	add(formerContent, false, f.Former...)
+	add(sameName, true, f.Name)
+	add(sameBeginning, true, f.Beginning)
+	add(alias, true, f.Aliases...)
+	return probes
+}
+
+// stamp names the attempt of a job that made an entry. The entry counts if that attempt is the one that was published.
+// One with the zero stamp always counts.
+type stamp struct {
+	_          struct{} `cbor:",toarray"`
+	Job, Epoch uint64
+}
+
+// mark says that the table holds a file with some digest.
+type mark struct {
+	By      stamp   `cbor:"1,keyasint,omitzero"`
+	Holding Holding `cbor:"2,keyasint"`
+	// Name, under a digest of content, is a hash of the name that the file had.
+	Name uint64 `cbor:"3,keyasint,omitempty"`
+	// Sample and Size are the File's, under the digest of its name.
+	Sample content.Sample `cbor:"4,keyasint,omitzero"`
+	Size   int64          `cbor:"5,keyasint,omitempty"`
+}
+
+func (p probe) mark(by stamp) mark {
+	m := mark{By: by, Holding: p.load.Holding}
+	switch p.likeness {
+	case sameContent:
+		m.Name = p.file.nameHash()
+	case sameName:
+		m.Sample, m.Size = p.file.Sample, p.file.Size
+	case alias:
+		m.Size = p.file.Size
+	default:
+	}
+	return m
+}
+
+// storedLoad is the record of a Load.
+type storedLoad struct {
+	_    struct{} `cbor:",toarray"`
+	By   stamp
+	Load Load
+}

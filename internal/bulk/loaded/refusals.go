@@ -1,0 +1,90 @@
+package loaded
+
+import (
+	"fmt"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/lineup"
+	"bulkhead/internal/data/schema"
+)
+
+// cause is why an input is in doubt. Of several, a refusal names the first.
+type cause uint8
+
+const (
+	loadedBefore cause = iota
+	incomplete
+	otherWhere
+	otherName
+	sameLake
+	lookalike
+	otherEdition
+	copied
+	queriedSince
+)
+
+const (
+	remedies     = "import such files with the option reload to add their rows, or with mark_loaded if the table has them"
+	declareFirst = "first import all the files that it holds with the option mark_loaded, or add the option reload to load this one anyway"
+)
+
+// Refuse words a clash among the Verdict's Relations.
+func (v Verdict) Refuse(clash lineup.Clash, t *schema.Table, space schema.OriginSpace) error {
+	d := v.Doubts[clash.Relation]
+	if job, isOwn := space.JobOf(clash.Stored); isOwn && d.Exact {
+		d.Job = job
+	}
+	refusal := v.explain(d, t)
+	if clash.Key != "" {
+		refusal += ". One such row now has the primary key " + clash.Key
+	}
+	return fault.New(fault.BadInput, "%s", refusal)
+}
+
+func (v Verdict) explain(d Doubt, t *schema.Table) string {
+	into := t.Name
+	if v.Known > 1 {
+		into += fmt.Sprintf(" (%d of the %d files were loaded before)", v.Known, v.Files)
+	}
+	switch d.Cause {
+	case loadedBefore:
+		return fmt.Sprintf("job %d already loaded %s into %s, and the table still holds rows of it: "+
+			"add the option skip_loaded to leave such files out, or reload if their rows are wanted twice", d.Job, d.What, into)
+	case incomplete:
+		return fmt.Sprintf("job %d already loaded %s into %s, but some of its rows may have been lost or undone since, or never copied: "+
+			"load it again with replace_where, or delete the rows that are left and add the option reload, "+
+			"or import it with mark_loaded if they were meant to go", d.Job, d.What, into)
+	case otherWhere:
+		return fmt.Sprintf("job %d already loaded %s into %s under another WHERE, so the table may have some of its rows: %s", d.Job, d.What, into, remedies)
+	case otherName:
+		return fmt.Sprintf("job %d already loaded the bytes of %s into %s under another name: %s", d.Job, d.What, into, remedies)
+	case sameLake:
+		return fmt.Sprintf("job %d already loaded the table at %s into %s, and its rows could be stored twice: "+
+			"load it with replace_where, or add the option reload if its rows are new or are wanted twice", d.Job, d.What, t.Name)
+	case lookalike:
+		return fmt.Sprintf("job %d already loaded the bytes of %s into %s, or a file with the same size and beginning: %s", d.Job, d.What, into, remedies)
+	case otherEdition:
+		return fmt.Sprintf("job %d already loaded some rows of %s into %s, from a file that has since grown or changed: "+
+			"load it with replace_where in place of those rows, or with reload beside them, or with mark_loaded to leave it out", d.Job, d.What, into)
+	case queriedSince:
+		return fmt.Sprintf("job %d already loaded %s into %s, and a query has since inserted rows under new keys, which may be that file's: %s",
+			d.Job, d.What, into, remedies)
+	default:
+		return fmt.Sprintf("table %s has already copied rows of %s, or loaded one of its files, and would store them twice: "+
+			"copy with replace_where, or add the option reload if they are wanted twice", t.Name, d.What)
+	}
+}
+
+func predatesLedger(t *schema.Table, url string, gap Gap) string {
+	until, remedy := time.Unix(0, gap.UnknownUntil).UTC().Format(time.DateTime), remedies
+	if !gap.Declared {
+		remedy = declareFirst
+	}
+	return fmt.Sprintf("table %s does not know which files it loaded before %s UTC, as after a restore, and may already hold %s: %s", t.Name, until, url, remedy)
+}
+
+func listedTwice(first, second string) string {
+	return fmt.Sprintf("%s and %s are the same file, or begin with the same rows, and no key of the table would notice those a second time: "+
+		"leave one out of the pattern, or add the option reload if its rows are wanted twice", first, second)
+}

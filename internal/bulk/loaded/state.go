@@ -1,0 +1,243 @@
+package loaded
+
+import (
+	"context"
+	"slices"
+
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// attempt is a job's own record. A job that begins again may leave out files that it had entered, so only its last attempt counts.
+type attempt struct {
+	Epoch uint64 `cbor:"1,keyasint"`
+	// Mingled is set if rows of its input met stored ones, which keep their origins.
+	Mingled Moment `cbor:"2,keyasint,omitzero"`
+	// ReliedAt, if it left the stored rows in place of its own, is the version at which it saw them.
+	ReliedAt mvcc.Timestamp `cbor:"3,keyasint,omitempty"`
+}
+
+type jobState struct {
+	attempt
+	published bool
+}
+
+// event is one of the few things that concern a whole ledger. That of job 0 ends the search for earlier releases' records.
+type event struct {
+	Job uint64 `cbor:"1,keyasint,omitempty"`
+	// Summary is what the job brought with its Loads.
+	Summary Summary `cbor:"2,keyasint,omitzero"`
+	// Declares is set by mark_loaded, and FoundEmpty by a load of a table without rows, which so holds no unknown file.
+	Declares   bool `cbor:"3,keyasint,omitempty"`
+	FoundEmpty bool `cbor:"4,keyasint,omitempty"`
+	// LossSeen is the time of the table's last accepted loss before the job.
+	LossSeen int64 `cbor:"5,keyasint,omitempty"`
+	Undo     undo  `cbor:"6,keyasint,omitzero"`
+}
+
+// undo is a job that has taken back another, each with its version.
+type undo struct {
+	_                  struct{} `cbor:",toarray"`
+	Job, By            uint64
+	Version, ByVersion mvcc.Timestamp
+}
+
+// Gap says that a table may hold files of which it has no mark, as after a dump's restore or an accepted loss.
+// The zero Gap says that it holds none.
+type Gap struct {
+	// UnknownUntil is when the last of them can have been loaded, in nanoseconds since 1970.
+	UnknownUntil int64 `cbor:",omitempty"`
+	// Declared is set once a user has said, by mark_loaded, which files those are.
+	Declared bool `cbor:",omitempty"`
+}
+
+// hides reports whether a file that was last written at a time may be in the table.
+// Until the files are declared a time proves nothing, since one that is touched or copied gets a new one.
+func (g Gap) hides(modified int64) bool {
+	return g != Gap{} && (!g.Declared || modified <= g.UnknownUntil)
+}
+
+// join is the Gap of a table that has the rows of both.
+func (g Gap) join(other Gap) Gap {
+	switch {
+	case g == Gap{}:
+		return other
+	case other == Gap{}:
+		return g
+	}
+	return Gap{max(g.UnknownUntil, other.UnknownUntil), g.Declared && other.Declared}
+}
+
+// Summary is what a ledger knows beside its Loads.
+type Summary struct {
+	Gap
+	// Former is set if it has digests that an earlier release made. To find a file by those takes more reading.
+	Former bool `cbor:",omitempty" since:"7"`
+	// Converted is set if some of them are from before 0.6, and mark_loaded has not been run since.
+	Converted bool `cbor:",omitempty"`
+	// Renumbered and Edited are only in the backups of 0.7.0. The first says that a row may have got another key.
+	Renumbered bool   `cbor:",omitempty"`
+	Edited     uint64 `cbor:",omitempty"`
+}
+
+// State is what a ledger's events add up to.
+type State struct {
+	Summary
+	undos []undo
+	// lossSeen is as in an event.
+	lossSeen int64
+	// unconverted is set if the table is older than the ledger, and its earlier records have not been taken in.
+	unconverted bool
+}
+
+func (s *State) seeLoss(at int64) {
+	if at > s.lossSeen {
+		s.Gap, s.lossSeen = s.join(Gap{UnknownUntil: at}), at
+	}
+}
+
+func (s *State) apply(e event) {
+	if e.Job == 0 { // it has taken in the table's own Gap
+		s.Gap, s.lossSeen, s.unconverted = Gap{}, e.LossSeen, false
+	}
+	s.seeLoss(e.LossSeen)
+	if e.FoundEmpty {
+		s.Gap = Gap{}
+	}
+	s.Declared = s.Declared || e.Declares && s.Gap != Gap{}
+	s.Gap = s.join(e.Summary.Gap)
+	s.Former, s.Converted = s.Former || e.Summary.Former, s.Converted && !e.Declares || e.Summary.Converted
+	if e.Undo != (undo{}) {
+		s.undos = append(s.undos, e.Undo)
+	}
+}
+
+// Open returns the ledger's state. It comes before any other use by a job, since it takes in the records of earlier releases.
+func (l Ledger) Open(ctx context.Context) (state State, _ error) {
+	read := func(r *reader) error {
+		err := r.readState(ctx)
+		if err == nil {
+			state = *r.state
+		}
+		return err
+	}
+	if err := l.view(ctx, read); err != nil || !state.unconverted {
+		return state, err
+	}
+	if err := l.convert(ctx); err != nil {
+		return state, err
+	}
+	err := l.view(ctx, read)
+	return state, err
+}
+
+func (r *reader) readState(ctx context.Context) error {
+	if r.state != nil {
+		return nil
+	}
+	var events []event
+	var jobs []uint64
+	err := scan(ctx, r, r.rangeOf(kindEvent, nil), func(_ []byte, e event) error {
+		events, jobs = append(events, e), append(jobs, e.Job)
+		return nil
+	})
+	if err == nil {
+		err = r.readJobs(ctx, jobs)
+	}
+	if err != nil {
+		return err
+	}
+	state := State{Summary: Summary{Gap: Gap{UnknownUntil: r.table.RestoredAt}}, unconverted: r.table.OldOrigin() != 0}
+	for _, e := range events {
+		if e.Job == 0 || r.jobs[e.Job].published {
+			state.apply(e)
+		}
+	}
+	state.seeLoss(r.lossAt())
+	r.state = &state
+	return nil
+}
+
+// lossAt is when the table last lost data, which may include a part of its ledger, or 0.
+func (r *reader) lossAt() int64 {
+	if at := r.tx.View().Losses.RecordsLostAt(r.id); !at.IsZero() {
+		return at.UnixNano()
+	}
+	return 0
+}
+
+// readJobs fetches the states of those that it has not met yet, all at once.
+func (r *reader) readJobs(ctx context.Context, jobs []uint64) error {
+	var unmet []uint64
+	var attemptKeys, publishedKeys [][]byte
+	for _, job := range jobs {
+		if _, met := r.jobs[job]; !met && job != 0 {
+			r.jobs[job], unmet = jobState{}, append(unmet, job)
+			attemptKeys, publishedKeys = append(attemptKeys, r.jobKey(kindAttempt, job)), append(publishedKeys, r.jobKey(kindPublished, job))
+		}
+	}
+	if len(unmet) == 0 {
+		return nil
+	}
+	attempts, err := get[attempt](ctx, r, attemptKeys)
+	if err != nil {
+		return err
+	}
+	published, err := get[bool](ctx, r, publishedKeys)
+	if err != nil {
+		return err
+	}
+	recent := r.table.RecentImports()
+	for i, job := range unmet {
+		isRecent := slices.ContainsFunc(recent, func(i schema.Import) bool { return i.Job == job })
+		r.jobs[job] = jobState{attempts[i], published[i] || isRecent}
+	}
+	return nil
+}
+
+// readFor fetches all that resolve needs for some marks.
+func (r *reader) readFor(ctx context.Context, marks ...[]mark) error {
+	var jobs []uint64
+	for _, m := range slices.Concat(marks...) {
+		jobs = append(jobs, m.By.Job)
+	}
+	if len(jobs) == 0 {
+		return nil
+	}
+	if err := r.readState(ctx); err != nil {
+		return err
+	}
+	return r.readJobs(ctx, jobs)
+}
+
+// resolve returns an entry's Holding with all that has happened since. It reports false unless its job was published, or may have been.
+func (r *reader) resolve(by stamp, h Holding) (_ Holding, counts bool) {
+	replaced := func(s schema.Source) bool { return s.Replaced && s.TableIdentity() == h.HeirOf }
+	if h.HeirOf != 0 && slices.ContainsFunc(r.table.Lineage.Sources, replaced) {
+		h.HeirOf = 0
+	}
+	if by.Job == 0 {
+		return h, true
+	}
+	job, lost := r.jobs[by.Job], r.tx.View().Losses.LostJob(r.id, by.Job)
+	if job.Mingled != (Moment{}) && h.Origins != (schema.OriginRange{}) && !h.Origins.First.IsInserted() {
+		h.Mingled, h.Since = true, job.Mingled
+	}
+	h.Partial = h.Partial || lost
+	for _, u := range r.state.undos {
+		h.Undone = h.Undone || u.Job == by.Job
+		h.Partial = h.Partial || u.Version < job.ReliedAt && u.Job != by.Job && (job.ReliedAt < u.ByVersion || by.Job < u.By)
+	}
+	return h, lost || job.published && job.Epoch == by.Epoch
+}
+
+// counting returns the marks that count, resolved.
+func (r *reader) counting(marks []mark) (counted []mark) {
+	for _, m := range marks {
+		var counts bool
+		if m.Holding, counts = r.resolve(m.By, m.Holding); counts && m.Holding.HeirOf == 0 {
+			counted = append(counted, m)
+		}
+	}
+	return counted
+}

@@ -1,0 +1,254 @@
+package loaded
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"bulkhead/internal/bulk/lineup"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/schema"
+)
+
+// There is one rule, for imports, copies and undos. It sets the rows that a job adds against those that its table keeps:
+//
+//   - if their origins are the same, or share a file or lake and have one Reading, no two may have one first key;
+//   - if they share one otherwise, the job may not add rows of the one while the table keeps rows of the other;
+//   - any other rows have nothing to do with each other.
+//
+// Where a table generates its keys, a query may have stored a file's rows again, so its rows count as that file's.
+
+// Verdict is what a ledger has against a job's input.
+type Verdict struct {
+	// Rivals are the jobs that have the table too, and may bring the same rows. The Verdict holds only until one is published.
+	Rivals []uint64 `cbor:",omitempty"`
+	// Refusal, unless empty, holds whatever rows the table keeps. Unknown does too, unless the job only replaces rows.
+	Refusal string `cbor:",omitempty"`
+	Unknown string `cbor:",omitempty"`
+	// Doubts are for the rows to settle.
+	Doubts []Doubt `cbor:",omitempty"`
+	// Known counts the Files that the table has had.
+	Known, Files int `cbor:",omitempty"`
+}
+
+// Doubt is a relation between origins, and what is known of its cause.
+type Doubt struct {
+	Relation lineup.Relation
+	Cause    cause
+	// What names the file, the lake or the source. Job is one that has loaded it.
+	What string
+	Job  uint64
+	// Exact is set if each of the stored origins is that of such a job.
+	Exact bool `cbor:",omitempty"`
+}
+
+// Relations has that of each Doubt.
+func (v Verdict) Relations() (relations []lineup.Relation) {
+	for _, d := range v.Doubts {
+		relations = append(relations, d.Relation)
+	}
+	return relations
+}
+
+// IsClear reports whether nothing is left to check.
+func (v Verdict) IsClear() bool {
+	return len(v.Rivals)+len(v.Doubts) == 0 && v.Refusal == "" && v.Unknown == ""
+}
+
+// judge gathers a Verdict from the marks that a job meets.
+type judge struct {
+	Ledger
+	Attempt
+	// from names the source of a copy.
+	from string
+
+	mu      sync.Mutex
+	verdict Verdict
+	known   map[string]bool
+	// places has the position of each kind of Doubt, so that an origin has few however many marks its files have.
+	places map[doubtKey]int
+	// skipRefusal is the first Doubt that skip_loaded leaves to no row.
+	skipRefusal *Doubt
+}
+
+type doubtKey struct {
+	added, stored Holding
+	by            lineup.By
+	cause         cause
+}
+
+func (l Ledger) newJudge(a Attempt) *judge {
+	return &judge{Ledger: l, Attempt: a, known: map[string]bool{}, places: map[doubtKey]int{}}
+}
+
+func (j *judge) enter(ctx context.Context, produce func(add func(stamp, Load) error) error) error {
+	w := writer{Ledger: j.Ledger, job: j.Job, dry: j.DryRun, seeksFormer: j.State.Former}
+	if !j.Reloads {
+		w.met = j.meet
+	}
+	return w.write(ctx, produce)
+}
+
+// concerns reports whether a mark that a probe has found is of another job, and of rows that its file may have too.
+func (j *judge) concerns(p probe, m mark) bool {
+	own, none := p.load.Holding, schema.OriginRange{}
+	return m.By.Job != j.Job.ID && own.Origins != none && own.HeirOf == 0 && m.Holding.Origins != none &&
+		p.likeness != alias && (p.likeness != sameName || m.Sample.Overlaps(p.file.Sample))
+}
+
+// meet takes the marks under some probes. Nearly always there are none, and it makes no call.
+func (j *judge) meet(ctx context.Context, probes []probe, marks [][]mark) error {
+	var jobs []uint64
+	for i, p := range probes {
+		marks[i] = slices.DeleteFunc(slices.Clone(marks[i]), func(m mark) bool { return !j.concerns(p, m) })
+		for _, m := range marks[i] {
+			jobs = append(jobs, m.By.Job)
+		}
+	}
+	if len(jobs) == 0 {
+		return nil
+	}
+	// A job that is no longer among the sharers has ended before the snapshot that follows.
+	sharers, err := j.sharers(ctx)
+	if err != nil {
+		return err
+	}
+	return j.view(ctx, func(r *reader) error {
+		if err := r.readFor(ctx, marks...); err != nil {
+			return err
+		}
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		j.verdict.Rivals = append(j.verdict.Rivals, slices.DeleteFunc(sharers, func(job uint64) bool { return !slices.Contains(jobs, job) })...)
+		for i, p := range probes {
+			for _, m := range r.counting(marks[i]) {
+				j.doubt(p, m)
+			}
+		}
+		return nil
+	})
+}
+
+func (j *judge) sharers(ctx context.Context) ([]uint64, error) {
+	if j.DryRun && j.from != undoing {
+		return nil, nil
+	}
+	sharers, err := j.Catalog.Sharers(ctx, j.Ledger.Table)
+	return slices.DeleteFunc(sharers, func(job uint64) bool { return job == j.Job.ID }), err
+}
+
+// doubt applies the rule to a file and one mark of it.
+func (j *judge) doubt(p probe, m mark) {
+	own, held := p.load.Holding, m.Holding
+	d := Doubt{Cause: j.causeOf(p, m), What: p.file.what, Job: held.Since.Job, Exact: !held.Mingled}
+	if j.from != "" {
+		d.What = j.from
+	} else if !p.file.isLake {
+		j.known[d.What] = true
+	}
+	// Only on_duplicate can tell skip_loaded what to do with the rows of a file that has changed.
+	if j.SkipsLoaded && !held.Undone && (d.Cause != otherEdition || !j.ResolvesDuplicates) {
+		if j.skipRefusal == nil || j.skipRefusal.What == d.What && d.Cause < j.skipRefusal.Cause {
+			j.skipRefusal = new(d)
+		}
+		return
+	}
+	d.Relation = lineup.Relation{Added: own.rows(), Stored: held.rows(), Keys: schema.KeySpan{Lo: held.Lo.Bytes(), Hi: held.Hi.Bytes()}}
+	if own.Reading != 0 && own.Reading == held.Reading {
+		d.Relation.By = lineup.FirstKey
+	}
+	if own.Origins != held.Origins || own.Origins.First != own.Origins.Last && own.Since != held.Since {
+		j.add(own, Holding{Lo: held.Lo, Hi: held.Hi, Mingled: held.Mingled}, d)
+	}
+	if j.Attempt.Table.MayGenerateKey() && j.from != undoing && !held.Undone && (j.from == "" || held.Filter == 0) {
+		d.Relation = lineup.Relation{Added: own.rows(), Stored: held.Since.Space.QueriesSince(held.Since.At)}
+		if d.Exact = false; j.from == "" {
+			d.Cause = queriedSince
+		}
+		j.add(own, Holding{Partial: true}, d)
+	}
+}
+
+// add joins a Doubt with any other of the same kind.
+func (j *judge) add(own, kind Holding, d Doubt) {
+	key := doubtKey{own, kind, d.Relation.By, d.Cause}
+	at, found := j.places[key]
+	if !found {
+		j.places[key], j.verdict.Doubts = len(j.verdict.Doubts), append(j.verdict.Doubts, d)
+		return
+	}
+	stored := &j.verdict.Doubts[at].Relation.Stored
+	*stored = schema.Origins(slices.Concat(*stored, d.Relation.Stored)...)
+}
+
+func (j *judge) causeOf(p probe, m mark) cause {
+	switch {
+	case j.from != "":
+		return copied
+	case p.file.isLake:
+		return sameLake
+	case p.likeness == sameName || p.likeness == sameBeginning:
+		return otherEdition
+	case p.likeness == formerContent:
+		return lookalike
+	case m.Holding.Partial || m.Holding.Undone:
+		return incomplete
+	case !m.Holding.covers(j.Filters):
+		return otherWhere
+	case p.likeness == sameVersion || m.Name == p.file.nameHash():
+		return loadedBefore
+	}
+	return otherName
+}
+
+// refuseTwins looks for two files of one import that have the same rows, or begin with them.
+func (j *judge) refuseTwins(loads []Load) {
+	names := map[Digest]string{}
+	for _, load := range loads {
+		if !load.OneFile || load.Holding.Reading != 0 {
+			continue
+		}
+		file := load.Files[0]
+		for _, d := range []Digest{file.identity(), file.Beginning} {
+			if first, found := names[d]; found && first != file.what && d != (Digest{}) {
+				j.verdict.Refusal = listedTwice(first, file.what)
+				return
+			}
+			names[d] = file.what
+		}
+	}
+}
+
+// sameRows is the Doubt of a job whose rows have been in a table before.
+func sameRows(what string, origins schema.OriginSet) Doubt {
+	return Doubt{Relation: lineup.Relation{Added: origins, Stored: origins, By: lineup.SameOrigin}, Cause: copied, What: what}
+}
+
+// conclude puts the surest causes first, and adds the rivals that no mark shows: a copy or an undo may bring any known row.
+func (j *judge) conclude(ctx context.Context) (Verdict, error) {
+	v := &j.verdict
+	v.Known = len(j.known)
+	slices.SortStableFunc(v.Doubts, func(a, b Doubt) int { return int(a.Cause) - int(b.Cause) })
+	if j.skipRefusal != nil {
+		v.Refusal = v.explain(*j.skipRefusal, j.Attempt.Table)
+	}
+	if len(v.Doubts) == 0 {
+		return *v, nil
+	}
+	sharers, err := j.sharers(ctx)
+	if err != nil || len(sharers) == 0 {
+		return *v, err
+	}
+	now, _, err := j.Catalog.Now(ctx)
+	if err != nil {
+		return *v, err
+	}
+	jobs, err := j.Catalog.JobsAt(ctx, now, sharers)
+	maps.DeleteFunc(jobs, func(_ uint64, job fence.Job) bool {
+		return job.Kind != fence.Undo && !strings.HasPrefix(job.Source, fence.CopySource)
+	})
+	v.Rivals = slices.AppendSeq(v.Rivals, maps.Keys(jobs))
+	return *v, err
+}

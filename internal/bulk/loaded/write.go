@@ -1,0 +1,292 @@
+package loaded
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/mvcc"
+)
+
+// maxMarks bounds those that count under one digest, however often a file is loaded or a name is used.
+const maxMarks = 16
+
+// writer enters Loads in batches, several at a time. To enter one again changes nothing.
+type writer struct {
+	Ledger
+	// job is the one that enters them. It is zero if each Load has its own.
+	job catalog.Job
+	// dry has it only look.
+	dry bool
+	// onlyMarks leaves out the records of the Loads, so that no copy or backup takes them.
+	onlyMarks bool
+	// seeksFormer has it look for the digests that are not marked, which costs a read.
+	seeksFormer bool
+	// met, unless nil, gets the marks that other jobs had left under some probes. Calls may overlap.
+	met func(context.Context, []probe, [][]mark) error
+
+	group    *goroutines.Group
+	hasEnded func(job uint64) bool
+	batch    batch
+	// begun is set once a batch has had the job's own record.
+	begun bool
+}
+
+// batch is what one transaction enters.
+type batch struct {
+	loads  []*storedLoad
+	probes []probe
+	// by has the stamp of each probe's Load.
+	by map[*Load]stamp
+	// first is set if it also has the job's own record.
+	first bool
+}
+
+// write enters the Loads that produce passes to add, and the job's own record.
+func (w *writer) write(ctx context.Context, produce func(add func(stamp, Load) error) error) error {
+	w.hasEnded = w.endedBefore(w.job.ID)
+	w.group, ctx = goroutines.NewGroup(ctx)
+	w.group.SetLimit(batchesAtOnce)
+	err := produce(func(by stamp, load Load) error {
+		for files := range slices.Chunk(load.Files, filesInALoad) {
+			part := &storedLoad{By: by, Load: load}
+			part.Load.Files = files
+			if w.batch.add(part); len(w.batch.probes) >= digestsAtOnce {
+				w.flush(ctx)
+			}
+		}
+		return ctx.Err()
+	})
+	if err == nil && (len(w.batch.loads) > 0 || !w.begun && w.job.ID != 0) {
+		w.flush(ctx)
+	}
+	return cmp.Or(w.group.Wait(), err)
+}
+
+func (b *batch) add(stored *storedLoad) {
+	if b.by == nil {
+		b.by = map[*Load]stamp{}
+	}
+	load := &stored.Load
+	b.loads, b.by[load] = append(b.loads, stored), stored.By
+	for i := range load.Files {
+		b.probes = append(b.probes, load.Files[i].probes(load)...)
+	}
+}
+
+func (w *writer) flush(ctx context.Context) {
+	b := w.batch
+	b.first, w.batch, w.begun = !w.begun && w.job.ID != 0, batch{}, true
+	w.group.Go(func() error {
+		defer w.progressed()
+		var marked, sought []probe
+		for _, p := range b.probes {
+			if p.marked && !w.dry {
+				marked = append(marked, p)
+			} else if w.met != nil && p.likeness != alias && (p.likeness != formerContent || w.seeksFormer) {
+				sought = append(sought, p)
+			}
+		}
+		var found [][]mark
+		if !w.dry {
+			err := w.insert(ctx, func(r *reader) (err error) {
+				found, err = w.enter(ctx, r, b, marked)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		more, err := w.readMarks(ctx, sought)
+		if err != nil || w.met == nil {
+			return err
+		}
+		return w.met(ctx, append(marked, sought...), append(found, more...))
+	})
+}
+
+func (l Ledger) readMarks(ctx context.Context, probes []probe) (marks [][]mark, _ error) {
+	if len(probes) == 0 {
+		return nil, nil
+	}
+	err := l.view(ctx, func(r *reader) (err error) {
+		marks, err = r.marksOf(ctx, probes)
+		return err
+	})
+	return marks, err
+}
+
+// marksOf returns those under each probe, whether or not they count.
+func (r *reader) marksOf(ctx context.Context, probes []probe) ([][]mark, error) {
+	keys := make([][]byte, len(probes))
+	for i := range probes {
+		keys[i] = r.key(kindMarks, probes[i].digest[:])
+	}
+	return get[[]mark](ctx, r, keys)
+}
+
+// enter writes a batch, and returns the marks that were under its probes before.
+func (w *writer) enter(ctx context.Context, r *reader, b batch, probes []probe) ([][]mark, error) {
+	if b.first {
+		if err := r.begin(ctx, w.job, attempt{}); err != nil {
+			return nil, err
+		}
+	}
+	stored, err := r.marksOf(ctx, probes)
+	if err == nil {
+		err = r.readFor(ctx, stored...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	changed, isNews := map[Digest][]mark{}, map[*Load]bool{}
+	for i, p := range probes {
+		added := p.mark(b.by[p.load])
+		marks, again := changed[p.digest]
+		if !again {
+			marks = w.withoutFailed(r, stored[i], added.By)
+		}
+		if !slices.ContainsFunc(marks, func(m mark) bool { return m.By != added.By && r.saysAll(m, added) }) {
+			isNews[p.load] = true
+			if !slices.ContainsFunc(marks, added.equals) {
+				changed[p.digest] = append(r.makeRoom(marks, p.likeness), added)
+			}
+		}
+	}
+	for digest, marks := range changed {
+		if err := r.put(r.key(kindMarks, digest[:]), marks); err != nil {
+			return nil, err
+		}
+	}
+	for _, load := range b.loads {
+		if !isNews[&load.Load] || w.onlyMarks {
+			continue
+		}
+		if err := r.putLoad(load); err != nil {
+			return nil, err
+		}
+	}
+	return stored, nil
+}
+
+func (r *reader) putLoad(stored *storedLoad) error {
+	encoded, err := wire.Marshal(stored)
+	if err != nil {
+		return err
+	}
+	place := slices.Concat(bigEndian(uint64(stored.Load.Holding.Origins.Last)), bigEndian(stored.By.Job), bigEndian(xxh3.Hash(encoded)))
+	return r.tx.Put(r.key(kindLoad, place), encoded)
+}
+
+func (m mark) equals(other mark) bool {
+	return m.By == other.By && m.Holding == other.Holding && m.Name == other.Name && m.Size == other.Size
+}
+
+// saysAll reports whether a stored mark makes another needless, as when a table is copied again.
+func (r *reader) saysAll(stored, added mark) bool {
+	holding, counts := r.resolve(stored.By, stored.Holding)
+	if holding.HeirOf == 0 {
+		added.Holding.HeirOf = 0
+	}
+	if !stored.Holding.Mingled && !added.Holding.Mingled { // only its job made it so
+		holding.Mingled, holding.Since = false, stored.Holding.Since
+	}
+	stored.By, stored.Holding = added.By, holding
+	return counts && stored.equals(added)
+}
+
+// withoutFailed leaves out the marks of jobs that have failed, and of the job's own earlier attempts.
+func (w *writer) withoutFailed(r *reader, marks []mark, own stamp) []mark {
+	return slices.DeleteFunc(slices.Clone(marks), func(m mark) bool {
+		_, counts := r.resolve(m.By, m.Holding)
+		return !counts && (w.hasEnded(m.By.Job) || m.By.Job == own.Job && m.By.Epoch < own.Epoch)
+	})
+}
+
+// endedBefore tells the jobs that had ended before the call. One that a later snapshot does not count has failed.
+func (l Ledger) endedBefore(job uint64) func(other uint64) bool {
+	unsettled, _ := l.Catalog.Unsettled()
+	runs := func(id uint64) bool {
+		i, found := slices.BinarySearchFunc(unsettled, id, func(j *catalog.Job, id uint64) int { return cmp.Compare(j.ID, id) })
+		return found && !unsettled[i].Ended()
+	}
+	// This node's list may lag. If it has the job, it has seen all that were submitted earlier.
+	return func(other uint64) bool { return runs(job) && other < job && !runs(other) }
+}
+
+// makeRoom joins the two oldest marks that count. A name only forgets its oldest edition, whose content stays known.
+func (r *reader) makeRoom(marks []mark, l likeness) []mark {
+	var places []int
+	var holdings []Holding
+	for i, m := range marks {
+		if holding, counts := r.resolve(m.By, m.Holding); counts {
+			places, holdings = append(places, i), append(holdings, holding)
+		}
+	}
+	if len(places) < maxMarks {
+		return marks
+	}
+	if l != sameName {
+		marks[places[1]] = mark{Holding: holdings[0].join(holdings[1])}
+	}
+	return slices.Delete(marks, places[0], places[0]+1)
+}
+
+// begin writes a job's own record, and those of the jobs that it Confirms. It is fault.Fenced after a later epoch's.
+func (r *reader) begin(ctx context.Context, job catalog.Job, own attempt) error {
+	key := r.jobKey(kindAttempt, job.ID)
+	stored, err := get[attempt](ctx, r, [][]byte{key})
+	if err != nil {
+		return err
+	}
+	if stored[0].Epoch > job.Epoch {
+		return fault.New(fault.Fenced, "epoch %d of job %d is over", job.Epoch, job.ID)
+	}
+	if own.Epoch = job.Epoch; own.Mingled != (Moment{}) { // the entries are its draft's, which may be from an earlier epoch
+		own.Epoch = stored[0].Epoch
+	} else if stored[0].Epoch == job.Epoch {
+		return nil
+	}
+	for _, earlier := range job.Confirms {
+		if err := r.put(r.jobKey(kindPublished, earlier), true); err != nil {
+			return err
+		}
+	}
+	return r.put(key, own)
+}
+
+// NoteMingled is for a job that has entered its files, and whose rows have then met stored ones. Relied says that it
+// kept some of those in place of its own, so that an undo of an earlier job may take a part of its files.
+func (l Ledger) NoteMingled(ctx context.Context, job catalog.Job, relied bool) error {
+	return l.update(ctx, func(r *reader) error {
+		own := attempt{Mingled: Moment{Space: l.Catalog.Origins(), Job: job.ID, At: r.tx.ReadAt()}}
+		if relied {
+			own.ReliedAt = job.Version
+		}
+		return r.begin(ctx, job, own)
+	})
+}
+
+// NoteUndo frees the files of a job with some version, once the job that takes it back is published as Sealed.
+func (l Ledger) NoteUndo(ctx context.Context, job catalog.Job, undone uint64, version mvcc.Timestamp) error {
+	if _, err := l.Open(ctx); err != nil {
+		return err
+	}
+	return l.update(ctx, func(r *reader) error {
+		if err := r.begin(ctx, job, attempt{}); err != nil {
+			return err
+		}
+		return r.putEvent(event{Job: job.ID, Undo: undo{Job: undone, By: job.ID, Version: version, ByVersion: r.tx.ReadAt()}})
+	})
+}
+
+func (r *reader) putEvent(e event) error {
+	e.LossSeen = r.lossAt()
+	return r.put(r.jobKey(kindEvent, e.Job), e)
+}
