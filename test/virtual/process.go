@@ -5,6 +5,7 @@ package virtual
 import (
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -84,7 +85,12 @@ func childCommand(t *testing.T, folder string) *exec.Cmd {
 	for i, level := range levels {
 		levels[i] = "^" + regexp.QuoteMeta(level) + "$"
 	}
-	ownFlags := slices.DeleteFunc(slices.Clone(os.Args[1:]), func(arg string) bool { return strings.HasPrefix(arg, "-test.") })
+	var ownFlags []string
+	flag.Visit(func(f *flag.Flag) {
+		if !strings.HasPrefix(f.Name, "test.") {
+			ownFlags = append(ownFlags, "-"+f.Name+"="+f.Value.String())
+		}
+	})
 	child := exec.CommandContext(t.Context(), os.Args[0], append(ownFlags, "-test.v", "-test.run="+strings.Join(levels, "/"))...)
 	// Two threads let goroutines race. More would mostly wake each other.
 	child.Env = append(os.Environ(), folderVariable+"="+folder, "GOMAXPROCS=2")
@@ -134,6 +140,7 @@ func exit(t *testing.T, logPath string) {
 	fmt.Printf("%v passed on the virtual clock\n", time.Since(Epoch).Round(time.Millisecond))
 	switch {
 	case t.Failed():
+		_ = os.WriteFile(filepath.Join(filepath.Dir(logPath), stacksFile), []byte(stacks()), 0o600) // the failure is told anyway
 		os.Exit(failed)
 	case t.Skipped():
 		os.Exit(skipped)

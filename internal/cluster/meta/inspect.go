@@ -123,6 +123,9 @@ func viewDatabase(path string, read func(*bolt.Tx) error) error {
 	if err == nil {
 		err = db.View(read)
 	}
+	if err == nil {
+		err = db.Close() // the kernel may keep the lock for a moment after the process has ended, and etcd would wait for it
+	}
 	if err != nil {
 		return fmt.Errorf("its database: %w", err)
 	}
