@@ -133,7 +133,7 @@ func TestABackupWhoseBaseIsDroppedMeanwhileFails(t *testing.T) {
 	publish := c.Hook("before-publish")
 	job := c.row("BACKUP DATABASE $db TO 'file://b' WITH detached")
 	publish.Reached()
-	c.do("DROP BACKUPS IN 'file://b' BEFORE '2999-01-01'")
+	c.do("DROP BACKUPS IN 'file://b' BEFORE '2999-01-01' WITH drop_last")
 	publish.Release()
 	require.Contains(t, c.await(job)["error"], "was dropped meanwhile")
 	c.do("BACKUP DATABASE $db TO 'file://b'")

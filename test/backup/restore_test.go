@@ -62,7 +62,7 @@ func TestAnotherClusterGoesOnFromABackup(t *testing.T) {
 	require.Equal(t, []string{"3010"}, c.lines("SELECT COUNT(*) FROM scans"))
 
 	c.do("EXPORT INTO 's3://bucket/out' FROM TABLE parcels", "TRUNCATE parcels", "IMPORT INTO parcels FROM 's3://bucket/out/*'",
-		"DROP BACKUPS IN 's3://bucket/all' BEFORE '2999-01-01'")
+		"DROP BACKUPS IN 's3://bucket/all' BEFORE '2999-01-01' WITH drop_last")
 	require.Equal(t, want["parcels"], c.contents()["parcels"])
 	require.NoDirExists(t, server.Dir+"/bucket/all/data")
 }
@@ -123,7 +123,7 @@ func TestBackupsAtOnceEachGetAnID(t *testing.T) {
 	second := c.do("SHOW BACKUPS IN 'file://$db'").Records("")[1]["taken_at"]
 	require.Len(t, c.lines("DROP BACKUPS IN 'file://$db' BEFORE '"+second+"'"), 1)
 	c.refuses("RESTORE TABLE t AS gone FROM 'file://$db' WITH backup = 1", "no backup 1")
-	c.do("RESTORE TABLE t FROM 'file://$db' WITH dry_run, backup = 2", "DROP BACKUPS IN 'file://$db' BEFORE '2999-01-01'")
+	c.do("RESTORE TABLE t FROM 'file://$db' WITH dry_run, backup = 2", "DROP BACKUPS IN 'file://$db' BEFORE '2999-01-01' WITH drop_last")
 	require.Empty(t, c.files("$db/data"))
 	c.do("BACKUP TABLE t TO 'file://$db'")
 	require.Equal(t, "5", c.row("SHOW BACKUPS IN 'file://$db'")["backup_id"])
@@ -164,7 +164,7 @@ func TestMistakesAndMissingPrivilegesAreRefused(t *testing.T) {
 	for _, statement := range []string{
 		"BACKUP TABLE t TO 'file://$db'", "BACKUP DATABASE $db TO 'file://$db'", "BACKUP CLUSTER TO 'file://$db'",
 		"RESTORE TABLE t AS u FROM 'file://$db'", "RESTORE CLUSTER FROM 'file://$db'", "EXPORT INTO 'file://$db/e' FROM TABLE t",
-		"DROP BACKUPS IN 'file://$db' BEFORE '2999-01-01'",
+		"DROP BACKUPS IN 'file://$db' BEFORE '2999-01-01' WITH drop_last",
 	} {
 		clerk.refuses(statement, "denied")
 	}

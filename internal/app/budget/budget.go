@@ -66,7 +66,7 @@ func (b Budget) Apply() (release func()) {
 	memory.SetTotal(b.Total)
 	// The collector runs whenever the heap has doubled, which a job's buffers make it do six times in a
 	// second, for nothing. Ballast starts the doubling higher. It is never touched, and so takes no pages.
-	ballast := make([]byte, b.Runtime/ballastShare)
+	ballast := untouched(b.Runtime / ballastShare)
 	preferHugePages(b.hugePageBytes()) // after the ballast, which Go would clear if it came from freed memory
 	return func() { runtime.KeepAlive(ballast) }
 }

@@ -40,7 +40,19 @@ func reportsFreePages(leastOrder string) bool {
 // Go keeps what it has mapped, and uses it first.
 func preferHugePages(size int64) {
 	if size > 0 {
-		direct.PreferHugePages(make([]byte, size))
+		for _, part := range untouched(size) {
+			direct.PreferHugePages(part)
+		}
 		debug.FreeOSMemory()
 	}
+}
+
+// untouched returns memory that takes next to no pages. It comes in parts, because Go clears all of an
+// allocation that begins in memory which was used before.
+func untouched(size int64) (parts [][]byte) {
+	const partSize = 16 << 20
+	for ; size > 0; size -= partSize {
+		parts = append(parts, make([]byte, min(size, partSize)))
+	}
+	return parts
 }

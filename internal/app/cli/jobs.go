@@ -109,6 +109,9 @@ func (c client) cancel(id uint64, aim bool) error {
 
 // printOutcome prints a job's result, and returns its failure.
 func (c client) printOutcome(job sqlclient.Job) error {
+	if job.Warning != "" {
+		c.printWarning(job.Warning)
+	}
 	if c.json {
 		if err := printJSON(c.Command, job.Row); err != nil {
 			return err

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"errors"
+	"regexp"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -10,6 +12,9 @@ import (
 
 var errInterrupted = errors.New("interrupted, but the statement may still take effect. " +
 	"An import or index build goes on: `bulkhead jobs` lists it, and `bulkhead jobs ID --cancel` ends it")
+
+// readsDiagnostics finds a statement that asks about the one before it, so that no SHOW WARNINGS may come between them.
+var readsDiagnostics = regexp.MustCompile(`(?i)\b(row_count|found_rows)\s*\(|^\s*show\s+warnings`)
 
 func sqlCommand() *cobra.Command {
 	return clientCommand(&cobra.Command{
@@ -23,10 +28,18 @@ func sqlCommand() *cobra.Command {
 			return err
 		}
 		defer session.Close()
-		for _, statement := range statements {
-			if err := c.query(session, statement); err != nil && c.Context().Err() != nil {
+		for i, statement := range statements {
+			var result sqlclient.Result
+			if slices.ContainsFunc(statements[i:min(i+2, len(statements))], readsDiagnostics.MatchString) {
+				result, err = sqlclient.Query(c.Context(), session, statement)
+			} else {
+				result, err = sqlclient.QueryWithWarnings(c.Context(), session, statement)
+			}
+			if err != nil && c.Context().Err() != nil {
 				return errInterrupted
 			} else if err != nil {
+				return err
+			} else if err := c.printResult(result); err != nil {
 				return err
 			}
 		}

@@ -59,15 +59,12 @@ func plain(value any) string {
 	return out.String()
 }
 
-func (c client) query(db sqlclient.Querier, statement string) error {
-	result, err := sqlclient.Query(c.Context(), db, statement)
-	if err != nil {
-		return err
-	}
-	return c.printResult(result)
-}
+func (c client) printWarning(message string) { c.PrintErrln("Warning:", plain(message)) }
 
 func (c client) printResult(result sqlclient.Result) error {
+	for _, warning := range result.Warnings {
+		c.printWarning(warning)
+	}
 	if c.json {
 		return printJSON(c.Command, result.Rows)
 	}

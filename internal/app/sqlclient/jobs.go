@@ -45,6 +45,7 @@ type Job struct {
 	Label        string     `json:"label"`
 	WaitingFor   uint64     `json:"waiting_for"`
 	SlowedBy     string     `json:"slowed_by"`
+	Warning      string     `json:"warning"`
 	Error        string     `json:"error"`
 	ErrorKind    fault.Kind `json:"error_kind"`
 	Created      string     `json:"created"`

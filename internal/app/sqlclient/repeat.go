@@ -42,7 +42,12 @@ func reach(ctx context.Context, db *sql.DB) error {
 
 func queryWatched(ctx context.Context, db *sql.DB, statement string, args ...any) (result Result, err error) {
 	err = watched(ctx, db, func(ctx context.Context) error {
-		result, err = Query(ctx, db, statement, args...)
+		session, err := db.Conn(ctx)
+		if err != nil {
+			return classify(err)
+		}
+		defer session.Close()
+		result, err = QueryWithWarnings(ctx, session, statement, args...)
 		return err
 	})
 	return result, err

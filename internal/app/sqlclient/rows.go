@@ -23,6 +23,8 @@ func (b binary) MarshalJSON() ([]byte, error) { return fmt.Appendf(nil, `"0x%X"`
 type Result struct {
 	Columns []string
 	Rows    []Row
+	// Warnings is set only by QueryWithWarnings and Repeat.
+	Warnings []string
 }
 
 // Querier is a pool, or one of its connections.
@@ -72,6 +74,24 @@ func Query(ctx context.Context, db Querier, statement string, args ...any) (Resu
 		result.Rows = append(result.Rows, row)
 	}
 	return result, classify(rows.Err())
+}
+
+// QueryWithWarnings is Query, followed by SHOW WARNINGS. It leaves out mere notes.
+func QueryWithWarnings(ctx context.Context, session *sql.Conn, statement string, args ...any) (Result, error) {
+	result, err := Query(ctx, session, statement, args...)
+	if err != nil {
+		return result, err
+	}
+	shown, err := Query(ctx, session, "SHOW WARNINGS")
+	if err != nil { // the statement has taken effect, so this must not pass for its failure
+		result.Warnings = []string{"the statement succeeded, but its warnings could not be read: " + err.Error()}
+	}
+	for _, row := range shown.Rows {
+		if row["Level"] == "Warning" {
+			result.Warnings = append(result.Warnings, fmt.Sprint(row["Message"]))
+		}
+	}
+	return result, nil
 }
 
 // Exec runs a statement that returns no rows.

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"database/sql"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -26,17 +25,11 @@ func Start(ctx context.Context, db *sql.DB, statement string, options map[string
 	}
 	statement = strings.Join(clauses, ", ")
 	jobs, err := jobsOf(Repeat(ctx, db, statement+", request = "+QuoteText(cmp.Or(options["request"], rand.Text()))))
-	if fault.Is(err, fault.BadInput) && unknownRequest.MatchString(err.Error()) {
-		jobs, err = jobsOf(queryWatched(ctx, db, statement))
-	}
 	if err != nil {
 		return Job{}, err
 	}
 	return jobs[0], nil
 }
-
-// unknownRequest is how a cluster of version 5 refuses that option. It gets the statement only once.
-var unknownRequest = regexp.MustCompile(`option \W?request\b`)
 
 var textEscapes = strings.NewReplacer(`\`, `\\`, `'`, `''`)
 

@@ -9,8 +9,9 @@ import (
 )
 
 // Drop removes the backups that were taken before a time and that no other needs, and returns them, oldest first.
+// Unless dropLast is set it keeps the newest of each scope, since backups may have stopped while their expiry goes on.
 // Each loses its manifest before its files, so one that is half removed is no longer a backup. Its id stays taken.
-func Drop(ctx context.Context, place source.Place, before time.Time) ([]Manifest, error) {
+func Drop(ctx context.Context, place source.Place, before time.Time, dropLast bool) ([]Manifest, error) {
 	// All are read first. One of a later format stops the work here, since it may need those before it.
 	manifests, err := List(ctx, place)
 	if err != nil {
@@ -20,7 +21,19 @@ func Drop(ctx context.Context, place source.Place, before time.Time) ([]Manifest
 	if old < 0 {
 		old = len(manifests)
 	}
-	_, dropped, err := splitNeeded(ctx, place, manifests[:old], manifests[old:])
+	last := map[string]int{}
+	for i, m := range manifests {
+		last[m.Scope] = i
+	}
+	var expired, remaining []Manifest
+	for i, m := range manifests {
+		if i < old && (dropLast || i != last[m.Scope]) {
+			expired = append(expired, m)
+		} else {
+			remaining = append(remaining, m)
+		}
+	}
+	_, dropped, err := splitNeeded(ctx, place, expired, remaining)
 	if err != nil {
 		return nil, err
 	}

@@ -86,7 +86,10 @@ func NewRecipe(spec Spec, t *schema.Table, now time.Time) (Recipe, error) {
 	if r.Columns, err = mapColumns(t, spec.Columns); err == nil && spec.From == nil { // a copy is judged with its source
 		_, err = r.Converter()
 	}
-	return r, err
+	if err != nil {
+		return r, err
+	}
+	return r, r.checkOnDuplicate()
 }
 
 // FileBound is the most files that the load may stage, however it is run.

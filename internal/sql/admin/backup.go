@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -200,7 +201,7 @@ func (a *Admin) readShowBackups(t *tokens) ast.Statement {
 	})
 }
 
-// readDropBackups reads what follows DROP, if that is BACKUPS IN 'url' BEFORE 'time'.
+// readDropBackups reads what follows DROP, if that is BACKUPS IN 'url' BEFORE 'time' [WITH drop_last].
 func (a *Admin) readDropBackups(t *tokens) ast.Statement {
 	if !t.take("BACKUPS") {
 		return nil
@@ -209,14 +210,20 @@ func (a *Admin) readDropBackups(t *tokens) ast.Statement {
 	url := t.literal("the backups' URL")
 	t.need("BEFORE")
 	text := t.literal("a date or a time")
+	given := readOptions(t)
 	return backups.query("DROP BACKUPS", func(call *statement.Call) ([]backup.Manifest, error) {
+		options := maps.Clone(given) // a prepared statement runs again
+		dropLast, err := takeSwitch(options, "drop_last")
+		if err = cmp.Or(err, refuseOthers(options, "DROP BACKUPS", "drop_last")); err != nil {
+			return nil, err
+		}
 		place, err := a.Bulk.Sources.Place(url)
 		if err != nil {
 			return nil, err
 		}
 		for _, layout := range []string{time.DateOnly, time.DateTime, time.RFC3339} {
 			if before, err := time.Parse(layout, text); err == nil {
-				return backup.Drop(call, place, before)
+				return backup.Drop(call, place, before, dropLast)
 			}
 		}
 		return nil, fault.New(fault.BadInput, "BEFORE takes a time in UTC, such as '2027-01-01' or '2027-01-01 04:30:00', not %q", text)

@@ -51,6 +51,7 @@ var jobs = result[catalog.Job]{
 	{"filtered_rows", types.Int64, func(j catalog.Job) any { return j.Progress.FilteredRows }},
 	{"slowed_by", types.Text, func(j catalog.Job) any { return orNull(j.SlowedBy(time.Now())) }},
 	{"joint_id", types.Uint64, func(j catalog.Job) any { return orNull(j.Joint.ID()) }},
+	{"warning", types.LongText, func(j catalog.Job) any { return orNull(j.Progress.Doubt) }},
 }
 
 // jobQuery is a statement whose result is some jobs.

@@ -46,30 +46,34 @@ func (h *Host) clean() {
 	repeat(func() error { return h.files.Sweep(h.neededFiles, h.config.Machine.Sync) })
 }
 
-// SweepLogsSoon has the entries that no member needs leave the disk, however few they are, since they may hold deleted rows.
-func (h *Host) SweepLogsSoon() { h.sweepDue.Store(true) }
+// SweepLogsSoon has the applied entries leave the disk, however few they are, since they may hold deleted rows.
+// A member that has held a log back for longer than patience, or than any laggard may, then needs a snapshot.
+func (h *Host) SweepLogsSoon(patience time.Duration) { h.sweepDue.Store(&patience) }
 
 func (h *Host) cleanLogs() error {
-	if !h.sweepDue.Swap(false) {
-		return h.truncateLogs(fewEntries)
+	patience := h.sweepDue.Swap(nil)
+	if patience == nil {
+		_, room, _ := headroom.ForFiles().Room(h.config.Dir) // a disk that cannot be asked has none
+		if h.canKeepLogs(int64(max(room/2, headroom.Negligible(h.config.Dir)))) {
+			return h.truncateLogs(fewEntries, math.MaxInt64)
+		}
+		return h.truncateLogs(fewEntries, h.ticks(laggardTicks))
 	}
-	if err := h.truncateLogs(1); err != nil {
+	if err := h.truncateLogs(1, min(*patience, h.ticks(laggardTicks))); err != nil {
 		return err
 	}
 	return h.logs.Sweep(h.ctx)
 }
 
-func (h *Host) truncateLogs(leastEntries uint64) error {
+func (h *Host) truncateLogs(leastEntries uint64, patience time.Duration) error {
 	type cut struct {
 		group        *group
 		index, needs uint64
 	}
 	var cuts, done []cut
-	_, room, _ := headroom.ForFiles().Room(h.config.Dir) // a disk that cannot be asked has none
-	affordable := h.canKeepLogs(int64(max(room/2, headroom.Negligible(h.config.Dir))))
 	for _, g := range h.allGroups() {
 		g.mu.Lock()
-		if index := g.truncatable(affordable, leastEntries); index > 0 {
+		if index := g.truncatable(leastEntries, patience); index > 0 {
 			cuts = append(cuts, cut{g, index, min(index, g.machineAt)})
 		}
 		g.mu.Unlock()
@@ -136,7 +140,7 @@ func isLinked(path string) bool {
 }
 
 // truncatable returns the index up to which the log should go now, or 0.
-func (g *group) truncatable(affordable bool, leastEntries uint64) uint64 {
+func (g *group) truncatable(leastEntries uint64, patience time.Duration) uint64 {
 	t, base := &g.truncation, g.log.Base.Index
 	index := g.appliedWithFiles
 	if !g.trusted || index <= base {
@@ -148,8 +152,8 @@ func (g *group) truncatable(affordable bool, leastEntries uint64) uint64 {
 	case t.heldSince.IsZero() || t.heldAt != t.everyoneHas:
 		t.heldAt, t.heldSince = t.everyoneHas, time.Now()
 	}
-	heldLong := !t.heldSince.IsZero() && time.Since(t.heldSince) > g.host.ticks(laggardTicks)
-	givenUpOn := heldLong && !affordable || g.log.Bytes() > mostBytes
+	heldLong := !t.heldSince.IsZero() && time.Since(t.heldSince) > patience
+	givenUpOn := heldLong || g.log.Bytes() > mostBytes
 	if !givenUpOn || len(g.sending) > 0 {
 		index = min(index, t.everyoneHas)
 	}

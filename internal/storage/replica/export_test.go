@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -80,3 +81,11 @@ func (h *Host) Age() (held bool) {
 
 // CanKeepLogs reports whether the logs take no more than so many bytes of the disk.
 func (h *Host) CanKeepLogs(allowed int64) bool { return h.canKeepLogs(allowed) }
+
+// LoggedFiles counts the files that a shard's log names.
+func (h *Host) LoggedFiles(shard int) int {
+	g := h.group(shard)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.loggedFiles(math.MaxUint64))
+}

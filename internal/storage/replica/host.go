@@ -122,8 +122,8 @@ type Host struct {
 	cutoffs     *cutoffs
 	stopCutoffs func()
 	beforeCopy  atomic.Pointer[CopyCheck]
-	retiring    atomic.Bool // it may be about to discard its replicas
-	sweepDue    atomic.Bool // see SweepLogsSoon
+	retiring    atomic.Bool                   // it may be about to discard its replicas
+	sweepDue    atomic.Pointer[time.Duration] // see SweepLogsSoon
 
 	settingAside sync.Mutex                 // taken before a group's mu
 	setAsideAt   map[int]placement.Position // where the logs ended in the last copy that was set aside

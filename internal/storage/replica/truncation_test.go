@@ -90,3 +90,19 @@ func TestALoggedFileThatTheStoreSharesCostsNoRoom(t *testing.T) {
 	require.NoError(t, os.Link(c.node(1).FilePath(0, file), filepath.Join(t.TempDir(), "linked")))
 	require.True(t, c.node(1).CanKeepLogs(file.Size/2))
 }
+
+func TestASweepKeepsNoLogForAMemberThatIsLongAway(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{})
+	c.mustWrite(0, "a")
+	c.kill(3)
+	c.expire(3)
+	c.mustWrite(0, "deleted since", c.stage(1, small))
+	for _, id := range []nodeID{1, 2} {
+		c.eventually(func(t *assert.CollectT) { require.True(t, c.node(id).Age()) })
+		c.node(id).SweepLogsSoon(24 * time.Hour)
+		c.eventually(func(t *assert.CollectT) { require.Zero(t, c.node(id).LoggedFiles(0)) })
+	}
+	c.start(3)
+	c.expect([]string{"a", "deleted since"}, 3)
+}

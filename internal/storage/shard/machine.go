@@ -49,7 +49,8 @@ type Config struct {
 	Now        func() time.Time
 	EraseAfter func() time.Duration
 	// SweepLogs, if set, is called when the Raft logs are to give up the rows that they hold. It must not wait.
-	SweepLogs func()
+	// They may keep those that a member has lacked for less than patience.
+	SweepLogs func(patience time.Duration)
 }
 
 // Machine holds all of a node's shards. It implements replica.Machine.
@@ -63,7 +64,7 @@ type Machine struct {
 	room       func() (uint64, error)
 	now        func() time.Time
 	eraseAfter func() time.Duration
-	sweepLogs  func()
+	sweepLogs  func(patience time.Duration)
 	jobsAtWork func(context.Context) bool
 	// keyChecks bounds those of large loads.
 	keyChecks *semaphore.Weighted
@@ -152,7 +153,7 @@ func Open(c Config) (*Machine, error) {
 		c.Room = func() (uint64, error) { return math.MaxUint64, nil }
 	}
 	if c.SweepLogs == nil {
-		c.SweepLogs = func() {}
+		c.SweepLogs = func(time.Duration) {}
 	}
 	if c.Now == nil {
 		c.Now, c.EraseAfter = func() time.Time { return time.Time{} }, func() time.Duration { return math.MaxInt64 }

@@ -65,7 +65,7 @@ func (m *Machine) eraseDeleted(ctx context.Context) error {
 	if err := m.checkRoomToErase(uint64(m.options.MaxManifestFileSize)); err != nil {
 		return err
 	}
-	m.sweepLogs()
+	m.sweepLogs(m.sweepInterval() / 2) // what this sweep spares, the next takes
 	return errors.Join(damage.RenewLogs(ctx, m.db, m.options), m.renewManifest(ctx))
 }
 

@@ -115,7 +115,7 @@ func Open(c Config) (*Store, error) {
 		},
 		Now:        time.Now,
 		EraseAfter: func() time.Duration { return cmp.Or(c.Catalog.Settings().EraseAfter, fence.DefaultEraseAfter) },
-		SweepLogs:  func() { s.host.SweepLogsSoon() },
+		SweepLogs:  func(patience time.Duration) { s.host.SweepLogsSoon(patience) },
 		Repair: func(id int, files []replica.File) error {
 			select {
 			case <-opened:
