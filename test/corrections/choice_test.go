@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/storage/health"
 	"bulkhead/test/testcluster"
 )
@@ -58,11 +59,29 @@ func TestAWriteThatFitsATransactionPassesAWaitingMigration(t *testing.T) {
 	writer := f.session(1, "SET lock_wait_timeout = 1")
 	require.EqualValues(t, 1, writer.exec(f.loading("", "50000,3,a,b")))
 	require.EqualValues(t, 15_000, writer.exec("DELETE FROM t WHERE night = 1"))
-	require.Empty(t, f.jobs("delete"))
+	require.NotContains(t, f.jobs("delete"), "succeeded")
 	held.Release()
 	require.NoError(t, <-imported)
 	require.NoError(t, <-migrated)
 	require.Equal(t, []string{"20001"}, f.lines("SELECT COUNT(*) FROM t"))
+}
+
+func TestALargeDeleteIsAJobWhateverItsTableIsDoing(t *testing.T) {
+	for _, where := range []string{"night = 1", "night IN (SELECT 1)"} {
+		f := newFixture(t, "id INT PRIMARY KEY, night INT, code TEXT, note TEXT")
+		f.load("", night(1, 0, 130_000, "old"), night(2, 130_000, 130_001, "old"))
+		held := f.Hook("after-claim", "node-2")
+		corrected := f.through(2).begin(f.importing("on_duplicate = 'replace'", night(2, 130_000, 130_001, "new")))
+		held.Reached()
+		deleted := f.begin("DELETE FROM t WHERE " + where)
+		require.Eventually(t, func() bool { return len(deleted)+len(f.jobs("delete")) > 0 }, time.Minute, 10*time.Millisecond)
+		time.Sleep(2 * job.TriedWait)
+		held.Release()
+		require.NoError(t, <-corrected)
+		require.NoError(t, <-deleted)
+		require.Equal(t, []string{"succeeded"}, f.jobs("delete"), where)
+		f.holds("130000,2,c130000,new")
+	}
 }
 
 func TestADeleteThatOnlyStalledStaysATransaction(t *testing.T) {

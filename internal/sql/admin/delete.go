@@ -3,8 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
-	"slices"
-	"strings"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -12,8 +11,6 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/job"
-	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/gateway/backend"
@@ -79,23 +76,8 @@ func (j *DeleteJob) HasRows(ctx context.Context, rows int) bool {
 // EndsStarving is true for a DELETE of any size.
 func (j *DeleteJob) EndsStarving(context.Context) bool { return true }
 
-// TableIsBusy is that of Admin, for the statement's table.
-func (j *DeleteJob) TableIsBusy() bool { return j.admin.TableIsBusy(j.table) }
-
-// TableIsBusy reports whether this node knows of a job or a migration on the table that the job of a write may have to wait for.
-func (a *Admin) TableIsBusy(table statement.Name) bool { return a.isBusy(table, letsDeletesPass) }
-
-func (a *Admin) isBusy(table statement.Name, letsPass func(catalog.Job) bool) bool {
-	jobs, _ := a.Catalog.Unsettled()
-	return a.Catalog.HasQueue(table) || slices.ContainsFunc(jobs, func(other *catalog.Job) bool {
-		return !letsPass(*other) && strings.EqualFold(other.Database, table.Database) && strings.EqualFold(other.TableName, table.Table)
-	})
-}
-
-func letsDeletesPass(job catalog.Job) bool {
-	onlyAdds := job.Shared && (job.Kind == catalog.Import || job.Kind == fence.Insert) && !job.Corrects
-	return onlyAdds || job.Kind == fence.Group || job.AdmitsLoads || job.Kind == fence.Backup || job.Kind == fence.Export
-}
+// SampleAfter is short, since a job is quicker from a few thousand rows on.
+func (j *DeleteJob) SampleAfter() time.Duration { return 30 * time.Millisecond }
 
 // Statement runs the job, and gives its count.
 func (j *DeleteJob) Statement() ast.Statement {

@@ -124,7 +124,7 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 	} else if file.Size == 0 && (prepared.Removes != nil || request.options["label"] != "") {
 		return none, fault.New(fault.BadInput, "%s is empty, or the client could not open it", l.file)
 	}
-	if onlyTried && l.admin.isBusy(fence.NameOf(prepared.Table), l.passes) {
+	if onlyTried && l.wouldWait(fence.NameOf(prepared.Table)) {
 		return none, fault.New(fault.LockWait, "table %s is busy", prepared.Table.Name)
 	}
 	fits := onlyTried && !l.IsLarge()
@@ -169,9 +169,19 @@ func (l *Load) asFormerly(call *statement.Call, former job.Import) *job.Import {
 	return &former
 }
 
+// wouldWait spares a small load a job that is only turned away. It goes by what this node knows of the table.
+func (l *Load) wouldWait(table statement.Name) bool {
+	jobs, _ := l.admin.Catalog.Unsettled()
+	return l.admin.Catalog.HasQueue(table) || slices.ContainsFunc(jobs, func(other *catalog.Job) bool {
+		return !l.passes(*other) && strings.EqualFold(other.Database, table.Database) && strings.EqualFold(other.TableName, table.Table)
+	})
+}
+
 // passes reports whether the load's job can run beside another of its table.
 func (l *Load) passes(other catalog.Job) bool {
-	return other.Ended() || letsDeletesPass(other) && !l.ignores && !l.replaces
+	onlyAdds := other.Shared && (other.Kind == catalog.Import || other.Kind == fence.Insert) && !other.Corrects
+	letsPass := onlyAdds || other.Kind == fence.Group || other.AdmitsLoads || other.Kind == fence.Backup || other.Kind == fence.Export
+	return other.Ended() || letsPass && !l.ignores && !l.replaces
 }
 
 func (l *Load) outcomeOf(call *statement.Call, job catalog.Job) (types.OkResult, error) {

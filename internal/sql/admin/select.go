@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -35,8 +36,6 @@ type SelectJob struct {
 	where         schema.Condition
 	placeholders  map[string]ast.Expr
 	serializable  bool
-	// into is the table of an INSERT.
-	into statement.Name
 	// One of these is set.
 	update *ast.Update
 	insert *ast.Insert
@@ -52,7 +51,6 @@ func (a *Admin) SelectJob(ctx *sql.Context, stmt ast.Statement, placeholders map
 		return j, j.read(ctx, update.TableExprs, update.Where)
 	}
 	j.insert = stmt.(*ast.Insert)
-	j.into = statement.Name{Database: cmp.Or(j.insert.Table.DbQualifier.String(), ctx.GetCurrentDatabase()), Table: j.insert.Table.Name.String()}
 	query, ok := j.insert.Rows.(*ast.Select)
 	switch {
 	case j.serializable: // nothing holds the source still
@@ -186,8 +184,8 @@ func (j *SelectJob) EndsStarving(ctx context.Context) bool {
 	return j.update != nil && j.HasRows(ctx, fewRows)
 }
 
-// TableIsBusy is that of Admin, for the table that the statement writes.
-func (j *SelectJob) TableIsBusy() bool { return j.admin.TableIsBusy(cmp.Or(j.into, j.source)) }
+// SampleAfter outlasts a small write on a busy cluster. Only a very large one is quicker as a job.
+func (j *SelectJob) SampleAfter() time.Duration { return 250 * time.Millisecond }
 
 // Statement runs the job, and gives its counts.
 func (j *SelectJob) Statement() ast.Statement {

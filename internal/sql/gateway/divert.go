@@ -129,6 +129,9 @@ func (g *Gateway) tryDiverted(ctx *sql.Context, stmt Statement, kind fence.Kind,
 		return nil, nil, err
 	}
 	testhook.Wait(ctx, "after-diversion")
+	if d.Removed >= largeRows {
+		ctx = session.WaitingFor(ctx, session.LockWaitTimeout(ctx))
+	}
 	insertID := ctx.GetLastQueryInfo().LastInsertId.Load()
 	diverted := job.Changes{Changes: d.Changes, File: file, Kind: kind, Target: d.Target}
 	heading, rows, err := g.runAsJob(ctx, stmt, g.admin.ChangesJob(diverted, func(ctx *sql.Context) sql.Row {

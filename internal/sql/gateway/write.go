@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -12,9 +13,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	bulk "bulkhead/internal/bulk/job"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/gateway/backend"
@@ -22,18 +21,16 @@ import (
 	"bulkhead/internal/storage/txn"
 )
 
-// This file chooses between a transaction and a job, for every write in autocommit. A write is a transaction unless it
-// is too large for one. A job that is merely quicker is only tried: if it would wait, finds no room or is refused,
-// the transaction runs after all.
+// This file chooses between a transaction and a job, for every write in autocommit. The write's size decides, whatever
+// else its table is doing. A write that probably fits a transaction never waits for its table: its job is only tried,
+// and if that would wait, the transaction runs after all. So it does at any size if the job finds no room or is refused.
 
 const (
-	// sampleAfter is how long a write runs before a sample is taken of its rows. Most are over by then.
-	sampleAfter = 30 * time.Millisecond
 	// A write starves once it has lost to others leastLosses times, and for starvedAfter. They lose to a job.
 	starvedAfter, leastLosses = 5 * time.Second, 3
 	// A statement that runs out of memory with fewer than manyRows owes that to their size, which a job would meet too.
 	manyRows = 10_000
-	// A write of largeRows may well be too large for a transaction.
+	// A write of largeRows may well be too large for a transaction, so its job waits its turn.
 	largeRows = 100_000
 )
 
@@ -42,12 +39,13 @@ var errJobIsBetter = errors.New("the statement is better run as a job")
 // workersJob is a write whose rows the workers of a job can find by themselves.
 type workersJob interface {
 	Statement() sqlparser.Statement
+	// SampleAfter is how long the write runs before a sample is taken of its rows. Most are over by then.
+	SampleAfter() time.Duration
 	// HasRows and IsQuicker go by a sample, and use no session.
 	HasRows(ctx context.Context, rows int) bool
 	IsQuicker(context.Context) bool
 	// EndsStarving reports whether the job is worth the conflicts that it gives the table's other writers.
 	EndsStarving(context.Context) bool
-	TableIsBusy() bool
 }
 
 // writesSelection reports whether a statement is a DELETE, an UPDATE, or an INSERT of a query's rows.
@@ -87,12 +85,17 @@ func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (_
 	} else if forced {
 		return g.asJob(ctx, stmt, job)
 	}
-	isLarge := func() bool { return job != nil && job.HasRows(ctx, largeRows) }
+	isLarge := sync.OnceValue(func() bool { return job != nil && job.HasRows(ctx, largeRows) })
 	heading, rows, err := g.unlessJobIsBetter(ctx, stmt, job, deadline)
 	switch _, selects := job.(*admin.SelectJob); {
 	case errors.Is(err, errJobIsBetter):
 		place.open() // a job that is turned away leaves its place there
-		if heading, rows, err = g.asJob(session.WaitingFor(ctx, bulk.TriedWait), stmt, job); !wasTurnedAway(ctx, err) {
+		trying := ctx
+		if !isLarge() {
+			trying = session.WaitingFor(ctx, bulk.TriedWait)
+		}
+		heading, rows, err = g.asJob(trying, stmt, job)
+		if !wasTurnedAway(ctx, err) || fault.Is(err, fault.LockWait) && isLarge() {
 			return heading, rows, err
 		}
 		return g.afterTriedJob(ctx, stmt, err, isLarge, func() (sql.Schema, sql.RowIter, error) { return g.asJob(ctx, stmt, job) })
@@ -160,12 +163,7 @@ func (g *Gateway) unlessJobIsBetter(ctx *sql.Context, stmt Statement, job worker
 	if testhook.On("job-is-quicker") {
 		return nil, nil, errJobIsBetter
 	} else if job == nil {
-		giveUp := backend.Outgrown(func(t *schema.Table) error {
-			if g.admin.TableIsBusy(fence.NameOf(t)) {
-				return nil
-			}
-			return errJobIsBetter
-		})
+		giveUp := backend.Outgrown{Err: errJobIsBetter}
 		return g.repeat(ctx.WithContext(giveUp.With(ctx.Context)), stmt, session.Writes, deadline)
 	}
 	// Reading up to the limit takes seconds, so a sample may end the transaction early.
@@ -173,12 +171,12 @@ func (g *Gateway) unlessJobIsBetter(ctx *sql.Context, stmt Statement, job worker
 	sampling, stopSampling := context.WithCancel(attempt)
 	defer stopSampling()
 	s := session.Of(ctx)
-	defer time.AfterFunc(sampleAfter, func() {
-		if !job.TableIsBusy() && job.IsQuicker(sampling) && g.admin.Bulk.HasRoom(sampling) && sampling.Err() == nil {
+	defer time.AfterFunc(job.SampleAfter(), func() {
+		if job.IsQuicker(sampling) && g.admin.Bulk.HasRoom(sampling) && sampling.Err() == nil {
 			s.BetweenReservations(func() { giveUp(errJobIsBetter) })
 		}
 	}).Stop()
-	losses := losses{job: job, wasBusy: job.TableIsBusy()}
+	var losses losses
 	heading, rows, err := g.repeatUnless(ctx.WithContext(attempt), stmt, session.Writes, deadline, func(loss error) error {
 		if losses.starve(loss) && job.EndsStarving(attempt) && g.admin.Bulk.HasRoom(attempt) {
 			return errJobIsBetter
@@ -192,16 +190,11 @@ func (g *Gateway) unlessJobIsBetter(ctx *sql.Context, stmt Statement, job worker
 }
 
 // losses are a write's conflicts with other writes. Those with a job don't count, nor those that a fault has caused.
-type losses struct {
-	job     workersJob
-	wasBusy bool
-	streak
-}
+type losses struct{ streak }
 
 // starve takes the error of a try, and reports whether the write starves.
 func (l *losses) starve(err error) bool {
-	wasBusy := l.wasBusy
-	if l.wasBusy = l.job.TableIsBusy(); wasBusy || l.wasBusy || !txn.LostToRival(err) {
+	if metJob(err) || !txn.LostToRival(err) {
 		l.count = 0
 		return false
 	}

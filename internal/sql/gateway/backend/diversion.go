@@ -102,8 +102,8 @@ func (d *Diversion) reserveIDs(count, above uint64) (first uint64, _ error) {
 // worthDiverting is from how many changed rows on a write is clearly quicker if it begins again with a Diversion.
 const worthDiverting = 50_000
 
-// Outgrown is told that a write has changed so many stored rows of a table. Its error ends the write.
-type Outgrown func(*schema.Table) error
+// Outgrown ends a write with its error, once that has changed so many stored rows of a table.
+type Outgrown struct{ Err error }
 
 type outgrownKey struct{}
 
@@ -128,10 +128,10 @@ func (e *editor) countStoredRow(ctx context.Context) error {
 			target.Table = e.stored
 		}
 	}
-	if e.storedRows++; e.storedRows != worthDiverting {
+	e.storedRows++
+	if e.storedRows != worthDiverting {
 		return nil
-	} else if outgrown, ok := ctx.Value(outgrownKey{}).(Outgrown); ok {
-		return outgrown(e.stored)
 	}
-	return nil
+	outgrown, _ := ctx.Value(outgrownKey{}).(Outgrown)
+	return outgrown.Err
 }
