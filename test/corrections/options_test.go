@@ -1,6 +1,8 @@
 package corrections
 
 import (
+	"bytes"
+	"compress/gzip"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -148,6 +150,27 @@ func TestAnInputRowOutsideReplaceWhereIsBad(t *testing.T) {
 	require.ErrorContains(t, f.try(f.importing("replace_where = 'night = 1'", input)), "line 3, column night: the row does not meet the condition of replace_where")
 	require.Equal(t, "1 0 0 1", f.load("replace_where = 'night = 1', max_bad_rows = 2", input))
 	f.holds("2,2,b,-", "3,1,c,-")
+}
+
+func TestReplaceWhereRefusesInputOfNoBytes(t *testing.T) {
+	f := newFixture(t, parcels)
+	f.load("", night(1, 0, 1, "old"), night(2, 1, 2, "old"))
+	var gzipped bytes.Buffer
+	require.NoError(t, gzip.NewWriter(&gzipped).Close())
+	zstdOfNothing := []byte("\x28\xb5\x2f\xfd\x20\x00\x01\x00\x00")
+	replace := func(pattern string) error {
+		return f.try(fmt.Sprintf("IMPORT INTO t FROM '%s' WITH replace_where = 'night = 1'", f.URL(f.database+"/"+pattern)))
+	}
+	for name, content := range map[string][]byte{"a.csv": nil, "b.jsonl": nil, "c.csv.gz": gzipped.Bytes(), "d.jsonl.zst": zstdOfNothing} {
+		f.WriteFile(f.database+"/"+name, content)
+		require.ErrorContains(t, replace(name), "is empty, so replace_where", name)
+	}
+	require.ErrorContains(t, replace("*"), "is empty, so replace_where")
+	f.holds("0,1,c0,old", "1,2,c1,old")
+
+	f.WriteFile(f.database+"/header.csv", []byte("id,night,code,note\n"))
+	require.NoError(t, replace("*"))
+	f.holds("1,2,c1,old")
 }
 
 func TestOptionsThatMakeNoSenseAreRefused(t *testing.T) {
