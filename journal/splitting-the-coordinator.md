@@ -14,7 +14,7 @@ Three levels, each of which imports only those below it:
 | `stage` | `Pipeline` and `Load`, from encoding to publication | 1,710 |
 | `job` | `Service`, `Coordinator`, claims, progress, outages | 1,820 |
 
-The runner knows a family by one method, `Resumer.Resume`, after CockroachDB's `pkg/jobs`. Package `bulk` picks the family. The coordinator has 36 methods left, and 10 of its 24 fields.
+The runner knows a family by one method, `Resumer.Resume`, after CockroachDB's `pkg/jobs`. Package `bulk` picks the family. The coordinator has 36 methods left, and 10 of its 26 fields.
 
 A throwaway program on `go/types` moved each declaration, exported just the names that were used across a boundary, and listed the uses that pointed upwards. Bodies and file names stayed, so that merges follow the renames. The pipeline had known of a family in four places, which needed a design:
 
