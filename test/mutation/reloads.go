@@ -35,7 +35,7 @@ var reloads = []Mutation{
 	{"no-doubt-of-a-lakes-order", "bulk/build/draft.go", "other != r.kept", "other != r.kept && !MUTATED"},
 	{"no-doubt-of-a-compaction", "bulk/lake/lake.go", "!mayBeRewritten", "!mayBeRewritten || MUTATED"},
 	{"no-doubt-of-a-number-in-set", "bulk/convert/doubts.go", "errors.Is(err, format.TwoNumbers)", "errors.Is(err, format.TwoNumbers) && !MUTATED"},
-	{"no-doubt-of-a-date-in-set", "bulk/convert/respell.go", "errors.Is(err, errTwoDates)", "errors.Is(err, errTwoDates) && !MUTATED"},
+	{"no-doubt-of-a-date-in-set", "bulk/convert/respell.go", "errors.Is(err, format.TwoDates)", "errors.Is(err, format.TwoDates) && !MUTATED"},
 	{"no-reason-for-a-missing-column", "bulk/lake/column.go", "len(strays) > 0:", "len(strays) > 0 && !MUTATED:"},
 	{"no-doubt-of-two-spellings", "bulk/convert/respell.go", "other != spelt {", "other != spelt && !MUTATED {"},
 	{"no-doubt-of-two-shapes", "bulk/format/shape.go", "hasOtherColumns(tied) {", "hasOtherColumns(tied) && !MUTATED {"},
