@@ -3,17 +3,14 @@ package admin
 import (
 	"cmp"
 	"context"
-	"slices"
-	"strings"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/bulk/job"
-	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/bulk/change"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/gateway/backend"
@@ -66,36 +63,21 @@ func isColumn(node ast.SQLNode) bool {
 
 // IsQuicker reports whether a sample shows so many rows that a job is the better way. It uses no session.
 func (j *DeleteJob) IsQuicker(ctx context.Context) bool {
-	needed, err := j.admin.Bulk.SuitsJob(ctx, j.table, j.where)
+	needed, err := j.admin.Bulk.Changes.SuitsJob(ctx, j.table, j.where)
 	return needed && err == nil // a failure is left for the transaction to meet
 }
 
 // HasRows is as that of a SelectJob.
 func (j *DeleteJob) HasRows(ctx context.Context, rows int) bool {
-	has, err := j.admin.Bulk.HasRows(ctx, j.table, j.where, rows)
+	has, err := j.admin.Bulk.Changes.HasRows(ctx, j.table, j.where, rows)
 	return has && err == nil
 }
 
 // EndsStarving is true for a DELETE of any size.
 func (j *DeleteJob) EndsStarving(context.Context) bool { return true }
 
-// TableIsBusy is that of Admin, for the statement's table.
-func (j *DeleteJob) TableIsBusy() bool { return j.admin.TableIsBusy(j.table) }
-
-// TableIsBusy reports whether this node knows of a job or a migration on the table that the job of a write may have to wait for.
-func (a *Admin) TableIsBusy(table statement.Name) bool { return a.isBusy(table, letsDeletesPass) }
-
-func (a *Admin) isBusy(table statement.Name, letsPass func(catalog.Job) bool) bool {
-	jobs, _ := a.Catalog.Unsettled()
-	return a.Catalog.HasQueue(table) || slices.ContainsFunc(jobs, func(other *catalog.Job) bool {
-		return !letsPass(*other) && strings.EqualFold(other.Database, table.Database) && strings.EqualFold(other.TableName, table.Table)
-	})
-}
-
-func letsDeletesPass(job catalog.Job) bool {
-	onlyAdds := job.Shared && (job.Kind == catalog.Import || job.Kind == fence.Insert) && !job.Corrects
-	return onlyAdds || job.Kind == fence.Group || job.AdmitsLoads || job.Kind == fence.Backup || job.Kind == fence.Export
-}
+// SampleAfter is short, since a job is quicker from a few thousand rows on.
+func (j *DeleteJob) SampleAfter() time.Duration { return 30 * time.Millisecond }
 
 // Statement runs the job, and gives its count.
 func (j *DeleteJob) Statement() ast.Statement {
@@ -107,7 +89,7 @@ func (j *DeleteJob) Statement() ast.Statement {
 		if err != nil {
 			return nil, err
 		}
-		record, err := j.admin.Bulk.Delete(call, job.Deletion{Table: t, Where: j.where, Access: call.Access(), Patience: patienceOf(call)})
+		record, err := j.admin.Bulk.Changes.Delete(call, change.Deletion{Table: t, Where: j.where, Access: call.Access(), Patience: patienceOf(call)})
 		if err == nil {
 			record, err = j.admin.awaitWrite(call, record)
 		}
