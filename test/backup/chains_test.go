@@ -246,3 +246,15 @@ func TestLabelsAndLoadedFilesComeThroughAChain(t *testing.T) {
 	require.Equal(t, "0", c.row(loads[3])["attached"])
 	require.Equal(t, "0", c.row(standing)["rows"])
 }
+
+func TestDropBackupsKeepsTheLastOfEachScope(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t))
+	const drop, backUp = "DROP BACKUPS IN 'file://$db' BEFORE '2999-01-01'", "BACKUP TABLE t TO 'file://$db'"
+	c.do("CREATE TABLE t (id INT PRIMARY KEY)", "CREATE TABLE u LIKE t", "BACKUP TABLE u TO 'file://$db'",
+		backUp, backUp+" WITH full", "INSERT INTO t VALUES (1)", backUp)
+	require.Equal(t, "2", c.row(drop)["backup_id"])
+	c.do("RESTORE TABLE t AS t2 FROM 'file://$db'", "RESTORE TABLE u AS u2 FROM 'file://$db' WITH backup = 1")
+	require.Equal(t, []string{"1"}, c.rowsOf("t2"))
+	require.Len(t, c.lines(drop+" WITH drop_last"), 3)
+}

@@ -166,6 +166,7 @@ func TestAClustersRestoreSetsItsReplicasOrWarns(t *testing.T) {
 	small.db.SetMaxOpenConns(1) // for the session's warnings
 	small.do(restore)
 	require.Regexp(t, "had 5 replicas.*had 2 shards", strings.Join(small.lines("SHOW WARNINGS"), " "))
+	require.Contains(t, small.row("SHOW IMPORT JOBS WHERE kind = 'restore'")["warning"], "had 5 replicas")
 }
 
 // 0.6.0 wrote these backups, and could not restore them.

@@ -197,3 +197,10 @@ func TestImportReattachesWhenItsNodeDies(t *testing.T) {
 	s.Restart("node-1")
 	require.Contains(t, s.run("status", "--wait", "1m").exits(0).stdout.String(), "It is safe to restart one member.")
 }
+
+func TestTheSQLCommandPrintsWarningsAndKeepsTheCounts(t *testing.T) {
+	s := newSession(t, shared.Get(t))
+	run := s.run("sql", "INSERT INTO t VALUES (1, 'a'), (2, 'b')", "SELECT 40 + ROW_COUNT()", "INSERT IGNORE INTO t VALUES (1, 'c')").exits(0)
+	require.Contains(t, run.stdout.String(), "42")
+	require.Contains(t, run.stderr.String(), "Warning: Duplicate entry")
+}

@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -59,6 +60,10 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 	c.load("s3://bucket/eu/*", "reload")
 	c.load("s3://bucket/exports/day=5/*", "reload")
 	require.Contains(t, strings.Join(c.lines("SHOW WARNINGS"), ""), "may not look for a table's log")
+	out, err := exec.Command(testcluster.Binary(t), "import", "t", "s3://bucket/exports/day=5/*", "--with", "reload",
+		"--dir", cluster.Local.Dir(), "--database", c.lines("SELECT DATABASE()")[0]).CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	require.Contains(t, string(out), "Warning: the nodes may not look for a table's log")
 
 	for guard, pattern := range map[string]string{"no-path-of-a-hidden-lake": "random/x7/*", "no-mark-of-a-hidden-lake": "athena/data/**.parquet"} {
 		hook := cluster.Hook(guard)

@@ -72,6 +72,11 @@ func (s *Service) StartJoint(ctx context.Context, jobs []catalog.Job) ([]catalog
 
 // SubmitUnclaimed is Submit for a job that claims no table.
 func (s *Service) SubmitUnclaimed(ctx context.Context, kind fence.Kind, name catalog.Name, access catalog.Access, spec plan.Spec) (catalog.Job, error) {
-	job := catalog.Job{Kind: kind, Database: name.Database, TableName: name.Table, Access: access, Source: spec.URL}
+	return s.StartUnclaimed(ctx, catalog.Job{Kind: kind, Database: name.Database, TableName: name.Table, Access: access}, spec)
+}
+
+// StartUnclaimed is SubmitUnclaimed for a job that has more to say of itself.
+func (s *Service) StartUnclaimed(ctx context.Context, job catalog.Job, spec plan.Spec) (catalog.Job, error) {
+	job.Source = spec.URL
 	return s.Start(job, spec, func(job catalog.Job) (catalog.Job, bool, error) { return s.Catalog.SubmitUnclaimed(ctx, job) })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -37,8 +38,6 @@ type Restore struct {
 	From, To                  catalog.Name
 	MayCreateDatabase, DryRun bool
 	Access                    catalog.Access
-	// Warn is told of each setting that will not be restored.
-	Warn func(message string)
 }
 
 // Restore starts a job as Import does. A backup that is not there, or a name that is taken, is refused here and makes no job.
@@ -65,7 +64,10 @@ func (s *Service) Restore(ctx context.Context, r Restore) (catalog.Job, error) {
 	if r.DryRun {
 		kind = fence.DryRun
 	}
-	return s.SubmitUnclaimed(ctx, kind, r.To, r.Access, plan.Spec{URL: r.URL, Restore: spec})
+	layout, _ := s.Catalog.Map()
+	restore := catalog.Job{Kind: kind, Database: r.To.Database, TableName: r.To.Table, Access: r.Access}
+	restore.Progress.Doubt = warningOfScale(chosen, layout)
+	return s.StartUnclaimed(ctx, restore, plan.Spec{URL: r.URL, Restore: spec})
 }
 
 // checkRestore spares the work of a restore that its last write would refuse, or that cannot fit.
@@ -83,21 +85,22 @@ func (s *Service) checkRestore(ctx context.Context, r Restore, chosen backup.Con
 		}
 	}
 	layout, _ := s.Catalog.Map()
-	warnOfScale(r.Warn, chosen, layout)
 	return s.CheckRoom(ctx, "restore", len(layout.Shards), uint64(backup.Total(chosen.Tables).Bytes))
 }
 
-// warnOfScale names the settings that depend on the cluster's size. Shards can never be taken away, so a restore adds none.
-func warnOfScale(warn func(string), chosen backup.Contents, layout *placement.Map) {
+// warningOfScale names the settings that depend on the cluster's size. Shards can never be taken away, so a restore adds none.
+func warningOfScale(chosen backup.Contents, layout *placement.Map) string {
+	var warnings []string
 	staying := len(layout.Addrs(func(n placement.Node) bool { return !n.Draining && !n.GivenUp }))
 	if chosen.Replicas > max(staying, placement.DefaultCopies) {
-		warn(fmt.Sprintf("the backup's cluster had %d replicas, and this one has too few nodes: "+
+		warnings = append(warnings, fmt.Sprintf("the backup's cluster had %d replicas, and this one has too few nodes: "+
 			"add some, then SET GLOBAL replicas = %[1]d", chosen.Replicas))
 	}
 	if chosen.Shards > layout.OpenShards() {
-		warn(fmt.Sprintf("the backup's cluster had %d shards, and the restored tables get this one's %d: "+
+		warnings = append(warnings, fmt.Sprintf("the backup's cluster had %d shards, and the restored tables get this one's %d: "+
 			"for more, SET GLOBAL shards before a restore", chosen.Shards, layout.OpenShards()))
 	}
+	return strings.Join(warnings, "; ")
 }
 
 // needsNameplates reports whether the tables are too many to be stored again in one write. It comes before any row is read.

@@ -144,7 +144,6 @@ func (a *Admin) readRestore(t *tokens) ast.Statement {
 			return catalog.Job{}, err
 		}
 		request.URL, request.Access = url, call.Access()
-		request.Warn = func(message string) { call.Warn(1105, "%s", message) }
 		return a.Bulk.Snapshots.Restore(call, request)
 	})
 }

@@ -128,9 +128,6 @@ func (a *Admin) awaitAll(
 		ended, err := statement.Await(call, a.Catalog, job.ID, cancels)
 		ended.Attached = job.Attached
 		all = append(all, ended)
-		if doubt := ended.Progress.Doubt; doubt != "" && err == nil {
-			call.Warn(1105, "%s", doubt)
-		}
 		if ended.Joint.EndedBy != 0 {
 			_, err = statement.Await(call, a.Catalog, ended.Joint.EndedBy, cancels)
 		}

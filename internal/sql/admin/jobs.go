@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
@@ -60,6 +61,11 @@ func (a *Admin) jobQuery(name string, run func(*statement.Call) ([]catalog.Job, 
 		shown, err := run(call)
 		if err == nil {
 			a.Catalog.TimeEnds(call, shown)
+			for _, job := range shown {
+				if job.Progress.Doubt != "" {
+					call.Warn(mysql.ERUnknownError, "%s", job.Progress.Doubt)
+				}
+			}
 		}
 		return shown, err
 	})
