@@ -207,7 +207,7 @@ func (c *corrector) keep(ctx context.Context, files []shard.DraftFile, report []
 // draft is on the shard's replicas. That of a dry run has stayed with its keeper.
 func (c *corrector) draft(ctx context.Context, keeper placement.NodeID) (_ shard.Draft, release func(), err error) {
 	if c.recipe.Options.DryRun {
-		return c.dryDraft(ctx, keeper, c.shard)
+		return c.dryDraft(ctx, keeper, draftRequest{Job: c.job, Snapshot: c.recipe.Snapshot, Shard: c.shard})
 	}
 	draft, err := c.Store.Draft(ctx, c.shard, c.job)
 	return draft, func() {}, err

@@ -28,9 +28,8 @@ func (w *Worker) createScratch(dir string) (*os.File, error) {
 }
 
 // dryDraft returns files that last until release is called, which must be even after an error.
-func (s *session) dryDraft(ctx context.Context, keeper placement.NodeID, id int) (draft shard.Draft, release func(), err error) {
-	req := draftRequest{Job: s.job, Snapshot: s.recipe.Snapshot, Shard: id}
-	dir := filepath.Join(s.dir, fmt.Sprintf("draft-%d-%x", id, rand.Uint64()))
+func (s *session) dryDraft(ctx context.Context, keeper placement.NodeID, req draftRequest) (draft shard.Draft, release func(), err error) {
+	dir := filepath.Join(s.dir, fmt.Sprintf("draft-%d-%x", req.Shard, rand.Uint64()))
 	var paths []string
 	if keeper == s.Node {
 		paths, err = s.keptDraft(req)

@@ -63,6 +63,12 @@ func (c *Table) WantProvenance(want []bool) {
 	}
 }
 
+// OriginConstraints lets a scan of rows skip those that lie outside the bounds of some origins, of which there must be one.
+func (c *Table) OriginConstraints(origins schema.OriginSet) []columns.Constraint {
+	bounds := columns.Interval{Least: int64(origins[0].First), Most: int64(origins[len(origins)-1].Last)}
+	return []columns.Constraint{{Field: c.provenanceAt, Interval: bounds}}
+}
+
 // provenanceLen is how many bytes of a row's value those columns take.
 func (c *Table) provenanceLen(value []byte) (size int) {
 	for i := 0; i < len(c.stored) && len(value) > 0; i++ {

@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/replica"
 )
 
@@ -27,6 +28,25 @@ func (m *Machine) openRepaired(shard int, load *Load, f LoadFile) (*packed.Iter,
 		}
 	}
 	return m.openLoadFile(shard, load, f)
+}
+
+// StagedRows returns this replica's copies of a prepared load's files of rows, and of their deletions. Each list ascends.
+func (m *Machine) StagedRows(shard int, load *Load) (added, deleted []packed.File, _ error) {
+	for i, f := range load.Files {
+		if f.Index != schema.PrimaryID {
+			continue
+		}
+		file := packed.File{Path: m.filePath(shard, f.File)}
+		if load.Inline {
+			file = packed.File{Content: load.inline.contents[i]}
+		}
+		if f.Deletes {
+			deleted = append(deleted, file)
+		} else {
+			added = append(added, file)
+		}
+	}
+	return added, deleted, m.repair(shard, load.Attached())
 }
 
 // staged looks keys up in a shard's prepared files, opening each when it is first needed.

@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 )
@@ -22,6 +23,17 @@ type stagedFiles struct {
 	Load    shard.LoadID
 	Shards  []int
 	Checked int
+}
+
+// StagedRows is that of shard.Machine, for a load that the shard is known to have prepared.
+func (s *Store) StagedRows(ctx context.Context, id int, table schema.TableID, version mvcc.Timestamp) (added, deleted []packed.File, _ error) {
+	load, err := s.Prepared(ctx, id, table, version)
+	if err != nil {
+		return nil, nil, err
+	} else if load == nil {
+		return nil, nil, fault.New(fault.Fenced, "shard %d no longer has the files that were staged", id)
+	}
+	return s.machine.StagedRows(id, load)
 }
 
 // CheckStaged reads a prepared load's files again, on one replica of each shard, which replaces any that are damaged.

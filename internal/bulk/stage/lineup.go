@@ -1,0 +1,134 @@
+package stage
+
+import (
+	"context"
+	"slices"
+
+	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/lineup"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/schedule"
+	"bulkhead/internal/bulk/worker"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/schema"
+)
+
+// Each part of a join reads all the rows again, so there are only as many as keep the sorts about as long as that.
+const rowsPerPart, mostParts = 1 << 24, 16
+
+// CompareRows returns a row that the table keeps and that the load would store again, or nil. The load must be staged and
+// verified, or be a dry run that has ended. The shards then guard its keys, so no row can leave one of them unnoticed.
+//
+// It asks in up to three rounds: whether any related row is kept, how many each side has, and which have equal first keys.
+func (l *Load) CompareRows(ctx context.Context, relations []lineup.Relation) (*lineup.Clash, error) {
+	condensed := lineup.Condense(relations)
+	if len(condensed) == 0 {
+		return nil, nil
+	}
+	rows, err := l.lineUp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if keeps, err := l.keepsAny(ctx, rows, lineup.Union(condensed, lineup.Kept)); !keeps || err != nil {
+		return nil, err
+	}
+	if rows.DryRun && rows.OnDuplicate == "" {
+		if rows.Keepers, err = l.keepDryRows(ctx); err != nil {
+			return nil, err
+		}
+	}
+	census, err := l.takeCensus(ctx, rows, condensed)
+	if err != nil {
+		return nil, err
+	}
+	pair, open := census.Judge(condensed)
+	if len(open.Relations) > 0 {
+		pair, err = l.join(ctx, rows, open)
+	}
+	if pair == nil || err != nil {
+		return nil, err
+	}
+	key := codec.New(l.Plan.Table).DescribePrimary(pair.Kept.Key)
+	return &lineup.Clash{Relation: pair.Under(relations), Added: pair.Added.Origin, Stored: pair.Kept.Origin, Key: key}, nil
+}
+
+func (l *Load) lineUp(ctx context.Context) (worker.Lineup, error) {
+	p := l.Plan
+	rows := worker.Lineup{Version: l.Order.Version, Staged: l.WithFiles, Ticket: p.Ticket, Removes: p.Removes, DryRun: p.Options.DryRun}
+	if p.NeedsDraft() {
+		rows.OnDuplicate, rows.Keepers = p.Options.OnDuplicate, l.keepers
+	}
+	if rows.DryRun {
+		rows.Snapshot = l.snapshot
+		return rows, nil
+	}
+	now, view, err := l.Catalog.Now(ctx)
+	if err != nil {
+		return rows, err
+	}
+	table, err := job.TableIn(view, p.Table.ID)
+	if err == nil {
+		rows.Snapshot = table.Snapshot(now)
+	}
+	return rows, err
+}
+
+// keepDryRows reads the input of a dry run again, as a draft, since its builders have kept no files.
+func (l *Load) keepDryRows(ctx context.Context) (map[int]placement.NodeID, error) {
+	p := *l.Plan
+	p.Snapshot, p.Correction.Kind = l.snapshot, nil
+	p.Tasks = slices.DeleteFunc(slices.Clone(p.Tasks), plan.Task.IsCorrection)
+	l.keepers = map[int]placement.NodeID{}
+	draft := l.StartLoad(p.Draft(), l.Order.Version)
+	draft.snapshot = l.snapshot
+	return l.keepers, draft.EncodeBuildAndStage(ctx)
+}
+
+func (l *Load) keepsAny(ctx context.Context, rows worker.Lineup, origins schema.OriginSet) (keeps bool, err error) {
+	err = job.TableWork[int, bool]{
+		Table: l.Plan.Table, Items: l.Plan.Table.ShardIDs(), Unit: l.Fleet.Hosted,
+		Call: func(ctx context.Context, addr string, order worker.Order, shard int) (bool, error) {
+			return worker.KeepsAny.Call(ctx, l.Client, addr, worker.KeepsAnyRequest{Order: order, Lineup: rows, Shard: shard, Origins: origins})
+		},
+		Done: func(_ int, found bool) error {
+			keeps = keeps || found
+			return nil
+		},
+	}.Do(ctx, l.Coordinator)
+	return keeps, err
+}
+
+func (l *Load) takeCensus(ctx context.Context, rows worker.Lineup, relations []lineup.Relation) (all lineup.Census, err error) {
+	err = job.TableWork[int, lineup.Census]{
+		Table: l.Plan.Table, Items: l.Plan.Table.ShardIDs(), Unit: l.Fleet.Hosted,
+		Call: func(ctx context.Context, addr string, order worker.Order, shard int) (lineup.Census, error) {
+			return worker.CountRows.Call(ctx, l.Client, addr, worker.CountRowsRequest{Order: order, Lineup: rows, Shard: shard, Relations: relations})
+		},
+		Done: func(_ int, census lineup.Census) error {
+			all.Merge(census)
+			return nil
+		},
+	}.Do(ctx, l.Coordinator)
+	return all, err
+}
+
+func (l *Load) join(ctx context.Context, rows worker.Lineup, join lineup.Join) (found *lineup.Pair, err error) {
+	parts := make([]int, min(1+int(join.Rows/rowsPerPart), mostParts, len(l.Participants.Active)))
+	for i := range parts {
+		parts[i] = i
+	}
+	err = job.TableWork[int, *lineup.Pair]{
+		Table: l.Plan.Table, Items: parts, Unit: func(int) schedule.Unit { return schedule.Unit{} },
+		Call: func(ctx context.Context, addr string, order worker.Order, part int) (*lineup.Pair, error) {
+			return worker.JoinRows.Call(ctx, l.Client, addr, worker.JoinRowsRequest{Order: order, Lineup: rows, Join: join, Part: part, Parts: len(parts)})
+		},
+		Done: func(_ int, pair *lineup.Pair) error {
+			if pair != nil {
+				found = pair
+			}
+			return nil
+		},
+	}.Do(ctx, l.Coordinator)
+	return found, err
+}
