@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -14,7 +15,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/backup"
 	"bulkhead/internal/bulk/format"
-	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/snapshot"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
@@ -116,7 +117,7 @@ func (a *Admin) readBackup(t *tokens) ast.Statement {
 		if err := refuseOthers(options, "BACKUP", "full and detached"); err != nil {
 			return none, err
 		}
-		return a.Bulk.Backup(call, name, url, full, call.Access())
+		return a.Bulk.Snapshots.Backup(call, name, url, full, call.Access())
 	})
 }
 
@@ -143,12 +144,11 @@ func (a *Admin) readRestore(t *tokens) ast.Statement {
 			return catalog.Job{}, err
 		}
 		request.URL, request.Access = url, call.Access()
-		request.Warn = func(message string) { call.Warn(1105, "%s", message) }
-		return a.Bulk.Restore(call, request)
+		return a.Bulk.Snapshots.Restore(call, request)
 	})
 }
 
-func authorizeRestore(call *statement.Call, from, to scope) (r job.Restore, err error) {
+func authorizeRestore(call *statement.Call, from, to scope) (r snapshot.Restore, err error) {
 	if r.To, err = to.authorize(call, sql.PrivilegeType_Create, sql.PrivilegeType_Insert); err != nil {
 		return r, err
 	}
@@ -165,7 +165,7 @@ func authorizeRestore(call *statement.Call, from, to scope) (r job.Restore, err 
 	return r, schema.CheckName(r.To.Table)
 }
 
-func readRestoreOptions(r *job.Restore, options map[string]string) (err error) {
+func readRestoreOptions(r *snapshot.Restore, options map[string]string) (err error) {
 	if text, given := options["backup"]; given {
 		if r.Backup, err = strconv.ParseUint(text, 10, 64); err != nil || r.Backup == 0 {
 			return fault.New(fault.BadInput, "the option backup is a backup_id of SHOW BACKUPS, not %q", text)
@@ -200,7 +200,7 @@ func (a *Admin) readShowBackups(t *tokens) ast.Statement {
 	})
 }
 
-// readDropBackups reads what follows DROP, if that is BACKUPS IN 'url' BEFORE 'time'.
+// readDropBackups reads what follows DROP, if that is BACKUPS IN 'url' BEFORE 'time' [WITH drop_last].
 func (a *Admin) readDropBackups(t *tokens) ast.Statement {
 	if !t.take("BACKUPS") {
 		return nil
@@ -209,14 +209,20 @@ func (a *Admin) readDropBackups(t *tokens) ast.Statement {
 	url := t.literal("the backups' URL")
 	t.need("BEFORE")
 	text := t.literal("a date or a time")
+	given := readOptions(t)
 	return backups.query("DROP BACKUPS", func(call *statement.Call) ([]backup.Manifest, error) {
+		options := maps.Clone(given) // a prepared statement runs again
+		dropLast, err := takeSwitch(options, "drop_last")
+		if err = cmp.Or(err, refuseOthers(options, "DROP BACKUPS", "drop_last")); err != nil {
+			return nil, err
+		}
 		place, err := a.Bulk.Sources.Place(url)
 		if err != nil {
 			return nil, err
 		}
 		for _, layout := range []string{time.DateOnly, time.DateTime, time.RFC3339} {
 			if before, err := time.Parse(layout, text); err == nil {
-				return backup.Drop(call, place, before)
+				return backup.Drop(call, place, before, dropLast)
 			}
 		}
 		return nil, fault.New(fault.BadInput, "BEFORE takes a time in UTC, such as '2027-01-01' or '2027-01-01 04:30:00', not %q", text)
