@@ -4,10 +4,13 @@ import (
 	"context"
 
 	"bulkhead/internal/base/yield"
+	"bulkhead/internal/bulk/content"
+	"bulkhead/internal/bulk/encode"
+	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 )
 
-// HashRequest needs no session, since a job sums its files before it has a plan.
+// HashRequest needs no session, since a job may read files before it has a plan.
 type HashRequest struct {
 	Job    uint64
 	Blocks []source.Block
@@ -15,23 +18,44 @@ type HashRequest struct {
 	Paced bool
 }
 
-func (w *Worker) hash(ctx context.Context, req HashRequest) (hashes []uint64, err error) {
-	pulse := w.pulses.of(req.Job)
+// SurveyRequest needs none either.
+type SurveyRequest struct {
+	Job     uint64
+	Recipe  plan.Recipe
+	Objects []source.Object
+	Paced   bool
+}
+
+// readEach makes something of each of some things, as a job's work.
+func readEach[T, R any](ctx context.Context, w *Worker, job uint64, paced bool, things []T,
+	read func(ctx context.Context, thing T, pace func(bytes int) error) (R, error),
+) (results []R, err error) {
+	pulse := w.pulses.of(job)
 	ctx, ended := w.workingFor(ctx, pulse, unranked)
 	defer ended()
-	hashes = make([]uint64, len(req.Blocks))
 	pace := func(bytes int) error {
-		if !req.Paced {
+		if !paced {
 			return nil
 		}
 		return w.unclaimed.admit(ctx, bytes, func() { pulse.advance(1) })
 	}
-	files := w.Sources.NewOpener()
-	defer files.Close()
-	for i := 0; i < len(req.Blocks) && err == nil; i++ {
-		if hashes[i], err = files.Hash(ctx, req.Blocks[i], pace); err == nil {
+	results = make([]R, len(things))
+	for i := 0; i < len(things) && err == nil; i++ {
+		if results[i], err = read(ctx, things[i], pace); err == nil {
 			err = yield.Pause(ctx)
 		}
 	}
-	return hashes, err
+	return results, err
+}
+
+func (w *Worker) hash(ctx context.Context, req HashRequest) ([]uint64, error) {
+	files := w.Sources.NewOpener()
+	defer files.Close()
+	return readEach(ctx, w, req.Job, req.Paced, req.Blocks, files.Hash)
+}
+
+func (w *Worker) survey(ctx context.Context, req SurveyRequest) ([]content.File, error) {
+	return readEach(ctx, w, req.Job, req.Paced, req.Objects, func(ctx context.Context, o source.Object, pace func(int) error) (content.File, error) {
+		return encode.Survey(ctx, w.Sources, &req.Recipe, o, pace)
+	})
 }
