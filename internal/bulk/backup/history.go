@@ -11,12 +11,13 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 )
 
-const labelsPerFrame, entriesPerFrame = 256, 16384
+const labelsPerFrame, filesPerFrame = 256, 4096
 
 // History is what a table remembers of the files that it has loaded.
 type History struct {
 	Summary loaded.Summary `cbor:",omitzero"`
-	// Entries has a list of loaded.Entry in each frame.
+	// HasLoads is set since 0.8.0. Entries then has a list of loaded.Load in each frame, and otherwise of loaded.Entry.
+	HasLoads bool `cbor:",omitempty" since:"7"`
 	Entries File `cbor:",omitzero"`
 	// Earlier are files of earlier backups, which Entries adds to.
 	Earlier []File `cbor:",omitempty"`
@@ -64,23 +65,24 @@ func (w *Writer) WriteLabels(ctx context.Context, jobs []fence.Job) (File, error
 	})
 }
 
-// WriteHistory stores the entries that export passes to add.
-func (w *Writer) WriteHistory(ctx context.Context, export func(add func(loaded.Entry) error) (loaded.Summary, error)) (h History, err error) {
+// WriteHistory stores the Loads that export passes to add.
+func (w *Writer) WriteHistory(ctx context.Context, export func(add func(loaded.Load) error) (loaded.Summary, error)) (h History, err error) {
+	h.HasLoads = true
 	h.Entries, err = w.writeFrames(ctx, "history", func() (err error) {
-		var entries []loaded.Entry
+		var loads []loaded.Load
+		var files int
 		flush := func() error {
-			err := w.addEncoded(entries)
-			entries = entries[:0]
+			err := w.addEncoded(loads)
+			loads, files = loads[:0], 0
 			return err
 		}
-		h.Summary, err = export(func(e loaded.Entry) error {
-			entries = append(entries, e)
-			if len(entries) < entriesPerFrame {
+		h.Summary, err = export(func(load loaded.Load) error {
+			if loads, files = append(loads, load), files+len(load.Files); files < filesPerFrame {
 				return nil
 			}
 			return flush()
 		})
-		if err != nil || len(entries) == 0 {
+		if err != nil || len(loads) == 0 {
 			return err
 		}
 		return flush()
@@ -114,11 +116,22 @@ func (t Table) ReadLabels(ctx context.Context, place source.Place, visit func([]
 	return readLists(ctx, place, t.labelFiles(), inHalves)
 }
 
-// Read visits what WriteHistory stored.
-func (h History) Read(ctx context.Context, place source.Place, visit func(loaded.Entry) error) (loaded.Summary, error) {
-	return h.Summary, readLists(ctx, place, h.files(), func(entries []loaded.Entry) (err error) {
-		for i := 0; i < len(entries) && err == nil; i++ {
-			err = visit(entries[i])
+// Read visits what WriteHistory stored, or the like of an earlier release, for the table that is restored.
+func (h History) Read(ctx context.Context, place source.Place, t *schema.Table, visit func(loaded.Load) error) (loaded.Summary, error) {
+	if h.HasLoads {
+		return h.Summary, readEach(ctx, place, h.files(), visit)
+	}
+	converter := loaded.NewConverter(t, visit)
+	if err := readEach(ctx, place, h.files(), converter.Add); err != nil {
+		return loaded.Summary{}, err
+	}
+	return converter.Finish(h.Summary)
+}
+
+func readEach[T any](ctx context.Context, place source.Place, files []File, visit func(T) error) error {
+	return readLists(ctx, place, files, func(list []T) (err error) {
+		for i := 0; i < len(list) && err == nil; i++ {
+			err = visit(list[i])
 		}
 		return err
 	})

@@ -129,7 +129,7 @@ type Table struct {
 	History History `cbor:",omitzero"`
 	// EarlierLabels are files of earlier backups, which Labels adds to.
 	EarlierLabels []File `cbor:",omitempty"`
-	// LastNote is as in loaded.History. A later backup can add to the History only while that stays the same.
+	// LastNote is only in backups from before 0.8.0.
 	LastNote mvcc.Timestamp `cbor:",omitempty"`
 	// Parts are in the order of their shards, and then of their keys.
 	Parts []Part

@@ -10,7 +10,20 @@ type File struct {
 	// Rows counts those that were read, whether or not they were stored.
 	Rows   int64
 	Sample Sample
+	// FromFolders has a bit for each of the target's columns that some row took from a folder's name: see FolderBit.
+	FromFolders uint64
+	// Head is the hash of its first HeadBytes, by which earlier releases knew it. It is 0 unless those were read in order.
+	Head uint64
 }
+
+// HeadBytes is the length of a file's head.
+const HeadBytes = 64 << 10
+
+// AllFolders is the FromFolders of a file that may take any column from them.
+const AllFolders = math.MaxUint64
+
+// FolderBit stands for a column. Some of a wide table's share one, and the bytes of their files then tell which is meant.
+func FolderBit(slot int) uint64 { return 1 << (slot % 64) }
 
 // Append adds the next piece of the file.
 func (f *File) Append(next File) {
@@ -18,6 +31,7 @@ func (f *File) Append(next File) {
 	f.Expanded.Append(next.Expanded)
 	f.Rows += next.Rows
 	f.Sample.Append(next.Sample)
+	f.FromFolders, f.Head = f.FromFolders|next.FromFolders, cmp.Or(f.Head, next.Head)
 }
 
 // Digest is the same for a text whether it is compressed or not, and for Avro whatever its codec and its random marker.

@@ -25,6 +25,8 @@ type matcher struct {
 	url string
 	// lacking has what each column and view gets if the file being read lacks it.
 	lacking []Field
+	// fromFolders is as in content.File, for the file being read.
+	fromFolders uint64
 	// inputs lists the columns that are an Input.
 	inputs []int
 	// mayBeNull lists the columns whose folder may stand for NULL or for text.

@@ -73,6 +73,20 @@ var compressionByEnding = func() map[string]string {
 	return names
 }()
 
+// WithoutCompression takes the ending of a compression off a name.
+func WithoutCompression(url string) string {
+	if _, compression := endings(url); compression != "" {
+		return strings.TrimSuffix(url, path.Ext(url))
+	}
+	return url
+}
+
+// MayBePacked reports whether a file's size says nothing of its content.
+func MayBePacked(url string) bool {
+	kind, compression := endings(url)
+	return compression != "" || kind == "" || kind == Avro
+}
+
 // HasEnding reports whether a name ends as a file of rows does.
 func HasEnding(name string) bool {
 	kind, compression := endings(name)

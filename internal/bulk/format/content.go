@@ -19,6 +19,7 @@ func (r *Reader) addStored(ctx context.Context, piece Piece) error {
 	passed, summed := source.Span{Start: piece.End, End: piece.End}, content.Sum{}
 	if r.tap != nil {
 		passed, summed = r.tap.Passed()
+		r.content.Head = r.tap.Head(piece.Object.Size)
 	}
 	pause := func(int) error { return yield.Pause(ctx) }
 	stored, err := r.opener.Sum(ctx, piece.Object, source.Span{Start: piece.Start - piece.Moved, End: passed.Start}, pause)
@@ -45,6 +46,12 @@ func (r *Reader) sample() {
 		r.content.Sample.Add(r.hashRow(i))
 	}
 	r.content.Rows += int64(rows)
+	for slot := range r.seeds {
+		if same := r.batch.Columns[slot].Same; same != nil && !same.Absent {
+			r.columns.fromFolders |= content.FolderBit(slot)
+		}
+	}
+	r.content.FromFolders = r.columns.fromFolders
 }
 
 // hashRow leaves out the columns' places and those without a value, so that adding a column to the table changes nothing.

@@ -15,7 +15,7 @@ var (
 
 // startFile notes the values that folders named column=value give to a file. The innermost wins.
 func (m *matcher) startFile(fileURL string) {
-	m.url, m.mayBeNull = fileURL, m.mayBeNull[:0]
+	m.url, m.mayBeNull, m.fromFolders = fileURL, m.mayBeNull[:0], 0
 	for i := range m.lacking {
 		m.lacking[i] = Field{Absent: true}
 	}

@@ -226,6 +226,9 @@ func (j *jsonRows) fillMissing(m *matcher, g *grid, i int) error {
 	if slices.Contains(m.mayBeNull, i) {
 		return errors.New(m.folderInDoubt(i))
 	}
+	if !field.Absent && i < len(m.Columns) {
+		m.fromFolders |= content.FolderBit(i)
+	}
 	if column := m.column(i); field.Absent && !column.FolderOnly {
 		switch {
 		case column.Nullable && j.missing == missingIsNull:

@@ -29,7 +29,7 @@ func (s *Service) checkAttach(ctx context.Context, statement Import, earlier cat
 	testhook.Wait(ctx, "before-checking-label")
 	// No claim keeps a rewrite from putting another table in the place of this one or its source, with its labels and its history.
 	for {
-		verdict := s.checkAttachIn(ctx, s.HistoryOf(statement.Table.ID), statement, earlier)
+		verdict := s.checkAttachIn(ctx, s.LedgerOf(statement.Table.ID), statement, earlier)
 		if verdict == nil {
 			return nil
 		}
@@ -55,12 +55,16 @@ func heirOf(view *catalog.View, t *schema.Table) *schema.Table {
 	return t
 }
 
-func (s *Service) checkAttachIn(ctx context.Context, history loaded.History, statement Import, earlier catalog.Job) error {
-	if err := history.CheckAttach(ctx, earlier); err != nil {
+func (s *Service) checkAttachIn(ctx context.Context, ledger loaded.Ledger, statement Import, earlier catalog.Job) error {
+	state, err := ledger.Open(ctx)
+	if err != nil {
+		return err
+	}
+	if err := state.CheckAttach(earlier); err != nil {
 		return err
 	}
 	if statement.From != nil {
-		return history.CheckCopyAttach(ctx, earlier, statement.From)
+		return ledger.CheckCopyAttach(ctx, earlier, statement.From, s.pickerFor(statement))
 	}
 	listed, err := s.filesAtHand(ctx, statement)
 	if err != nil || len(listed) == 0 {
@@ -72,83 +76,90 @@ func (s *Service) checkAttachIn(ctx context.Context, history loaded.History, sta
 		sent = earlier.Created
 	}
 	listed = slices.DeleteFunc(listed, func(o source.Object) bool { return o.Size == 0 })
-	files, err := history.NeverLoaded(ctx, earlier.ID, sent, listed)
+	files, err := ledger.NeverLoaded(ctx, state, earlier.ID, sent, listed)
 	if err != nil {
 		return err
 	}
-	var renamed []source.Object
-	for _, file := range files {
-		if file, err = s.withSum(ctx, file); err != nil { // it may only have been touched
-			return err
-		}
-		other, err := history.NeverLoaded(ctx, earlier.ID, sent, []source.Object{file})
-		known := len(other) == 0
-		// Or it was renamed. If there are more files than before, it may be a twin that came late.
-		if err == nil && !known && int64(len(listed)) <= earlier.Progress.Files+earlier.Progress.SkippedFiles {
-			known, err = history.HasRead(ctx, earlier, file)
-			renamed = append(renamed, file)
-		}
+	var renamed []loaded.Read
+	for _, file := range files { // each may only have been touched
+		read, err := s.readAtHand(ctx, statement, state, file)
 		if err != nil {
 			return err
-		} else if !known {
+		}
+		byName, byJob, err := ledger.HasHad(ctx, state, earlier, read)
+		switch {
+		case err != nil:
+			return err
+		case byName || read.Rows == 0:
+		// If there are more files than before, it may be a twin that came late.
+		case !byJob || int64(len(listed)) > earlier.Progress.Files+earlier.Progress.SkippedFiles:
 			return notUnderLabel(earlier, file.URL)
+		default:
+			renamed = append(renamed, read)
 		}
 	}
 	return s.checkRenamed(ctx, statement, earlier, renamed, listed)
 }
 
-// checkRenamed refuses a file with rows that is known by its bytes alone, if another of the listed files has those too.
-// The history does not say how often the job has read them.
-func (s *Service) checkRenamed(ctx context.Context, statement Import, earlier catalog.Job, renamed, listed []source.Object) (err error) {
-	sizes, sums, urls := map[int64]bool{}, map[string]uint64{}, map[loaded.Digest]string{}
-	for _, file := range renamed {
-		sizes[file.Size], sums[file.URL], urls[loaded.UnderAnyName(file)] = true, file.Sum, file.URL
+// checkRenamed refuses a file that is known by its content alone, if another of the listed files has that too.
+// The ledger does not say how often the job has read it.
+func (s *Service) checkRenamed(ctx context.Context, statement Import, earlier catalog.Job, renamed []loaded.Read, listed []source.Object) error {
+	sizes, identities, urls := map[int64]bool{}, map[string]loaded.Digest{}, map[loaded.Digest]string{}
+	for _, read := range renamed {
+		sizes[read.Object.Size], identities[read.Object.URL], urls[read.Identity()] = true, read.Identity(), read.Object.URL
 	}
 	for _, file := range listed {
-		if !sizes[file.Size] {
-			continue
-		}
-		if file.Sum = sums[file.URL]; !file.IsSummed() {
-			if file, err = s.withSum(ctx, file); err != nil {
+		identity, known := identities[file.URL]
+		if !known && sizes[file.Size] {
+			read, err := s.readAtHand(ctx, statement, loaded.State{}, file)
+			if err != nil {
 				return err
 			}
+			identity = read.Identity()
 		}
-		if url, found := urls[loaded.UnderAnyName(file)]; found && url != file.URL {
-			if hasRows, err := s.mayHaveRows(ctx, statement, file); hasRows || err != nil {
-				return cmp.Or(err, notUnderLabel(earlier, url))
-			}
-			delete(urls, loaded.UnderAnyName(file))
+		if url, found := urls[identity]; found && url != file.URL {
+			return notUnderLabel(earlier, url)
 		}
 	}
 	return nil
 }
 
-// mayHaveRows is findRow for a statement that has no job.
-func (s *Service) mayHaveRows(ctx context.Context, statement Import, file source.Object) (bool, error) {
-	_, spec, err := statement.job()
+// recipe is for a statement that has no job.
+func (i Import) recipe() (plan.Spec, plan.Recipe, error) {
+	_, spec, err := i.job()
 	if err != nil {
-		return true, err
+		return spec, plan.Recipe{}, err
 	}
-	recipe, err := plan.NewRecipe(spec, statement.Table, time.Now())
+	recipe, err := plan.NewRecipe(spec, i.Table, time.Now())
+	return spec, recipe, err
+}
+
+// readAtHand is survey for a statement that has no job, and so no workers.
+func (s *Service) readAtHand(ctx context.Context, statement Import, state loaded.State, file source.Object) (none loaded.Read, _ error) {
+	spec, recipe, err := statement.recipe()
 	if err == nil {
 		err = recipe.FitExport([]source.Object{file})
 	}
-	if err != nil {
-		return true, err
+	if err == nil && state.Former {
+		file, err = s.withSum(ctx, file)
 	}
-	pieces, err := format.Cut(file, recipe.Options.Dialect, format.Weight(file, recipe.Options.Dialect))
 	if err != nil {
-		return true, err
+		return none, err
 	}
-	errFound := errors.New("the file has a row")
-	return job.AskSourceForStatement(ctx, file.URL, func(ctx context.Context, _ func(func())) (bool, error) {
-		whole := plan.Assignment{Task: plan.Task{Pieces: pieces}}
-		result, err := encode.Read(ctx, s.Sources, &recipe, codec.New(recipe.Table), whole, func(encode.Rows) error { return errFound })
-		if errors.Is(err, errFound) {
-			return true, nil
-		}
-		return result.Failure != nil || len(result.BadRows) > 0 || result.Filtered > 0, err
+	found, err := job.AskSourceForStatement(ctx, file.URL, func(ctx context.Context, step func(func())) (content.File, error) {
+		return encode.Survey(ctx, s.Sources, &recipe, file, func(int) error {
+			step(func() {})
+			return nil
+		})
 	})
+	if err != nil {
+		return none, err
+	}
+	reads, err := recipe.Reads([]plan.FileContent{{Object: file, File: found}}, spec.Original)
+	if err != nil {
+		return none, err
+	}
+	return reads[0], nil
 }
 
 func notUnderLabel(earlier catalog.Job, url string) error {
@@ -234,7 +245,7 @@ func (s *Service) attachToFormer(ctx context.Context, parts []Import) (jobs []ca
 		if err != nil || !attached || earlier.Fingerprint != job.Fingerprint {
 			return nil, false
 		}
-		if never, err := s.HistoryOf(job.Table).NeverLoaded(ctx, earlier.ID, earlier.Created, parts[i].Sent); err != nil || len(never) > 0 {
+		if never, err := s.LedgerOf(job.Table).NeverLoaded(ctx, loaded.State{}, earlier.ID, earlier.Created, parts[i].Sent); err != nil || len(never) > 0 {
 			return nil, false
 		}
 		jobs[i] = earlier

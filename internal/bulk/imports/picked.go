@@ -70,9 +70,7 @@ func (s *Service) pickerFor(statement Import) loaded.Picker {
 }
 
 func scanShard(ctx context.Context, tx *txn.Txn, t *schema.Table, shard int, visit func(*columns.Batch) error) error {
-	table := codec.New(t)
-	backfiller := table.NewBackfiller(slices.Repeat([]bool{true}, len(t.Columns)))
-	batcher := table.NewBatcher(func(rows *columns.Batch) error { return backfiller.Each(ctx, rows, visit) })
+	batcher := codec.New(t).NewBatcher(visit)
 	for rows := tx.Scan(txn.Range{Table: t.ID, Index: schema.PrimaryID, Shards: []int{shard}}); ; {
 		key, payload, err := rows.Next(ctx)
 		if errors.Is(err, io.EOF) {

@@ -61,9 +61,8 @@ func (c *importing) planFor(ctx context.Context, table *schema.Table) (*plan.Pla
 		}
 	}
 	listed, err := c.list(ctx, &recipe, func(page source.Batch) {
-		// A task names its files with their sums, which come only after the listing.
-		// Nor is an export's dialect known before then.
-		if len(page.Objects) == 0 || page.Objects[0].NeedsSum() || slices.ContainsFunc(page.Objects, export.Wrote) {
+		// An export's dialect is known only after the listing.
+		if len(page.Objects) == 0 || slices.ContainsFunc(page.Objects, export.Wrote) {
 			return
 		}
 		cutter.Listed(page.Objects)
@@ -78,12 +77,7 @@ func (c *importing) planFor(ctx context.Context, table *schema.Table) (*plan.Pla
 	if err := recipe.FitExport(listed); err != nil {
 		return nil, err
 	}
-	objects, err := c.withoutLoaded(ctx, &recipe, listed)
-	if err == nil && slices.ContainsFunc(objects, source.Object.NeedsSum) {
-		if objects, err = c.withSums(ctx, objects); err == nil {
-			objects, err = c.withoutLoaded(ctx, &recipe, objects) // those that were only touched
-		}
-	}
+	objects, withdrawals, err := c.withoutLoaded(ctx, &recipe, listed)
 	if err != nil {
 		return nil, err
 	}
@@ -96,6 +90,7 @@ func (c *importing) planFor(ctx context.Context, table *schema.Table) (*plan.Pla
 	c.ahead.add(fresh, true)
 	p := plan.Import(recipe, tasks)
 	p.SkippedFiles, p.IgnoredFiles = len(listed)-len(objects), int(c.Progress.Now().IgnoredFiles)
+	p.Withdrawals = withdrawals
 	c.Progress.Measure(p)
 	if p.Options.MarkLoaded { // it stores no rows
 		return p, nil

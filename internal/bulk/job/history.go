@@ -35,20 +35,13 @@ func (s *Service) ChangedSince(ctx context.Context, table schema.TableID, snapsh
 	return s.Txns.ChangedSince(ctx, table, snapshot)
 }
 
-// HistoryOf returns a table's loaded files.
-func (s *Service) HistoryOf(table schema.TableID) loaded.History {
-	return loaded.History{Catalog: s.Catalog, Txns: s.Txns, Table: table}
+// LedgerOf returns a table's loaded files.
+func (s *Service) LedgerOf(table schema.TableID) loaded.Ledger {
+	return loaded.Ledger{Catalog: s.Catalog, Txns: s.Txns, Table: table}
 }
 
-// HistoryOf returns a table's loaded files, and counts the work on them as the job's progress.
-func (c *Coordinator) HistoryOf(table schema.TableID) loaded.History {
-	return loaded.History{Catalog: c.Catalog, Txns: c.Txns, Table: table, Progress: c.Progress.Beat, Stuck: c.doubtReach}
+// LedgerOf returns a table's loaded files, and counts the work on them as the job's progress.
+func (c *Coordinator) LedgerOf(table schema.TableID) loaded.Ledger {
+	return loaded.Ledger{Catalog: c.Catalog, Txns: c.Txns, Table: table, Progress: c.Progress.Beat, Stuck: c.doubtReach}
 }
 
-// NoteEmptied is for a job that may remove rows.
-func (c *Coordinator) NoteEmptied(ctx context.Context) error {
-	if c.Spec.Removes == nil || TakesSome(c.Spec.Removes) || c.Spec.Options.DryRun {
-		return nil
-	}
-	return c.HistoryOf(c.Job.Table).NoteEmptied(ctx, c.Job)
-}

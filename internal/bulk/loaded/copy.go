@@ -12,34 +12,30 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// Rows describes those that a copy or an undo brings.
-type Rows struct {
-	// Counts has those of each origin that is no INSERT's.
-	Counts map[schema.Origin]int64
-	// Inserted spans the origins of the others.
+// Brought describes the rows of a copy or an undo.
+type Brought struct {
+	Origins schema.OriginSet
+	// Counts has the rows of each that is no INSERT's, and Inserted spans the others.
+	Counts   map[schema.Origin]int64
 	Inserted schema.OriginRange
 }
 
-// origins also returns the least last origin of a Load that may concern the rows.
-func (r Rows) origins(own schema.OriginSpace) (set schema.OriginSet, from schema.Origin) {
-	ranges := []schema.OriginRange{r.Inserted}
-	for o := range maps.Keys(r.Counts) {
-		ranges = append(ranges, schema.OriginRange{First: o, Last: o})
-	}
-	if set = schema.Origins(ranges...); len(set) == 0 {
-		return nil, math.MaxInt64
+// leastConcerned returns the least last origin of a Load that may concern the rows of some.
+func leastConcerned(set schema.OriginSet, own schema.OriginSpace) schema.Origin {
+	if len(set) == 0 {
+		return math.MaxInt64
 	}
 	// A Load that is Mingled concerns the rows of earlier jobs. It also concerns those of INSERTs and of other clusters, which sort elsewhere.
 	_, firstIsOwn := own.JobOf(set[0].First)
 	if _, lastIsOwn := own.JobOf(set[len(set)-1].Last); firstIsOwn && lastIsOwn {
-		return set, set[0].First
+		return set[0].First
 	}
-	return set, 0
+	return 0
 }
 
 // hasWhole reports whether the rows are known to be all that a Load's files gave to its table.
 // Of one file it is enough that any came, since the others were deleted on purpose.
-func (r Rows) hasWhole(load Load) bool {
+func (r Brought) hasWhole(load Load) bool {
 	count := r.Counts[load.Holding.Origins.First]
 	return count > 0 && (load.OneFile || count == load.Rows)
 }
@@ -55,7 +51,7 @@ type Copy struct {
 	From *schema.Table
 	// At is the timestamp of its rows.
 	At   mvcc.Timestamp
-	Rows Rows
+	Rows Brought
 	// MayReplace is set if the table may be left with no other rows, and so may come to take its source's name.
 	MayReplace bool
 }
@@ -75,7 +71,7 @@ func copiedInPart(filter, own uint64) uint64 {
 // EnterCopy records the files of the origins that a copy brings, and says what stands in their way. It may be repeated.
 func (l Ledger) EnterCopy(ctx context.Context, a Attempt, in Copy) (verdict Verdict, _ error) {
 	space := l.Catalog.Origins()
-	origins, from := in.Rows.origins(space)
+	origins, from := in.Rows.Origins, leastConcerned(in.Rows.Origins, space)
 	if in.MayReplace = in.MayReplace && !a.DryRun && in.From.ID != l.Table; in.MayReplace {
 		from = 0
 	}
@@ -158,12 +154,12 @@ func (load Load) inherited(filter uint64, from *schema.Table) Load {
 const undoing = "the past"
 
 // JudgeReturn says what stands in the way of the rows that an undo brings back.
-func (l Ledger) JudgeReturn(ctx context.Context, job catalog.Job, t *schema.Table, rows Rows) (verdict Verdict, _ error) {
+func (l Ledger) JudgeReturn(ctx context.Context, job catalog.Job, t *schema.Table, origins schema.OriginSet) (verdict Verdict, _ error) {
 	state, err := l.Open(ctx)
 	if err != nil {
 		return verdict, err
 	}
-	origins, from := rows.origins(l.Catalog.Origins())
+	from := leastConcerned(origins, l.Catalog.Origins())
 	err = l.PersistMoving(ctx, func(quiet Ledger, step func()) error {
 		j := quiet.newJudge(Attempt{Job: job, Table: t, State: state, DryRun: true})
 		j.from = undoing

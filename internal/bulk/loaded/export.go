@@ -104,14 +104,27 @@ type Growth struct {
 	Labels map[string]uint64
 }
 
-// ExportGrowth is Export for that alone, given the Summary of the earlier snapshot. It may repeat some of its Loads.
-func (l Ledger) ExportGrowth(ctx context.Context, at mvcc.Timestamp, earlier Summary, g Growth, visit func(Load) error) (summary Summary, _ error) {
+// Summarize is Export without the Loads.
+func (l Ledger) Summarize(ctx context.Context, at mvcc.Timestamp) (summary Summary, _ error) {
+	err := l.persist(ctx, func() (err error) {
+		summary, err = l.ExportGrowth(ctx, at, Growth{}, nil)
+		return err
+	})
+	return summary, err
+}
+
+// ExportGrowth is Export for a Growth alone. It may repeat some Loads that the earlier snapshot had.
+func (l Ledger) ExportGrowth(ctx context.Context, at mvcc.Timestamp, g Growth, visit func(Load) error) (summary Summary, _ error) {
 	err := l.viewAt(ctx, at, func(r *reader) error {
 		if err := r.readState(ctx); err != nil {
 			return err
 		}
 		if summary = r.state.Summary; r.state.unconverted {
-			summary = earlier
+			former, err := l.readFormer(ctx, r)
+			if err != nil {
+				return err
+			}
+			summary = former.convertedSummary()
 		}
 		if err := visitLabels(g.Labels, visit); err != nil {
 			return err

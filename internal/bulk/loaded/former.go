@@ -322,6 +322,11 @@ func publishedOf(heads []formerHead, listings map[string]uint64) []formerHead {
 	return heads
 }
 
+// convertedSummary is what eachLoad would return, or errs towards Former.
+func (f formerLedger) convertedSummary() Summary {
+	return Summary{Gap: f.summary.Gap, Former: len(f.records) > 0, Converted: f.summary.Converted}
+}
+
 func (f formerLedger) isUndone(job uint64) bool { return f.records[f.records[job].UndoneBy].Published }
 
 func (f formerLedger) stands(job uint64) bool {

@@ -103,9 +103,11 @@ func (l Ledger) NeverLoaded(ctx context.Context, state State, job uint64, sent t
 }
 
 // HasHad reports whether the table has had a file's content under its name, and whether a job has read it under any, or may have skipped it.
-func (l Ledger) HasHad(ctx context.Context, job catalog.Job, read Read) (byName, byJob bool, _ error) {
+func (l Ledger) HasHad(ctx context.Context, state State, job catalog.Job, read Read) (byName, byJob bool, _ error) {
 	file := read.file()
-	marks, err := l.lookUp(ctx, 1, func(int) []Digest { return slices.Concat(file.Same, formerByBytes(read.Object, read.FolderValues)) })
+	digests := [][]Digest{slices.Concat(file.Same, formerByBytes(read.Object, read.FolderValues)), state.byName(read.Object, "")}
+	marks, err := l.lookUp(ctx, len(digests), func(i int) []Digest { return digests[i] })
+	byName = len(standing(marks[1])) > 0
 	for _, m := range standing(marks[0]) {
 		byName = byName || m.Name == file.nameHash()
 		byJob = byJob || m.By.Job == job.ID || m.Holding.Since.Job == job.ID || job.Progress.SkippedFiles > 0 && m.Holding.covers(nil)
@@ -132,7 +134,7 @@ func (c *copyLabel) byOrigin(load Load) Digest {
 }
 
 // cover takes a Load of the source. If only some of its rows came, nothing says of which files, and only their number is kept.
-func (c *copyLabel) cover(load Load, rows Rows) error {
+func (c *copyLabel) cover(load Load, rows Brought) error {
 	if c.Label == "" {
 		return nil
 	}
@@ -166,7 +168,7 @@ func (c *copyLabel) finish(in Copy, at Moment) error {
 
 // Picker scans a copy's source at a timestamp, and describes the rows that its WHERE picks.
 // It also reports whether one of them has an origin in a set.
-type Picker func(ctx context.Context, at mvcc.Timestamp, sought schema.OriginSet) (_ Rows, found bool, _ error)
+type Picker func(ctx context.Context, at mvcc.Timestamp, sought schema.OriginSet) (_ Brought, found bool, _ error)
 
 // CheckCopyAttach refuses the label of a copy whose WHERE now picks a row of a file that it did not bring, or only rows
 // that were inserted since. Any other write is one that the copy may have missed anyway.
@@ -217,8 +219,9 @@ func (l Ledger) CheckCopyAttach(ctx context.Context, job catalog.Job, from *sche
 
 // labelCovers reports whether a copy has brought the files of some rows. An earlier release did not record that, so
 // for its labels it is enough that the table has had them.
-func (l Ledger) labelCovers(ctx context.Context, label copyLabel, isFormer bool, source Ledger, at mvcc.Timestamp, rows Rows) (bool, error) {
-	origins, from := Rows{Counts: rows.Counts}.origins(l.Catalog.Origins())
+func (l Ledger) labelCovers(ctx context.Context, label copyLabel, isFormer bool, source Ledger, at mvcc.Timestamp, rows Brought) (bool, error) {
+	origins := rows.Origins.Within(schema.OriginRange{First: 1, Last: schema.Inserted().First - 1})
+	from := leastConcerned(origins, l.Catalog.Origins())
 	var loads []Load
 	err := l.persist(ctx, func() error {
 		loads = nil

@@ -109,7 +109,8 @@ func (k keyspace) jobKey(kind byte, job uint64) []byte { return k.key(kind, bigE
 
 func bigEndian(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
 
-var errTableIsGone = fault.New(fault.NotFound, "the table was dropped or truncated meanwhile").WithCode(1146)
+// ErrTableIsGone is what any call may give, unless a job holds the table.
+var ErrTableIsGone = fault.New(fault.NotFound, "the table was dropped or truncated meanwhile").WithCode(1146)
 
 // reader is a table's ledger as one transaction sees it.
 type reader struct {
@@ -127,7 +128,7 @@ type reader struct {
 func newReader(tx *txn.Txn, id schema.TableID) (*reader, error) {
 	table, found := tx.View().TableByID(id)
 	if !found {
-		return nil, errTableIsGone
+		return nil, ErrTableIsGone
 	}
 	return &reader{keyspace: keyspace{id, table.Shards}, tx: tx, table: table, jobs: map[uint64]jobState{}}, nil
 }

@@ -83,7 +83,7 @@ func (l Ledger) Loaded(ctx context.Context, in Listed) (map[string]bool, error) 
 		return digests
 	})
 	urls := map[string]bool{}
-	if errors.Is(err, errTableIsGone) { // it was truncated during the listing
+	if errors.Is(err, ErrTableIsGone) { // it was truncated during the listing
 		return urls, nil
 	}
 	for i := range marks {
@@ -97,7 +97,7 @@ func (l Ledger) Loaded(ctx context.Context, in Listed) (map[string]bool, error) 
 // MayBeLoaded returns the files that have the name of a loaded one, and that may only have been touched, sent or compressed again.
 func (l Ledger) MayBeLoaded(ctx context.Context, files []source.Object) (suspects []source.Object, _ error) {
 	marks, err := l.lookUp(ctx, len(files), func(i int) []Digest { return []Digest{byName(files[i])} })
-	if errors.Is(err, errTableIsGone) {
+	if errors.Is(err, ErrTableIsGone) {
 		return nil, nil
 	}
 	for i, file := range files {
@@ -117,7 +117,7 @@ func (l Ledger) Recognize(ctx context.Context, reads []Read, filters []uint64, r
 		files[i] = read.file()
 	}
 	marks, err := l.lookUp(ctx, len(files), func(i int) []Digest { return files[i].Same })
-	if errors.Is(err, errTableIsGone) {
+	if errors.Is(err, ErrTableIsGone) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err

@@ -90,6 +90,9 @@ type State struct {
 	unconverted bool
 }
 
+// Withdrawals changes whenever a file may have ceased to be loaded.
+func (s State) Withdrawals() int64 { return s.lossSeen + int64(len(s.undos)) }
+
 func (s *State) seeLoss(at int64) {
 	if at > s.lossSeen {
 		s.Gap, s.lossSeen = s.join(Gap{UnknownUntil: at}), at

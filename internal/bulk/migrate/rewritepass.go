@@ -67,21 +67,11 @@ func (c *migrating) runRewritePass(ctx context.Context) error {
 // mirrorHistory gives the hidden table the source's records of loaded files: all of them, or after the first pass the
 // recent ones. It does no harm if it gets some from after the pass's snapshot.
 func (c *migrating) mirrorHistory(ctx context.Context, source, hidden *schema.Table, recent []loaded.Record) error {
-	history := c.HistoryOf(hidden.ID)
+	ledger := c.LedgerOf(hidden.ID)
 	if c.Spec.RewritePass.IsFirst() {
-		if err := history.Mirror(ctx, c.Job, source.ID); err != nil {
+		if err := ledger.Mirror(ctx, c.Job, source.ID); err != nil {
 			return err
 		}
 	}
-	if err := history.MirrorRecords(ctx, c.Job, recent); err != nil {
-		return err
-	}
-	note, edits := loaded.Unchanged, loaded.RewrittenColumns(source, hidden)
-	if c.isBackfill() {
-		note, edits = change.NoteFor(c.Spec, source), change.UpdatedColumns(c.Spec, source)
-	}
-	if err := history.AddEdits(ctx, c.Job.Parent, edits); err != nil {
-		return err
-	}
-	return history.NoteRewrite(ctx, source, hidden, note)
+	return ledger.MirrorRecords(ctx, c.Job, recent)
 }

@@ -56,3 +56,8 @@ func (o Origins) Set() schema.OriginSet {
 // OriginByFile reports whether every row of an import gets its file's origin. Otherwise only those do whose primary key
 // AUTO_INCREMENT has made, since an origin that varies from row to row costs about two bytes.
 func (r *Recipe) OriginByFile() bool { return !r.GivesKeys(false) || r.Options.OnDuplicate != "" }
+
+// Brought describes them for a ledger.
+func (o Origins) Brought() loaded.Brought {
+	return loaded.Brought{Counts: o.Rows, Inserted: o.Inserted, Origins: o.Set()}
+}

@@ -50,6 +50,8 @@ type Recipe struct {
 	Listed bool `cbor:",omitempty" since:"6"`
 	// Lake has the input's columns if that is a table in a lake.
 	Lake       []lake.Column `cbor:",omitempty"`
+	// LakeID is the id that its log gives it, if any.
+	LakeID string `cbor:",omitempty" since:"7"`
 	TimeZone   string
 	Connection *schema.Connection `cbor:",omitempty"`
 	KeepZeroID bool
@@ -128,7 +130,11 @@ type Plan struct {
 	SkippedFiles, IgnoredFiles int
 	// SkippedAt is the version under which skip_loaded last took files out of a job that shares its table.
 	SkippedAt mvcc.Timestamp `cbor:",omitempty"`
-	// Overlap is the loaded.Overlap of a copy, which cannot be found again once the draft is done.
+	// Withdrawals is as loaded.State gave it when skip_loaded left files out.
+	Withdrawals int64 `cbor:",omitempty" since:"7"`
+	// Verdict is the loaded.Verdict on the input, which is not read again once the draft is done.
+	Verdict []byte `cbor:",omitempty" since:"7"`
+	// Overlap was that of a copy under 0.7.0.
 	Overlap []byte `cbor:",omitempty" since:"6"`
 	// Listing names the exact set of object versions, as releases before 0.4 recorded it.
 	Listing string

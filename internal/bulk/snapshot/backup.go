@@ -217,9 +217,6 @@ func (b *backingUp) describe(ctx context.Context, table *schema.Table, base pinn
 	if t.NextID, err = b.Catalog.NextIDAfter(ctx, at, table); err != nil {
 		return p, err
 	}
-	if t.LastNote, err = b.HistoryOf(table.ID).LastNote(ctx, at); err != nil {
-		return p, err
-	}
 	entry, found := base.tables[table.ID]
 	if !found {
 		return p, b.writeLoads(ctx, t, nil)
@@ -233,16 +230,14 @@ func (b *backingUp) describe(ctx context.Context, table *schema.Table, base pinn
 	}
 	p.Since = &shard.Since{Snapshot: earlier.Definition.Snapshot(base.Snapshot), Settled: base.Settled}
 	changed, err := b.Catalog.HistoryChanged(ctx, table.ID, base.Snapshot)
-	if err == nil && !changed && table.LastImport != 0 {
-		changed, err = b.HistoryOf(table.ID).EmptiedSince(ctx, base.Snapshot, at)
-	}
 	switch {
 	case err != nil:
 		return p, err
-	case changed || earlier.LastNote != t.LastNote:
+	case changed || !earlier.History.HasLoads || !loaded.Continues(earlier.Definition, table):
 		return p, b.writeLoads(ctx, t, nil)
 	case earlier.Definition.LastLoad == table.LastLoad:
-		t.History.Summary, err = b.HistoryOf(table.ID).Summarize(ctx, at)
+		t.History.HasLoads = true
+		t.History.Summary, err = b.LedgerOf(table.ID).Summarize(ctx, at)
 	default:
 		err = b.writeLoads(ctx, t, p.Since)
 	}
@@ -257,26 +252,26 @@ func (b *backingUp) writeLoads(ctx context.Context, t *backup.Table, since *shar
 	if err != nil {
 		return err
 	}
-	attachable, err := b.HistoryOf(table.ID).Attachable(ctx, at, jobs) // the history goes on refusing the other labels
+	attachable, err := b.LedgerOf(table.ID).Attachable(ctx, at, jobs) // the history goes on refusing the other labels
 	if err != nil {
 		return err
 	}
 	if t.Labels, err = b.writer.WriteLabels(ctx, attachable); err != nil {
 		return err
 	}
-	export := loaded.History.Export
+	export := loaded.Ledger.Export
 	if since != nil {
 		growth, err := b.growthOf(ctx, table, since.Settled, jobs)
 		if err != nil {
 			return err
 		}
-		export = func(h loaded.History, ctx context.Context, at mvcc.Timestamp, visit func(loaded.Entry) error) (loaded.Summary, error) {
-			return h.ExportGrowth(ctx, at, growth, visit)
+		export = func(l loaded.Ledger, ctx context.Context, at mvcc.Timestamp, visit func(loaded.Load) error) (loaded.Summary, error) {
+			return l.ExportGrowth(ctx, at, growth, visit)
 		}
 	}
-	return b.HistoryOf(table.ID).PersistMoving(ctx, func(history loaded.History, step func()) (err error) {
-		t.History, err = b.writer.WriteHistory(ctx, func(add func(loaded.Entry) error) (loaded.Summary, error) {
-			return export(history, ctx, at, stepping(step, add))
+	return b.LedgerOf(table.ID).PersistMoving(ctx, func(ledger loaded.Ledger, step func()) (err error) {
+		t.History, err = b.writer.WriteHistory(ctx, func(add func(loaded.Load) error) (loaded.Summary, error) {
+			return export(ledger, ctx, at, stepping(step, add))
 		})
 		return err
 	})
@@ -295,10 +290,10 @@ func (b *backingUp) growthOf(
 	return growth, err
 }
 
-func stepping(step func(), add func(loaded.Entry) error) func(loaded.Entry) error {
-	return func(e loaded.Entry) error {
+func stepping(step func(), add func(loaded.Load) error) func(loaded.Load) error {
+	return func(load loaded.Load) error {
 		step()
-		return add(e)
+		return add(load)
 	}
 }
 

@@ -40,14 +40,16 @@ func (c filling) runRestorePart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	history, remembers := c.HistoryOf(p.Table.ID), !stored.History.IsEmpty()
-	err = history.PersistMoving(ctx, func(history loaded.History, step func()) error {
-		return history.Adopt(ctx, c.Job.ID, func(add func(loaded.Entry) error) (loaded.Summary, error) {
-			return stored.History.Read(ctx, place, stepping(step, add))
+	remembers := !stored.History.IsEmpty()
+	if remembers {
+		err := c.LedgerOf(p.Table.ID).PersistMoving(ctx, func(ledger loaded.Ledger, step func()) error {
+			return ledger.Adopt(ctx, c.Job, func(add func(loaded.Load) error) (loaded.Summary, error) {
+				return stored.History.Read(ctx, place, p.Table, stepping(step, add))
+			})
 		})
-	})
-	if err != nil {
-		return err
+		if err != nil {
+			return err
+		}
 	}
 	l, err := c.StageAndVerify(ctx, p)
 	if err != nil {
@@ -55,11 +57,6 @@ func (c filling) runRestorePart(ctx context.Context) error {
 	}
 	if err := backup.CheckEntries(c.Name.Table, int64(l.Totals.Rows.Count)+l.Totals.Filtered, entries); err != nil {
 		return err
-	}
-	if remembers {
-		if err := history.Seal(ctx, c.Job, loaded.Outcome{}); err != nil {
-			return err
-		}
 	}
 	return c.Publish(ctx, catalog.Publication{Provenance: fence.Provenance{Sealed: remembers}})
 }

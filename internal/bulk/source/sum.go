@@ -15,17 +15,18 @@ import (
 	"bulkhead/internal/base/testhook"
 )
 
-// SumBlock is the length of the blocks whose hashes add up to a file's Sum. Stored sums depend on it.
+// SumBlock is the length of the blocks whose hashes add up to a file's Sum, by which releases before 0.8 knew it.
 const SumBlock = 4 << 20
 
 // NeedsSum reports whether only reading a file can tell its bytes: it is local, or its store gives no ETag.
 func (o Object) NeedsSum() bool { return !strings.HasPrefix(o.Version, `"`) }
 
+// SentVersion is that of a client's file with some hash. It has the form of an ETag, since it too stands for the bytes.
+func SentVersion(whole xxh3.Uint128) string { return fmt.Sprintf(`"%x"`, whole.Bytes()) }
+
 // IsSummed reports whether Sum is known.
 func (o Object) IsSummed() bool { return o.Sum != 0 || o.Size == 0 }
 
-// headBytes is the length of a file's head. Stored digests depend on it.
-const headBytes = 64 << 10
 
 // Block is the part of a file from Start, which is a multiple of SumBlock.
 type Block struct {
@@ -38,7 +39,7 @@ type Block struct {
 // Size is less than SumBlock for a file's last.
 func (b Block) Size() int64 {
 	if b.IsHead {
-		return min(headBytes, b.Object.Size)
+		return min(content.HeadBytes, b.Object.Size)
 	}
 	return min(SumBlock, b.Object.Size-b.Start)
 }
@@ -79,13 +80,13 @@ func stampOf(path string) int64 {
 	return int64(xxh3.HashSeed(binary.BigEndian.AppendUint64(nil, stat.Ino), uint64(stat.Ctim.Nano())))
 }
 
-// Touched returns the summed local files that have a new Stamp under their old size and Version, so that only their bytes can tell.
+// Touched returns the local files that have a new Stamp under their old size and Version, so that only their bytes can tell.
 func Touched(ctx context.Context, objects []Object, checked func()) ([]Object, error) {
 	touched := make([]bool, len(objects))
 	var group goroutines.Group
 	group.SetLimit(statWorkers)
 	for i, o := range objects {
-		if o.Sum != 0 && !o.Remote() && ctx.Err() == nil {
+		if o.Stamp != 0 && !o.Remote() && ctx.Err() == nil {
 			group.Go(func() error {
 				defer checked()
 				path := strings.TrimPrefix(o.URL, fileScheme)

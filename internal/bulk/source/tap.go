@@ -15,16 +15,25 @@ type Tap struct {
 	offset int64
 	span   Span
 	sum    content.Sum
+	// head is set if the span begins its file.
+	head *xxh3.Hasher
 }
 
 // NewTap takes a reader that begins at an offset of its file, at or before the span.
 func NewTap(in io.ReadCloser, offset int64, span Span) *Tap {
-	return &Tap{ReadCloser: in, offset: offset, span: span}
+	t := &Tap{ReadCloser: in, offset: offset, span: span}
+	if span.Start == 0 {
+		t.head = xxh3.New()
+	}
+	return t
 }
 
 func (t *Tap) Read(p []byte) (int, error) {
 	n, err := t.ReadCloser.Read(p)
 	if from, to := max(t.span.Start-t.offset, 0), min(t.span.End-t.offset, int64(n)); from < to {
+		if left := content.HeadBytes - t.sum.Size; t.head != nil && left > 0 {
+			_, _ = t.head.Write(p[from:min(to, from+left)])
+		}
 		_, _ = t.sum.Write(p[from:to])
 	}
 	t.offset += int64(n)
@@ -34,6 +43,14 @@ func (t *Tap) Read(p []byte) (int, error) {
 // Passed returns the part of the span that has been read, and its sum.
 func (t *Tap) Passed() (Span, content.Sum) {
 	return Span{Start: t.span.Start, End: t.span.Start + t.sum.Size}, t.sum
+}
+
+// Head is as in content.File, for a file of some size.
+func (t *Tap) Head(size int64) uint64 {
+	if t.head == nil || t.sum.Size < min(size, content.HeadBytes) {
+		return 0
+	}
+	return t.head.Sum64()
 }
 
 // Sum reads a span only to sum it. It calls pace, unless that is nil, with the length of each read before it.

@@ -55,7 +55,7 @@ func (s Source) InDoubt() bool { return s.Snapshot == sawNothing }
 func (l Lineage) Restored() (restored Lineage) {
 	for _, source := range l.Sources {
 		if !source.Replaced {
-			kept := Source{Name: source.Name, Snapshot: sawNothing, Identity: cmp.Or(source.Identity, int64(source.ID))}
+			kept := Source{Name: source.Name, Snapshot: sawNothing, Identity: source.TableIdentity()}
 			restored.Sources = append(restored.Sources, kept)
 		}
 	}
@@ -107,6 +107,9 @@ type Source struct {
 	// Replaced is set once the copy has taken its name.
 	Replaced bool `json:"replaced,omitempty"`
 }
+
+// TableIdentity is what its table's Identity returned.
+func (s Source) TableIdentity() int64 { return cmp.Or(s.Identity, int64(s.ID)) }
 
 func (s Source) is(other Source) bool {
 	if s.ID == 0 || other.ID == 0 {

@@ -23,6 +23,9 @@ const (
 	firstInsert   Origin = 1 << 61
 	firstQuery    Origin = 1 << 62
 
+	// reach is how far from a space an origin may lie, before it is taken for another cluster's.
+	reach = 1 << 55
+
 	fileBits = 21
 	// MaxOriginFiles is the highest number of a job's file.
 	MaxOriginFiles = 1<<fileBits - 1
@@ -39,6 +42,11 @@ func OriginSpaceOf(cluster string) OriginSpace {
 // Import returns the origin of a job's rows whose primary keys are in its input.
 func (s OriginSpace) Import(job uint64) Origin { return Origin(s) + Origin(job<<fileBits) }
 
+// JobOf returns the import that made an origin, if that is one of this cluster's.
+func (s OriginSpace) JobOf(o Origin) (job uint64, isOwn bool) {
+	return uint64(o-Origin(s)) >> fileBits, Origin(s) <= o && o < Origin(s)+reach
+}
+
 // Insert returns the origin of the rows that a transaction inserts by VALUES or LOAD DATA.
 func (s OriginSpace) Insert(at mvcc.Timestamp) Origin { return firstInsert + Origin(s) + Origin(at) }
 
@@ -52,7 +60,6 @@ func (s OriginSpace) QueriesSince(at mvcc.Timestamp) OriginSet {
 
 // Until returns all origins but those of this cluster's jobs after one, and of its transactions after a timestamp.
 func (s OriginSpace) Until(job uint64, at mvcc.Timestamp) OriginSet {
-	const reach = 1 << 55 // beyond which an origin is another cluster's
 	return Origins(
 		OriginRange{1, s.Import(job).WithFiles().Last}, OriginRange{s.Import(0) + reach, s.Insert(at)},
 		OriginRange{s.Insert(reach), s.Query(at)}, OriginRange{s.Query(reach), math.MaxInt64},
@@ -114,4 +121,22 @@ func Origins(ranges ...OriginRange) (set OriginSet) {
 func (s OriginSet) Has(o Origin) bool {
 	i, _ := slices.BinarySearchFunc(s, o, func(r OriginRange, o Origin) int { return cmp.Compare(r.Last, o) })
 	return i < len(s) && s[i].First <= o
+}
+
+// Within returns the part of the set that lies in a range.
+func (s OriginSet) Within(bounds OriginRange) (part OriginSet) {
+	for _, r := range s {
+		if r = (OriginRange{max(r.First, bounds.First), min(r.Last, bounds.Last)}); r.First <= r.Last {
+			part = append(part, r)
+		}
+	}
+	return part
+}
+
+// Overlaps reports whether some origin is in both sets. It takes a step for each range of the first.
+func (s OriginSet) Overlaps(other OriginSet) bool {
+	return slices.ContainsFunc(s, func(r OriginRange) bool {
+		i, _ := slices.BinarySearchFunc(other, r.First, func(r OriginRange, o Origin) int { return cmp.Compare(r.Last, o) })
+		return i < len(other) && other[i].First <= r.Last
+	})
 }
