@@ -113,8 +113,6 @@ type Catalog struct {
 	// Every call of commitRehearsed passes rehearsed, since each holds its own copy of the latest changes. Those that a
 	// whole backlog may make at once first pass joining or reporting, and so leave room for the jobs that are at work.
 	rehearsed, joining, reporting line
-	// early has a token for each claim that a meta may hold, so that those never fill rehearsed.
-	early *semaphore.Weighted
 	// silence ticks while no news comes.
 	silence *time.Ticker
 
@@ -141,7 +139,6 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	noted := metas.witness.get()
 	c := &Catalog{metas: metas, mirror: newMirror(), tableIDs: make(line, 1), jobIDs: make(line, 1), silence: time.NewTicker(patience)}
 	c.rehearsed, c.joining, c.reporting = make(line, 24), make(line, 1), make(line, 4)
-	c.early = semaphore.NewWeighted(8)
 	c.stamps.Serve, c.submissions.Serve = c.fetchStamps, c.recordSubmissions
 	c.current, c.outdated = context.WithCancelCause(context.Background())
 	c.confirmed, c.marks = confirmed.New(), config.Marks
@@ -239,7 +236,7 @@ func (c *Catalog) decide(ctx context.Context, write func(context.Context) error)
 	if err == nil {
 		err = c.keepAllSeen(lasting)
 	}
-	if fault.Is(err, fault.Unavailable) || err != nil && lasting.Err() != nil {
+	if fault.Is(err, fault.Unavailable) && !errors.Is(err, fence.ErrLostPlace) || err != nil && lasting.Err() != nil {
 		return fault.Undecided(err)
 	}
 	return err

@@ -25,6 +25,8 @@ type Waiter struct {
 	Job   uint64
 	What  string
 	Since time.Time
+	// For is the job that it waits for, perhaps by way of other statements, or 0.
+	For uint64
 }
 
 // Fences lists the tables that are held or waited for, with the waiters in order.
@@ -57,6 +59,10 @@ func (c *Catalog) Fences(ctx context.Context) ([]Fence, error) {
 		}
 	}
 	for _, ticket := range state.Queue {
+		if ticket.HasBegun() || ticket.Stage == order.Listing {
+			continue
+		}
+		waiter := Waiter{ticket.Job, ticket.What, ticket.Since, awaitedJob(state.Queue, ticket)}
 		var ids []schema.TableID
 		for _, name := range ticket.Names {
 			for _, table := range view.Resolve(name) {
@@ -64,8 +70,19 @@ func (c *Catalog) Fences(ctx context.Context) ([]Fence, error) {
 			}
 		}
 		for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
-			edit(id, func(f *Fence) { f.Waiters = append(f.Waiters, Waiter{ticket.Job, ticket.What, ticket.Since}) })
+			edit(id, func(f *Fence) { f.Waiters = append(f.Waiters, waiter) })
 		}
 	}
 	return slices.SortedFunc(maps.Values(fences), func(a, b Fence) int { return cmp.Compare(a.Table, b.Table) }), nil
+}
+
+func awaitedJob(queue order.Queue, ticket *fence.Ticket) uint64 {
+	for range order.FarBack {
+		if ticket = queue.Awaited(ticket); ticket == nil {
+			break
+		} else if ticket.Job != 0 {
+			return ticket.Job
+		}
+	}
+	return 0
 }

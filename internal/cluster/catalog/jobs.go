@@ -56,12 +56,8 @@ func (c *Catalog) ClaimWithPlan(ctx context.Context, hold Hold, claim Claim, pla
 	return c.claim(ctx, hold, claim, finishPlan)
 }
 
-// earlyFor is how long a batch tries to claim right behind those ahead, which may be stuck, before it waits for news again.
-const earlyFor = time.Second
-
 func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(*kv.Tx) error) (Job, *schema.Table, error) {
 	var got fence.Claimed
-	var earlyUntil time.Time
 	runs := 0
 	deadline := func() time.Time {
 		if claim.Wait == 0 || got.Since.IsZero() { // a job does not queue before its partners have their plans
@@ -75,32 +71,25 @@ func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(
 		}
 		const rehearsalAndFirstTry = 2
 		runs++
-		claim.Crowded = runs > rehearsalAndFirstTry && len(c.mirror.state.Load().Jobs) >= fence.Backlog
-		claim.Early = time.Now().Before(earlyUntil)
+		claim.Crowded = runs > rehearsalAndFirstTry && len(c.mirror.state.Load().Jobs) >= order.Backlog
 		got, err = fence.ClaimTable(tx, hold, claim, time.Now())
 		return err
 	}
 	ask := func() error {
 		revision, err := c.commitRehearsed(ctx, transition)
 		got.Job.FillVersion(revision)
-		if got.Blocker != nil && got.Blocker.Waiters == fence.FarBack { // it may not have looked who has the table
-			got.Blocker = cmp.Or(c.mirror.state.Load().SureBlocker(hold), got.Blocker)
-		}
 		return err
 	}
 	err := c.takeTurnAs(ctx, hold.Ticket(), deadline, nil, func() (_ *fence.Blocker, err error) {
 		state := c.mirror.state.Load()
-		place, isNext := state.AmongNextBatches(hold)
-		if got.Blocker == nil && !isNext { // all behind one that is next would wait for this line too
+		job, _ := state.Job(hold.Job)
+		switch sure := state.SureBlocker(hold); {
+		case sure.Blocker != nil:
+			got = sure
+		case got.Blocker == nil && !state.IsQueued(job): // all behind one that is queued would wait for this line too
 			err = c.inLine(ctx, c.joining, ask)
-		} else if blocker := state.SureBlocker(hold); blocker == nil || isNext && state.Outdates(claim) {
+		default:
 			err = ask()
-		} else if isNext && state.MayClaimEarly(hold) && c.early.TryAcquire(1) {
-			defer c.early.Release(1)
-			earlyUntil = time.Now().Add(earlyFor)
-			err, earlyUntil = ask(), time.Time{}
-		} else if got.Blocker = blocker; isNext {
-			got.Since = place.Since
 		}
 		return got.Blocker, err
 	})
@@ -279,16 +268,15 @@ func (c *Catalog) Batches(table schema.TableID) (ids []uint64) {
 	return ids
 }
 
-// BacklogMoves is fence.State.BacklogMoves.
-func (c *Catalog) BacklogMoves(table Name) bool { return c.mirror.state.Load().BacklogMoves(table) }
+// BacklogMoves is order.Queue.BacklogMoves.
+func (c *Catalog) BacklogMoves(table Name) bool { return c.mirror.state.Load().Queue.BacklogMoves(table) }
 
-// Seats is fence.State.Seats.
-func (c *Catalog) Seats() int { return c.mirror.state.Load().Seats() }
-
-// FallBehind is fence.FallBehind.
-func (c *Catalog) FallBehind(ctx context.Context, hold Hold, kinds ...fence.Kind) (bool, error) {
-	return result(ctx, c, func(tx *kv.Tx) (bool, error) { return fence.FallBehind(tx, hold, kinds...) })
+// Seats is how many batches may share a table now.
+func (c *Catalog) Seats() int {
+	state := c.mirror.state.Load()
+	return state.Queue.BatchSeats(len(state.Map.Shards))
 }
+
 
 // Restart is fence.Restart. The job's coordinator then finds it as it would one that is handed over.
 func (c *Catalog) Restart(ctx context.Context, hold Hold) error {

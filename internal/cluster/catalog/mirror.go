@@ -163,9 +163,9 @@ func (c *Catalog) poll(ctx context.Context) error {
 	poll.CatchingUp = c.catchingUp.Load()
 	attended := c.mirror.attended.Receive()
 	attending := c.mirror.attending.Load() > 0
-	// The loss of a job that is far back in the queue holds up nobody. One that Replaces may be listing at its head.
+	// The loss of a job that is far back in the queue holds up nobody.
 	poll.Brief = slices.ContainsFunc(state.Jobs, func(job *Job) bool {
-		return !job.Ended() && job.Lease() == poll.Lease && (attending || job.Replaces || !state.IsQueued(job.ID))
+		return !job.Ended() && job.Lease() == poll.Lease && (attending || !state.IsQueued(*job))
 	}) || state.JobRuns() && state.Map.IsSentry(poll.Lease.Node)
 	if attending {
 		return c.fetchDelta(ctx, poll, poll.Hold()+hedgeAfter)

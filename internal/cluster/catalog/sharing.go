@@ -16,26 +16,45 @@ func (c *Catalog) Sharers(ctx context.Context, table schema.TableID) ([]uint64, 
 	return rehearsedResult(ctx, c, func(tx *kv.Tx) ([]uint64, error) { return fence.Sharers(tx, table), nil })
 }
 
-// Contend lets those of a sharer's rivals go first that must, and waits until they have left the table. It reports
-// whether the job must look for rivals again: after a wait, and if one had left since the job met it.
-// The wait is fault.LockWait after the limit, unless that is 0.
-func (c *Catalog) Contend(ctx context.Context, hold Hold, rivals []uint64, limit time.Duration) (again bool, err error) {
-	var job Job
-	var left []uint64
-	err = c.update(ctx, func(tx *kv.Tx) (err error) {
-		job, left, err = fence.Contend(tx, hold, rivals)
-		return err
-	})
-	if err != nil || len(job.Rivals) == 0 {
-		return len(left) > 0, err
+// RemovalsAhead lists the unfinished removals from a job's table that have earlier tickets, and perhaps some that have just ended.
+func (c *Catalog) RemovalsAhead(ctx context.Context, job Job) ([]order.Removal, error) {
+	for {
+		if removals, known := c.mirror.state.Load().RemovalsAhead(job); known {
+			return removals, nil
+		}
+		if err := c.refresh(ctx); err != nil {
+			return nil, err
+		}
 	}
-	var deadline time.Time
+}
+
+// seatKeptFor is how long a batch waits for a rival before it frees its seat. Another batch is usually published by then,
+// and to leave costs it all the work that it has done.
+const seatKeptFor = time.Second
+
+// Contend lets those of a sharer's rivals go first that must, and waits until they have ended. It reports whether the
+// job must look for rivals again. It is fault.Fenced if the job begins again instead, and fault.LockWait after the limit,
+// unless that is 0.
+func (c *Catalog) Contend(ctx context.Context, hold Hold, met fence.Met, limit time.Duration) (again bool, _ error) {
+	again, err := rehearsedResult(ctx, c, func(tx *kv.Tx) (bool, error) { return fence.Contend(tx, hold, met) })
+	if err != nil || !again {
+		return false, err
+	}
+	began := time.Now()
+	deadline := noDeadline
 	if limit > 0 {
-		deadline = time.Now().Add(limit)
+		deadline = func() time.Time { return began.Add(limit) }
 	}
-	return true, c.takeTurn(ctx, func() time.Time { return deadline }, nil, func() (*fence.Blocker, error) {
-		return result(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) { return fence.Outwait(tx, hold) })
+	var got fence.Outwaited
+	err = c.takeTurn(ctx, deadline, time.After(seatKeptFor), func() (_ *fence.Blocker, err error) {
+		overdue := time.Since(began) >= seatKeptFor
+		got, err = rehearsedResult(ctx, c, func(tx *kv.Tx) (fence.Outwaited, error) { return fence.Outwait(tx, hold, overdue) })
+		return got.Blocker, err
 	})
+	if err == nil && got.BeginsAgain {
+		err = fault.New(fault.Fenced, "job %d begins again behind an earlier one that wants the same keys or files", hold.Job)
+	}
+	return true, err
 }
 
 // OpenGroup is fence.OpenGroup, and returns the job with its Version.

@@ -28,7 +28,7 @@ type submitted struct {
 	err      error
 }
 
-// maySubmitTogether is false for a job with a Turn, since its refusal must undo writes, and for one that needs a place of its own.
+// maySubmitTogether is false for a job with a Turn, since its refusal must undo writes, and for one whose ticket has a condition.
 func maySubmitTogether(job Job) bool {
 	return job.Kind == Import && job.Turn == "" && !job.Replaces && len(job.Spec)+len(job.Source) <= largestTogether
 }

@@ -55,12 +55,12 @@ func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID 
 // Migrate makes a schema change at its turn at the fence, if the permit still holds then. It waits for at
 // most wait, and is then fault.LockWait. An error means that nothing was changed, unless it is fault.Undecided.
 func (c *Catalog) Migrate(ctx context.Context, m fence.Migration, permit fence.Permit, wait time.Duration) error {
-	ticket := fence.Ticket{ID: rand.Text(), Lease: c.lease(), Since: time.Now()}
+	request := c.request(fence.Turn(rand.Text()))
 	var tried int64 // the revision at which the last turn first sent the change, if it did
-	err := c.queue(ctx, &ticket, wait, func() (*fence.Blocker, error) {
+	err := c.queue(ctx, &request, wait, func() (*fence.Blocker, error) {
 		tried = 0
 		return result(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) {
-			blocker, err := fence.Migrate(tx, ticket, m, permit)
+			blocker, err := fence.Migrate(tx, request, m, permit)
 			if blocker == nil && err == nil {
 				tried = cmp.Or(tried, tx.Revision())
 			}
@@ -79,7 +79,7 @@ func (c *Catalog) Migrate(ctx context.Context, m fence.Migration, permit fence.P
 	// The ticket may be queued, and the write whose reply never came may have been the change itself.
 	var applied, forgotten bool
 	leave := func(tx *kv.Tx) error {
-		applied, forgotten = fence.Leave(tx, ticket.ID), tried != 0 && tried < fence.Horizon(tx)
+		applied, forgotten = fence.Leave(tx, string(request.Turn)), tried != 0 && tried < fence.Horizon(tx)
 		return nil
 	}
 	if tried == 0 { // the change was never sent
@@ -109,19 +109,19 @@ func (c *Catalog) withdraw(err error, transition func(*kv.Tx) error) {
 }
 
 // queue is takeTurn for a statement. No other node takes that over, so it gives up if it cannot reach the metas.
-func (c *Catalog) queue(ctx context.Context, ticket *fence.Ticket, wait time.Duration, try func() (*fence.Blocker, error)) error {
-	if err := c.awaitLease(ctx, ticket.Lease, min(wait, awaitPoll)); err != nil {
+func (c *Catalog) queue(ctx context.Context, request *fence.Request, wait time.Duration, try func() (*fence.Blocker, error)) error {
+	if err := c.awaitLease(ctx, request.Lease, min(wait, awaitPoll)); err != nil {
 		return err
 	}
 	polls := time.NewTicker(awaitPoll)
 	defer polls.Stop()
-	return c.takeTurnAs(ctx, ticket.ID, func() time.Time { return ticket.Since.Add(wait) }, polls.C, func() (*fence.Blocker, error) {
+	return c.takeTurnAs(ctx, string(request.Turn), func() time.Time { return request.Since.Add(wait) }, polls.C, func() (*fence.Blocker, error) {
 		// It asks all the same when news is late, to notice that the metas are gone.
-		if blocker := c.mirror.state.Load().FarBlocker(ticket.ID); blocker != nil && !c.Behind() {
+		if blocker := c.mirror.state.Load().FarBlocker(string(request.Turn)); blocker != nil && !c.Behind() {
 			return blocker, nil
 		}
 		blocker, err := try()
-		ticket.Queued = blocker != nil
+		request.Queued = blocker != nil
 		return blocker, err
 	})
 }

@@ -9,26 +9,34 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 )
 
-// AtTurn waits for some names as Migrate does, and then keeps all later waiters back until use returns or has passed the turn on.
-func (c *Catalog) AtTurn(ctx context.Context, what string, names []Name, permit fence.Permit, wait time.Duration, use func(fence.Turn) error) (err error) {
-	ticket := fence.Ticket{ID: rand.Text(), Lease: c.lease(), Since: time.Now(), What: what, Names: names}
-	defer func() { c.LeaveQueue(fence.Turn(ticket.ID), err) }()
-	err = c.queue(ctx, &ticket, wait, func() (*fence.Blocker, error) {
-		return result(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) { return fence.TakeTurn(tx, ticket, permit) })
+func (c *Catalog) request(turn fence.Turn) fence.Request {
+	return fence.Request{Turn: turn, Lease: c.lease(), Since: time.Now()}
+}
+
+// AtTurn waits for some names as Migrate does, and then keeps all others back until use returns or has passed the turn on.
+func (c *Catalog) AtTurn(
+	ctx context.Context, role order.Role, what string, names []Name, permit fence.Permit, wait time.Duration, use func(fence.Turn) error,
+) (err error) {
+	request := c.request(fence.Turn(rand.Text()))
+	defer func() { c.LeaveQueue(request.Turn, err) }()
+	err = c.queue(ctx, &request, wait, func() (*fence.Blocker, error) {
+		return result(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) { return fence.TakeTurn(tx, request, role, what, names, permit) })
 	})
 	if err != nil {
 		return err
 	}
-	return use(fence.Turn(ticket.ID))
+	return use(request.Turn)
 }
 
-// JoinQueue gives a write a place in its table's queue, and does not wait. Even after an error, the caller must LeaveQueue.
-func (c *Catalog) JoinQueue(ctx context.Context, turn fence.Turn, kind fence.Kind, name Name) error {
-	ticket := turn.ForWrite(kind, name, c.lease(), time.Now())
-	return c.updateInLine(ctx, c.joining, func(tx *kv.Tx) error {
-		fence.Join(tx, ticket)
-		return nil
-	})
+// JoinQueue is fence.Join, and does not wait. Even after an error, the caller must LeaveQueue.
+func (c *Catalog) JoinQueue(ctx context.Context, turn fence.Turn, name Name, condition *schema.Condition) error {
+	request := c.request(turn)
+	return c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) error { return fence.Join(tx, request, name, condition) })
+}
+
+// CheckPlace is fence.CheckPlace.
+func (c *Catalog) CheckPlace(ctx context.Context, turn fence.Turn) error {
+	return c.update(ctx, func(tx *kv.Tx) error { return fence.CheckPlace(tx, turn) })
 }
 
 // LeaveQueue gives up the place of a statement that has ended with err.

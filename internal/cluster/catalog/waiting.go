@@ -99,7 +99,7 @@ func (c *Catalog) takeTurn(ctx context.Context, deadline func() time.Time, polls
 	return c.takeTurnAs(ctx, "", deadline, polls, try)
 }
 
-// takeTurnAs is takeTurn for the holder of a ticket, which sleeps for as long as it has a fence.State.Pacemaker.
+// takeTurnAs is takeTurn for the holder of a ticket, which sleeps for as long as it has a pacemaker: see order.Queue.
 func (c *Catalog) takeTurnAs(
 	ctx context.Context, ticket string, deadline func() time.Time, polls <-chan time.Time, try func() (*fence.Blocker, error),
 ) error {
@@ -112,10 +112,10 @@ func (c *Catalog) takeTurnAs(
 		}
 		var dropped <-chan struct{}
 		state := c.mirror.state.Load()
-		if ahead, found := state.Pacemaker(ticket); found {
+		if ahead, found := state.Queue.Pacemaker(ticket); found {
 			changed, dropped = c.mirror.changeOf(fence.TicketKey(ahead), state), c.mirror.changeOf(fence.TicketKey(ticket), state)
 		}
-		if !attending && blocker.Waiters < fence.FarBack {
+		if !attending && blocker.Waiters < order.FarBack {
 			attending = true
 			defer c.mirror.attend()()
 		}

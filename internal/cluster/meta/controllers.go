@@ -93,6 +93,7 @@ func (t *term) dropLapsedWaiters(state *fence.State) error {
 				fence.DropTicket(tx, ticket.ID)
 			}
 		}
+		fence.DropFormerTickets(tx, state.Map)
 		return nil
 	})
 }

@@ -37,23 +37,3 @@ func (t *term) close(ctx context.Context, request metarpc.CloseRequest) (closed 
 	return closed, err
 }
 
-// awaitDeletions holds a commit until the tickets ahead of it are gone, unless it has lost anyway.
-func (t *term) awaitDeletions(ctx context.Context, c kv.Commit) {
-	if len(c.Awaited) == 0 {
-		return
-	}
-	const longest = 300 * time.Millisecond // or the caller would try another meta too
-	ctx, cancel := context.WithTimeout(ctx, longest)
-	defer cancel()
-	for ctx.Err() == nil && !t.contention.hasLost(c) {
-		changed := t.feed.changed.Receive()
-		state, err := t.feed.state()
-		if err != nil || !slices.ContainsFunc(c.Awaited, state.Has) {
-			return
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
-}

@@ -26,7 +26,7 @@ type Base struct {
 }
 
 func baseKey(place string, scope Name) string {
-	sum := sha256.Sum256([]byte(place + "\x00" + scope.full()))
+	sum := sha256.Sum256([]byte(place + "\x00" + fullName(scope)))
 	return basePrefix + hex.EncodeToString(sum[:])
 }
 

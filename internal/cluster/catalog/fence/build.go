@@ -6,6 +6,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 )
@@ -13,10 +14,9 @@ import (
 // An index build adds its indexes as write-only at its claim. From then on, writers and loads keep them up to date,
 // and the build fills in the older rows one slice at a time. Last, it compares the indexes with the rows.
 //
-// Each of those steps reads the table at a version of its own, which it takes at its turn in the queue. No load
-// holds the table at that moment, so every load is either visible to the step or newer than it. A slice's entries get the
-// version at which their rows were read, and so any later write or load supersedes them. That is why a step need
-// not keep the table while it works.
+// Each of those steps reads the table at a version of its own. A load gets its version as it is published, so each is
+// either visible to the step or newer than it. A slice's entries get the version at which their rows were read, and so
+// any later write or load supersedes them. That is why a step need not keep the table while it works.
 
 // Build is how far an index build has come.
 type Build struct {
@@ -71,10 +71,11 @@ func BeginStep(tx *kv.Tx, hold Hold, after mvcc.Timestamp, step Step, now time.T
 	}
 	// A sharer that is published later gets a later version, so a slice need not wait for it. A check must, since the
 	// sharer may have looked for a value before its slice was linked.
-	ticket := job.ticket(now)
-	ticket.Shares = step.Kind == Slice
-	if blocker := job.buildBlocker(tx, ticket); blocker != nil {
-		return Claimed{Job: job, Blocker: blocker, Since: ticket.wait(tx)}, nil
+	if step.Kind != Slice {
+		ticket := job.step(tx)
+		if blocker := blockerOf(tx, ticket, now); blocker != nil {
+			return Claimed{Job: job, Blocker: blocker, Since: wait(tx, ticket, now)}, nil
+		}
 	}
 	if step.Kind == Check {
 		table, err := job.claimedTable(tx)
@@ -85,20 +86,17 @@ func BeginStep(tx *kv.Tx, hold Hold, after mvcc.Timestamp, step Step, now time.T
 	}
 	job.Build = cmp.Or(job.Build, &Build{Ranges: 1}) // a build that 0.5.0 began reads its table again
 	job.Build.Step, job.Version = step, 0
-	tx.Delete(ticketPrefix + jobTicket(job.ID))
+	tx.Delete(TicketKey(stepTicket(job.ID)))
 	tx.Put(activeKey(job.ID), job)
 	return Claimed{Job: job}, nil
 }
 
-// BeginNextSlice gives a version to the slice after the one with the given version, unless it would have to wait for
-// a load. The safe point stays below it, since that is held below the earlier slice's. A repeat does nothing.
+// BeginNextSlice gives a version to the slice after the one with the given version.
+// The safe point stays below it, since that is held below the earlier slice's. A repeat does nothing.
 func BeginNextSlice(tx *kv.Tx, hold Hold, after mvcc.Timestamp, until int) (Job, error) {
 	job, err := held(tx, hold)
 	if err != nil || !job.isAtSlice(after) || job.Build.Step.Next.Version != 0 {
 		return job, err
-	}
-	if job.AdmitsLoads && tx.Get(claimKey(job.Table), nil) {
-		return job, nil
 	}
 	job.Build.Step.Next = NextSlice{Version: mvcc.Before(tx.Revision() + 1), Until: until}
 	tx.Put(activeKey(job.ID), job)
@@ -109,13 +107,23 @@ func (j Job) isAtSlice(version mvcc.Timestamp) bool {
 	return j.Stages(version) && j.Build.Step.Kind == Slice
 }
 
-// buildBlocker is nil if it is a claimed build's turn, as it always is for one that holds its table.
-func (j Job) buildBlocker(tx *kv.Tx, ticket Ticket) *Blocker {
-	if !j.AdmitsLoads {
-		return nil
-	}
-	return ticket.blocker(tx)
+func stepTicket(job uint64) string { return "step-" + kv.Number(job) }
+
+// newStep returns a ticket for a moment that a build needs. Its number need not be unique, since a step has no place.
+func newStep(tx *kv.Tx, id string, build Job) *Ticket {
+	ticket := build.ticket()
+	ticket.ID, ticket.Role, ticket.Number = id, order.Step, order.Number(tx.Revision(), 0)
+	return ticket
 }
+
+// step returns the ticket of a claimed build's next step.
+func (j Job) step(tx *kv.Tx) *Ticket {
+	if stored, found := getTicket(tx, stepTicket(j.ID)); found {
+		return stored
+	}
+	return newStep(tx, stepTicket(j.ID), j)
+}
+
 
 // StagedSlice is what a slice came to.
 type StagedSlice struct {
@@ -144,15 +152,13 @@ func CommitSlice(tx *kv.Tx, hold Hold, version mvcc.Timestamp, slice StagedSlice
 }
 
 // QueueToPublish returns what a build must wait for before it may make its indexes readable. The caller repeats it
-// until there is nothing. The build then stays at the head of the queue until it ends.
+// until there is nothing. The build then keeps loads out until it ends.
 func QueueToPublish(tx *kv.Tx, hold Hold, now time.Time) (*Blocker, error) {
 	job, err := held(tx, hold)
 	if err != nil || !job.AdmitsLoads {
 		return nil, err
 	}
-	blocker := job.buildBlocker(tx, job.ticket(now))
-	job.ticket(now).wait(tx)
-	return blocker, nil
+	return takeTurn(tx, job.step(tx), now), nil
 }
 
 // Pause stops an index build or a rewrite until Resume. The build keeps its reservation and its committed slices, and gives up
@@ -170,24 +176,23 @@ func Pause(tx *kv.Tx, id uint64, now time.Time) error {
 		job.Version = max(job.Version, job.Build.Step.Next.Version) // so that workers drop that slice too
 		job.Build.Step = Step{}
 	}
-	if job.Claimed || !keepsPlaces() {
-		tx.Delete(ticketPrefix + jobTicket(id))
-	} else {
-		job.notePause(tx)
-	}
+	tx.Delete(TicketKey(stepTicket(id)))
+	job.notePause(tx)
 	tx.Put(activeKey(id), job)
 	return nil
 }
 
 // notePause has the ticket of a build that is yet to claim say whether it is paused. A pause is no part of its wait.
 func (j Job) notePause(tx *kv.Tx) {
-	readQueue(tx) // so that no other gets the same place
-	j.ticket(time.Time{}).wait(tx)
-	var ticket Ticket
-	tx.Get(ticketPrefix+jobTicket(j.ID), &ticket)
-	ticket.Paused, ticket.Since = j.Paused, time.Time{}
-	ticket.Behind = ticket.occupancy(tx).sharers // all that can be paused are patient
-	ticket.put(tx)
+	if j.Claimed {
+		return
+	}
+	ticket, _ := getTicket(tx, jobTicket(j.ID))
+	ticket.Stage, ticket.Since = order.Planning, time.Time{}
+	if j.Paused {
+		ticket.Stage = order.Paused
+	}
+	putTicket(tx, ticket)
 }
 
 // Resume lets a paused build go on. A node then adopts it, as it would one that is handed over. A repeat succeeds.
@@ -197,9 +202,7 @@ func Resume(tx *kv.Tx, id uint64) error {
 		return err
 	}
 	job.Paused, job.Dormant = false, false
-	if !job.Claimed && keepsPlaces() {
-		job.notePause(tx)
-	}
+	job.notePause(tx)
 	tx.Put(activeKey(id), job)
 	return nil
 }
@@ -210,6 +213,8 @@ func pausable(tx *kv.Tx, id uint64) (Job, error) {
 	case err != nil:
 	case job.Ended():
 		err = fault.New(fault.BadInput, "job %d has already ended: %s", id, job.State)
+	case checkUpgraded() != nil:
+		err = checkUpgraded()
 	case !job.AdmitsLoads:
 		err = fault.New(fault.BadInput, "job %d cannot be paused or resumed, since it holds its table until it ends: "+
 			"only a rewrite, or a statement that just adds and drops indexes and constraints, can", id)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 )
 
 // SetClosing has a job's table refuse the commits that have locked its rows, or take them again. The job's end undoes it.
@@ -27,7 +28,9 @@ func (j Job) setClosing(tx *kv.Tx, closing bool) {
 	putTable(tx, table)
 }
 
-// HasQueue reports whether anybody waits for a table.
+// HasQueue reports whether a job or a migration waits for a table, or is about to.
 func (s *State) HasQueue(name Name) bool {
-	return slices.ContainsFunc(s.Queue, func(t *Ticket) bool { return name.overlaps(t.Names...) })
+	return slices.ContainsFunc(s.Queue, func(t *Ticket) bool {
+		return !t.HasBegun() && t.Stage != order.Listing && (t.Job != 0 || !t.Role.IsLoad()) && name.Overlaps(t.Names...)
+	})
 }

@@ -39,11 +39,7 @@ func AdoptUnlessDeadly(tx *kv.Tx, seen Hold, by placement.NodeID, now time.Time)
 	return FindJob(tx, job.ID)
 }
 
-func (j Job) onlyWaits(tx *kv.Tx) bool {
-	var ticket Ticket
-	hasAsked := tx.Get(ticketPrefix+jobTicket(j.ID), &ticket) && !ticket.Listing
-	return len(j.Rivals) > 0 || hasAsked && ticket.blockerIn(peekQueue(tx), ticket.occupancy(tx)) != nil
-}
+func (j Job) onlyWaits(tx *kv.Tx) bool { return j.blockerIn(peekQueue(tx)) != nil }
 
 // Acquit is for a coordinator that stops on purpose. The count of its job's deaths begins again.
 func Acquit(tx *kv.Tx, hold Hold) {

@@ -5,6 +5,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -27,8 +28,6 @@ type Claim struct {
 	// Table and Generation are what the job planned on.
 	Table      schema.TableID
 	Generation uint64
-	// Replanned says that an earlier claim was Stale.
-	Replanned bool
 	// During, for an index build, is the table with the new indexes write-only.
 	During *schema.Table
 	// Ranges, for an index build, is as in Build. The claim begins a slice of the first.
@@ -39,9 +38,6 @@ type Claim struct {
 	// Bytes is the size of a load's input. Throttled says that a rate limit will draw it out.
 	Bytes     int64
 	Throttled bool
-	// Early lets a queued batch send its claim while a few others are ahead. It commits only once they have left the
-	// queue, so the caller must drop this if it keeps losing.
-	Early bool
 	// Crowded has a batch join the queue even if the table is free. A crowd gets through that sooner than through a race.
 	Crowded bool
 	// Wait limits the time in the queue, under all the job's coordinators together, unless it is zero.
@@ -65,7 +61,7 @@ type Claimed struct {
 	Stale bool
 }
 
-// ClaimTable queues a job for its name and, at its turn, compares and claims. The caller repeats it until
+// ClaimTable has a job wait for its name and, at its turn, compares and claims. The caller repeats it until
 // the job is Claimed: after a Blocker once the queue has changed, and after Stale with a plan for the Table returned.
 //
 // At the job's turn it is Denied if the permit refuses, NotFound if no table has the name, and BadInput if
@@ -83,18 +79,9 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 		table, err := tableNamed(tx, job.Name())
 		return Claimed{Job: job, Table: table}, err
 	}
-	if waiting, err := job.admit(tx, now); waiting.Blocker != nil {
+	ticket, _ := getTicket(tx, hold.Ticket())
+	if waiting, err := job.awaitTurn(tx, ticket, claim, now); waiting.Blocker != nil {
 		return waiting, err
-	}
-	ticket := job.ticket(now)
-	ticket.Removes = ticket.Removes || claim.Removes != nil
-	ticket.Brief = claim.IsBrief() && ticket.Shares && job.Kind != Insert && !ticket.Removes
-	ticket.early, ticket.crowded = claim.Early, claim.Crowded
-	if blocker := ticket.blocker(tx); blocker != nil {
-		if table := job.changedBeforeTurn(tx, claim); table != nil { // a write would lose to each claim ahead
-			return Claimed{Job: job, Table: table, Stale: true}, nil
-		}
-		return Claimed{Job: job, Blocker: blocker, Since: ticket.wait(tx)}, job.mayWaitFor(tx, blocker)
 	}
 	if err := claim.Permit.check(tx); err != nil {
 		return Claimed{}, err
@@ -110,7 +97,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 		return Claimed{}, fault.New(fault.BadInput, "another table has taken the name %s, and job %d has already loaded label '%s' into it", job.Name(), earlier.ID, job.Label)
 	}
 	if table.ID != claim.Table || table.Generation != claim.Generation {
-		ticket.wait(tx)
+		wait(tx, ticket, now)
 		if job.Refused != table.Generation {
 			job.Refused, job.Generation = table.Generation, table.Generation
 			job.Replans++
@@ -119,24 +106,40 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 		return Claimed{Job: job, Table: table, Stale: true}, nil
 	}
 
-	if claim.Replanned && job.Refused != table.Generation { // before its turn
-		job.Replans++
-	}
 	job.Claimed, job.Table, job.Generation = true, table.ID, claim.Generation
-	job.WasLetBy = job.Shared && letsImportsBy(tx, job.Name())
 	if claim.During != nil {
 		table = nextGeneration(tx, table, claim.During)
 		job.Generation = table.Generation
 		job.Build = &Build{Ranges: max(claim.Ranges, 1), Step: Step{Kind: Slice, Until: 1}}
 	}
 	if claim.Removes != nil {
-		table.Removing = &schema.Removal{Job: job.ID, OnlyStored: job.Kind == Update, Condition: *claim.Removes}
+		table.Removing = &schema.Removal{Job: job.ID, Condition: *claim.Removes}
 		putTable(tx, table)
 	}
 	job.takeTable(tx, ticket, table)
-	tx.Delete(ticketPrefix + ticket.ID)
 	tx.Put(activeKey(job.ID), job)
 	return Claimed{Job: job, Table: table}, nil
+}
+
+// awaitTurn has a Blocker until the job may claim its table.
+func (j *Job) awaitTurn(tx *kv.Tx, ticket *Ticket, claim Claim, now time.Time) (Claimed, error) {
+	if ticket.HasBegun() {
+		return Claimed{}, nil
+	}
+	if ticket.Stage != order.Waiting && !j.Joint.Planned {
+		ticket.Batch = j.Kind == Import && j.Shared && !j.Replaces && claim.IsBrief()
+	}
+	if j.IsJoint() {
+		return j.admit(tx, ticket, now)
+	}
+	blocker := &Blocker{What: ticket.What}
+	if !claim.Crowded || !ticket.Batch || ticket.Stage == order.Waiting {
+		blocker = blockerOf(tx, ticket, now)
+	}
+	if blocker == nil {
+		return Claimed{}, nil
+	}
+	return Claimed{Job: *j, Blocker: blocker, Since: wait(tx, ticket, now)}, j.mayWaitFor(tx, blocker)
 }
 
 // Restamp gives a claimed job a later version, once. The load that it has prepared so far is a draft, which is never
@@ -159,9 +162,7 @@ type Publication struct {
 	// Staged are shards that have logged files under the job's version. One that later lacks them counts as lost.
 	Staged placement.ShardSet
 	// MaxID is the highest AUTO_INCREMENT value among the rows.
-	MaxID uint64
-	// Spares is the job, if any, whose condition a sharer has found none of its own rows to meet.
-	Spares     uint64
+	MaxID      uint64
 	Provenance Provenance
 	Progress   Progress
 	// Phases is as in Report.
@@ -177,7 +178,7 @@ type Publication struct {
 //
 // The caller must have claimed the table, and verified files that every shard has prepared. Publish is
 // Fenced if the job was taken over, aborted or cancelled, and SchemaChanged if the table is not as it was claimed.
-// For a sharer it is Conflict if a job is removing rows and p does not spare it.
+// For a sharer it is Conflict if an earlier job has found it to be a rival: see Contend.
 // A repeat under the same hold succeeds and does nothing.
 func Publish(tx *kv.Tx, hold Hold, p Publication, now time.Time) error {
 	job, err := FindJob(tx, hold.Job)
@@ -232,7 +233,7 @@ func commitIndexes(tx *kv.Tx, job *Job, final *schema.Table, now time.Time) erro
 		return err
 	case job.Build == nil || job.Build.Step.Kind != Check:
 		return fault.New(fault.Internal, "job %d cannot publish: it has not checked its indexes", job.ID)
-	case job.buildBlocker(tx, job.ticket(now)) != nil:
+	case blockerOf(tx, job.step(tx), now) != nil:
 		return fault.New(fault.Internal, "job %d cannot publish: it is not its turn", job.ID)
 	}
 	job.Generation = nextGeneration(tx, table, final).Generation
@@ -245,7 +246,7 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication, now time.Time) error {
 		return err
 	}
 	if job.Shared {
-		if err := job.stampShared(tx, table, p); err != nil {
+		if err := job.stampShared(tx, p); err != nil {
 			return err
 		}
 	}
@@ -325,8 +326,7 @@ func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Tim
 	if job.labelled() && state == Succeeded {
 		tx.Put(tableLabels(tx, job.Table)+job.Label, job.summary())
 	}
-	job.givePlaceBack(tx)
-	tx.Delete(ticketPrefix + jobTicket(job.ID))
+	job.dropTickets(tx)
 	endJoint(tx, job, now)
 	releaseUnclaimed(tx, job, now)
 	finishRewrite(tx, job, now)
@@ -365,11 +365,16 @@ func release(tx *kv.Tx, job Job) {
 	loading := tx.Get(claimKey(table.ID), nil) || tx.Get(sharersKey(table.ID), nil)
 	if table.IsUnfinished() && !loading && !tx.Get(reservationKey(table.ID), nil) {
 		nextGeneration(tx, table, schema.Abandon(table))
-		tx.Delete(outlastersKey(table.ID))
-	} else if table.IsUnfinished() && job.AdmitsLoads && keepsPlaces() {
-		tx.Put(outlastersKey(table.ID), Sharers(tx, table.ID))
+		tx.Delete(TicketKey(drainTicket(table.ID)))
+	} else if table.IsUnfinished() && job.AdmitsLoads && job.CheckCurrent() == nil {
+		drain := newStep(tx, drainTicket(table.ID), job)
+		drain.Job, drain.What = 0, "removal of an unfinished index"
+		wait(tx, drain, job.Finished)
 	}
 }
+
+// drainTicket is the step that sees to it that some load is the last.
+func drainTicket(table schema.TableID) string { return "drain-" + kv.Number(table) }
 
 // maxFormer bounds a job's record, however often it is taken over.
 const maxFormer = 32

@@ -6,6 +6,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
@@ -26,8 +27,8 @@ type Member struct {
 // Keys bounds the primary keys of its rows. A group's rows have one version, so only this tells an undo whose they are.
 func (m Member) Keys() schema.KeySpan { return m.Publication.Provenance.Keys }
 
-// OpenGroup records a group that shares the table of one of its members. It passes the queue, since everyone there is
-// waiting for the members anyway. As in ClaimTable, its version is the revision of the commit. A repeat has the same token.
+// OpenGroup records a group that shares the table of one of its members. It waits for nobody, since its members have
+// their turns. As in ClaimTable, its version is the revision of the commit. A repeat has the same token.
 func OpenGroup(tx *kv.Tx, token string, member Hold, coordinator placement.NodeID, now time.Time) (Job, error) {
 	if id, repeat := receipt(tx, token); repeat {
 		return FindJob(tx, id)
@@ -42,6 +43,10 @@ func OpenGroup(tx *kv.Tx, token string, member Hold, coordinator placement.NodeI
 	}
 	group.Ticket = nextNumber(tx)
 	group.assign(tx, coordinator)
+	ticket := group.ticket()
+	ticket.Batch = true
+	ticket.Enter(order.Claimed, tx.Revision())
+	putTicket(tx, ticket)
 	group.lock(tx)
 	tx.Put(activeKey(group.ID), group)
 	tx.Put(receiptPrefix+token, group.ID)
@@ -50,15 +55,15 @@ func OpenGroup(tx *kv.Tx, token string, member Hold, coordinator placement.NodeI
 
 func heldMember(tx *kv.Tx, hold Hold) (Job, error) {
 	job, err := held(tx, hold)
-	if err == nil && !job.MayJoinGroup() {
+	if err == nil && (!job.MayJoinGroup() || job.checkUnopposed(tx) != nil) {
 		err = fault.New(fault.Conflict, "job %d cannot be loaded in a group", job.ID)
 	}
 	return job, err
 }
 
-// MayJoinGroup reports whether the job shares its table, only adds rows, and waits for no other.
+// MayJoinGroup reports whether the job shares its table, and only adds rows.
 func (j Job) MayJoinGroup() bool {
-	return j.Kind == Import && j.SharesTable() && !j.Corrects && !j.IsJoint() && len(j.Rivals) == 0
+	return j.Kind == Import && j.SharesTable() && j.role() == order.Append && !j.IsJoint()
 }
 
 // publishMembers is part of a group's publication, which stores the table afterwards.

@@ -6,6 +6,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 )
 
@@ -28,14 +29,14 @@ func fail(tx *kv.Tx, job Job, cause error, now time.Time) {
 }
 
 func (j Job) deservesHeir(tx *kv.Tx) bool {
-	if !j.ReservesTable() || j.Build == nil || j.Build.Took < longBuild || j.Build.Step.Kind == Search {
+	if !j.ReservesTable() || j.Build == nil || j.Build.Took < longBuild || j.Build.Step.Kind == Search || j.CheckCurrent() != nil {
 		return false
 	}
 	if j.isBackfill(tx) { // an UPDATE that has failed must never take effect
 		return false
 	}
-	return !slices.ContainsFunc(readQueue(tx), func(t *Ticket) bool {
-		return !t.PassesBuild && j.Name().overlaps(t.Names...)
+	return !slices.ContainsFunc(peekQueue(tx), func(t *Ticket) bool {
+		return t.Stage == order.Waiting && t.NeedsBuildsEnd() && j.Name().Overlaps(t.Names...)
 	})
 }
 
@@ -48,6 +49,9 @@ func (j Job) bequeath(tx *kv.Tx, now time.Time) uint64 {
 	heir.Former, heir.SlowCoordinators, heir.Deaths, heir.Timeline = nil, 0, 0, nil
 	heir.Progress = Progress{Phase: j.Progress.Phase, Fraction: j.Progress.Fraction, Rows: cursor.Rows}
 	Blob{j.ID, PlanBlob}.copyTo(tx, Blob{heir.ID, PlanBlob})
+	ticket := heir.ticket()
+	ticket.Stage = order.Reserved
+	putTicket(tx, ticket)
 	heir.lock(tx)
 	tx.Put(activeKey(heir.ID), heir)
 	return heir.ID
@@ -66,14 +70,16 @@ func Displace(tx *kv.Tx, table schema.TableID, by string, now time.Time) bool {
 	return heir.Dormant
 }
 
-// displaceHeirs makes way for a ticket that would wait for a reservation.
-func (t Ticket) displaceHeirs(tx *kv.Tx) {
-	if t.PassesBuild {
-		return
+// displaceHeirs makes way for a ticket that would wait for a reservation, and returns the queue as it is then.
+func displaceHeirs(tx *kv.Tx, queue order.Queue, ticket *Ticket, now time.Time) order.Queue {
+	if !ticket.NeedsBuildsEnd() {
+		return queue
 	}
-	for _, name := range t.Names {
-		for _, table := range resolve(tx, name) {
-			Displace(tx, table, "a later "+t.What, t.Since)
+	return slices.DeleteFunc(slices.Clone(queue), func(other *Ticket) bool {
+		if other.Stage != order.Reserved || !other.Names[0].Overlaps(ticket.Names...) {
+			return false
 		}
-	}
+		builder, _ := activeJob(tx, other.Job)
+		return Displace(tx, builder.Table, "a later "+ticket.What, now)
+	})
 }

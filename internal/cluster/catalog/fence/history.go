@@ -6,11 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
-	"bulkhead/internal/cluster/catalog/order"
-	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -18,7 +15,7 @@ import (
 const maxPhases = 100
 
 // Submit records a new running job at epoch 1, and returns it with its ID. The caller fills in the name, the
-// coordinator and what the job is. The job holds nothing and, without a Turn, has no place in the queue until ClaimTable.
+// coordinator and what the job is. The job gets its ticket, and holds nothing until ClaimTable.
 // A repeat has the same token. It is NotFound if no table has the name, and Fenced if its connection has lost a named lock.
 //
 // If an import with the same label is running under that name, or has succeeded on its table, Submit returns
@@ -36,7 +33,7 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 	if err := checkVisible(job.Name()); err != nil && job.Parent == 0 {
 		return Job{}, false, err
 	}
-	job.State, job.Epoch, job.Created = Running, 1, now
+	job.State, job.Epoch, job.Created, job.Shared = Running, 1, now, job.sharesTables()
 	job.Database, job.TableName = table.Database, table.Name
 	job.Table, job.Generation = cmp.Or(job.Table, table.ID), cmp.Or(job.Generation, table.Generation)
 	job.assign(tx, job.Coordinator)
@@ -46,16 +43,15 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 	if earlier, attached, err := Attach(tx, job); attached || err != nil {
 		return earlier, attached, err
 	}
-	if err := job.checkBacklog(tx); err != nil {
+	if err := cmp.Or(checkUpgraded(), job.checkBacklog(tx)); err != nil {
 		return Job{}, false, err
 	}
 	job.ID = nextJobID(tx)
-	job.Ticket = cmp.Or(job.Ticket, nextNumber(tx))
-	tx.Put(activeKey(job.ID), job)
-	tx.Put(receiptPrefix+token, job.ID)
-	if err := job.takePlace(tx); err != nil {
+	if err := job.issueTicket(tx, table); err != nil {
 		return Job{}, false, err
 	}
+	tx.Put(activeKey(job.ID), job)
+	tx.Put(receiptPrefix+token, job.ID)
 	return job, false, nil
 }
 
@@ -108,7 +104,7 @@ func sameLabel(tx *kv.Tx, job Job, table schema.TableID) (Job, bool) {
 		others = append(others, other)
 	}
 	for _, other := range others {
-		if !other.Ended() && other.labelled() && other.Label == job.Label && other.Name().overlaps(job.Name()) {
+		if !other.Ended() && other.labelled() && other.Label == job.Label && other.Name().Overlaps(job.Name()) {
 			return other, true
 		}
 	}
@@ -120,15 +116,6 @@ func takenIDs(tx *kv.Tx) (stored, last uint64) {
 	tx.GetStored(lastJobKey, &stored)
 	tx.Get(lastJobKey, &last)
 	return stored, last
-}
-
-// nextNumber is for the job that has just taken an id.
-func nextNumber(tx *kv.Tx) mvcc.Timestamp {
-	if compat.Active() < 7 {
-		return 0
-	}
-	stored, last := takenIDs(tx)
-	return order.Number(tx.Revision(), uint32(last-stored))
 }
 
 // summary is what a label keeps of its job, beyond the history.

@@ -82,30 +82,24 @@ type Job struct {
 	Version mvcc.Timestamp
 	// Draft is the version that the job had before Restamp.
 	Draft mvcc.Timestamp `cbor:",omitempty"`
-	// Abandoned are the versions that it had before Restart or GiveWay.
+	// Abandoned are the versions that it had before it began again.
 	Abandoned []mvcc.Timestamp `cbor:",omitempty"`
 	// GaveWay marks a load that waits for index builds, as a schema change does.
 	GaveWay bool `cbor:",omitempty"`
-	// WasLetBy marks an import that has passed an undo or a replacement which gave way: see FallBehind.
-	WasLetBy bool `cbor:",omitempty" since:"6"`
 	// AdmitsLoads marks an index build whose claim only reserves the table: that keeps schema changes out, and lets loads in.
 	AdmitsLoads bool `cbor:",omitempty"`
-	// Shared marks a load that shares its table with others of its kind: see sharing.go. Once it is published, StagedAs
+	// Shared marks a load that shares its table: see sharing.go. Submit sets it. Once it is published, StagedAs
 	// is the version of its claim, and Version that of its entries.
 	Shared   bool           `cbor:",omitempty"`
 	StagedAs mvcc.Timestamp `cbor:",omitempty"`
 	// Group is the job that has staged and published its rows, or 0.
 	Group uint64 `cbor:",omitempty"`
-	// Corrects marks a sharer that reads the stored rows which have its keys, and so cannot run beside a DELETE.
+	// Corrects marks a sharer that replaces or skips the stored rows which have its keys.
 	Corrects bool `cbor:",omitempty"`
-	// Statement is set for some jobs of a DELETE or an UPDATE.
-	Statement Statement `cbor:",omitzero" since:"6"`
 	// Replaces marks an import with replace_where.
 	Replaces bool `cbor:",omitempty" since:"6"`
 	// Staged is as in the Publication of a sharer, until it is settled.
 	Staged placement.ShardSet `cbor:",omitempty"`
-	// Rivals are the sharers that must leave the table before this one checks its keys again and publishes.
-	Rivals []uint64 `cbor:",omitempty"`
 	// Confirms are some of the table's recent imports. If the job seals a record, it marks theirs as published.
 	Confirms []uint64 `cbor:",omitempty"`
 	// Committing is set by BeginCommit.
@@ -124,6 +118,11 @@ type Job struct {
 	// Those of releases before 0.6 don't.
 	MarksStored bool `cbor:",omitempty"`
 
+	// These are only there to be decoded, in the records of 0.7.
+	WasLetBy  bool            `cbor:",omitempty"`
+	Statement formerStatement `cbor:",omitzero"`
+	Rivals    []uint64        `cbor:",omitempty"`
+
 	// While a job runs these two are kept apart from it, so that reports wake no watcher.
 	Progress Progress
 	Timeline []PhaseStart
@@ -137,7 +136,7 @@ type Job struct {
 	Attached bool `cbor:"-"`
 	// MostJobs, for Submit, is the number of unsettled jobs at which it is refused, or 0. It is not stored.
 	MostJobs int `cbor:"-"`
-	// Turn, for Submit, is a place in the queue that the job takes over. It is not stored.
+	// Turn, for Submit, is a statement's ticket that the job takes over. It is not stored.
 	Turn Turn `cbor:"-"`
 	// Removes, for Submit, is the condition of a removal, or nil if that may take any row. Only its ticket keeps it.
 	Removes *schema.Condition `cbor:"-"`
@@ -188,7 +187,7 @@ type Hold struct{ Job, Epoch uint64 }
 func (j Job) Hold() Hold { return Hold{Job: j.ID, Epoch: j.Epoch} }
 
 // Name is the table's name that the job was submitted for.
-func (j Job) Name() Name { return Name{j.Database, j.TableName} }
+func (j Job) Name() Name { return Name{Database: j.Database, Table: j.TableName} }
 
 // Lease lapses when the job's coordinator is out of touch or has restarted.
 func (j Job) Lease() topology.Lease {

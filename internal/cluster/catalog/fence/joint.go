@@ -16,23 +16,20 @@ import (
 // coordinator, epoch and staged version. Four writes are for all of them at once:
 //
 //  1. SubmitJoint records them.
-//  2. admit, once all have their plans and it is the turn of all, puts each at the head of its table's queue.
+//  2. admit, once all have their plans and it is the turn of all, gives each its turn.
 //  3. The last Offer publishes them.
 //  4. Whatever else ends one of them ends all: see endJoint.
 //
-// They cannot deadlock. Before the admission they hold no table, and have one place in the order of all waiters.
-// After it they wait only for jobs of one table, since no two joint loads are admitted to the same table.
+// They have one number in the order, hold no table before the admission, and give up their claims together.
 
 // maxJointTables bounds the write that publishes them.
 const maxJointTables = 16
 
-// admittedPlace is behind only the step of a build, which waits for no other table.
-const admittedPlace = 2
-
 // Joint is a job's part in a joint load. Any other job has the zero Joint.
 type Joint struct {
 	// Jobs are all the partners, with this one, in the statement's order.
-	Jobs              []uint64
+	Jobs []uint64
+	// Planned is set once the job has asked for its table. Admitted is only there to be decoded, in the records of 0.7.
 	Planned, Admitted bool `cbor:",omitempty"`
 	// ReadyIn is the epoch that has verified its files: see Ready.
 	ReadyIn uint64 `cbor:",omitempty" since:"6"`
@@ -98,9 +95,6 @@ func SubmitJoint(tx *kv.Tx, token string, jobs []Job, now time.Time) ([]Job, err
 	for i := range stored {
 		stored[i].Joint.Jobs = ids
 		tx.Put(activeKey(ids[i]), stored[i])
-		if slices.ContainsFunc(jobs, func(j Job) bool { return j.Replaces }) { // that one has its place, and all must have the same
-			stored[i].queueWhileListing(tx)
-		}
 	}
 	return stored, nil
 }
@@ -111,7 +105,7 @@ func checkJoint(jobs []Job) error {
 	}
 	var names []Name
 	for _, job := range jobs {
-		if job.Name().overlaps(names...) {
+		if job.Name().Overlaps(names...) {
 			return fault.New(fault.BadInput, "Not unique table/alias: '%s'", job.TableName).WithCode(1066)
 		}
 		names = append(names, job.Name())
@@ -119,70 +113,42 @@ func checkJoint(jobs []Job) error {
 	return nil
 }
 
-// admit begins the claim of a job that has partners. The answer has a Blocker until all are admitted.
+// admit is awaitTurn for a job that has partners. The answer has a Blocker until it is the turn of all.
 // Each then claims its table by a write of its own, since the shards tell loads apart by their versions.
-func (j *Job) admit(tx *kv.Tx, now time.Time) (Claimed, error) {
-	if !j.IsJoint() || j.Joint.Admitted {
-		return Claimed{}, nil
-	}
+func (j *Job) admit(tx *kv.Tx, own *Ticket, now time.Time) (Claimed, error) {
 	if !j.Joint.Planned {
-		j.Joint.Planned = true
+		j.Joint.Planned, own.Joint = true, true
 		tx.Put(activeKey(j.ID), *j)
+		putTicket(tx, own)
 	}
-	all, answer := append(j.partners(tx), *j), Claimed{Job: *j}
-	// To queue now would hold up the table for as long as a partner lists its files.
-	if i := slices.IndexFunc(all, func(job Job) bool { return !job.Joint.Planned }); i >= 0 {
-		answer.Blocker = &Blocker{Job: all[i].ID}
+	partners, answer := j.partners(tx), Claimed{Job: *j}
+	// To wait now would hold up migrations for as long as a partner lists its files.
+	if i := slices.IndexFunc(partners, func(job Job) bool { return !job.Joint.Planned }); i >= 0 {
+		answer.Blocker = &Blocker{Job: partners[i].ID}
 		return answer, nil
 	}
-	var blocked Job
-	var waitLong []uint64
-	for _, job := range all {
-		blocker := job.admissionBlocker(tx, now)
-		if blocker != nil && answer.Blocker == nil {
-			blocked, answer.Blocker = job, blocker
-		}
-		if blocker != nil && keepsPlaces() && job.waitsLongFor(tx, blocker) {
-			waitLong = append(waitLong, job.ID)
-		}
+	jobs, tickets := append(partners, *j), []*Ticket{}
+	for _, partner := range partners {
+		ticket, _ := getTicket(tx, jobTicket(partner.ID))
+		tickets = append(tickets, ticket)
 	}
-	if answer.Blocker != nil {
-		for _, waiter := range all {
-			ticket := waiter.ticket(now)
-			sparesBatches := !waiter.Replaces && waiter.Kind != Undo
-			ticket.WaitsElsewhere = sparesBatches && slices.ContainsFunc(waitLong, func(id uint64) bool { return id != waiter.ID })
-			answer.Since = ticket.wait(tx)
-		}
-		return answer, blocked.mayWaitFor(tx, answer.Blocker)
-	}
-	j.Joint.Admitted = true
-	for _, job := range all {
-		ticket := job.ticket(now)
-		job.Joint.Admitted, ticket.Place = true, admittedPlace
-		ticket.put(tx)
-		tx.Put(activeKey(job.ID), job)
-	}
-	return Claimed{}, nil
-}
-
-func (j Job) admissionBlocker(tx *kv.Tx, now time.Time) *Blocker {
-	ticket := j.ticket(now)
-	if blocker := ticket.blocker(tx); blocker != nil {
-		return blocker
-	}
-	// Two joint loads could be rivals in two tables, with a different one first in each.
-	for _, id := range ticket.occupancy(tx).sharers {
-		if sharer, _ := activeJob(tx, id); sharer.IsJoint() {
-			return &Blocker{Job: id}
+	tickets = append(tickets, own)
+	areBatches := !slices.ContainsFunc(tickets, func(ticket *Ticket) bool { return !ticket.Batch })
+	var refusal error
+	for i, ticket := range tickets {
+		ticket.Batch = areBatches
+		if blocker := blockerOf(tx, ticket, now); blocker != nil {
+			answer.Blocker, refusal = cmp.Or(answer.Blocker, blocker), cmp.Or(refusal, jobs[i].mayWaitFor(tx, blocker))
 		}
 	}
-	return nil
-}
-
-// waitsLongFor is false if only sharers that came after the job are in its way. To let more of those pass could starve it.
-func (j Job) waitsLongFor(tx *kv.Tx, blocker *Blocker) bool {
-	sharers := j.ticket(time.Time{}).occupancy(tx).sharers
-	return !slices.Contains(sharers, blocker.Job) || slices.Min(sharers) < j.ID
+	for _, ticket := range tickets {
+		if answer.Blocker != nil {
+			answer.Since = wait(tx, ticket, now)
+		} else {
+			grant(tx, ticket)
+		}
+	}
+	return answer, refusal
 }
 
 func (j Job) copies() bool { return strings.HasPrefix(j.Source, CopySource) }
@@ -238,13 +204,13 @@ type Offered struct {
 }
 
 // Offer is Publish for a job that has partners. It keeps the publication until all of them have offered theirs, and then
-// makes them in one write. The caller repeats it while there is a Blocker, since a DELETE may come to stand in its way.
+// makes them in one write. The caller repeats it while there is a Blocker, since an earlier job may find it to be a rival.
 func Offer(tx *kv.Tx, hold Hold, p Publication, now time.Time) (Offered, error) {
 	job, _ := activeJob(tx, hold.Job)
 	if job.check(hold) != nil { // Publish knows whether it has succeeded
 		return Offered{}, Publish(tx, hold, p, now)
 	}
-	if refusal := job.refusalOf(tx, p); refusal != nil {
+	if refusal := job.checkUnopposed(tx); refusal != nil {
 		if job.isReady() {
 			job.Joint.ReadyIn, job.Joint.OfferedIn = 0, 0
 			tx.Put(activeKey(job.ID), job)
@@ -264,7 +230,7 @@ func Offer(tx *kv.Tx, hold Hold, p Publication, now time.Time) (Offered, error) 
 	all := append(job.partners(tx), job)
 	offers := make([]Publication, len(all))
 	for i, partner := range all {
-		if !partner.hasOffered() || !tx.Get(offerKey(partner.ID), &offers[i]) || partner.refusalOf(tx, offers[i]) != nil {
+		if !partner.hasOffered() || !tx.Get(offerKey(partner.ID), &offers[i]) || partner.checkUnopposed(tx) != nil {
 			return Offered{Blocker: &Blocker{Job: partner.ID}}, nil
 		}
 	}
@@ -274,15 +240,6 @@ func Offer(tx *kv.Tx, hold Hold, p Publication, now time.Time) (Offered, error) 
 		}
 	}
 	return Offered{}, nil
-}
-
-// refusalOf says what keeps a sharer from publishing now, if anything does.
-func (j Job) refusalOf(tx *kv.Tx, p Publication) error {
-	table, found := getTable(tx, j.Table)
-	if !j.Shared || !found {
-		return nil
-	}
-	return j.checkUnopposed(table, p)
 }
 
 // endJoint is part of the write that ends a job. Its partners don't get its error, which may quote its table's rows.
@@ -314,7 +271,7 @@ func (s *State) partnerBlocker(id uint64) *Blocker {
 		if partner.Joint.ID() != job.Joint.ID() {
 			continue
 		}
-		delaysAdmission := !job.Joint.Admitted && (!partner.Joint.Planned || s.tableBlocker(partner.ID) != nil)
+		delaysAdmission := !job.Claimed && (!partner.Joint.Planned || !partner.Claimed && partner.blockerIn(s.Queue) != nil)
 		delaysCopy := job.Claimed && job.copies() && partner.copies() && !partner.Claimed
 		if delaysAdmission || delaysCopy || job.isReady() && !partner.isReady() || job.hasOffered() && !partner.hasOffered() {
 			return &Blocker{Job: partner.ID}

@@ -7,9 +7,9 @@ package fence
 
 import (
 	"strconv"
-	"strings"
 
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -19,7 +19,7 @@ import (
 const (
 	Watched      = "w/"
 	activePrefix = "w/job/" // running, or ended and not yet settled
-	ticketPrefix = "w/ticket/"
+	ticketPrefix = "w/order/"
 	settingsKey  = "w/settings"
 	usersKey     = "w/users"
 	safePointKey = "w/safe-point"
@@ -49,16 +49,13 @@ const (
 	reachedPrefix  = "reached/"
 )
 
-// Names of databases and tables match whatever their case.
-func fold(name string) string { return strings.ToLower(name) }
-
 func reachedKey(id placement.NodeID) string      { return reachedPrefix + kv.Number(id) }
 func reachedTermsKey(id placement.NodeID) string { return reachedKey(id) + "/terms" }
 
-func databaseKey(name string) string    { return databasePrefix + fold(name) }
+func databaseKey(name string) string    { return databasePrefix + order.Fold(name) }
 func tableKey(id schema.TableID) string { return tablePrefix + kv.Number(id) }
-func namesOf(database string) string    { return "name/" + strconv.Quote(fold(database)) }
-func nameKey(name Name) string          { return namesOf(name.Database) + fold(name.Table) }
+func namesOf(database string) string    { return "name/" + strconv.Quote(order.Fold(database)) }
+func nameKey(name Name) string          { return namesOf(name.Database) + order.Fold(name.Table) }
 func claimKey(id schema.TableID) string { return "claim/" + kv.Number(id) }
 func idsKey(id schema.TableID) string   { return "ids/" + kv.Number(id) }
 
@@ -69,6 +66,9 @@ func listingsOf(id schema.TableID) string { return listingPrefix + kv.Number(id)
 
 func namedLockKey(name string) string { return "lock/" + name }
 func lockQueueKey(name string) string { return "lock-queue/" + name }
+
+// JobKey is the key that changes whenever an unsettled job does.
+func JobKey(job uint64) string { return activeKey(job) }
 
 func activeKey(job uint64) string                { return activePrefix + kv.Number(job) }
 func historyKey(job uint64) string               { return historyPrefix + kv.Number(job) }

@@ -49,8 +49,8 @@ func formerSwaps(table *schema.Table, name Name, jobs []Job) []Swap {
 	copied := slices.ContainsFunc(jobs, func(job Job) bool {
 		return job.State == Succeeded && job.Kind == Import && job.Table == table.FirstID() && strings.EqualFold(job.Source, CopySource+name.String())
 	})
-	recorded := slices.ContainsFunc(table.Lineage.Sources, func(s schema.Source) bool { return s.Name == name.full() })
-	if !copied || recorded || table.Lineage.GaveUp(name.full()) != 0 {
+	recorded := slices.ContainsFunc(table.Lineage.Sources, func(s schema.Source) bool { return s.Name == fullName(name) })
+	if !copied || recorded || table.Lineage.GaveUp(fullName(name)) != 0 {
 		return nil
 	}
 	return []Swap{{Copy: table, Name: name, Unknown: true}}

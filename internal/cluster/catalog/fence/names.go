@@ -1,30 +1,19 @@
 package fence
 
 import (
-	"cmp"
-	"slices"
 	"strings"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 )
 
-// Name is a table's full name, which matches whatever its case. With no Table it is
-// a database, and with neither the whole cluster.
-type Name struct{ Database, Table string }
+// Name is a table's full name, a database or the cluster.
+type Name = order.Name
 
 // NameOf is the name that a table has.
-func NameOf(t *schema.Table) Name { return Name{t.Database, t.Name} }
-
-func (n Name) String() string { return cmp.Or(n.Database, "*") + "." + cmp.Or(n.Table, "*") }
-
-// overlaps reports whether n shares a table with one of the names. A database shares all of its own.
-func (n Name) overlaps(names ...Name) bool {
-	return slices.ContainsFunc(names, func(other Name) bool {
-		return fold(n.Database) == fold(other.Database) && (n.Table == "" || other.Table == "" || fold(n.Table) == fold(other.Table))
-	})
-}
+func NameOf(t *schema.Table) Name { return Name{Database: t.Database, Table: t.Name} }
 
 // checkVisible refuses the name of a table that a rewrite or a restore is filling. Only that job's own parts may use it.
 func checkVisible(names ...Name) error {

@@ -176,7 +176,7 @@ func ForgetPast(tx *kv.Tx, entry kv.Entry) {
 func tableNamedAt(tx *kv.Tx, name Name, at mvcc.Timestamp) (*schema.Table, error) {
 	named := func(id schema.TableID) (*schema.Table, error) {
 		t, err := TableAt(tx, id, at)
-		if t == nil || !NameOf(t).overlaps(name) {
+		if t == nil || !NameOf(t).Overlaps(name) {
 			return nil, err
 		}
 		return t, ReadLosses(tx).checkPast(t, at)
@@ -188,7 +188,7 @@ func tableNamedAt(tx *kv.Tx, name Name, at mvcc.Timestamp) (*schema.Table, error
 	}
 	// A table that has lost the name since has logged a definition with it.
 	for _, entry := range tx.Peek(definitionPrefix) {
-		if entry.Revision <= at.Revision() || !NameOf(decodeDefinition(tx, entry)).overlaps(name) {
+		if entry.Revision <= at.Revision() || !NameOf(decodeDefinition(tx, entry)).Overlaps(name) {
 			continue
 		}
 		if t, err := named(tableOfEntry(tx, entry)); t != nil || err != nil {

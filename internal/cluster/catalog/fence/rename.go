@@ -6,6 +6,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -77,7 +78,7 @@ func (v *View) MissingSources(moves []Move) (ids []schema.TableID) {
 func (v *View) Swaps(moves []Move, dropped []*schema.Table, jobs ...Job) (swaps []Swap) {
 	moved := map[string]*schema.Table{} // nil for a name that has been given up
 	holder := func(name Name) *schema.Table {
-		if table, found := moved[name.full()]; found {
+		if table, found := moved[fullName(name)]; found {
 			return table
 		}
 		table, _ := v.Table(name.Database, name.Table)
@@ -85,21 +86,21 @@ func (v *View) Swaps(moves []Move, dropped []*schema.Table, jobs ...Job) (swaps 
 	}
 	for _, move := range moves {
 		table := holder(move.From)
-		moved[move.From.full()] = nil
+		moved[fullName(move.From)] = nil
 		if table == nil || holder(move.To) != nil {
 			return nil
 		}
-		moved[move.To.full()] = table
+		moved[fullName(move.To)] = table
 	}
 	for _, move := range moves {
-		if table := holder(move.To); table != nil && !NameOf(table).overlaps(move.To) {
+		if table := holder(move.To); table != nil && !NameOf(table).Overlaps(move.To) {
 			swaps = slices.Concat(swaps, v.swapsOf(table, move.To, dropped), formerSwaps(table, move.To, jobs))
 		}
 	}
 	return swaps
 }
 
-func (n Name) full() string { return schema.FullName(n.Database, n.Table) }
+func fullName(n Name) string { return schema.FullName(n.Database, n.Table) }
 
 // swapsOf returns a swap for each of the table's sources that has had the name since it was copied.
 func (v *View) swapsOf(table *schema.Table, name Name, dropped []*schema.Table) (swaps []Swap) {
@@ -111,7 +112,7 @@ func (v *View) swapsOf(table *schema.Table, name Name, dropped []*schema.Table) 
 			swap.Dropped, others = true, append(others, dropped[i])
 		}
 		swap.Unknown = source.InDoubt() || v.byID[source.ID] == nil && !swap.Dropped
-		since, hadName := source.Snapshot.At, source.Name == name.full()
+		since, hadName := source.Snapshot.At, source.Name == fullName(name)
 		if source.Replaced { // the copy is a table in its own right, unless the source has had its name back
 			swap.UndoneAt = table.Lineage.GaveUp(source.Name)
 			if !hadName {
@@ -120,7 +121,7 @@ func (v *View) swapsOf(table *schema.Table, name Name, dropped []*schema.Table) 
 			since, hadName = swap.UndoneAt, false
 		}
 		for _, other := range others {
-			if other == table || !NameOf(other).overlaps(name) && other.Lineage.GaveUp(name.full()) < since {
+			if other == table || !NameOf(other).Overlaps(name) && other.Lineage.GaveUp(fullName(name)) < since {
 				continue
 			}
 			hadName = hadName || other.ID == source.ID || other.Identity() == source.Identity || slices.Contains(other.Lineage.FormerIDs, source.ID)
@@ -136,7 +137,7 @@ func (v *View) swapsOf(table *schema.Table, name Name, dropped []*schema.Table) 
 // Freeze refuses every commit to the sources of the swaps, from its revision until the turn ends.
 func Freeze(tx *kv.Tx, turn Turn, swaps []Swap) error {
 	if !tx.Get(ticketPrefix+string(turn), nil) {
-		return errLostPlace
+		return ErrLostPlace
 	}
 	if tx.Get(frozenPrefix+string(turn), nil) {
 		return nil
@@ -170,7 +171,7 @@ func thaw(tx *kv.Tx, turn Turn) {
 
 // Rename makes all of the moves, in order, or none. A move sees the names that the earlier ones left.
 func Rename(moves []Move) Migration {
-	return Migration{what: "RENAME TABLE", names: NamesOf(moves), apply: func(tx *kv.Tx) error {
+	return Migration{what: "RENAME TABLE", role: order.Drop, names: NamesOf(moves), apply: func(tx *kv.Tx) error {
 		for _, move := range moves {
 			old, err := tableNamed(tx, move.From)
 			if err != nil {
@@ -178,7 +179,7 @@ func Rename(moves []Move) Migration {
 			}
 			final := old.Clone()
 			final.Rename(move.To.Database, move.To.Table)
-			old.Lineage = old.Lineage.Leaving(move.From.full(), tx.Revision())
+			old.Lineage = old.Lineage.Leaving(fullName(move.From), tx.Revision())
 			tx.Delete(nameKey(move.From))
 			if err := takeName(tx, nextGeneration(tx, old, final)); err != nil {
 				return err
@@ -209,7 +210,7 @@ func (m Migration) Swapping(turn Turn, swaps []Swap, checked bool) Migration {
 func (s Swap) markReplaced(tx *kv.Tx) {
 	table, _ := getTable(tx, s.Copy.ID)
 	if i := slices.Index(table.Lineage.Sources, s.Source); i >= 0 {
-		table.Lineage.Sources[i].Name, table.Lineage.Sources[i].Replaced = s.Name.full(), true
+		table.Lineage.Sources[i].Name, table.Lineage.Sources[i].Replaced = fullName(s.Name), true
 		putTable(tx, table)
 	}
 }

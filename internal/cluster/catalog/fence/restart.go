@@ -15,8 +15,9 @@ func Restart(tx *kv.Tx, hold Hold) error {
 	switch {
 	case err != nil || !job.Claimed:
 	case job.IsJoint() && job.copies():
-		queueAgain(tx, job)
+		giveUpClaim(tx, job)
 	default:
+		forgetRivals(tx, job) // it will find those that are left
 		beginAgain(tx, job)
 	}
 	return err
@@ -29,9 +30,6 @@ func beginAgain(tx *kv.Tx, job Job) {
 	job.Abandoned = append(job.Abandoned, job.Version)
 	job.Epoch++
 	job.Draft, job.FirstID, job.Progress = 0, 0, Progress{}
-	if job.Claimed || !keepsPlaces() { // one that frees its table stays behind its rivals
-		job.Rivals = nil
-	}
 	job.takeVersion(tx)
 	tx.Delete(progressKey(job.ID))
 	tx.Delete(stallKey(job.ID))

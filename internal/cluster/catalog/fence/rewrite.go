@@ -241,9 +241,12 @@ func TakeLastTurn(tx *kv.Tx, hold Hold, turn Turn, lease topology.Lease, now tim
 	if _, left := receipt(tx, string(turn)); left {
 		return nil, errTurnIsOver
 	}
-	ticket := job.ticket(now)
-	ticket.ID, ticket.Lease = string(turn), lease
-	return TakeTurn(tx, ticket, nil)
+	ticket, found := getTicket(tx, string(turn))
+	if !found {
+		ticket = newStep(tx, string(turn), job)
+		ticket.Lease = lease
+	}
+	return takeTurn(tx, ticket, now), nil
 }
 
 var errTurnIsOver = fault.New(fault.Conflict, "the rewrite's turn is over")
@@ -259,7 +262,7 @@ func FreezeRewritten(tx *kv.Tx, hold Hold, turn Turn) error {
 	if err != nil {
 		return err
 	}
-	if !tx.Get(ticketPrefix+string(turn), nil) || table.FrozenBy != "" && table.FrozenBy != string(turn) {
+	if !tx.Get(TicketKey(string(turn)), nil) || table.FrozenBy != "" && table.FrozenBy != string(turn) {
 		return errTurnIsOver
 	}
 	return Freeze(tx, turn, []Swap{{Source: schema.Source{ID: job.Table}}})

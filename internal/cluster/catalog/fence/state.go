@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -17,10 +18,10 @@ import (
 type State struct {
 	Revision int64
 	Map      *placement.Map
-	// Jobs are the unsettled ones, by id, without their progress. Queue is in order of service.
+	// Jobs are the unsettled ones, by id, without their progress.
 	// Successive states share the records, so that a change costs little however long the queue is.
 	Jobs  []*Job
-	Queue []*Ticket
+	Queue order.Queue
 	// FenceRevision is when Jobs or Queue last changed.
 	FenceRevision int64
 	Settings      Settings
@@ -150,7 +151,7 @@ func (s *State) applyTicket(id string, entry kv.Entry, wasQueued bool) error {
 	ticket := new(Ticket)
 	err := kv.Decode(entry, ticket)
 	ticket.ID = id
-	i, _ := slices.BinarySearchFunc(s.Queue, ticket, func(a, b *Ticket) int { return cmp.Or(byPlace(a, b), cmp.Compare(a.ID, b.ID)) })
+	i, _ := slices.BinarySearchFunc(s.Queue, ticket, order.Compare)
 	s.Queue = slices.Insert(s.Queue, i, ticket)
 	return err
 }
@@ -214,14 +215,11 @@ func (s *State) Runs(id uint64) bool {
 	return found && s.Jobs[i].State == Running
 }
 
-// IsQueued reports whether a job has a ticket.
-func (s *State) IsQueued(job uint64) bool { return s.Has(ticketPrefix + jobTicket(job)) }
+// IsQueued reports whether a job has asked for its table, and has yet to get it.
+func (s *State) IsQueued(job Job) bool { return job.ticketIn(s.Queue).Stage == order.Waiting }
 
-// Has reports whether an unsettled job or a ticket has the key.
-func (s *State) Has(key string) bool {
-	_, found := s.find(key)
-	return found
-}
+// Claimed returns those of the Jobs that have claimed their tables. It leaves out a backlog, however long.
+func (s *State) Claimed() []*Job { return s.claimed }
 
 // Published is EndingOf, if an unsettled job has published the load.
 func (s *State) Published(staged mvcc.Timestamp) (_ Ending, known bool) {
@@ -233,70 +231,54 @@ func (s *State) Published(staged mvcc.Timestamp) (_ Ending, known bool) {
 	return Ending{}, false
 }
 
-// FarBlocker returns what a waiter waits for, if it is FarBack.
+// FarBlocker returns what a waiter waits for, if it is order.FarBack.
 func (s *State) FarBlocker(ticket string) *Blocker {
 	i := slices.IndexFunc(s.Queue, func(t *Ticket) bool { return t.ID == ticket })
-	if i < FarBack {
+	if i < order.FarBack {
 		return nil
 	}
-	blocker := s.Queue[i].blockerIn(s.Queue, s.occupancy(s.Queue[i].Names...))
-	if blocker == nil || blocker.Waiters < FarBack {
+	blocker := s.Queue.Blocker(s.Queue[i])
+	if blocker == nil || blocker.Waiters < order.FarBack {
 		return nil
 	}
 	return blocker
 }
 
 // Blocker returns what a job waits for, in the queue, as a sharer or as a partner, or nil if it is not waiting.
-func (s *State) Blocker(id uint64) *Blocker { return cmp.Or(s.tableBlocker(id), s.partnerBlocker(id)) }
-
-func (s *State) tableBlocker(id uint64) *Blocker {
-	if job, found := s.Job(id); found && job.SharesTable() {
-		return job.rivalAmong(s.occupancy(job.Name()).sharers)
-	}
-	i := slices.IndexFunc(s.Queue, func(t *Ticket) bool { return t.Job == id && !t.Listing })
-	if i < 0 {
-		return nil
-	}
-	ticket, o := s.Queue[i], s.occupancy(s.Queue[i].Names...)
-	blocker := ticket.blockerIn(s.Queue, o)
-	if blocker == nil && len(o.sharers) > 0 { // the state has no tables, and so cannot tell whether they are closed
-		return &Blocker{Job: o.sharers[0]}
-	}
-	return blocker
+func (s *State) Blocker(id uint64) *Blocker {
+	job, _ := s.Job(id)
+	return cmp.Or(job.blockerIn(s.Queue), s.partnerBlocker(id))
 }
 
-// SureBlocker is Blocker for a queued job whose claim would surely be refused in this state, and otherwise nil.
+// SureBlocker has the Blocker of a queued load whose claim would surely be refused in this state, and otherwise none.
 // One that waits for a build must ask all the same, since its claim does more than wait if that build is paused.
-// So must one that lets others pass, since only its claim ends that.
-func (s *State) SureBlocker(hold Hold) *Blocker { return s.sureBlocker(hold, false) }
-
-// MayClaimEarly reports whether a job that has a SureBlocker would have none for a claim that is Early.
-func (s *State) MayClaimEarly(hold Hold) bool { return s.sureBlocker(hold, batchesCommute()) == nil }
-
-func (s *State) sureBlocker(hold Hold, early bool) *Blocker {
-	i := slices.IndexFunc(s.Queue, func(t *Ticket) bool { return t.Job == hold.Job && t.PassesBuild && !t.WaitsElsewhere && !t.Listing })
-	if job, _ := s.Job(hold.Job); i < 0 || job.Hold() != hold {
-		return nil
+func (s *State) SureBlocker(hold Hold) Claimed {
+	job, _ := s.Job(hold.Job)
+	ticket := job.ticketIn(s.Queue)
+	if job.Hold() != hold || ticket.Stage != order.Waiting || ticket.NeedsBuildsEnd() {
+		return Claimed{}
 	}
-	o := s.occupancy(s.Queue[i].Names...)
-	o.closed = len(o.sharers) >= s.Seats()
-	if len(o.sharers) > 0 && early {
-		o.free = s.Seats() - len(o.sharers)
-	}
-	return s.Queue[i].blockerIn(s.Queue, o)
+	return Claimed{Blocker: s.Queue.Blocker(ticket), Since: ticket.Since}
 }
 
-func (s *State) occupancy(names ...Name) (o occupancy) {
-	for _, job := range s.claimed {
-		switch {
-		case !job.Name().overlaps(names...):
-		case job.HoldsTable():
-			o.holder = job.ID
-		case job.ReservesTable():
-			o.builder = job.ID
-		case job.SharesTable():
-			o.sharers = append(o.sharers, job.ID)
+// ticketIn returns an empty ticket if the queue lacks the job's.
+func (j Job) ticketIn(queue order.Queue) *Ticket {
+	if i, found := slices.BinarySearchFunc(queue, &Ticket{ID: jobTicket(j.ID), Number: j.Ticket}, order.Compare); found {
+		return queue[i]
+	}
+	return new(Ticket)
+}
+
+// blockerIn is nil for a job that has yet to ask for its table, so that a listing which hangs counts as stalled.
+func (j Job) blockerIn(queue order.Queue) *Blocker {
+	ticket := j.ticketIn(queue)
+	if ticket.Stage == order.Reserved {
+		if i := slices.IndexFunc(queue, func(t *Ticket) bool { return t.Job == j.ID && t.Role == order.Step }); i >= 0 {
+			ticket = queue[i]
 		}
 	}
-	return o
+	if ticket.Stage != order.Waiting && len(ticket.Rivals) == 0 {
+		return nil
+	}
+	return queue.Blocker(ticket)
 }

@@ -6,6 +6,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/schema"
 )
@@ -82,7 +83,7 @@ func FirstGeneration(t *schema.Table, id schema.TableID) *schema.Table {
 // Alter changes the table that has the name at its turn, as read says of that table.
 // It is SchemaChanged if the change needs a job. Read may be called more than once.
 func Alter(name Name, read func(*schema.Table) (schema.Change, error)) Migration {
-	return Migration{what: "ALTER TABLE", names: []Name{name}, apply: func(tx *kv.Tx) error {
+	return Migration{what: "ALTER TABLE", role: order.Alter, names: []Name{name}, apply: func(tx *kv.Tx) error {
 		old, err := tableNamed(tx, name)
 		if err != nil {
 			return err
@@ -105,7 +106,7 @@ func Alter(name Name, read func(*schema.Table) (schema.Change, error)) Migration
 
 // Truncate replaces a table with an empty one under a new id.
 func Truncate(name Name) Migration {
-	return Migration{what: "TRUNCATE TABLE", names: []Name{name}, apply: func(tx *kv.Tx) error {
+	return Migration{what: "TRUNCATE TABLE", role: order.Drop, names: []Name{name}, apply: func(tx *kv.Tx) error {
 		old, err := tableNamed(tx, name)
 		if err != nil {
 			return err
@@ -120,7 +121,7 @@ func Truncate(name Name) Migration {
 // DropTables drops all of the tables, or none. For a name that has no table at its turn
 // it asks absent, perhaps more than once, and goes on if that returns nil.
 func DropTables(names []Name, absent func(Name) error) Migration {
-	return Migration{what: "DROP TABLE", names: names, apply: func(tx *kv.Tx) error {
+	return Migration{what: "DROP TABLE", role: order.Drop, names: names, apply: func(tx *kv.Tx) error {
 		var ids []schema.TableID
 		for _, name := range names {
 			if _, err := tableNamed(tx, name); err == nil {
@@ -137,7 +138,7 @@ func DropTables(names []Name, absent func(Name) error) Migration {
 // DropDatabase drops a database with the tables that it has at its turn.
 func DropDatabase(database string) Migration {
 	name := Name{Database: database}
-	return Migration{what: "DROP DATABASE", names: []Name{name}, apply: func(tx *kv.Tx) error {
+	return Migration{what: "DROP DATABASE", role: order.Drop, names: []Name{name}, apply: func(tx *kv.Tx) error {
 		if !tx.Get(databaseKey(database), nil) {
 			return fault.New(fault.NotFound, "can't drop database '%s'; database doesn't exist", database).WithCode(codeCannotDrop)
 		}

@@ -1,99 +1,165 @@
 package fence
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/topology"
+	"bulkhead/internal/data/schema"
 )
 
-// Turn is the ID of a ticket that stays at the head of the queue while its statement reads the table and decides what to
-// do. A Migration or a Job takes the place over. They are refused if it has been dropped. The zero Turn has no place.
+// A statement that is no job has a ticket only if it must wait, or must keep its turn. That lapses with its node's lease.
+
+// Turn is the ID of a statement's ticket. A Migration or a Job can take that over, and is refused if it has lapsed.
+// The zero Turn is no ticket.
 type Turn string
 
-// TakeTurn queues the ticket, and returns what it waits for. The caller repeats it until there is no blocker, and later calls Leave.
-func TakeTurn(tx *kv.Tx, ticket Ticket, permit Permit) (*Blocker, error) {
-	if _, left := receipt(tx, ticket.ID); left || ticket.lost(tx) {
-		return nil, errLostPlace
+// Request is a statement's call for its turn. The caller repeats it unchanged, but for Queued.
+type Request struct {
+	Turn  Turn
+	Lease topology.Lease
+	Since time.Time
+	// Queued says that the statement has been told of a blocker.
+	Queued bool
+}
+
+// ErrLostPlace ends a waiter. If it queued again, it would act after statements that arrived later.
+var ErrLostPlace = fault.New(fault.Unavailable, "the statement lost its place in the queue while its node was out of touch, and has changed nothing: try again")
+
+// ticket returns the request's stored ticket, or else one that comes last.
+func (r Request) ticket(tx *kv.Tx, role order.Role, what string, names []Name) (*Ticket, error) {
+	if stored, found := getTicket(tx, string(r.Turn)); found {
+		return stored, nil
 	}
-	if err := checkVisible(ticket.Names...); err != nil {
+	if _, left := receipt(tx, string(r.Turn)); left || r.Queued { // a receipt expires
+		return nil, ErrLostPlace
+	}
+	if err := checkUpgraded(); err != nil {
 		return nil, err
 	}
-	blocker := ticket.blocker(tx)
-	if ticket.wait(tx); blocker != nil {
+	ticket := &Ticket{ID: string(r.Turn), Number: order.Last, Names: names, Role: role, Lease: r.Lease, What: what, Since: r.Since}
+	return ticket, checkVisible(names...)
+}
+
+// TakeTurn has the tables to itself for a statement that must read them before it can decide what to do. It returns what
+// that waits for. The caller repeats it until there is no blocker, and later calls Leave.
+func TakeTurn(tx *kv.Tx, r Request, role order.Role, what string, names []Name, permit Permit) (*Blocker, error) {
+	ticket, err := r.ticket(tx, role, what, names)
+	if err != nil {
+		return nil, err
+	}
+	if blocker := takeTurn(tx, ticket, r.Since); blocker != nil {
 		return blocker, nil
 	}
-	ticket.stayAhead(tx)
 	return nil, permit.check(tx)
 }
 
-// stayAhead moves a ticket that has its turn before the imports that it has passed, which could otherwise claim the table meanwhile.
-func (t Ticket) stayAhead(tx *kv.Tx) {
-	var stored Ticket
-	tx.Get(ticketPrefix+t.ID, &stored)
-	if passed := stored.ahead(readQueue(tx), func(other *Ticket) bool { return !other.Listing }); passed != nil {
-		stored.Place = passed[0].Place - 1
-		stored.put(tx)
+func takeTurn(tx *kv.Tx, ticket *Ticket, now time.Time) *Blocker {
+	blocker := blockerOf(tx, ticket, now)
+	if blocker != nil {
+		wait(tx, ticket, now)
+	} else {
+		grant(tx, ticket)
 	}
+	return blocker
 }
 
-// In returns m, to be made in the place of a turn.
+// pass takes the turn's ticket out of the queue, and returns it.
+func (t Turn) pass(tx *kv.Tx) (*Ticket, error) {
+	ticket, found := getTicket(tx, string(t))
+	if !found {
+		return nil, ErrLostPlace
+	}
+	tx.Delete(TicketKey(ticket.ID))
+	return ticket, nil
+}
+
+// Migration is a schema change that waits its turn at the fence. It knows tables only
+// by name, so it acts on those that have the names when its turn comes.
+type Migration struct {
+	what  string
+	role  order.Role
+	names []Name
+	apply func(*kv.Tx) error
+	turn  Turn
+}
+
+// In returns m, to be made in a turn that the statement has taken.
 func (m Migration) In(turn Turn) Migration {
 	m.turn = turn
 	return m
 }
 
-// pass takes the turn's ticket out of the queue, and returns it.
-func (t Turn) pass(tx *kv.Tx) (ticket Ticket, found bool) {
-	if found = t != "" && tx.Get(ticketPrefix+string(t), &ticket); found {
-		tx.Delete(ticketPrefix + string(t))
+// Migrate applies m if it is the request's turn and the permit still holds. Before its turn it queues the request, and
+// returns what that waits for. The caller repeats it until there is no blocker; a repeat after m was applied does
+// nothing. After an error, or to give up, it calls Leave.
+func Migrate(tx *kv.Tx, r Request, m Migration, permit Permit) (*Blocker, error) {
+	if applied, _ := receipt(tx, string(r.Turn)); applied != 0 {
+		return nil, nil
 	}
-	return ticket, found
-}
-
-// takePlace queues a new job in the place of its turn or, if it is a statement that writes rows, at the end. Its node
-// may be lost before it asks for the table, and it would then change rows that came after it was seen running.
-// So could a replace_where while it lists its files. Other jobs queue once they have a plan, which may take minutes.
-func (j Job) takePlace(tx *kv.Tx) error {
-	if held, found := cmp.Or(j.Turn, j.Statement.Turn).pass(tx); found {
-		ticket := j.ticket(held.Since)
-		ticket.Place = held.Place
-		ticket.wait(tx)
-	} else if j.Turn != "" {
-		return errLostPlace
-	} else if j.Parent == 0 && slices.Contains([]Kind{Delete, Update, Insert, Undo, Rewrite}, j.Kind) {
-		ticket := j.ticket(time.Time{})
-		ticket.Behind = ticket.awaitedSharers(tx)
-		ticket.Place = tx.Revision()
-		ticket.put(tx)
-	} else if j.Replaces {
-		j.queueWhileListing(tx)
+	ticket, err := r.ticket(tx, m.role, m.what, m.names)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	if m.turn != "" {
+		if _, err := m.turn.pass(tx); err != nil {
+			return nil, err
+		}
+	} else if blocker := blockerOf(tx, ticket, r.Since); blocker != nil {
+		wait(tx, ticket, r.Since)
+		return blocker, nil
+	}
+	if err := permit.check(tx); err != nil {
+		return nil, err
+	}
+	if err := m.apply(tx); err != nil {
+		return nil, err
+	}
+	tx.Delete(TicketKey(ticket.ID))
+	tx.Put(receiptPrefix+ticket.ID, 1)
+	return nil, nil
 }
 
-func (j Job) queueWhileListing(tx *kv.Tx) {
-	tx.Get(joinedKey, nil) // so that no other gets the same place
-	ticket := j.ticket(time.Time{})
-	ticket.Place, ticket.Listing, ticket.Removes = tx.Revision(), true, j.Replaces
-	ticket.put(tx)
-}
-
-// awaitedSharers returns those that a new ticket's job cannot begin before. Batches pass it while one of them is there,
-// unless it would then remove their rows. Its commit fails if another has joined the queue meanwhile.
-func (t Ticket) awaitedSharers(tx *kv.Tx) []uint64 {
-	lasting := slices.DeleteFunc(slices.Clone(readQueue(tx)), func(other *Ticket) bool { return other.Brief })
-	if t.Removes {
+// Join gives a ticket to a DELETE that waits for a job's rows as a transaction, until Leave. Later imports then know its
+// condition, and don't skip a row that is about to go. It never asks for that ticket's turn, unless it becomes a job.
+func Join(tx *kv.Tx, r Request, name Name, condition *schema.Condition) error {
+	if checkUpgraded() != nil { // writes go on during an upgrade, and no import can come
 		return nil
 	}
-	o := t.occupancy(tx)
-	table, err := tableNamed(tx, t.Names[0])
-	if err != nil || !t.Shares {
-		return o.sharers
+	ticket, err := r.ticket(tx, order.Remove, string(Delete), []Name{name})
+	if err == nil && ticket.Number == order.Last {
+		ticket.Number = nextNumber(tx)
+		ticket.Removes = forTicket(condition, ticket.Number)
+		wait(tx, ticket, r.Since)
 	}
-	if o.closed = o.builder == 0 && table.IsUnfinished(); t.blockerIn(lasting, o) != nil {
-		return o.sharers
+	return err
+}
+
+// CheckPlace is ErrLostPlace once the ticket of a statement that has joined has lapsed.
+func CheckPlace(tx *kv.Tx, turn Turn) error {
+	if checkUpgraded() == nil && !tx.Get(TicketKey(string(turn)), nil) {
+		return ErrLostPlace
 	}
 	return nil
+}
+
+// Leave gives up a statement's ticket, and reports whether its migration had been applied after all. If not, it
+// never will be: the receipt stops a Migrate that is still on its way. A repeat gives the same answer.
+func Leave(tx *kv.Tx, ticket string) (applied bool) {
+	thaw(tx, Turn(ticket))
+	result, found := receipt(tx, ticket)
+	if !found {
+		tx.Delete(TicketKey(ticket))
+		tx.Put(receiptPrefix+ticket, 0)
+	}
+	return result != 0
+}
+
+// DropTicket takes a waiter whose lease has lapsed out of the queue, for good: if it comes back, it is Unavailable.
+func DropTicket(tx *kv.Tx, ticket string) {
+	if tx.Get(TicketKey(ticket), nil) {
+		Leave(tx, ticket)
+	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -84,7 +85,7 @@ func droppedAt(tx *kv.Tx) map[schema.TableID]int64 {
 // Undrop brings back, under a name that is free, the last table that was dropped or truncated under another or the
 // same. It keeps its id, so no row moves. It is TooOld if the table's rows may be gone, and NotFound if none is known.
 func Undrop(from, to Name) Migration {
-	return Migration{what: "UNDROP TABLE", names: []Name{from, to}, apply: func(tx *kv.Tx) error {
+	return Migration{what: "UNDROP TABLE", role: order.Drop, names: []Name{from, to}, apply: func(tx *kv.Tx) error {
 		record, revision := lastDropped(tx, from)
 		if revision == 0 {
 			return fault.New(fault.NotFound, "no dropped table '%s' is kept", from).WithCode(codeNoTable)
@@ -129,7 +130,7 @@ func lastDropped(tx *kv.Tx, name Name) (last dropped, revision int64) {
 	for _, entry := range tx.Scan(droppedPrefix) {
 		var record dropped
 		tx.Decode(entry, &record)
-		if record.Name.overlaps(name) && !record.Rewritten && entry.Revision > revision {
+		if record.Name.Overlaps(name) && !record.Rewritten && entry.Revision > revision {
 			last, revision = record, entry.Revision
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/schema"
 )
@@ -84,7 +85,7 @@ func NextView(ctx context.Context, store kv.Store, entries []kv.Entry, known *Vi
 		return nil, err
 	}
 	for _, t := range v.tables {
-		v.byID[t.ID], v.byName[[2]string{fold(t.Database), fold(t.Name)}] = t, t
+		v.byID[t.ID], v.byName[[2]string{order.Fold(t.Database), order.Fold(t.Name)}] = t, t
 	}
 	v.Defined = v.Stamp
 	if v.definesAlike(known) {
@@ -118,7 +119,7 @@ func viewOf(t *schema.Table, losses Losses) *View {
 	v := &View{Losses: losses}
 	if t != nil {
 		v.byID = map[schema.TableID]*schema.Table{t.ID: t}
-		v.byName = map[[2]string]*schema.Table{{fold(t.Database), fold(t.Name)}: t}
+		v.byName = map[[2]string]*schema.Table{{order.Fold(t.Database), order.Fold(t.Name)}: t}
 	}
 	return v
 }
@@ -155,7 +156,7 @@ func (v *View) Databases() []Database {
 
 // Table finds a table by name.
 func (v *View) Table(database, name string) (*schema.Table, bool) {
-	t, found := v.byName[[2]string{fold(database), fold(name)}]
+	t, found := v.byName[[2]string{order.Fold(database), order.Fold(name)}]
 	return t, found
 }
 
@@ -197,7 +198,7 @@ func (v *View) SuccessorOf(id schema.TableID) (*schema.Table, bool) {
 
 // Tables lists a database's tables by name.
 func (v *View) Tables(database string) (tables []*schema.Table) {
-	database = fold(database)
+	database = order.Fold(database)
 	for name, t := range v.byName {
 		if name[0] == database {
 			tables = append(tables, t)

@@ -69,8 +69,6 @@ type Commit struct {
 	Writes []Write
 	// Snapshot is the revision that the writes were decided at, or 0. A store may turn down one that is old.
 	Snapshot int64
-	// Awaited are guarded keys that are about to be deleted. A store may hold the commit for a moment until they are.
-	Awaited []string `cbor:",omitempty"`
 }
 
 // Committed is the answer to a Commit.

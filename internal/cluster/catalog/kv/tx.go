@@ -69,7 +69,6 @@ type Tx struct {
 	revision int64
 	read     map[string]Entry
 	guards   []Guard
-	awaited  []string
 	writes   map[Span][]byte
 	err      error
 	// ends is set by UseReserve.
@@ -106,10 +105,6 @@ func (tx *Tx) GetStored(key string, v any) (found bool) {
 	return entry.Value != nil && tx.err == nil
 }
 
-// AwaitDeletion fails the commit unless a key that the snapshot has is gone by then. A transition must not do so on every try.
-func (tx *Tx) AwaitDeletion(key string) {
-	tx.guards, tx.awaited = append(tx.guards, Guard{Span: Span{Key: key}}), append(tx.awaited, key)
-}
 
 // HasWritten reports whether this transaction has put or deleted a key.
 func (tx *Tx) HasWritten(key string) bool {
@@ -217,7 +212,7 @@ func (tx *Tx) Fail(err error) {
 }
 
 func (tx *Tx) commit() Commit {
-	c := Commit{Guards: tx.guards, Snapshot: tx.revision, Awaited: tx.awaited}
+	c := Commit{Guards: tx.guards, Snapshot: tx.revision}
 	for _, span := range slices.SortedFunc(maps.Keys(tx.writes), func(a, b Span) int { return strings.Compare(a.Key, b.Key) }) {
 		c.Writes = append(c.Writes, Write{span, tx.writes[span]})
 	}

@@ -1,0 +1,132 @@
+package order
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// Every wait ends. A ticket waits only for earlier ones, for steps, and for those that have begun. A step waits only
+// for claims, and a claim only for earlier claims: see MustLeave. So no circle can form.
+
+// Blocker is what a ticket waits for. Where there are several, it is one that has the table, or else the earliest.
+type Blocker struct {
+	Job  uint64
+	What string
+	// Waiters is how many wait for the same tables ahead of the one that is blocked, up to FarBack.
+	Waiters int
+}
+
+// FarBack is the place in the queue from which a waiter's turn cannot come at once.
+const FarBack = 16
+
+func (b Blocker) String() string {
+	if b.Job != 0 {
+		return fmt.Sprintf("job %d", b.Job)
+	}
+	return "an earlier " + b.What
+}
+
+// Blocker is nil if the ticket may go on. It need not be in the queue.
+func (q Queue) Blocker(t *Ticket) *Blocker {
+	other := q.Awaited(t)
+	if other == nil {
+		return nil
+	}
+	return &Blocker{Job: other.Job, What: other.What, Waiters: q.waitersAhead(t)}
+}
+
+// Awaited is Blocker, as a ticket.
+func (q Queue) Awaited(t *Ticket) *Ticket {
+	q = q.cutFarAhead(t)
+	var earliest *Ticket
+	for _, other := range q {
+		if earliest != nil && !other.HasBegun() || !t.meets(other) || !q.waits(t, other) {
+			continue
+		}
+		if other.HasBegun() {
+			return other
+		}
+		earliest = other
+	}
+	return cmp.Or(earliest, q.seatTaker(t))
+}
+
+// waits is the rule of the order, for two tickets that have a table in common.
+func (q Queue) waits(t, other *Ticket) bool {
+	earlier := other.Number < t.Number
+	switch {
+	case slices.Contains(t.Rivals, other.Number) && other.Role.IsLoad():
+		return true
+	case t.HasBegun():
+		return false
+	case t.Role == Step:
+		return other.Stage == Claimed
+	case !t.Role.IsLoad():
+		return other.HasBegun() || earlier && other.Stage != Listing
+	case other.Role.IsLoad():
+		return earlier && t.Role.follows(other.Role)
+	case other.Stage == Claimed:
+		return true
+	case other.Stage == Reserved:
+		return t.AwaitsBuild
+	}
+	// A step goes before earlier loads too, or each would wait for a whole backlog.
+	return (earlier || other.Role == Step) && !q.passes(t, other)
+}
+
+// follows says which earlier loads a load waits for, whatever their keys are. It needs no others to end first, since
+// none of them touches a later import's rows.
+func (r Role) follows(earlier Role) bool {
+	return r == Replace || r == Remove && earlier != Append
+}
+
+// passes reports whether a load goes before a migration or a step that has yet to begin.
+func (q Queue) passes(load, waiter *Ticket) bool {
+	switch {
+	case waiter.Stage == Listing || waiter.Role == Build && waiter.Stage == Planning:
+		return true
+	case waiter.Role == Drop || load.AwaitsBuild:
+		return false
+	case waiter.Role != Step && q.awaitsBuild(waiter): // which may take days
+		return true
+	}
+	return load.Batch && waiter.Role != Alter && q.isHeldUp(waiter)
+}
+
+// awaitsBuild reports whether a migration is behind a build that has begun or is paused, or is such a build.
+func (q Queue) awaitsBuild(waiter *Ticket) bool {
+	return waiter.Stage == Paused || slices.ContainsFunc(q, func(other *Ticket) bool {
+		return (other.Stage == Reserved || other.Stage == Paused && other.Number < waiter.Number) && waiter.meets(other)
+	})
+}
+
+// isHeldUp reports whether a build or a step waits for some load besides the batches that have passed it.
+// Those alone must not keep it waiting, or it would starve.
+func (q Queue) isHeldUp(waiter *Ticket) bool {
+	return slices.ContainsFunc(q, func(load *Ticket) bool {
+		hasPassed := load.Batch && load.Entered > waiter.Entered && (load.Number > waiter.Number || waiter.Role == Step)
+		return load.Role.IsLoad() && !hasPassed && waiter.meets(load) && q.waits(waiter, load)
+	})
+}
+
+// MustLeave reports whether a load that has its claim waits for a rival that has none. It must then give its own up,
+// since the rival may be behind a migration or a step that waits for that claim.
+func (q Queue) MustLeave(t *Ticket) bool {
+	return slices.ContainsFunc(q, func(other *Ticket) bool { return !other.HasBegun() && t.meets(other) && q.waits(t, other) })
+}
+
+// NeedsBuildsEnd reports whether the ticket cannot have its turn while a build has reserved one of its tables.
+func (t *Ticket) NeedsBuildsEnd() bool { return t.AwaitsBuild || !t.Role.IsLoad() && t.Role != Step }
+
+func (q Queue) waitersAhead(t *Ticket) (waiters int) {
+	for _, other := range q {
+		if waiters == FarBack || Compare(other, t) >= 0 {
+			break
+		}
+		if other.Stage == Waiting && t.meets(other) {
+			waiters++
+		}
+	}
+	return waiters
+}
