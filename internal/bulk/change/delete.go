@@ -29,7 +29,7 @@ func (s *Service) Delete(ctx context.Context, d Deletion) (catalog.Job, error) {
 	if _, err := sqltype.NewMatcher(d.Table, d.Where); err != nil {
 		return catalog.Job{}, beyondWorkers(err)
 	}
-	record := catalog.Job{Kind: catalog.Delete, Access: d.Access, Source: "WHERE " + d.Where.Text(), Shared: true, Statement: d.Patience.Statement}
+	record := catalog.Job{Kind: catalog.Delete, Access: d.Access, Source: "WHERE " + d.Where.Text(), Removes: &d.Where, Turn: d.Patience.Turn}
 	return s.Submit(ctx, record, d.Table, d.Patience.addTo(plan.Spec{Removes: &d.Where, Rules: job.Rules()}))
 }
 
@@ -109,5 +109,5 @@ func (c *changing) runDelete(ctx context.Context) error {
 	if err := c.NoteEmptied(ctx); err != nil {
 		return err
 	}
-	return c.Publish(ctx, catalog.Publication{})
+	return c.publishWrite(ctx, l, catalog.Publication{})
 }

@@ -41,7 +41,7 @@ func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) 
 		Selects: &w.Where, Transform: &convert.Transform{Set: w.Set}, TimeZone: w.Where.TimeZone, Connection: w.Where.Connection,
 		KeepZeroID: w.KeepZeroID, Rules: job.Rules(),
 	})
-	job, source := catalog.Job{Kind: fence.Insert, Access: w.Access, Statement: w.Patience.Statement}, w.From
+	job, source := catalog.Job{Kind: fence.Insert, Access: w.Access}, w.From
 	if source == nil {
 		job.Kind, job.Source, source = fence.Update, w.String(), w.Table
 		spec.Removes, spec.KeepZeroID = &w.Where, true
@@ -60,7 +60,7 @@ func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) 
 		job.Kind, job.AdmitsLoads = fence.Rewrite, true
 		return s.Submit(ctx, job, w.Table, spec)
 	}
-	job.Shared = !w.Serializable && NoteFor(spec, w.Table) == loaded.Unchanged
+	job.Removes = spec.Removes
 	return s.submitWrite(ctx, job, w.Table, spec)
 }
 

@@ -173,7 +173,7 @@ func (c *changing) takeBack(ctx context.Context, undone fence.PastLoad) error {
 		}
 		publication.Provenance = fence.Provenance{Sealed: true, Keys: schema.KeySpan{NoRows: true}}
 	}
-	return c.Publish(ctx, publication)
+	return c.publishWrite(ctx, l, publication)
 }
 
 // guardBringingBack keeps the staged rows of an undo from being stored twice, now or by a later copy.

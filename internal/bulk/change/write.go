@@ -19,9 +19,6 @@ import (
 )
 
 // This file has what the jobs of UPDATE, INSERT and DELETE share, whoever works out their rows.
-//
-// Such a job shares its table with imports, unless it must leave a loaded.Note. An import could otherwise judge the
-// table's history before the note, and check its keys after they have moved.
 
 func (s *Service) submitWrite(ctx context.Context, job catalog.Job, t *schema.Table, spec plan.Spec) (catalog.Job, error) {
 	if t.ID == 0 {
@@ -34,8 +31,8 @@ func (s *Service) submitWrite(ctx context.Context, job catalog.Job, t *schema.Ta
 // Patience is how long the job of a write waits: for its table, and for anything once it has claimed that.
 type Patience struct {
 	ForTable, OnceClaimed time.Duration
-	// Statement has the place in which the write may have waited already.
-	Statement fence.Statement
+	// Turn is the ticket with which the write has waited already, if it has.
+	Turn fence.Turn
 }
 
 func (p Patience) addTo(spec plan.Spec) plan.Spec {
@@ -48,17 +45,15 @@ func (p Patience) addTo(spec plan.Spec) plan.Spec {
 // beyondWorkers is the error for a statement that the workers cannot plan. The engine may run it all the same, and otherwise has the right error.
 func beyondWorkers(cause error) error { return fault.NotSupported("such a job (%v)", cause) }
 
-// stageWrite is StageAndVerify beside a job that may be removing rows like the new ones.
+// stageWrite is StageAndVerify for a job that may have closed its table under an earlier coordinator.
 func (c *changing) stageWrite(ctx context.Context, p *plan.Plan) (*stage.Load, error) {
 	if c.Job.Epoch > 1 {
 		if err := c.Catalog.SetClosing(ctx, c.Hold, false); err != nil {
 			return nil, err
 		}
 	}
-	if c.Job.Shared {
-		if err := c.NoteRemoval(ctx); err != nil {
-			return nil, err
-		}
+	if err := c.NoteTable(ctx); err != nil {
+		return nil, err
 	}
 	return c.StageAndVerify(ctx, p)
 }
@@ -66,8 +61,6 @@ func (c *changing) stageWrite(ctx context.Context, p *plan.Plan) (*stage.Load, e
 func (c *changing) leaveNote(ctx context.Context, note loaded.Note) error {
 	if note == loaded.Unchanged {
 		return nil
-	} else if c.Job.Shared {
-		return KeysHaveChanged(c.Name)
 	}
 	table, err := c.Table(ctx)
 	if err != nil || table.LastLoad == 0 && c.Job.Kind != fence.Update {
@@ -82,9 +75,6 @@ func (c *changing) publishWrite(ctx context.Context, l *stage.Load, p catalog.Pu
 		if err := l.OutwaitRivals(ctx); err != nil {
 			return err
 		}
-		if l.Order.Spares != nil {
-			p.Spares = l.Order.Spares.Job
-		}
 		if err := c.checkLockers(ctx); err != nil {
 			return err
 		}
@@ -92,9 +82,6 @@ func (c *changing) publishWrite(ctx context.Context, l *stage.Load, p catalog.Pu
 			return err
 		}
 		if err := c.Catalog.SetClosing(ctx, c.Hold, false); err != nil {
-			return err
-		}
-		if err := l.CheckKeysAgain(ctx); err != nil {
 			return err
 		}
 	}

@@ -100,9 +100,6 @@ func (c *importing) runGroup(ctx context.Context) (err error) {
 	for _, m := range members {
 		publication.Members = append(publication.Members, m.Member)
 	}
-	if l.Order.Spares != nil {
-		publication.Spares = l.Order.Spares.Job
-	}
 	testhook.Wait(ctx, "before-group-publish")
 	if err := c.Publish(ctx, publication); err != nil {
 		return err
@@ -136,7 +133,7 @@ func (c *importing) collectMembers(ctx context.Context, waiting []*waiter) (_ *s
 	} else if table.ID != c.Job.Table { // it has been cancelled
 		return nil, nil, errDissolved
 	}
-	c.NoteTable(table)
+	c.NoteGeneration(table)
 	if err := c.CoverShards(ctx, table.Shards); err != nil {
 		return nil, nil, err
 	}

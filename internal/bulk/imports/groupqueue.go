@@ -136,7 +136,7 @@ func (s *Service) joinGroup(ctx context.Context, a applicant) (published bool, _
 	}
 }
 
-// awaitTurnAlone returns once a batch may stage its own rows. Its turn lasts until it has ended or waits for a rival,
+// awaitTurnAlone returns once a batch may stage its own rows. Its turn lasts until it has ended or begins again,
 // but not so long that one which is stuck would stall the others.
 func (s *Service) awaitTurnAlone(ctx context.Context, hold fence.Hold) error {
 	select {
@@ -148,7 +148,7 @@ func (s *Service) awaitTurnAlone(ctx context.Context, hold fence.Hold) error {
 		defer func() { <-s.queues.alone }()
 		turn, cancel := context.WithTimeout(s.Life, s.StallLimit()/3)
 		defer cancel()
-		_, _ = s.Catalog.AwaitThat(turn, hold.Job, func(job fence.Job) bool { return job.Epoch > hold.Epoch || len(job.Rivals) > 0 })
+		_, _ = s.Catalog.AwaitThat(turn, hold.Job, func(job fence.Job) bool { return job.Epoch > hold.Epoch })
 	}()
 	return nil
 }

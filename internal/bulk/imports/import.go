@@ -6,7 +6,6 @@ import (
 	"bulkhead/internal/bulk/stage"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
 )
 
@@ -23,7 +22,7 @@ import (
 //  7. Publish: one catalog write. This, and nothing before it, makes the rows visible.
 //  8. Link: each shard logs the outcome, whatever that is. See job/link.go.
 //
-// With on_duplicate, steps 3 to 6 run twice: see stage/corrections.go. Most other imports share their table: see sharing.go.
+// With on_duplicate, steps 3 to 6 run twice: see stage/corrections.go. Imports share their table: see sharing.go.
 // Small ones may leave steps 4 to 8 to a group: see group.go.
 //
 // After a takeover the same steps run again, and find most of their work done.
@@ -41,19 +40,12 @@ func (c *importing) runImport(ctx context.Context) error {
 	if err := c.ReadSourceAt(ctx, p, c.Job.Version); err != nil {
 		return err
 	}
-	if c.Job.Shared {
-		if err := c.NoteRemoval(ctx); err != nil {
-			return err
-		}
+	if err := c.NoteTable(ctx); err != nil {
+		return err
 	}
 	guard, err := c.guardReload(ctx, p)
 	if err != nil {
 		return err
-	}
-	if p.SkippedFiles > 0 {
-		if err := c.fallBehind(ctx, fence.Undo); err != nil {
-			return err
-		}
 	}
 	if err := c.StageDraft(ctx, p); err != nil {
 		return err

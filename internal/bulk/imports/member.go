@@ -32,7 +32,7 @@ const (
 
 // tryInGroup reports whether a group has published the load. If not, the job goes on by itself.
 func (c *importing) tryInGroup(ctx context.Context, l *stage.Load, guard *reloadGuard) (published bool, _ error) {
-	if !l.Order.Batch || !c.Job.MayJoinGroup() || c.ahead != nil || !c.hasCompany(l) {
+	if !l.Order.Batch || !c.Job.MayJoinGroup() || c.Spec.Options.MarkLoaded || c.ahead != nil || !c.hasCompany(l) {
 		return false, nil
 	}
 	c.Resumed = false // to read a batch again costs less than to ask all nodes what they have of it

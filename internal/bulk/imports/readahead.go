@@ -60,7 +60,7 @@ func (c *importing) startReadAhead(ctx context.Context, recipe plan.Recipe) *rea
 	jobs, _ := c.Catalog.Unsettled()
 	options := c.Spec.Options
 	if options.SkipLoaded || options.MarkLoaded || options.OnDuplicate != "" || slices.ContainsFunc(jobs, func(j *catalog.Job) bool {
-		return j.ID < c.Job.ID && j.Kind == catalog.Import && !j.Ended() && j.Name() == c.Job.Name() && (!j.Shared || !c.Job.Shared)
+		return j.ID < c.Job.ID && j.Kind == catalog.Import && !j.Ended() && j.Name() == c.Job.Name() && c.Job.Replaces
 	}) {
 		return nil
 	}

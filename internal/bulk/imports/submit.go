@@ -103,7 +103,7 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	job := catalog.Job{Kind: catalog.Import, Access: i.Access, Source: url, Label: options.Label, Fingerprint: current, FormerFingerprint: former}
 	sent := fingerprintOfBytes(i.Sent)
 	job.Fingerprint, job.FormerFingerprint = current+sent, former+sent
-	job.Shared, job.Corrects = sharesTable(spec), options.OnDuplicate != ""
+	job.Removes, job.Corrects = spec.Removes, options.OnDuplicate != ""
 	job.Replaces = spec.Removes != nil && !options.DryRun
 	if options.DryRun {
 		job.Kind = catalog.DryRun

@@ -21,7 +21,7 @@ import (
 func (c *Coordinator) Claim(ctx context.Context, p *plan.Plan, replan func(*schema.Table) error) error {
 	testhook.Wait(ctx, "before-claim")
 	c.Progress.Enter(PhaseClaim)
-	for replanned := false; !c.Job.Claimed; replanned = true {
+	for !c.Job.Claimed {
 		if !p.WritesRows() && p.Table.ID != c.Job.Table && !c.Spec.Change.OnlyIndexes() {
 			return fault.New(fault.SchemaChanged, "another table has taken the name %s, so the statement must be read again", c.Job.Name())
 		}
@@ -30,7 +30,7 @@ func (c *Coordinator) Claim(ctx context.Context, p *plan.Plan, replan func(*sche
 			return err
 		}
 		claim := catalog.Claim{Table: p.Table.ID, Generation: p.Generation, Removes: p.Removes, Permit: fence.Granted(c.Permit), Wait: c.LockWait()}
-		claim.Bytes, claim.Throttled, claim.Replanned = p.Bytes, c.isThrottled(p), replanned
+		claim.Bytes, claim.Throttled = p.Bytes, c.isThrottled(p)
 		if !p.WritesRows() {
 			claim.During, claim.Ranges = p.Table, p.Ranges()
 		}

@@ -17,7 +17,7 @@ import (
 // MayBeBatch reports whether the job is one if its input proves small.
 func (c *Pipeline) MayBeBatch() bool {
 	addsRows := c.Job.Kind == catalog.Import || c.Job.Kind == fence.Group
-	return addsRows && c.Job.Shared && !c.Job.Corrects && c.Catalog.Settings().RateLimit <= 0
+	return addsRows && c.Job.OnlyAddsFiles() && c.Catalog.Settings().RateLimit <= 0
 }
 
 func (c *Pipeline) isBatch(p *plan.Plan) bool { return c.MayBeBatch() && p.Bytes <= job.BatchBytes }

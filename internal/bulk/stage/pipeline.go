@@ -7,8 +7,8 @@ package stage
 import (
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/placement"
-	"bulkhead/internal/data/schema"
 )
 
 // Pipeline runs the loads of one coordinator, one after another, and has what outlasts each.
@@ -20,16 +20,18 @@ type Pipeline struct {
 	Early func(*plan.Plan) ([]plan.Result, error)
 	// Relay is empty unless the load takes turns with those of other pipelines.
 	Relay Relay
-	// Removal is what a DELETE was removing when a load that shares the table last looked.
-	Removal *schema.Removal
+	// Removals are the earlier ones that were unfinished when the load last looked.
+	Removals []order.Removal
 	// WithFiles are the shards on which the latest load has staged any.
 	WithFiles placement.ShardSet
 
 	meter *taskMeter
 	// abandoned counts the versions that the job has given up, so that no task's output outlasts one.
 	abandoned uint64
-	// generation is the one that the catalog had with Removal. Workers verify against it, and so not on the word of the plan.
+	// generation is the one that the catalog had then. Workers verify against it, and so not on the word of the plan.
 	generation uint64
+	// mayHaveRivals is set if the catalog may know of some that this coordinator has not met.
+	mayHaveRivals bool
 	// drafting is the results of the draft's tasks, if this coordinator has run them.
 	drafting *plan.Results
 	// keepers has, by shard, the node with the draft of a dry run.
@@ -47,6 +49,7 @@ type Pipeline struct {
 // New returns the pipeline for a coordinator, which needs only one.
 func New(runner *job.Coordinator) *Pipeline {
 	c := &Pipeline{Coordinator: runner, Resumed: runner.Hold.Epoch > 1, meter: &taskMeter{progress: runner.Progress}, slowRounds: map[int]bool{}}
+	c.mayHaveRivals = c.Resumed
 	if c.MayBeBatch() && c.Hold.Epoch == 1 {
 		c.Progress.ReportRarely(c.batchReportEvery())
 	}

@@ -11,8 +11,9 @@ import (
 	"bulkhead/internal/cluster/catalog"
 )
 
-// Publish is step 7, the commit point.
-func (c *Pipeline) Publish(ctx context.Context, p catalog.Publication) error {
+// Publish is step 7, the commit point. It is fault.Conflict if the job must Contend first.
+func (c *Pipeline) Publish(ctx context.Context, p catalog.Publication) (err error) {
+	defer func() { c.mayHaveRivals = fault.Is(err, fault.Conflict) }()
 	c.Progress.Enter(job.PhasePublish)
 	testhook.Wait(ctx, "before-publish")
 	p = c.Completed(p)

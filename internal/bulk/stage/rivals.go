@@ -7,6 +7,8 @@ import (
 
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -22,31 +24,48 @@ func (l *Load) OutwaitRivals(ctx context.Context) error {
 	}
 }
 
-// Contend reports whether the job must check again. It also ends a wait that an earlier coordinator began.
-func (c *Pipeline) Contend(ctx context.Context, rivals []uint64) (again bool, err error) {
-	if len(rivals)+len(c.Job.Rivals) == 0 {
+// Contend waits for the earlier of the jobs and removals that the job has met, and reports whether it must check its
+// keys and files again. It also ends a wait that an earlier coordinator began, or that a rival has imposed.
+// It is fault.Fenced if the job begins again instead.
+func (c *Pipeline) Contend(ctx context.Context, rivals []uint64, removals ...mvcc.Timestamp) (again bool, err error) {
+	if len(rivals)+len(removals) > 0 {
+		c.Progress.Enter(job.PhaseClaim)
+	} else if !c.mayHaveRivals {
 		return false, nil
 	}
-	c.Progress.Enter(job.PhaseClaim)
-	c.Job.Rivals = nil
-	return c.Catalog.Contend(ctx, c.Hold, slices.Compact(slices.Sorted(slices.Values(rivals))), c.LockWait())
+	c.mayHaveRivals = false
+	met := fence.Met{Jobs: slices.Compact(slices.Sorted(slices.Values(rivals))), Removals: removals}
+	return c.Catalog.Contend(ctx, c.Hold, met, c.LockWait())
 }
 
-// NoteRemoval has the next check of keys also hold the rows against the condition of a job that is removing some.
-func (c *Pipeline) NoteRemoval(ctx context.Context) error {
+// NoteTable has the workers verify against the table as the catalog has it now, and notes the Removals.
+func (c *Pipeline) NoteTable(ctx context.Context) error {
 	table, err := c.Table(ctx)
-	if err == nil {
-		c.NoteTable(table)
+	if err != nil {
+		return err
 	}
+	c.NoteGeneration(table)
+	c.Removals, err = c.Catalog.RemovalsAhead(ctx, c.Job)
 	return err
+}
+
+// NoteGeneration is the first half of NoteTable, for a caller that has just read the table.
+func (c *Pipeline) NoteGeneration(table *schema.Table) { c.generation = table.Generation }
+
+// RemovalTickets lists those of all the Removals.
+func (c *Pipeline) RemovalTickets() (tickets []mvcc.Timestamp) {
+	for _, removal := range c.Removals {
+		tickets = append(tickets, removal.Ticket)
+	}
+	return tickets
 }
 
 // CheckKeysAgain repeats the end of step 5 on the shards that have files. It proves that it has seen every staged row.
 func (l *Load) CheckKeysAgain(ctx context.Context) error {
-	if err := l.NoteRemoval(ctx); err != nil {
+	if err := l.NoteTable(ctx); err != nil {
 		return err
 	}
-	l.Order.Spares, l.Built.Rivals, l.rechecking, l.rechecked = l.Removal, nil, true, verify.Digest{}
+	l.Built.Rivals, l.rechecking, l.rechecked = nil, true, verify.Digest{}
 	clear(l.staged)
 	for !l.IsStaged() {
 		if err := l.Build(ctx); err != nil {
@@ -57,9 +76,4 @@ func (l *Load) CheckKeysAgain(ctx context.Context) error {
 		return NotVerified(errors.New("the second check of keys has not seen all the rows that are staged"))
 	}
 	return nil
-}
-
-// NoteTable is NoteRemoval for a caller that has just read the table.
-func (c *Pipeline) NoteTable(table *schema.Table) {
-	c.Removal, c.generation = table.Removing, table.Generation
 }

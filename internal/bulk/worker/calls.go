@@ -51,9 +51,8 @@ type Order struct {
 	Recipe  *plan.Recipe
 	// Encoding is the recipe's. Outputs are kept under it.
 	Encoding uint64
-	// Shared is as in store.Load. Spares is a DELETE that runs beside such a load, if the coordinator knows of one.
-	Shared bool            `cbor:",omitempty"`
-	Spares *schema.Removal `cbor:",omitempty"`
+	// Shared is as in store.Load.
+	Shared bool `cbor:",omitempty"`
 	// Generation is the table's under the claim, if the job shares it and reads none of its rows. A node then need
 	// not ask the metas about the job, which on a fleet would be hundreds of calls for each batch.
 	Generation uint64 `cbor:",omitempty"`

@@ -12,12 +12,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"bulkhead/internal/base/batch"
 	"bulkhead/internal/base/compat"

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 )
 

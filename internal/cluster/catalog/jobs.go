@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -269,14 +269,15 @@ func (c *Catalog) Batches(table schema.TableID) (ids []uint64) {
 }
 
 // BacklogMoves is order.Queue.BacklogMoves.
-func (c *Catalog) BacklogMoves(table Name) bool { return c.mirror.state.Load().Queue.BacklogMoves(table) }
+func (c *Catalog) BacklogMoves(table Name) bool {
+	return c.mirror.state.Load().Queue.BacklogMoves(table)
+}
 
 // Seats is how many batches may share a table now.
 func (c *Catalog) Seats() int {
 	state := c.mirror.state.Load()
 	return state.Queue.BatchSeats(len(state.Map.Shards))
 }
-
 
 // Restart is fence.Restart. The job's coordinator then finds it as it would one that is handed over.
 func (c *Catalog) Restart(ctx context.Context, hold Hold) error {

@@ -7,6 +7,8 @@ import (
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/data/schema"
 )
 
 func (c *Catalog) request(turn fence.Turn) fence.Request {

@@ -3,7 +3,6 @@ package meta
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync"
 
 	"bulkhead/internal/cluster/catalog/kv"
@@ -51,16 +50,6 @@ func (n *contention) commit(ctx context.Context, store kv.Store, c kv.Commit) (k
 		own.revision = done.Revision
 	}
 	return done, err
-}
-
-// hasLost reports whether a key on which c depends has surely been set since its snapshot.
-func (n *contention) hasLost(c kv.Commit) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return slices.ContainsFunc(c.Guards, func(guard kv.Guard) bool {
-		rival := n.setters[guard.Key]
-		return rival != nil && rival.isDone() && rival.revision > c.Snapshot
-	})
 }
 
 // enter returns a commit to which c has lost or may lose. If there is none, it notes the keys that c sets.

@@ -128,7 +128,7 @@ func (w *stallWatch) abortStalled(state *fence.State) error {
 			slog.Warn("aborting a stalled job", "job", job.ID, "phase", job.Progress.Phase)
 			err = cmp.Or(err, w.update(func(tx *kv.Tx) error { return fence.AbortStalled(tx, job, cause, time.Now()) }))
 		} else if job.Stall.For != stored.For || job.Stall.Outage != stored.Outage {
-			if state.IsQueued(job.ID) { // there may be thousands, and their records stand still
+			if state.IsQueued(job) { // there may be thousands, and their records stand still
 				queued = append(queued, job.Stall)
 			} else {
 				err = cmp.Or(err, w.update(func(tx *kv.Tx) error { return fence.NoteStall(tx, job.Stall) }))

@@ -2,10 +2,7 @@ package meta
 
 import (
 	"context"
-	"slices"
-	"time"
 
-	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
 )
 
@@ -21,7 +18,6 @@ func (t *term) open(ctx context.Context, request metarpc.OpenRequest) (opened me
 
 // close serves its commit.
 func (t *term) close(ctx context.Context, request metarpc.CloseRequest) (closed metarpc.Closed, err error) {
-	t.awaitDeletions(ctx, request.Commit)
 	if !request.Insists {
 		t.rightOfWay.yield(request.Commit)
 	}
@@ -36,4 +32,3 @@ func (t *term) close(ctx context.Context, request metarpc.CloseRequest) (closed 
 	closed.Changes = t.feed.since(request.After)
 	return closed, err
 }
-

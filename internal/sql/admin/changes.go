@@ -60,8 +60,8 @@ func WithTurn(ctx context.Context, turn *fence.Turn) context.Context {
 
 func patienceOf(call *statement.Call) change.Patience {
 	patience := change.Patience{ForTable: session.LockWait(call.Context), OnceClaimed: session.LockWaitTimeout(call.Context)}
-	if turn, ok := call.Value(turnKey{}).(*fence.Turn); ok && *turn != "" {
-		patience.Statement = fence.Statement{Turn: *turn, Tried: patience.ForTable == job.TriedWait}
+	if turn, ok := call.Value(turnKey{}).(*fence.Turn); ok && patience.ForTable != job.TriedWait {
+		patience.Turn = *turn
 	}
 	return patience
 }

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/bulk/migrate"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
@@ -75,7 +76,7 @@ func (r *Runner) alterOnce(call *statement.Call, name statement.Name, stmt alter
 			return r.Bulk.Migrations.BuildIndexes(call, migrate.Migration{Table: t, Change: change, Access: call.Access(), LockWait: wait})
 		}
 	}
-	err = r.Catalog.AtTurn(call, "ALTER TABLE", []statement.Name{name}, call.Permit(), wait, func(turn fence.Turn) (err error) {
+	err = r.Catalog.AtTurn(call, order.Alter, "ALTER TABLE", []statement.Name{name}, call.Permit(), wait, func(turn fence.Turn) (err error) {
 		build, err = r.alterInTurn(call, name, stmt, turn, wait)
 		return err
 	})

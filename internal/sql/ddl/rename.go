@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
@@ -37,7 +38,7 @@ func (r *Runner) rename(call *statement.Call, stmt *ast.DDL) error {
 	}
 	wait := session.LockWait(call.Context)
 	testhook.Wait(call, "before-migration")
-	return r.Catalog.AtTurn(call, "RENAME TABLE", fence.NamesOf(moves), call.Permit(), wait, func(turn fence.Turn) error {
+	return r.Catalog.AtTurn(call, order.Drop, "RENAME TABLE", fence.NamesOf(moves), call.Permit(), wait, func(turn fence.Turn) error {
 		swaps, err := r.swapsIn(call, moves)
 		if err != nil {
 			return err

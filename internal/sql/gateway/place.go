@@ -19,7 +19,7 @@ import (
 	"bulkhead/internal/storage/store"
 )
 
-// place is that of an autocommit DELETE or UPDATE in its table's queue: see fence.Statement.
+// place is that of an autocommit DELETE or UPDATE in its table's queue: see fence.Join.
 // Most never wait for a job, and have no turn.
 type place struct {
 	turn   fence.Turn
@@ -27,6 +27,8 @@ type place struct {
 	where  *sqlparser.Where
 	target backend.Target
 	joined bool
+	// ticket is the turn once it is in the queue.
+	ticket fence.Turn
 }
 
 type placeKey struct{}
@@ -42,7 +44,7 @@ func withPlace(ctx *sql.Context, stmt sqlparser.Statement) (*sql.Context, *place
 	default:
 		return ctx, p
 	}
-	return ctx.WithContext(context.WithValue(admin.WithTurn(p.target.With(ctx.Context), &p.turn), placeKey{}, p)), p
+	return ctx.WithContext(context.WithValue(admin.WithTurn(p.target.With(ctx.Context), &p.ticket), placeKey{}, p)), p
 }
 
 // open gives the place a turn, and reports whether the statement may have one.
@@ -61,11 +63,11 @@ func (g *Gateway) keepPlace(ctx *sql.Context, loss error) error {
 		return nil
 	}
 	defer testhook.Wait(ctx, "after-meeting-a-job")
-	if p.joined || p.where != nil && namesOneRow(p.where.Expr, p.target.Table) || !p.open() {
+	if p.joined || p.kind != fence.Delete || p.where != nil && namesOneRow(p.where.Expr, p.target.Table) || !p.open() {
 		return nil
 	}
-	p.joined = true
-	return unlessInterrupted(ctx, g.admin.Catalog.JoinQueue(ctx, p.turn, p.kind, fence.NameOf(p.target.Table)))
+	p.joined, p.ticket = true, p.turn
+	return unlessInterrupted(ctx, g.admin.Catalog.JoinQueue(ctx, p.turn, fence.NameOf(p.target.Table), nil))
 }
 
 func metJob(err error) bool {

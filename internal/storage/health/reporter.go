@@ -175,7 +175,7 @@ func (r *Reporter) fences(ctx context.Context) (fences []Fence, err error) {
 	for _, f := range held {
 		fence := Fence{Table: f.Database + "." + f.TableName, Holder: f.Holder, Waiters: []Waiter{}}
 		for _, waiter := range f.Waiters {
-			fence.Waiters = append(fence.Waiters, Waiter(waiter))
+			fence.Waiters = append(fence.Waiters, Waiter{Job: waiter.Job, What: waiter.What, Since: waiter.Since})
 		}
 		fences = append(fences, fence)
 	}

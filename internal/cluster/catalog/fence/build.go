@@ -124,7 +124,6 @@ func (j Job) step(tx *kv.Tx) *Ticket {
 	return newStep(tx, stepTicket(j.ID), j)
 }
 
-
 // StagedSlice is what a slice came to.
 type StagedSlice struct {
 	Rows int64

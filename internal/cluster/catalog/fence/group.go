@@ -63,8 +63,11 @@ func heldMember(tx *kv.Tx, hold Hold) (Job, error) {
 
 // MayJoinGroup reports whether the job shares its table, and only adds rows.
 func (j Job) MayJoinGroup() bool {
-	return j.Kind == Import && j.SharesTable() && j.role() == order.Append && !j.IsJoint()
+	return j.Kind == Import && j.SharesTable() && j.OnlyAddsFiles() && !j.IsJoint()
 }
+
+// OnlyAddsFiles reports whether the job neither copies a table nor changes a stored row.
+func (j Job) OnlyAddsFiles() bool { return j.role() == order.Append && !j.copies() }
 
 // publishMembers is part of a group's publication, which stores the table afterwards.
 func (j Job) publishMembers(tx *kv.Tx, table *schema.Table, members []Member, now time.Time) error {

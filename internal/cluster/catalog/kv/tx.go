@@ -105,7 +105,6 @@ func (tx *Tx) GetStored(key string, v any) (found bool) {
 	return entry.Value != nil && tx.err == nil
 }
 
-
 // HasWritten reports whether this transaction has put or deleted a key.
 func (tx *Tx) HasWritten(key string) bool {
 	_, written := tx.writes[Span{Key: key}]
