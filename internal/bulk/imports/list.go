@@ -75,5 +75,28 @@ func (c *importing) list(ctx context.Context, recipe *plan.Recipe, found func(so
 		}
 		return nil, fault.New(kind, "%s matches %d files, but expect_files is %d", c.Spec.URL, len(objects), want)
 	}
+	if err == nil {
+		err = c.checkReplacement(ctx, objects)
+	}
 	return objects, err
+}
+
+// checkReplacement refuses a replace_where whose input has no bytes. That is what a failed command leaves in a pipe or
+// a file, and the job would only remove rows. A table in a lake has its log to say that it is empty.
+func (c *importing) checkReplacement(ctx context.Context, files []source.Object) error {
+	dialect := c.Spec.Options.Dialect
+	if c.Spec.Removes == nil || dialect.Kind.IsLake() {
+		return nil
+	}
+	for _, file := range files {
+		hasBytes, err := job.AskSource(ctx, c.Coordinator, func(ctx context.Context, step func(func())) (bool, error) {
+			defer step(c.Progress.Beat)
+			return format.HasBytes(ctx, c.Sources, file, dialect)
+		})
+		if hasBytes || err != nil {
+			return err
+		}
+	}
+	return fault.New(fault.BadInput, "%s is empty, so replace_where would only remove rows: "+
+		"if that is meant, use DELETE, or a file that has only its header", c.Spec.URL)
 }
