@@ -8,32 +8,32 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 )
 
 func TestOnlyTheHeadOfABacklogNeedsToAskForAFreeSeat(t *testing.T) {
 	w := newWorld(t)
-	seats := maxSharers(1)
+	seats := order.Seats(1)
 	var jobs []Hold
 	for i := range seats + 2 {
-		job, _, err := w.trySubmit(Job{Kind: Import, Coordinator: 1, Shared: true})
-		require.NoError(t, err)
-		require.Equal(t, i < seats, w.claim(job.Hold()).Job.Claimed)
-		jobs = append(jobs, job.Hold())
+		jobs = append(jobs, w.submit(Import))
+		require.Equal(t, i < seats, w.claim(jobs[i]).Job.Claimed)
 	}
 	head, last := jobs[seats], jobs[seats+1]
-	require.NotNil(t, w.state().SureBlocker(head))
+	require.NotNil(t, w.state().SureBlocker(head).Blocker)
 	require.NoError(t, w.publish(jobs[3], Publication{}))
-	require.Nil(t, w.state().SureBlocker(head))
-	require.Equal(t, head.Job, w.state().SureBlocker(last).Job)
+	require.Nil(t, w.state().SureBlocker(head).Blocker)
+	require.NotNil(t, w.state().SureBlocker(last).Blocker)
+	require.NotNil(t, w.claim(last).Blocker, "the free seat is the head's")
 	require.True(t, w.claim(head).Job.Claimed)
 	require.NoError(t, w.cancel(last))
-	require.Nil(t, w.state().SureBlocker(last), "it must ask, and so learn that it has ended")
+	require.Nil(t, w.state().SureBlocker(last).Blocker, "it must ask, and so learn that it has ended")
 }
 
 func TestNoTwoSharersConfirmTheSameImport(t *testing.T) {
 	w := newWorld(t)
 	share := func() Job {
-		job, _, err := w.trySubmit(Job{Kind: Import, Coordinator: 1, Shared: true})
+		job, _, err := w.trySubmit(Job{Kind: Import, Coordinator: 1})
 		require.NoError(t, err)
 		return w.claim(job.Hold()).Job
 	}
@@ -46,34 +46,16 @@ func TestNoTwoSharersConfirmTheSameImport(t *testing.T) {
 	require.Equal(t, []uint64{first.ID}, share().Confirms)
 }
 
-// racesWithClaim reports whether a write that commits during the claim of the batch which is first in line makes that try again.
-func racesWithClaim(w *world, write func()) bool {
-	holder := w.submit(Import)
-	w.claim(holder)
-	head, _, err := w.trySubmit(Job{Kind: Import, Coordinator: 1, Shared: true})
-	require.NoError(w, err)
-	require.NotNil(w, w.claim(head.Hold()).Blocker)
-	require.NoError(w, w.cancel(holder))
-	tries, claim := 0, Claim{Table: w.id, Generation: w.table().Generation}
-	_, err = kv.Update(w.Context(), w.store, func(tx *kv.Tx) error {
-		_, err := ClaimTable(tx, head.Hold(), claim, now)
-		if tries++; tries == 1 {
-			write()
-		}
-		return err
-	})
-	require.NoError(w, err)
-	return tries > 1
-}
-
-func TestTheHeadOfABacklogLosesOnlyToThoseWhoJoinAhead(t *testing.T) {
+func TestNeitherAClaimNorAWaitLosesToThoseWhoJoinTheQueue(t *testing.T) {
 	w := newWorld(t)
-	require.False(t, racesWithClaim(w, func() { require.NotNil(t, w.claim(w.submit(Import)).Blocker) }))
-
-	w = newWorld(t)
-	build, _ := w.build()
-	step := w.job(build).ticket(now)
-	require.True(t, racesWithClaim(w, func() { get(w, step.wait) }))
+	_, queued := w.backlog(order.FarBack + 1)
+	require.True(t, w.state().Queue.BacklogMoves(theName))
+	join := func() {
+		require.NotNil(t, w.claim(w.submit(Import)).Blocker)
+		require.NotNil(t, w.migrate(w.token(), w.comment("later")))
+	}
+	require.False(t, w.losesTo(join, w.claiming(queued[0])))
+	require.False(t, w.losesTo(func() { join(); w.claim(queued[1]) }, w.claiming(w.submit(Import))))
 }
 
 func TestAChangeAllocatesTheSameHoweverLongTheQueueIs(t *testing.T) {
@@ -121,61 +103,28 @@ func TestAFullBacklogRefusesNewJobsButAttachesALabel(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestABuildsStepDoesNotLoseToThoseWhoJoinTheQueue(t *testing.T) {
+func TestABacklogPlansAgainSideBySide(t *testing.T) {
 	w := newWorld(t)
-	build, _ := w.build()
-	w.claim(w.submit(Import))
-	step, tries := w.job(build).ticket(now), 0
-	_, err := kv.Update(t.Context(), w.store, func(tx *kv.Tx) error {
-		require.NotNil(t, step.blocker(tx))
-		step.wait(tx)
-		if tries++; tries == 1 {
-			require.NotNil(t, w.claim(w.submit(Import)).Blocker)
-		}
-		return nil
-	})
-	require.NoError(t, err)
-	require.Equal(t, 1, tries)
-}
-
-func TestABacklogPlansAgainAllAtOnce(t *testing.T) {
-	w := newWorld(t)
-	holder := w.submit(Import)
-	w.claim(holder)
+	holder := w.hold()
 	require.NotNil(t, w.migrate("alter", w.comment("changed")))
 	planned := Claim{Table: w.id, Generation: w.table().Generation}
 	var last Hold
-	for range 2 {
-		job, _, err := w.trySubmit(Job{Kind: Import, Coordinator: 1, Shared: true})
-		require.NoError(t, err)
-		last = job.Hold()
+	for range order.FarBack {
+		last = w.submit(Import)
 		require.NotNil(t, w.claim(last).Blocker)
 	}
-	_, isNext := w.state().AmongNextBatches(last)
-	require.False(t, isNext, "a migration is ahead")
 	require.NoError(t, w.cancel(holder))
 	require.Nil(t, w.migrate("alter", w.comment("changed")))
-	before := w.state()
-	_, isNext = before.AmongNextBatches(last)
-	require.True(t, isNext)
 	got, err := w.tryClaim(last, planned)
 	require.NoError(t, err)
 	require.True(t, got.Stale)
-	require.Equal(t, before.Revision, w.state().Revision, "a write would lose to each claim ahead")
-}
-
-func (w *world) batch() Hold {
-	job, _, err := w.trySubmit(Job{Kind: Import, Coordinator: 1, Shared: true})
-	require.NoError(w, err)
-	return job.Hold()
 }
 
 // backlog returns a batch that shares the table, and those that are still queued though nothing else holds it.
 func (w *world) backlog(length int) (sharer Hold, queued []Hold) {
-	holder := w.submit(Import)
-	w.claim(holder)
+	holder := w.hold()
 	for i := range length + 1 {
-		queued = append(queued, w.batch())
+		queued = append(queued, w.submit(Import))
 		require.NotNil(w, w.claim(queued[i]).Blocker)
 	}
 	require.NoError(w, w.cancel(holder))
@@ -205,25 +154,20 @@ func (w *world) claiming(hold Hold) func(*kv.Tx) error {
 	}
 }
 
-// claimsEarly reports whether a batch's early claim commits, if some writes come between its snapshot and its commit.
-func (w *world) claimsEarly(hold Hold, meanwhile func()) bool {
-	claim := Claim{Table: w.id, Generation: w.table().Generation, Early: true}
-	return !w.losesTo(meanwhile, func(tx *kv.Tx) error {
-		_, err := ClaimTable(tx, hold, claim, now)
-		claim.Early = false
-		return err
-	}) && w.job(hold).Claimed
+// claimsAtOnce reports whether a batch's claim commits, if some writes come between its snapshot and its commit.
+func (w *world) claimsAtOnce(hold Hold, meanwhile func()) bool {
+	return !w.losesTo(meanwhile, w.claiming(hold)) && w.job(hold).Claimed
 }
 
 func (w *world) sharers() []uint64 {
 	return get(w, func(tx *kv.Tx) []uint64 { return Sharers(tx, w.id) })
 }
 
-func TestQueuedBatchesClaimFromOneSnapshotInTheirOrder(t *testing.T) {
+func TestQueuedBatchesClaimFromOneSnapshot(t *testing.T) {
 	w := newWorld(t)
 	sharer, queued := w.backlog(3)
-	require.False(t, w.claimsEarly(queued[2], func() { require.NoError(t, w.cancel(queued[0])) }))
-	require.True(t, w.claimsEarly(queued[2], func() { w.claim(queued[1]) }))
+	require.NoError(t, w.cancel(queued[0]))
+	require.True(t, w.claimsAtOnce(queued[2], func() { w.claim(queued[1]) }))
 	require.Equal(t, []uint64{sharer.Job, queued[1].Job, queued[2].Job}, w.sharers())
 	require.NotEqual(t, w.job(queued[1]).Version, w.job(queued[2]).Version)
 
@@ -232,7 +176,7 @@ func TestQueuedBatchesClaimFromOneSnapshotInTheirOrder(t *testing.T) {
 		require.NoError(t, w.publish(hold, Publication{}))
 	}
 	require.Nil(t, w.migrate("alter", w.comment("changed")))
-	next := w.batch()
+	next := w.submit(Import)
 	w.claim(next)
 	require.Equal(t, []uint64{next.Job}, w.sharers())
 }
@@ -251,19 +195,20 @@ func TestTheLastSharerDoesNotLeaveUnderAQueuedBatchsClaim(t *testing.T) {
 	}
 }
 
-func TestAQueuedBatchLeavesSeatsForThoseAheadAndPassesNoMigration(t *testing.T) {
+func TestBatchesThatDisagreeAboutTheLastSeatDoNotBothGetIt(t *testing.T) {
 	w := newWorld(t)
-	_, queued := w.backlog(maxSharers(1))
-	last := len(queued) - 1
-	require.True(t, w.state().MayClaimEarly(queued[last-1]))
-	require.False(t, w.state().MayClaimEarly(queued[last]))
-
-	w = newWorld(t)
-	_, queued = w.backlog(1)
-	require.NotNil(t, w.migrate("alter", w.comment("changed")))
-	late := w.batch()
-	require.NotNil(t, w.claim(late).Blocker)
-	require.False(t, w.claimsEarly(late, func() { w.claim(queued[0]) }))
+	early, late := w.submit(Import), w.submit(Import)
+	for range order.Seats(1) - 1 {
+		w.share()
+	}
+	join := func(hold Hold) {
+		claim := Claim{Table: w.id, Generation: w.table().Generation, Crowded: true}
+		_, err := kv.Update(t.Context(), w.store, func(tx *kv.Tx) error { _, err := ClaimTable(tx, hold, claim, now); return err })
+		require.NoError(t, err)
+	}
+	join(late)
+	require.False(t, w.claimsAtOnce(late, func() { join(early); w.claim(early) }))
+	require.Len(t, w.sharers(), order.Seats(1))
 }
 
 func TestOfBatchesThatClaimAtOnceOnlyTheFirstConfirms(t *testing.T) {
@@ -271,25 +216,9 @@ func TestOfBatchesThatClaimAtOnceOnlyTheFirstConfirms(t *testing.T) {
 	sharer, queued := w.backlog(3)
 	w.claim(queued[0])
 	require.NoError(t, w.publish(sharer, Publication{Provenance: Provenance{Sealed: true}}))
-	require.True(t, w.claimsEarly(queued[2], func() { w.claim(queued[1]) }))
+	require.True(t, w.claimsAtOnce(queued[2], func() { w.claim(queued[1]) }))
 	require.Equal(t, []uint64{sharer.Job}, w.job(queued[1]).Confirms)
 	require.Empty(t, w.job(queued[2]).Confirms)
-}
-
-func TestABatchThatJoinsABacklogLosesOnlyToOtherKindsOfWaiter(t *testing.T) {
-	w := newWorld(t)
-	_, queued := w.backlog(FarBack + 1)
-	require.True(t, w.state().BacklogMoves(NameOf(w.table())))
-	first, second := w.batch(), w.batch()
-	require.False(t, w.losesTo(func() {
-		w.claim(second)
-		w.claim(queued[0])
-	}, w.claiming(first)))
-	tied := w.state().Queue[FarBack:]
-	require.Equal(t, tied[0].Place, tied[1].Place)
-	require.True(t, tied[0].precedes(tied[1]) && !tied[1].precedes(tied[0]))
-
-	require.True(t, w.losesTo(func() { w.migrate("alter", w.comment("changed")) }, w.claiming(w.batch())))
 }
 
 func TestImportsThatOneWriteSubmitsSeeEachOther(t *testing.T) {
@@ -304,8 +233,9 @@ func TestImportsThatOneWriteSubmitsSeeEachOther(t *testing.T) {
 		again, attached, err := submit("b", "first")
 		require.NoError(t, err)
 		require.True(t, attached && again.ID == first.ID)
-		_, _, err = submit("c", "second")
+		second, _, err := submit("c", "second")
 		require.NoError(t, err)
+		require.Greater(t, second.Ticket, first.Ticket)
 		_, _, err = submit("d", "third")
 		w.refused(err, fault.LockWait)
 		return nil
@@ -316,13 +246,13 @@ func TestImportsThatOneWriteSubmitsSeeEachOther(t *testing.T) {
 
 func TestACrowdQueuesForAFreeTableWithoutARace(t *testing.T) {
 	w := newWorld(t)
-	first, second := w.batch(), w.batch()
+	first, second := w.submit(Import), w.submit(Import)
 	crowded := Claim{Table: w.id, Generation: w.table().Generation, Crowded: true}
 	require.False(t, w.losesTo(func() { w.claim(first) }, func(tx *kv.Tx) error {
 		_, err := ClaimTable(tx, second, crowded, now)
 		return err
 	}))
-	require.True(t, w.state().IsQueued(second.Job))
+	require.True(t, w.state().IsQueued(w.job(second)))
 	got, err := w.tryClaim(second, crowded)
 	require.NoError(t, err)
 	require.True(t, got.Job.Claimed)

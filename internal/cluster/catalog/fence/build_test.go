@@ -42,19 +42,18 @@ func TestLoadsPassABuildAndTheMigrationsThatWaitForIt(t *testing.T) {
 	w := newWorld(t)
 	build, final := w.build()
 	require.Equal(t, &Blocker{Job: build.Job}, w.migrate("alter", w.comment("x")))
-	first, second := w.submit(Import), w.submit(Import)
-	require.True(t, w.claim(first).Job.Claimed)
-	require.NotNil(t, w.claim(second).Blocker)
+	first := w.night()
+	require.True(t, w.job(first).Claimed)
+	require.NoError(t, w.commitSlice(w.job(build)))
+	require.Nil(t, w.begin(build, Step{Kind: Slice, Until: 2}), "a slice waits for nobody")
+	require.NoError(t, w.commitSlice(w.job(build)))
 
-	require.NoError(t, w.commitSlice(w.job(build)))
-	next := Step{Kind: Slice, Until: 2}
-	require.Equal(t, &Blocker{Job: first.Job}, w.begin(build, next))
-	require.Equal(t, &Blocker{Job: first.Job}, w.state().Blocker(build.Job))
+	earlier := w.submit(Import)
+	require.Equal(t, &Blocker{Job: first.Job, Waiters: 1}, w.begin(build, Step{Kind: Check}))
+	require.Equal(t, first.Job, w.state().Blocker(build.Job).Job)
 	require.NoError(t, w.publish(first, Publication{}))
-	require.Equal(t, build.Job, w.claim(second).Blocker.Job, "a step goes before the loads that wait")
-	require.Nil(t, w.begin(build, next), "the migration doesn't hold up the build that it waits for")
-	require.NoError(t, w.commitSlice(w.job(build)))
-	require.NoError(t, w.cancel(second))
+	require.Equal(t, build.Job, w.claim(earlier).Blocker.Job, "a step goes before all loads that have no claim")
+	require.NoError(t, w.cancel(earlier))
 
 	require.Nil(t, w.begin(build, Step{Kind: Check}))
 	w.must(func(tx *kv.Tx) error { _, err := QueueToPublish(tx, build, now); return err })
@@ -135,7 +134,7 @@ func TestALoadThatGivesWayWaitsForTheBuildAndHoldsUpNoOther(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, Aborted, w.outcome(first))
 	load.Epoch++
-	require.Equal(t, &Blocker{Job: build.Job}, w.claim(load).Blocker)
+	require.Equal(t, build.Job, w.claim(load).Blocker.Job)
 
 	other := w.submit(Import)
 	require.True(t, w.claim(other).Job.Claimed)
@@ -220,7 +219,6 @@ func TestASliceThatRunsAheadBecomesTheStepOnceTheOneBeforeIsCommitted(t *testing
 	build, _ := w.build()
 	first, load := w.job(build), w.submit(Import)
 	w.claim(load)
-	require.Zero(t, w.beginNext(first), "a load that holds the table would be published below the slice's version")
 	require.NoError(t, w.publish(load, Publication{}))
 
 	second := first

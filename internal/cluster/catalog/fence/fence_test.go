@@ -25,7 +25,7 @@ func TestIndexAddedWhileListingRefusesTheClaim(t *testing.T) {
 	require.Equal(t, 1, got.Job.Replans)
 	require.Len(t, got.Table.Indexes, 2)
 
-	require.Equal(t, &Blocker{Job: load.Job, What: "import", Waiters: 1}, w.migrate("later", w.comment("x")), "the job keeps its place while it plans again")
+	require.Equal(t, &Blocker{Job: load.Job, Waiters: 1}, w.migrate("later", w.comment("x")), "the job keeps its place while it plans again")
 	require.True(t, w.claim(load).Job.Claimed)
 }
 
@@ -44,7 +44,8 @@ func TestVersionIsTheClaimsRevision(t *testing.T) {
 	require.Equal(t, want, w.claim(hold).Job.Version, "a later write of the record keeps it")
 	require.Zero(t, w.table().LastLoad)
 	require.NoError(t, w.publish(hold, Publication{}))
-	require.Equal(t, want, w.table().LastLoad)
+	require.Equal(t, want, w.job(hold).StagedVersion())
+	require.Greater(t, w.table().LastLoad, want, "its rows get theirs as they are published")
 }
 
 func TestFirstEndingStands(t *testing.T) {
@@ -170,17 +171,17 @@ func TestAbortedBuildLeavesADeadIndex(t *testing.T) {
 func TestWaitersAreServedInOrder(t *testing.T) {
 	w := newWorld(t)
 	w.create("other")
-	holder, second, fourth := w.submit(Import), w.submit(Import), w.submit(Import)
-	w.claim(holder)
+	holder, second := w.hold(), w.submit(Import)
 	require.Equal(t, &Blocker{Job: holder.Job}, w.claim(second).Blocker)
 	require.NotNil(t, w.migrate("third", w.comment("third")))
+	fourth := w.submit(Import)
 	require.NotNil(t, w.claim(fourth).Blocker)
 	require.Equal(t, &Blocker{Job: holder.Job, Waiters: 2}, w.state().Blocker(fourth.Job))
-	require.Nil(t, w.migrate("elsewhere", Truncate(Name{"db", "other"})))
+	require.Nil(t, w.migrate("elsewhere", Truncate(Name{Database: "db", Table: "other"})))
 
 	w.must(func(tx *kv.Tx) error { _, err := Adopt(tx, second, 2); return err })
 	second.Epoch++
-	require.NoError(t, w.publish(holder, Publication{}))
+	require.NoError(t, w.abort(holder))
 	require.NotNil(t, w.claim(fourth).Blocker)
 	require.NotNil(t, w.migrate("third", w.comment("third")))
 	require.True(t, w.claim(second).Job.Claimed, "a takeover keeps the place")
@@ -190,7 +191,7 @@ func TestWaitersAreServedInOrder(t *testing.T) {
 	require.Nil(t, w.migrate("third", w.comment("third")))
 	require.EqualValues(t, 2, w.table().Generation, "applied once")
 	require.True(t, w.claim(fourth).Job.Claimed)
-	require.Empty(t, w.state().Queue)
+	require.Len(t, w.state().Queue, 1)
 }
 
 func TestLeavingStopsAChangeOnItsWay(t *testing.T) {
@@ -198,7 +199,7 @@ func TestLeavingStopsAChangeOnItsWay(t *testing.T) {
 	leave := func(ticket string) bool { return get(w, func(tx *kv.Tx) bool { return Leave(tx, ticket) }) }
 	slow := &overtaken{w.store, func() { require.False(t, leave("late")) }}
 	_, err := kv.Update(t.Context(), slow, func(tx *kv.Tx) error {
-		_, err := Migrate(tx, Ticket{ID: "late"}, w.comment("x"), nil)
+		_, err := Migrate(tx, Request{Turn: "late"}, w.comment("x"), nil)
 		return err
 	})
 	require.Error(t, err)
@@ -210,9 +211,10 @@ func TestLeavingStopsAChangeOnItsWay(t *testing.T) {
 
 func TestWaitersGoOnToATruncatedTablesSuccessor(t *testing.T) {
 	w := newWorld(t)
-	holder, waiter := w.submit(Import), w.submit(Import)
+	holder := w.submit(Import)
 	job := w.claim(holder).Job
 	require.NotNil(t, w.migrate("truncate", Truncate(theName)))
+	waiter := w.submit(Import)
 	require.NotNil(t, w.claim(waiter).Blocker)
 	require.NotNil(t, w.migrate("alter", w.comment("x")))
 	require.NoError(t, w.publish(holder, Publication{}))
@@ -236,7 +238,7 @@ func TestWaitersGoOnToATruncatedTablesSuccessor(t *testing.T) {
 func rename(names ...string) Migration {
 	var moves []Move
 	for ; len(names) > 0; names = names[2:] {
-		moves = append(moves, Move{Name{"db", names[0]}, Name{"db", names[1]}})
+		moves = append(moves, Move{Name{Database: "db", Table: names[0]}, Name{Database: "db", Table: names[1]}})
 	}
 	return Rename(moves)
 }
@@ -260,7 +262,7 @@ func TestRenameIsAllOrNothing(t *testing.T) {
 	w := newWorld(t)
 	other := w.create("next")
 	w.refused(w.apply(func(tx *kv.Tx) error {
-		_, err := Migrate(tx, Ticket{ID: "clash"}, rename("t", "old", "next", "OLD"), nil)
+		_, err := Migrate(tx, Request{Turn: "clash"}, rename("t", "old", "next", "OLD"), nil)
 		return err
 	}), fault.Exists)
 	require.Equal(t, w.id, w.table().ID)

@@ -9,11 +9,12 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 )
 
-func loadOf(table string, shared bool) Job {
-	return Job{Kind: Import, Database: "db", TableName: table, Coordinator: 1, Shared: shared}
+func loadOf(table string) Job {
+	return Job{Kind: Import, Database: "db", TableName: table, Coordinator: 1}
 }
 
 func (w *world) submitJoint(jobs ...Job) (stored []Job) {
@@ -32,51 +33,46 @@ func (w *world) submitAlone(job Job) (stored Job) {
 func (w *world) step(of Job) Job {
 	job := w.job(of.Hold())
 	table, _ := w.view().Table(job.Database, job.TableName)
-	var p Publication
-	if table.Removing != nil {
-		p.Spares = table.Removing.Job
-	}
 	switch {
 	case job.Ended():
 	case !job.Claimed:
 		claim := Claim{Table: table.ID, Generation: table.Generation}
-		if job.Kind == Delete {
+		if job.Kind == Delete || job.Replaces {
 			claim.Removes = new(schema.Condition)
 		}
 		_, err := w.tryClaim(job.Hold(), claim)
 		require.NoError(w, err)
-	case len(job.Rivals) > 0:
+	case len(w.ticket(job.Hold()).Rivals) > 0:
 		w.outwait(job.Hold())
 	case job.IsJoint():
-		if job.hasOffered() {
-			p = get(w, func(tx *kv.Tx) (same Publication) { tx.Get(offerKey(job.ID), &same); return same })
-		}
-		w.must(func(tx *kv.Tx) error { _, err := Offer(tx, job.Hold(), p, now); return err })
+		w.must(func(tx *kv.Tx) error { _, err := Offer(tx, job.Hold(), Publication{}, now); return err })
 	default:
-		require.NoError(w, w.publish(job.Hold(), p))
+		require.NoError(w, w.publish(job.Hold(), Publication{}))
 	}
 	return w.job(of.Hold())
 }
 
-func TestAnOfferLapsesWithItsEpochAndAtADelete(t *testing.T) {
-	for name, interfere := range map[string]func(*world, Job){
-		"a takeover": func(w *world, job Job) {
+func TestAnOfferLapsesWithItsEpochAndAtAnEarlierRival(t *testing.T) {
+	for name, interfere := range map[string]func(w *world, job Job, earlier Hold){
+		"a takeover": func(w *world, job Job, _ Hold) {
 			w.must(func(tx *kv.Tx) error { _, err := Adopt(tx, job.Hold(), 2); return err })
 		},
-		"a DELETE": func(w *world, _ Job) {
-			w.step(w.submitAlone(Job{Kind: Delete, Database: "db", TableName: "t", Shared: true}))
+		"a rival": func(w *world, job Job, earlier Hold) {
+			require.False(w, w.contend(earlier, job.Hold()))
+			require.NoError(w, w.cancel(earlier))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			w.create("u")
-			jobs := w.submitJoint(loadOf("t", true), loadOf("u", true))
+			earlier := w.share()
+			jobs := w.submitJoint(loadOf("t"), loadOf("u"))
 			for _, i := range []int{0, 1, 0, 0} {
 				jobs[i] = w.step(jobs[i])
 			}
 			require.Equal(t, &Blocker{Job: jobs[1].ID}, w.state().Blocker(jobs[0].ID))
 			w.refused(w.publish(jobs[1].Hold(), Publication{}), fault.Internal)
-			interfere(w, jobs[0])
+			interfere(w, jobs[0], earlier)
 			require.Equal(t, Running, w.step(jobs[1]).State)
 			w.step(w.step(jobs[0]))
 			require.Equal(t, Succeeded, w.job(jobs[1].Hold()).State)
@@ -84,22 +80,20 @@ func TestAnOfferLapsesWithItsEpochAndAtADelete(t *testing.T) {
 	}
 }
 
-// Side by side, each could wait for the other's key in another table.
-func TestJointLoadsOfOneTableRunInTurn(t *testing.T) {
+func TestJointLoadsThatAreRivalsInTwoTablesGoByTheirTickets(t *testing.T) {
 	w := newWorld(t)
 	w.create("u")
-	first := w.submitJoint(loadOf("t", true), loadOf("u", true))
-	second := w.submitJoint(loadOf("u", true), loadOf("t", true))
-	for _, job := range slices.Concat(first, first[:1], second, second) {
+	first, second := w.submitJoint(loadOf("t"), loadOf("u")), w.submitJoint(loadOf("t"), loadOf("u"))
+	for _, job := range slices.Concat(second, second[:1], first, first[:1]) {
 		w.step(job)
 	}
-	for _, job := range second {
-		require.False(t, w.job(job.Hold()).Claimed)
-		require.NotNil(t, w.state().Blocker(job.ID))
-	}
-	w.mustOnce(func(tx *kv.Tx) error { return GiveWay(tx, first[1].Hold()) })
-	for _, job := range second {
-		require.True(t, w.step(job).Claimed, "a job that gives way frees its partners' tables too")
+	require.False(t, w.contend(first[0].Hold(), second[0].Hold()))
+	require.True(t, w.contend(second[1].Hold(), first[1].Hold()))
+
+	w.giveWay(first[1])
+	w.step(second[1])
+	for _, job := range slices.Concat(first, second) {
+		require.False(t, w.job(job.Hold()).Claimed, "partners give up their claims together")
 	}
 }
 
@@ -116,12 +110,14 @@ func (c *crowd) arrive(t *rapid.T) {
 	var jobs []Job
 	var names []Name
 	for _, table := range rapid.SliceOfNDistinct(rapid.SampledFrom(crowdTables), 1, 3, rapid.ID).Draw(t, "tables") {
-		jobs = append(jobs, loadOf(table, rapid.IntRange(0, 3).Draw(t, "alone") < 3))
-		names = append(names, Name{"db", table})
+		job, kind := loadOf(table), rapid.IntRange(0, 3).Draw(t, "kind of import")
+		job.Corrects, job.Replaces = kind == 2, kind == 3
+		jobs = append(jobs, job)
+		names = append(names, Name{Database: "db", Table: table})
 	}
 	switch kind := rapid.IntRange(0, 4).Draw(t, "kind"); {
 	case kind == 4:
-		c.migrations = append(c.migrations, Migration{what: c.token(), names: names, apply: func(tx *kv.Tx) error {
+		c.migrations = append(c.migrations, Migration{what: c.token(), role: order.Alter, names: names, apply: func(tx *kv.Tx) error {
 			for _, name := range names {
 				table, _ := tableNamed(tx, name)
 				require.Empty(t, holdersOf(tx, table.ID))
@@ -130,7 +126,7 @@ func (c *crowd) arrive(t *rapid.T) {
 			return nil
 		}})
 	case kind == 3:
-		jobs[0].Kind, jobs[0].Shared = Delete, true
+		jobs[0].Kind, jobs[0].Replaces = Delete, false
 		fallthrough
 	case len(jobs) == 1:
 		c.jobs = append(c.jobs, c.submitAlone(jobs[0]))
@@ -144,7 +140,14 @@ func (c *crowd) disturb(t *rapid.T, job Job) {
 	switch event := rapid.IntRange(0, 12).Draw(t, "event"); {
 	case job.Ended():
 	case event < 5 && job.SharesTable() && job.Kind == Import && !job.hasOffered():
-		c.must(func(tx *kv.Tx) error { _, _, err := Contend(tx, hold, sharersExcept(tx, job)); return err })
+		c.must(func(tx *kv.Tx) error {
+			met := Met{Jobs: sharersExcept(tx, job)}
+			for _, removal := range peekQueue(tx).RemovalsAhead(job.Name(), job.Ticket) {
+				met.Removals = append(met.Removals, removal.Ticket)
+			}
+			_, err := Contend(tx, hold, met)
+			return err
+		})
 	case event == 9:
 		c.mustOnce(func(tx *kv.Tx) error { return GiveWay(tx, hold) })
 	case event == 10:
@@ -194,10 +197,38 @@ func TestJointLoadsEndTogetherAndNeverDeadlock(t *testing.T) {
 	})
 }
 
-// outwait reports whether the job has no more to wait for.
-func (w *world) outwait(hold Hold) bool {
-	var blocker *Blocker
-	_, err := kv.Update(w.Context(), w.store, func(tx *kv.Tx) (err error) { blocker, err = Outwait(tx, hold); return err })
+// outwait reports whether the job has no more to wait for under its claim.
+func (w *world) outwait(hold Hold) bool { return w.outwaitAs(hold, false).Blocker == nil }
+
+func (w *world) outwaitAs(hold Hold, overdue bool) (got Outwaited) {
+	_, err := kv.Update(w.Context(), w.store, func(tx *kv.Tx) (err error) { got, err = Outwait(tx, hold, overdue); return err })
 	require.NoError(w, err)
-	return blocker == nil
+	return got
+}
+
+// contend reports whether the job must check again.
+func (w *world) contend(hold, rival Hold) (again bool) {
+	w.must(func(tx *kv.Tx) (err error) {
+		again, err = Contend(tx, hold, Met{Jobs: []uint64{rival.Job}})
+		return err
+	})
+	return again
+}
+
+func (w *world) share() Hold {
+	hold := w.submit(Import)
+	require.True(w, w.claim(hold).Job.Claimed)
+	return hold
+}
+
+// night submits a long import, and asks for its table once.
+func (w *world) night() Hold {
+	hold := w.submit(Import)
+	_, err := w.tryClaim(hold, Claim{Table: w.id, Generation: w.table().Generation, Bytes: 1 << 30})
+	require.NoError(w, err)
+	return hold
+}
+
+func (w *world) giveWay(job Job) {
+	w.mustOnce(func(tx *kv.Tx) error { return GiveWay(tx, job.Hold()) })
 }

@@ -3,129 +3,98 @@
 package fence
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/base/compat"
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/test/mutation"
 )
 
-func init() { compat.Reach(compat.Newest) }
-
 var (
-	batch      = loadOf("t", true)
-	deletion   = Job{Kind: Delete, Database: "db", TableName: "t", Shared: true}
-	correction = Job{Kind: Import, Database: "db", TableName: "t", Shared: true, Corrects: true}
-
+	batch       = loadOf("t")
+	deletion    = Job{Kind: Delete, Database: "db", TableName: "t"}
+	correction  = Job{Kind: Import, Database: "db", TableName: "t", Corrects: true}
 	replacement = Job{Kind: Import, Database: "db", TableName: "t", Replaces: true}
 )
 
 // arrive submits a job, and asks for its table once.
 func (w *world) arrive(job Job) Job { return w.step(w.submitAlone(job)) }
 
-func (w *world) night() Hold {
-	hold := w.submitAlone(batch).Hold()
-	_, err := w.tryClaim(hold, Claim{Table: w.id, Generation: w.table().Generation, Bytes: 1 << 30})
-	require.NoError(w, err)
-	return hold
+func (w *world) tryTurn(turn Turn, name Name) (blocker *Blocker, err error) {
+	err = w.apply(func(tx *kv.Tx) (err error) {
+		blocker, err = TakeTurn(tx, Request{Turn: turn}, order.Alter, "ALTER TABLE", []Name{name}, nil)
+		return err
+	})
+	return blocker, err
 }
 
-func (w *world) giveWay(job Job) {
-	w.mustOnce(func(tx *kv.Tx) error { return GiveWay(tx, job.Hold()) })
+// awaitRemovals has a job find that every earlier removal fits a stored row with one of its keys.
+func (w *world) awaitRemovals(job Job) {
+	var met Met
+	removals, known := w.state().RemovalsAhead(job)
+	require.True(w, known)
+	for _, removal := range removals {
+		met.Removals = append(met.Removals, removal.Ticket)
+	}
+	w.must(func(tx *kv.Tx) error { _, err := Contend(tx, job.Hold(), met); return err })
 }
 
-// Each script reports whether one got ahead that must not.
+// Each script reports whether the harm was done.
 func TestWhatTheGuardsOfTheOrderStop(t *testing.T) {
 	if mutation.Rerun(t) {
 		return
 	}
 	for guard, script := range map[string]func(*world) bool{
-		"no-place-for-a-new-write": func(w *world) bool { // a DELETE would remove the rows of a later import
-			w.submitAlone(deletion)
-			return w.arrive(batch).Claimed
-		},
-		"no-kept-place": func(w *world) bool { // a TRUNCATE would come before the import that it has waited for
-			build, _ := w.build()
-			load := w.arrive(batch)
-			w.migrate("later", w.comment("later"))
-			w.giveWay(load)
-			w.step(load)
-			require.NoError(w, w.abort(build))
-			return w.migrate("later", w.comment("later")) == nil
-		},
 		"no-check-for-new-sharers": func(w *world) bool { // a migration would run under a batch
 			sharer, queued := w.backlog(1)
 			w.losesTo(func() { w.claim(queued[0]) }, func(tx *kv.Tx) error { return Cancel(tx, sharer.Job, now) })
-			return w.migrate("later", w.comment("later")) == nil
+			return len(w.sharers()) == 0
 		},
 		"no-seats-for-those-ahead": func(w *world) bool {
-			_, queued := w.backlog(maxSharers(1))
-			return w.claimsEarly(queued[len(queued)-1], func() {
-				for _, hold := range queued[:len(queued)-1] {
-					w.claim(hold)
-				}
+			_, queued := w.backlog(order.Seats(1))
+			return w.claim(queued[len(queued)-1]).Job.Claimed
+		},
+		"no-order-of-tickets": func(w *world) bool { // a ticket would turn up ahead of one whose holder has already looked
+			w.hold()
+			var load Job
+			w.losesTo(func() { w.create("other"); load = w.submitAlone(batch) }, func(tx *kv.Tx) error {
+				_, err := Migrate(tx, Request{Turn: "truncate"}, Truncate(theName), nil)
+				return err
 			})
+			return w.state().Queue[2].Job == load.ID
 		},
-		"no-order-of-early-claims": func(w *world) bool {
-			_, queued := w.backlog(2)
-			return w.claimsEarly(queued[1], func() {})
-		},
-		"no-check-for-other-waiters": func(w *world) bool { // a batch would get a migration's place
-			w.backlog(FarBack)
-			w.losesTo(func() { w.migrate("earlier", w.comment("earlier")) }, w.claiming(w.batch()))
-			last := w.state().Queue[FarBack:]
-			return last[0].Place == last[1].Place
-		},
-		"no-bound-on-overtaking": func(w *world) bool {
-			w.build()
-			first, second := w.arrive(deletion), w.arrive(correction)
-			w.giveWay(first)
-			return w.step(second).Claimed
-		},
-		"no-falling-behind": func(w *world) bool {
-			w.build()
-			w.giveWay(w.arrive(Job{Kind: Undo, Database: "db", TableName: "t"}))
-			load := w.share()
-			w.mustOnce(func(tx *kv.Tx) error { _, err := FallBehind(tx, load, Undo); return err })
-			return w.publish(load, Publication{}) == nil
-		},
-		"no-kept-removal": func(w *world) bool {
-			w.build()
-			w.giveWay(w.arrive(deletion))
-			return w.publish(w.share(), Publication{}) == nil
-		},
-		"no-rival-that-gave-way": func(w *world) bool {
-			w.build()
-			first, load := w.arrive(deletion), w.share()
-			w.giveWay(first)
-			return !w.contend(load, first.Hold())
-		},
-		"no-queueing-behind-a-rival": func(w *world) bool {
-			w.build()
-			first, load := w.arrive(deletion), w.share()
-			w.contend(load, first.Hold())
-			w.giveWay(first)
-			return w.outwait(load) && w.publish(load, Publication{Spares: first.ID}) == nil
+		"no-check-for-a-granted-turn": func(w *world) bool { // an import that was listing would claim a table during a turn
+			load := w.submit(Import)
+			w.losesTo(func() { _, _ = w.tryTurn("turn", theName) }, w.claiming(load))
+			return w.job(load).Claimed
 		},
 		"no-place-for-a-paused-build": func(w *world) bool {
 			build := w.submit(IndexBuild)
 			w.must(func(tx *kv.Tx) error { return Pause(tx, build.Job, now) })
 			return w.migrate("later", w.comment("later")) == nil
 		},
+		"no-leaving-for-a-waiter": func(w *world) bool { // the DELETE waits for a step, and that for the import
+			build, _ := w.build()
+			require.NoError(w, w.commitSlice(w.job(build)))
+			waiting, load := w.submitAlone(deletion), w.arrive(correction)
+			w.awaitRemovals(load)
+			w.begin(build, Step{Kind: Check})
+			require.False(w, w.step(waiting).Claimed)
+			w.step(load)
+			return w.begin(build, Step{Kind: Check}) != nil
+		},
 		"no-hidden-names": func(w *world) bool {
 			hidden := NameOf(w.rewrite().hidden)
 			token, load := w.token(), Job{Kind: Import, Database: hidden.Database, TableName: hidden.Table}
-			return w.apply(func(tx *kv.Tx) error { _, _, err := Submit(tx, token, load, now); return err }) == nil ||
-				w.apply(func(tx *kv.Tx) error {
-					_, err := TakeTurn(tx, Ticket{ID: "turn", Names: []Name{hidden}}, nil)
-					return err
-				}) == nil ||
-				w.tryMigrate(DropTables([]Name{hidden}, NoSuchTable)) == nil
+			_, refusal := w.tryTurn("turn", hidden)
+			return refusal == nil || w.tryMigrate(DropTables([]Name{hidden}, NoSuchTable)) == nil ||
+				w.apply(func(tx *kv.Tx) error { _, _, err := Submit(tx, token, load, now); return err }) == nil
 		},
 	} {
 		t.Run(guard, func(t *testing.T) {
@@ -136,54 +105,108 @@ func TestWhatTheGuardsOfTheOrderStop(t *testing.T) {
 	}
 }
 
-func TestJobsThatGaveWayComeBackInTheirOrder(t *testing.T) {
+// A timestamp has the catalog's latest revision, and any counter.
+func TestALineLiesBetweenTheImportsBeforeAndAfterItsStatement(t *testing.T) {
+	w := newWorld(t)
+	var before []Job
+	revision, err := kv.Update(t.Context(), w.store, func(tx *kv.Tx) error {
+		for range 3 {
+			job, _, err := Submit(tx, w.token(), batch, now)
+			require.NoError(t, err)
+			before = append(before, job)
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	after := w.submitAlone(batch)
+	for _, counter := range []uint32{1, 2, mvcc.MaxCounter} {
+		line := order.LineAt(mvcc.At(revision, counter))
+		require.LessOrEqual(t, before[2].Ticket, line)
+		require.Greater(t, after.Ticket, line)
+	}
+}
+
+func TestAJobKeepsItsTicketThroughATakeoverARestartAndGivingWay(t *testing.T) {
 	w := newWorld(t)
 	build, _ := w.build()
-	first, second := w.arrive(correction), w.arrive(correction)
-	require.True(t, w.contend(second.Hold(), first.Hold()))
-	w.giveWay(first)
-	require.False(t, w.step(w.step(second)).Claimed, "the build could not end")
-	require.NoError(t, w.publish(w.share(), Publication{}), "a batch passes both")
+	job := w.arrive(deletion)
+	w.must(func(tx *kv.Tx) error { _, err := Adopt(tx, job.Hold(), 2); return err })
+	again := w.job(job.Hold())
+	w.mustOnce(func(tx *kv.Tx) error { return Restart(tx, again.Hold()) })
+	w.giveWay(w.job(job.Hold()))
+	require.Nil(t, w.table().Removing, "writers may change its rows again")
+	later := w.arrive(deletion)
+	require.NotNil(t, w.migrate("later", w.comment("later")))
+	require.NoError(t, w.publish(w.share(), Publication{}), "a batch passes all three")
 
 	require.NoError(t, w.abort(build))
-	require.False(t, w.step(second).Claimed)
-	first, second = w.step(first), w.step(second)
-	require.False(t, w.contend(first.Hold(), second.Hold()))
-	require.Equal(t, &Blocker{Job: first.ID}, w.state().Blocker(second.ID))
+	require.False(t, w.step(later).Claimed)
+	require.NotNil(t, w.migrate("later", w.comment("later")))
+	require.True(t, w.step(job).Claimed)
+	require.Equal(t, job.Ticket, w.ticket(job.Hold()).Number)
 }
 
-func TestADeleteThatEndsWhileItGivesWayFreesItsRows(t *testing.T) {
+func TestTheEarlierRivalGoesOnAndTheLaterChecksAgain(t *testing.T) {
 	w := newWorld(t)
-	w.build()
-	job := w.arrive(deletion)
-	w.giveWay(job)
-	require.NotNil(t, w.table().Removing)
-	require.NoError(t, w.cancel(job.Hold()))
-	require.Nil(t, w.table().Removing)
+	earlier, later := w.submit(Import), w.share()
+	w.claim(earlier)
+	require.False(t, w.contend(earlier, later))
+	w.refused(w.publish(later, Publication{}), fault.Conflict)
+	require.False(t, w.outwait(later))
+	require.NoError(t, w.publish(earlier, Publication{}))
+	w.refused(w.publish(later, Publication{}), fault.Conflict)
+	require.Equal(t, Outwaited{}, w.outwaitAs(later, false))
+	require.NoError(t, w.publish(later, Publication{}))
 }
 
-func TestAnUpdateThatGivesWayHoldsItsRowsButNotTheCatalogsHistory(t *testing.T) {
+func TestBatchesThatWaitForARivalLeaveTheirSeats(t *testing.T) {
 	w := newWorld(t)
-	build, _ := w.build()
-	job := w.arrive(Job{Kind: Update, Database: "db", TableName: "t", Shared: true})
-	w.giveWay(job)
-	require.NoError(t, w.abort(build))
-	w.settle(build)
-	far := 100 * job.Version
-	points := w.advanceTo(far)
-	require.Less(t, points.Of(w.id), job.Version)
-	require.Equal(t, far, points.Floor)
-	require.NoError(t, w.cancel(job.Hold()))
-	require.Equal(t, far, w.advanceTo(far).Of(w.id))
+	night := w.night()
+	var waiting []Job
+	for range 2 * order.Seats(1) {
+		job := w.arrive(correction)
+		require.True(t, job.Claimed)
+		require.True(t, w.contend(job.Hold(), night))
+		require.True(t, w.outwaitAs(job.Hold(), true).BeginsAgain)
+		require.False(t, w.step(job).Claimed)
+		waiting = append(waiting, job)
+	}
+	require.NoError(t, w.publish(w.share(), Publication{}))
+	require.Equal(t, night.Job, w.state().Blocker(waiting[0].ID).Job)
+	require.NoError(t, w.publish(night, Publication{}))
+	require.Equal(t, Succeeded, w.step(w.step(waiting[0])).State)
 }
 
-func TestNoBatchPassesADeleteThatHasLetGoOfItsRowsForARewrite(t *testing.T) {
+func TestAWaitingDeleteIsKnownToLaterImportsAndPassesItsPlaceToItsJob(t *testing.T) {
 	w := newWorld(t)
-	w.rewrite()
-	job := w.arrive(deletion)
+	where := &schema.Condition{Expression: "code = 5", Line: 1}
+	w.must(func(tx *kv.Tx) error { return Join(tx, Request{Turn: "delete"}, theName, where) })
+	load, update := w.arrive(correction), w.arrive(Job{Kind: Update, Database: "db", TableName: "t"})
+	removals, _ := w.state().RemovalsAhead(load)
+	require.Equal(t, where, removals[0].Condition)
+	w.awaitRemovals(load)
+	require.False(t, w.step(load).Claimed)
+
+	asJob := deletion
+	asJob.Turn = "delete"
+	job := w.arrive(asJob)
 	require.True(t, job.Claimed)
-	w.giveWay(job)
-	require.False(t, w.arrive(batch).Claimed)
+	require.False(t, w.step(load).Claimed || w.step(update).Claimed)
+	w.step(job)
+	require.True(t, w.step(load).Claimed)
+}
+
+func TestADeleteWhoseTicketHasLapsedGoesNoFurther(t *testing.T) {
+	w := newWorld(t)
+	join := func(tx *kv.Tx) error { return Join(tx, Request{Turn: "delete"}, theName, nil) }
+	check := func(tx *kv.Tx) error { return CheckPlace(tx, "delete") }
+	w.must(join)
+	w.must(check)
+	w.must(func(tx *kv.Tx) error { DropTicket(tx, "delete"); return nil })
+	w.refused(w.apply(check), fault.Unavailable)
+	w.refused(w.apply(join), fault.Unavailable)
+	_, _, err := w.trySubmit(Job{Kind: Delete, Turn: "delete"})
+	w.refused(err, fault.Unavailable)
 }
 
 func TestABuildThatIsPausedBeforeItsClaimHoldsUpOnlyMigrations(t *testing.T) {
@@ -191,10 +214,7 @@ func TestABuildThatIsPausedBeforeItsClaimHoldsUpOnlyMigrations(t *testing.T) {
 	build := w.submit(IndexBuild)
 	w.must(func(tx *kv.Tx) error { return Pause(tx, build.Job, now) })
 	require.NotNil(t, w.migrate("later", w.comment("later")))
-
-	load := w.submit(Import)
-	require.True(t, w.claim(load).Job.Claimed)
-	require.NoError(t, w.publish(load, Publication{}))
+	require.NoError(t, w.publish(w.night(), Publication{}))
 
 	w.must(func(tx *kv.Tx) error { return Resume(tx, build.Job) })
 	require.NotNil(t, w.migrate("later", w.comment("later")))
@@ -214,49 +234,26 @@ func TestACancelledBuildHoldsUpNoBatchBesideTheNight(t *testing.T) {
 	require.False(t, w.arrive(batch).Claimed, "batches must not keep the index for good")
 	require.NoError(t, w.publish(beside, Publication{}))
 	require.False(t, w.table().IsUnfinished())
+	require.True(t, w.claim(next).Job.Claimed)
 }
 
-func TestBatchesPassAJointLoadOnlyWhileItWaitsElsewhere(t *testing.T) {
+func TestBatchesPassAJointLoadThatWaitsElsewhere(t *testing.T) {
 	w := newWorld(t)
 	w.create("u")
-	holder := w.arrive(loadOf("u", false))
-	joint := w.submitJoint(loadOf("u", true), loadOf("t", false))
-	w.step(joint[0])
-	w.step(joint[1])
-	passed := w.share()
-
-	w.step(holder)
-	w.step(joint[0])
-	require.False(t, w.arrive(batch).Claimed, "batches must not starve it")
-	require.NoError(t, w.publish(passed, Publication{}))
-	require.True(t, w.step(joint[1]).Claimed)
-}
-
-func TestBatchesPassAReplacementThatGaveWay(t *testing.T) {
-	w := newWorld(t)
-	build, _ := w.build()
-	job := w.submitAlone(loadOf("t", false))
-	_, err := w.tryClaim(job.Hold(), Claim{Table: w.id, Generation: w.table().Generation, Removes: &schema.Condition{Expression: "id = 1"}})
+	other := Name{Database: "db", Table: "u"}
+	_, err := w.tryTurn("turn", other)
 	require.NoError(t, err)
-	w.giveWay(job)
-
-	spared, refused := w.share(), w.share()
-	require.Error(t, w.publish(spared, Publication{}), "it has not held its rows against the condition")
-	require.NoError(t, w.publish(spared, Publication{Spares: job.ID}))
-	w.mustOnce(func(tx *kv.Tx) error { _, err := FallBehind(tx, refused, Import); return err })
-	require.False(t, w.step(w.job(refused)).Claimed)
-	require.NoError(t, w.publish(w.share(), Publication{Spares: job.ID}), "a batch passes both")
-	require.False(t, w.arrive(correction).Claimed)
-
-	require.NoError(t, w.abort(build))
-	require.False(t, w.step(w.job(refused)).Claimed)
-	require.True(t, w.step(job).Claimed)
+	joint := w.submitJoint(loadOf("u"), replacement)
+	require.False(t, w.step(joint[0]).Claimed || w.step(joint[1]).Claimed)
+	w.share()
+	get(w, func(tx *kv.Tx) bool { return Leave(tx, "turn") })
+	require.True(t, w.step(joint[1]).Claimed && w.step(joint[0]).Claimed)
 }
 
 func TestCopiesThatGoTogetherBeginAgainTogether(t *testing.T) {
 	w := newWorld(t)
 	w.create("u")
-	first, second := loadOf("t", false), loadOf("u", false)
+	first, second := loadOf("t"), loadOf("u")
 	first.Source, second.Source = CopySource+"a", CopySource+"b"
 	joint := w.submitJoint(first, second)
 	w.step(joint[0])
@@ -267,131 +264,16 @@ func TestCopiesThatGoTogetherBeginAgainTogether(t *testing.T) {
 	require.Contains(t, w.job(second.Hold()).Abandoned, second.Version, "it keeps what it copied at the earlier moment")
 }
 
-func TestNoBatchPassesAWaitingDelete(t *testing.T) {
-	w := newWorld(t)
-	w.night()
-	w.submitAlone(deletion)
-	require.False(t, w.arrive(batch).Claimed, "the DELETE could run beside the night")
-
-	w = newWorld(t)
-	w.night()
-	require.True(t, w.arrive(deletion).Claimed)
-	w.submitAlone(deletion)
-	require.False(t, w.arrive(batch).Claimed, "it waits for no import")
-
-	w = newWorld(t)
-	w.night()
-	w.arrive(loadOf("t", false))
-	w.submitAlone(deletion)
-	require.False(t, w.arrive(batch).Claimed, "it waits behind a load that waits for the night")
-
-	w = newWorld(t)
-	w.night()
-	corrector := w.arrive(correction)
-	w.submitAlone(deletion)
-	require.False(t, w.arrive(batch).Claimed, "it waits for the correction")
-	require.NoError(t, w.cancel(corrector.Hold()))
-	require.False(t, w.arrive(batch).Claimed)
-}
-
-func TestBatchesDoNotPassACorrectionThatWaitsForADelete(t *testing.T) {
-	w := newWorld(t)
-	require.True(t, w.arrive(deletion).Claimed)
-	hold := w.submitAlone(correction).Hold()
-	_, _ = w.tryClaim(hold, Claim{Table: w.id, Generation: w.table().Generation, Removes: &schema.Condition{}})
-	require.Len(t, w.state().Queue, 1)
-	require.False(t, w.arrive(batch).Claimed)
-}
-
-func TestAJobThatTheFirstReleasesQueuedGetsItsTurn(t *testing.T) {
-	w := newWorld(t)
-	holder, waiter := w.arrive(loadOf("t", false)), w.submitAlone(loadOf("t", false))
-	w.mustOnce(func(tx *kv.Tx) error {
-		id := jobTicket(waiter.ID)
-		tx.Put(ticketPrefix+id, map[string]any{"ID": id, "Job": waiter.ID, "Tables": []schema.TableID{w.id}, "Place": tx.Revision()})
-		return nil
-	})
-	require.False(t, w.step(waiter).Claimed)
-	require.NoError(t, w.cancel(holder.Hold()))
-	require.True(t, w.step(waiter).Claimed)
-}
-
-func TestBatchesStopPassingADeleteOnceTheWaiterAheadIsCancelled(t *testing.T) {
-	w := newWorld(t)
-	w.night()
-	ahead := w.arrive(loadOf("t", false))
-	w.submitAlone(deletion) // whose node is then lost
-	require.NoError(t, w.cancel(ahead.Hold()))
-	require.NoError(t, w.refusesBatch())
-}
-
-func TestACorrectionHasItsPlaceWhileItListsItsFiles(t *testing.T) {
-	w := newWorld(t)
-	job := w.submitAlone(replacement)
-	require.Nil(t, w.migrate("later", w.comment("later")), "a migration does not wait for a listing")
-	require.NoError(t, w.refusesBatch())
-	require.False(t, w.arrive(replacement).Claimed)
-	require.False(t, w.job(w.night()).Claimed)
-	require.Nil(t, w.state().Blocker(w.submitAlone(replacement).ID), "a listing that hangs would never count as stalled")
-	require.True(t, w.step(job).Claimed)
-}
-
 func TestATurnThatHasPassedAListingKeepsTheTable(t *testing.T) {
 	w := newWorld(t)
 	job := w.submitAlone(replacement)
-	w.must(func(tx *kv.Tx) error {
-		blocker, err := TakeTurn(tx, Ticket{ID: "turn", Names: []Name{theName}}, nil)
-		require.Nil(t, blocker)
-		return err
-	})
+	require.Nil(t, w.state().Blocker(job.ID), "a listing that hangs must count as stalled")
+	blocker, err := w.tryTurn("turn", theName)
+	require.NoError(t, err)
+	require.Nil(t, blocker)
 	require.False(t, w.step(job).Claimed)
 	require.NotNil(t, w.migrate("later", w.comment("later")))
 	require.Nil(t, w.migrate("alter", w.comment("alter").In("turn")))
 	require.NotNil(t, w.migrate("later", w.comment("later")), "it has listed its files")
 	require.True(t, w.step(job).Claimed)
-}
-
-func TestNoBatchPassesTheReplacementOfAJointLoad(t *testing.T) {
-	w := newWorld(t)
-	w.create("u")
-	joint := w.submitJoint(loadOf("u", true), replacement)
-	holder := w.arrive(loadOf("u", false))
-	require.True(t, holder.Claimed, "nothing is replaced there")
-	later := w.arrive(batch)
-	require.False(t, later.Claimed)
-	w.step(joint[1])
-	require.False(t, w.step(later).Claimed, "its partner is listing")
-	w.step(joint[0])
-	require.False(t, w.step(later).Claimed, "it waits for the other table")
-
-	w.step(holder)
-	require.True(t, w.step(joint[0]).Claimed && w.step(joint[1]).Claimed)
-}
-
-func TestNoBatchPassesAJointUndoThatWaitsElsewhere(t *testing.T) {
-	w := newWorld(t)
-	w.create("u")
-	w.arrive(loadOf("u", false))
-	joint := w.submitJoint(Job{Kind: Undo, Database: "db", TableName: "u"}, Job{Kind: Undo, Database: "db", TableName: "t"})
-	w.step(joint[0])
-	w.step(joint[1])
-	require.NoError(t, w.refusesBatch())
-}
-
-func TestNoBatchPassesAReplacementThatHasLetGoOfItsRowsForARewrite(t *testing.T) {
-	w := newWorld(t)
-	w.rewrite()
-	job := w.submitAlone(replacement)
-	got, err := w.tryClaim(job.Hold(), Claim{Table: w.id, Generation: w.table().Generation, Removes: new(schema.Condition)})
-	require.NoError(t, err)
-	require.True(t, got.Job.Claimed)
-	w.giveWay(job)
-	require.NoError(t, w.refusesBatch())
-}
-
-func (w *world) refusesBatch() error {
-	if w.arrive(batch).Claimed {
-		return errors.New("a later batch went first")
-	}
-	return nil
 }

@@ -33,7 +33,7 @@ func (w *world) oldestIsNow() Oldest {
 }
 
 func (w *world) tryMigrate(m Migration) error {
-	ticket := Ticket{ID: w.token()}
+	ticket := Request{Turn: Turn(w.token())}
 	return w.apply(func(tx *kv.Tx) error {
 		_, err := Migrate(tx, ticket, m, nil)
 		return err
@@ -122,7 +122,7 @@ func TestUndropIsRefusedOnceTheRowsMayBeGone(t *testing.T) {
 		"by a loss": func(w *world) { w.mustOnce(func(tx *kv.Tx) error { return AcceptLoss(tx, nil, nil, nil, now) }) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			w, before := newWorld(t), Name{"db", "before"}
+			w, before := newWorld(t), Name{Database: "db", Table: "before"}
 			require.NoError(t, w.tryMigrate(Truncate(theName)))
 			w.refused(w.tryMigrate(Undrop(theName, theName)), fault.Exists)
 			w.refused(w.tryMigrate(Undrop(before, before)), fault.NotFound)

@@ -12,19 +12,6 @@ import (
 	"bulkhead/test/mutation"
 )
 
-func (w *world) share() Hold {
-	job, _, err := w.trySubmit(Job{Kind: Import, Coordinator: 1, Shared: true})
-	require.NoError(w, err)
-	require.True(w, w.claim(job.Hold()).Job.Claimed)
-	return job.Hold()
-}
-
-// contend reports whether the job must wait.
-func (w *world) contend(hold, rival Hold) bool {
-	w.must(func(tx *kv.Tx) error { _, _, err := Contend(tx, hold, []uint64{rival.Job}); return err })
-	return len(w.job(hold).Rivals) > 0
-}
-
 func (w *world) restamp(hold Hold) {
 	w.must(func(tx *kv.Tx) error { _, err := Restamp(tx, hold); return err })
 }
@@ -46,16 +33,8 @@ func TestWhatTheGuardsOfSharersStop(t *testing.T) {
 		return
 	}
 	for guard, script := range map[string]func(*world) bool{
-		"no-wait-for-a-rival-that-passed": func(w *world) bool { // two that want one key both go on
-			first, between, last := w.share(), w.share(), w.share()
-			require.True(w, w.contend(first, between))
-			require.True(w, w.contend(between, last))
-			require.False(w, w.contend(last, first))
-			require.NoError(w, w.cancel(between))
-			return w.outwait(first)
-		},
 		"no-restart-after-a-rival": func(w *world) bool { // a correction goes on with rows that have changed
-			correction, rival := w.share(), w.share()
+			rival, correction := w.share(), w.share()
 			w.restamp(correction)
 			require.True(w, w.contend(correction, rival))
 			require.NoError(w, w.publish(rival, Publication{}))

@@ -8,12 +8,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/schema"
 )
 
-var theName = Name{"db", "t"}
+func init() { compat.Reach(compat.Newest) }
+
+var theName = Name{Database: "db", Table: "t"}
 
 var now = time.Unix(0, 0).UTC()
 
@@ -117,6 +120,16 @@ func (w *world) submit(kind Kind) Hold {
 	return job.Hold()
 }
 
+// hold has a job take the table for itself, as one that adds a column and an index does.
+func (w *world) hold() Hold {
+	job, _, err := w.trySubmit(Job{Kind: IndexBuild, Coordinator: 1})
+	require.NoError(w, err)
+	require.True(w, w.claim(job.Hold()).Job.Claimed)
+	return job.Hold()
+}
+
+func (w *world) ticket(hold Hold) *Ticket { return w.job(hold).ticketIn(w.state().Queue) }
+
 func (w *world) job(hold Hold) (job Job) {
 	w.must(func(tx *kv.Tx) (err error) { job, err = FindJob(tx, hold.Job); return err })
 	return job
@@ -166,7 +179,10 @@ func (w *world) outcome(job Job) Outcome {
 
 // migrate returns nil once the migration has been applied.
 func (w *world) migrate(ticket string, m Migration) (blocker *Blocker) {
-	w.must(func(tx *kv.Tx) (err error) { blocker, err = Migrate(tx, Ticket{ID: ticket}, m, nil); return err })
+	w.must(func(tx *kv.Tx) (err error) {
+		blocker, err = Migrate(tx, Request{Turn: Turn(ticket)}, m, nil)
+		return err
+	})
 	return blocker
 }
 

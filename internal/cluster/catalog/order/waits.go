@@ -11,6 +11,7 @@ import (
 
 // Blocker is what a ticket waits for. Where there are several, it is one that has the table, or else the earliest.
 type Blocker struct {
+	// What names it if it is no Job.
 	Job  uint64
 	What string
 	// Waiters is how many wait for the same tables ahead of the one that is blocked, up to FarBack.
@@ -33,7 +34,11 @@ func (q Queue) Blocker(t *Ticket) *Blocker {
 	if other == nil {
 		return nil
 	}
-	return &Blocker{Job: other.Job, What: other.What, Waiters: q.waitersAhead(t)}
+	blocker := &Blocker{Job: other.Job, Waiters: q.waitersAhead(t)}
+	if other.Job == 0 {
+		blocker.What = other.What
+	}
+	return blocker
 }
 
 // Awaited is Blocker, as a ticket.
