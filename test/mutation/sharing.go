@@ -2,22 +2,12 @@ package mutation
 
 // These guards let several loads share a table. The simulation finds a schedule that fails for each.
 var sharing = []Mutation{
-	{"no-wait-for-sharers", fenceDir + "queue.go", "(!t.Shares || o.closed)", "(!t.Shares && !MUTATED || o.closed)"},
-	{"no-end-of-passing", fenceDir + "queue.go", "&& waitsAnyway(other)", "&& (waitsAnyway(other) || MUTATED)"},
-	{"no-bound-on-passing", fenceDir + "fence.go", "c.Bytes <= briefBytes", "(c.Bytes <= briefBytes || MUTATED)"},
-	{"no-queueing-of-deletes", fenceDir + "fence.go", "&& !ticket.Removes", "&& (!ticket.Removes || MUTATED)"},
-	{"no-check-for-new-waiters", fenceDir + "queue.go", "tx.Get(joinedKey, nil)", "if !MUTATED { tx.Get(joinedKey, nil) }"},
-	{"no-single-removal", fenceDir + "queue.go", "(t.Removes || t.Corrects)", "(t.Removes && !MUTATED || t.Corrects)"},
-	{"no-wait-for-a-removal", fenceDir + "queue.go", "|| t.Corrects)", "|| t.Corrects && !MUTATED)"},
-	{"no-wait-for-a-correction", fenceDir + "queue.go", "return sharer.Corrects", "return sharer.Corrects && !MUTATED"},
+	{"no-wait-for-rivals", fenceDir + "rivals.go", "addRival(tx, own, rival.Number)", "if !MUTATED { addRival(tx, own, rival.Number) }"},
+	{"no-check-by-a-later-rival", fenceDir + "rivals.go", "addRival(tx, rival, own.Number)", "if !MUTATED { addRival(tx, rival, own.Number) }"},
+	{"no-check-after-a-rival", fenceDir + "rivals.go", "again = true", "again = !MUTATED"},
+	{"no-wait-for-a-removal", fenceDir + "rivals.go", "addRival(tx, own, number)", "if !MUTATED { addRival(tx, own, number) }"},
 	{"no-rivals-of-drafts", "storage/shard/shared.go", "range other.guarded() {", "range other.guarded() {\nif other.Draft && MUTATED { break }"},
-	{"no-draining-of-sharers", fenceDir + "queue.go", "|| draining ||", "|| draining && !MUTATED ||"},
-	{"no-wait-for-sharers-to-check", fenceDir + "build.go", "step.Kind == Slice\n", "step.Kind == Slice || MUTATED\n"},
 	{"no-version-at-publication", fenceDir + "sharing.go", "\tj.StagedAs, j.Version =", "if MUTATED { return nil }\n\tj.StagedAs, j.Version ="},
-	{"no-removal-spared", fenceDir + "sharing.go", "r.Job != p.Spares", "r.Job != p.Spares && !MUTATED"},
-	{"no-wait-for-rivals", fenceDir + "sharing.go", "job.addRival(tx, id)", "if !MUTATED { job.addRival(tx, id) }"},
-	{"no-passing-of-rivals", fenceDir + "sharing.go", "if rival.awaits(", "if !MUTATED && rival.awaits("},
-	{"no-check-after-a-rival", fenceDir + "sharing.go", "left = append(left, id)", "if !MUTATED { left = append(left, id) }"},
 	{"no-overtaken-loads", "storage/shard/load.go", "snapshot.Overtaken.Has(l.Job)", "snapshot.Overtaken.Has(l.Job) && !MUTATED"},
 	{"no-link-of-shared-loads", "storage/shard/load.go", "|| !passes(l)", "|| !passes(l) && !MUTATED"},
 	{"no-marker-of-ended-loads", "storage/shard/shared.go", "marker != nil", "marker != nil && !MUTATED"},
@@ -41,9 +31,7 @@ var groups = []Mutation{
 
 // These are for tests on real processes, since the simulation has no files and plays the coordinator itself.
 var coordination = []Mutation{
-	// This takes out no guard. An import that holds its table has older versions than the writes which it should keep off.
-	{"no-sharing", "bulk/imports/sharing.go", "return spec.From == nil", "return !MUTATED && spec.From == nil"},
-	// Nor do these two. They stand for a reader that is lost while the last shards are staged, and for a compiler's bug.
+	// These two take out no guard. They stand for a reader that is lost while the last shards are staged, and for a compiler's bug.
 	{"outputs-lost-while-staging", "bulk/stage/build.go", "\tif l.duplicates.total > 0 && l.IfDuplicates !=", "l.Results.ForgetWhere(func(plan.Producer) bool { return MUTATED })\n\tif l.duplicates.total > 0 && l.IfDuplicates !="},
 	{"replanning-panics", "bulk/plan/mapping.go", "\tfresh, err := NewRecipe(", "if MUTATED { panic(0) }\n\tfresh, err := NewRecipe("},
 	{"no-shards-in-the-second-check", "bulk/stage/build.go", "mayFill = l.WithFiles.Has", "mayFill = func(shard int) bool { return l.WithFiles.Has(shard) && !MUTATED }"},

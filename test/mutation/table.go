@@ -2,7 +2,7 @@ package mutation
 
 import "slices"
 
-var table = slices.Concat(backups, load, fence, builds, constraints, rewrites, reloads, scripted, sharing, groups, coordination, storage, visibility, replica, reads, answers, statements)
+var table = slices.Concat(backups, load, fence, order, builds, constraints, rewrites, reloads, scripted, sharing, groups, coordination, storage, visibility, replica, reads, answers, statements)
 
 // The simulation finds a schedule that fails for each of the fence's.
 var fence = []Mutation{
@@ -14,11 +14,27 @@ var fence = []Mutation{
 	{"no-cancel-publish-exclusion", fenceDir + "fence.go", "if job.Ended() {", "if job.Ended() && !MUTATED {"},
 	{"no-pending-outcome", fenceDir + "fence.go", "job.Stages(version)", "job.Stages(version) && !MUTATED"},
 	{"no-submit-epoch-check", fenceDir + "history.go", "job.Epoch > 1", "job.Epoch > 1 && !MUTATED"},
-	{"no-claim-exclusion", fenceDir + "queue.go", "o.holder != 0", "o.holder != 0 && !MUTATED"},
-	{"no-queue-order", fenceDir + "queue.go", "ahead != nil", "ahead != nil && !MUTATED"},
 	{"no-receipts", fenceDir + "receipt.go", "return result, found", "return result, found && !MUTATED"},
 	{"no-load-holds-safe-point", fenceDir + "safepoint.go", "job.NeedsVersion()", "job.NeedsVersion() && !MUTATED"},
 	{"no-pin-holds-safe-point", fenceDir + "safepoint.go", "wanted.hold(pin.At, pin.Tables...)", "if !MUTATED { wanted.hold(pin.At, pin.Tables...) }"},
 }
 
-const fenceDir = "cluster/catalog/fence/"
+// And for each of these rules of the order, though it looks only at what clients get.
+var order = []Mutation{
+	{"no-claim-exclusion", waits, "case other.Stage == Claimed:\n\t\treturn true", "case other.Stage == Claimed:\n\t\treturn !MUTATED"},
+	{"no-wait-for-sharers", waits, "case !t.Role.IsLoad():", "case !t.Role.IsLoad() && other.Role.IsLoad() && MUTATED:\nreturn false\ncase !t.Role.IsLoad():"},
+	{"no-reservation", waits, "return other.HasBegun() ||", "if other.Stage == Reserved && MUTATED { return false }\nreturn other.HasBegun() ||"},
+	{"no-queue-order", waits, "earlier && other.Stage != Listing", "earlier && other.Stage != Listing && !MUTATED"},
+	{"no-wait-for-a-truncate", waits, "waiter.Role == Drop ||", "waiter.Role == Drop && !MUTATED ||"},
+	{"no-passing-of-migrations", waits, "&& q.awaitsBuild(waiter)", "&& q.awaitsBuild(waiter) && !MUTATED"},
+	{"no-passing-for-batches", waits, "&& q.isHeldUp(waiter)", "&& q.isHeldUp(waiter) && !MUTATED"},
+	{"no-wait-for-earlier-imports", waits, "return r == Replace ||", "return r == Replace && (earlier != Append || !MUTATED) ||"},
+	{"no-single-removal", waits, "r == Remove &&", "r == Remove && (earlier == Correct || !MUTATED) &&"},
+	{"no-wait-for-a-correction", waits, "&& earlier != Append\n", "&& earlier != Append && (earlier != Correct || !MUTATED)\n"},
+	{"batches-wait-for-removals", waits, "return earlier && t.Role.follows(other.Role)", "return earlier && (t.Role.follows(other.Role) || other.Role.IsRemoval() && MUTATED)"},
+}
+
+const (
+	fenceDir = "cluster/catalog/fence/"
+	waits    = "cluster/catalog/order/waits.go"
+)

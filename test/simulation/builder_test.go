@@ -32,7 +32,6 @@ type encoded struct {
 	keeps              [shards]bool
 	rows               verify.Digest
 	scanned, removed   verify.Report
-	spares             *schema.Removal
 }
 
 // encode takes the steps of a worker's tasks.
@@ -127,18 +126,16 @@ func (c *coordinator) build(s server, id int, e *encoded) (b built, err error) {
 	if err := s.ReadBarrier(s.ctx, id); err != nil {
 		return b, err
 	}
-	if b.rivals, err = c.rivalsOn(s, id, winner, e.spares); err != nil {
+	if b.rivals, err = c.rivalsOn(s, id, winner); err != nil {
 		return b, err
 	}
 	taken, err := s.replica(id).Conflicts(s.ctx, load.ID(), 100)
 	if fault.Is(err, fault.Corrupt) && len(c.plan.Table.UnfinishedIndexes()) > 0 || c.blame(taken) != nil {
 		return b, errUnfinishedIndex
 	}
-	now := s.fence.jobs[c.job.ID] // an answer fails no job that has ended, been taken over or begun again
-	resolves := c.plan.NeedsDraft() && !c.statement.damaged && !now.Ended() && now.Epoch == load.Epoch &&
-		!slices.Contains(now.Abandoned, load.Version)
-	if b.duplicates = len(taken); b.duplicates > 0 && resolves && codec.IndexOf(taken[0]) == schema.PrimaryID {
-		s.fail("needless failure: job %d has on_duplicate, and met a primary key", c.job.ID)
+	b.duplicates = len(taken)
+	if len(taken) > 0 && c.plan.NeedsDraft() && codec.IndexOf(taken[0]) == schema.PrimaryID {
+		c.statement.metPrimaryKeyAt = append(c.statement.metPrimaryKeyAt, load.Version)
 	}
 	return b, err
 }

@@ -185,7 +185,7 @@ func (a *actor) changed(id int64, before *row) *row {
 	case kind < 4:
 		return nil
 	case kind == 4:
-		return &row{a.someID(), before[aColumn], before[bColumn]}
+		return &row{a.someID(), before[aColumn], before[bColumn], before[ticketColumn]}
 	}
 	after := *before
 	after[pick(a.rand, aColumn, bColumn)] = a.someValue()
@@ -306,17 +306,18 @@ var errDropped = errors.New("the migration's ticket was dropped")
 
 // migrate queues at the fence as Catalog.migrate does. What it reports must be what happened, once.
 func (a *actor) migrate(m fence.Migration, deadline int) (err error) {
-	ticket := fence.Ticket{ID: a.token()}
-	a.waiters[ticket.ID] = true
-	defer delete(a.waiters, ticket.ID)
-	a.author = &author{}
+	id := a.token()
+	request := fence.Request{Turn: fence.Turn(id)}
+	a.waiters[id] = true
+	defer delete(a.waiters, id)
+	a.author = &author{request: id}
 	for {
 		var blocker *fence.Blocker
-		_, err = a.update("migrate", func(tx *kv.Tx) (err error) { blocker, err = fence.Migrate(tx, ticket, m, nil); return err })
+		_, err = a.update("migrate", func(tx *kv.Tx) (err error) { blocker, err = fence.Migrate(tx, request, m, nil); return err })
 		if err != nil || blocker == nil {
 			break
 		}
-		ticket.Queued = true
+		request.Queued = true
 		if a.sleep(pollEvery); a.now > deadline {
 			err = fault.New(fault.LockWait, "waited too long for %s", blocker)
 			break
@@ -324,11 +325,11 @@ func (a *actor) migrate(m fence.Migration, deadline int) (err error) {
 	}
 	if err != nil {
 		var applied bool
-		if a.apply("leave", func(tx *kv.Tx) { applied = fence.Leave(tx, ticket.ID) }); applied {
+		if a.apply("leave", func(tx *kv.Tx) { applied = fence.Leave(tx, id) }); applied {
 			err = nil
 		}
 	}
-	if fault.Is(err, fault.Unavailable) && a.dropped[ticket.ID] {
+	if fault.Is(err, fault.Unavailable) && a.dropped[id] {
 		a.count("migration lost its place")
 		err = errDropped
 	}

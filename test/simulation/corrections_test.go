@@ -3,14 +3,15 @@ package simulation
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/table"
 )
@@ -23,11 +24,18 @@ type between struct {
 
 func (b *between) has(r row) bool { return b != nil && b.from <= r[b.column] && r[b.column] <= b.to }
 
-func (b *between) condition() *schema.Condition {
+func (s *statement) isDelete() bool {
+	return s.removes != nil && s.onDuplicate == "" && len(s.rows) == 0
+}
+
+// condition has the job's ticket for its line.
+func (s *statement) condition() *schema.Condition {
+	b := s.removes
 	if b == nil {
 		return nil
 	}
-	return &schema.Condition{Expression: fmt.Sprintf("%s between %d and %d", []string{"id", "a", "b"}[b.column], b.from, b.to)}
+	column := []string{"id", "a", "b"}[b.column]
+	return &schema.Condition{Expression: fmt.Sprintf("%s between %d and %d and ticket <= %d", column, b.from, b.to, s.ticket)}
 }
 
 // someCorrection is a large DELETE, or an import with replace_where, on_duplicate or both, of rows that writers want too.
@@ -47,20 +55,6 @@ func (a *actor) someCorrection() {
 		}
 	}
 	a.submit(s)
-}
-
-// applyTo is what the statement means, at the moment of its publication.
-func (s *statement) applyTo(rows map[int64]row) error {
-	maps.DeleteFunc(rows, func(_ int64, r row) bool { return s.removes.has(r) })
-	for _, r := range s.rows {
-		switch stored, exists := rows[r[idColumn]]; {
-		case !exists || s.onDuplicate == plan.Replace:
-			rows[r[idColumn]] = r
-		case s.onDuplicate == "":
-			return fmt.Errorf("duplicate: an import published %v over %v", r, stored)
-		}
-	}
-	return nil
 }
 
 // input is the rows that the job's draft keeps, or all.
@@ -90,14 +84,14 @@ func (c *coordinator) stageDraft() (err error) {
 				return err
 			}
 			c.rivals = draft.rivals
-			if again, err = c.contend(); err != nil {
+			if again, err = c.contendForDraft(); err != nil {
 				return err
 			}
 		}
 		c.statement.drafted = max(c.statement.drafted, c.job.Version)
 	}
 	c.rivals = nil
-	if _, err := c.contend(); err != nil {
+	if _, err := c.contend(nil); err != nil {
 		return err
 	}
 	var job fence.Job
@@ -112,6 +106,36 @@ func (c *coordinator) stageDraft() (err error) {
 		}
 	}
 	return err
+}
+
+// contendForDraft also waits for the earlier removals that would take a stored row which has one of the draft's keys.
+func (c *coordinator) contendForDraft() (again bool, err error) {
+	var fitting []mvcc.Timestamp
+	ahead := c.fence.queue.RemovalsAhead(theName, c.job.Ticket)
+	for id := 0; id < shards && len(ahead) > 0; id++ {
+		at, view := c.timestamp("look at the stored rows")
+		claimed := tableIn(view)
+		stored, err := onNode(c.actor, "scan for a draft", func(s server) ([]entry, error) { return s.scan(id, claimed, at, 0) })
+		if fault.Is(err, fault.TooOld) {
+			return false, fault.New(fault.Fenced, "the job has ended")
+		} else if err != nil {
+			return false, err
+		}
+		for _, e := range stored {
+			r := c.decode(codec.New(claimed), e)
+			for _, removal := range ahead {
+				if c.statement.hasID(r) && c.loads[int64(removal.Ticket)].removes.has(r) && r[ticketColumn] <= int64(removal.Ticket) {
+					c.count("import met a removal")
+					fitting = append(fitting, removal.Ticket)
+				}
+			}
+		}
+	}
+	return c.contend(fitting)
+}
+
+func (s *statement) hasID(r row) bool {
+	return slices.ContainsFunc(s.rows, func(own row) bool { return own[idColumn] == r[idColumn] })
 }
 
 // chase deletes a row of a job's input, some time after the draft has begun to guard it.
@@ -152,10 +176,10 @@ func (c *coordinator) correct(keeps *[shards]bool, remove remover) (added []row,
 			case c.selects(a, table, e):
 				a.count("row deleted by a load")
 				remove(a, table, e, id)
-			case i >= 0 && c.statement.onDuplicate == plan.Replace:
+			case i >= 0 && c.statement.onDuplicate == plan.Replace && a.decode(table, e)[ticketColumn] <= int64(c.job.Ticket):
 				a.count("row replaced")
 				remove(a, table, e, id)
-			case i >= 0 && c.statement.onDuplicate == plan.Skip:
+			case i >= 0 && c.statement.onDuplicate != "":
 				a.count("row skipped")
 				added, keeps[id] = slices.Delete(added, i, i+1), false
 			}

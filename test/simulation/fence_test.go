@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -20,6 +20,9 @@ type author struct {
 	plan *plan.Plan
 	// schemaChanges counts its writes that changed a table.
 	schemaChanges int
+	// request is a migration's, and queuedAt the revision at which that was given a place, if it was.
+	request  string
+	queuedAt int64
 }
 
 // fenceState is the catalog after one write. It is replaced, never modified.
@@ -30,13 +33,8 @@ type fenceState struct {
 	jobs map[uint64]fence.Job
 	// unsettled leaves out the passes of rewrites, which have tables of their own.
 	unsettled, passes []fence.Job
-	queue             []*fence.Ticket
-	// queuedAt and sharedAt have the revisions at which each ticket joined the queue, and each job the sharers.
-	queuedAt  map[string]int64
-	sharedAt  map[uint64]int64
-	safePoint fence.SafePoints
-	// reservedAt is the last revision at which a build had reserved the table.
-	reservedAt int64
+	queue             order.Queue
+	safePoint         fence.SafePoints
 }
 
 func tableIn(view *fence.View) *schema.Table {
@@ -49,7 +47,6 @@ func (a *actor) readFence(revision int64) fenceState {
 	a.must(err)
 	state, err := fence.NewState().Apply(kv.Delta{Revision: revision, Full: true, Entries: watched.Entries})
 	a.must(err)
-	a.checkLoadsPass(state)
 	f := fenceState{revision: revision, jobs: maps.Clone(a.fence.jobs), queue: state.Queue, safePoint: state.SafePoints}
 	for _, job := range state.Jobs {
 		if job.Kind == fence.RewritePass {
@@ -58,20 +55,7 @@ func (a *actor) readFence(revision int64) fenceState {
 			f.unsettled = append(f.unsettled, *job)
 		}
 	}
-	if f.reservedAt = a.fence.reservedAt; slices.ContainsFunc(f.unsettled, fence.Job.ReservesTable) {
-		f.reservedAt = revision
-	}
-	f.queuedAt, f.sharedAt = map[string]int64{}, map[uint64]int64{}
-	for _, job := range f.unsettled {
-		if job.SharesTable() || a.fence.sharedAt[job.ID] != 0 { // one that gives way keeps its place
-			f.sharedAt[job.ID] = cmp.Or(a.fence.sharedAt[job.ID], revision)
-		}
-	}
-	for _, ticket := range f.queue {
-		if !ticket.Paused { // its wait begins when it is resumed
-			f.queuedAt[ticket.ID] = cmp.Or(a.fence.queuedAt[ticket.ID], revision)
-		}
-	}
+	a.past[revision] = f.unsettled
 	f.view, err = fence.ReadView(a.ctx, a.catalog, revision, a.fence.view)
 	a.must(err)
 	_, err = kv.Update(a.ctx, a.catalog, func(tx *kv.Tx) error {
@@ -82,16 +66,6 @@ func (a *actor) readFence(revision int64) fenceState {
 	})
 	a.must(err)
 	return f
-}
-
-// checkLoadsPass requires that no load waits for a migration which is itself waiting for a build.
-func (a *actor) checkLoadsPass(state *fence.State) {
-	reserved := slices.ContainsFunc(state.Jobs, (*fence.Job).ReservesTable)
-	for _, ticket := range state.Queue {
-		if blocker := state.Blocker(ticket.Job); reserved && ticket.PassesBuild && blocker != nil && blocker.Job == 0 {
-			a.fail("liveness: job %d waits for %s, and so for a whole build", ticket.Job, blocker)
-		}
-	}
 }
 
 // observe checks one write to the catalog against invariants 1, 2 and 4, and tells the model of it.
@@ -105,9 +79,7 @@ func (a *actor) observe(revision int64) {
 		before, known := was.jobs[id]
 		job := is.jobs[id]
 		a.checkProgress(before, job)
-		if before.ReservesTable() && newestVersion(job) != newestVersion(before) && slices.ContainsFunc(was.unsettled, fence.Job.HoldsTable) {
-			a.fail("one fence: job %d began a step while a load held the table", id)
-		}
+		a.noteTimes(revision, before, job)
 		if !known || job.State == before.State && job.Claimed == before.Claimed {
 			continue
 		}
@@ -142,11 +114,12 @@ func (a *actor) observe(revision int64) {
 	changed := was.view.Stamp != is.view.Stamp && !isStepOfRewrite(was.view, is.view)
 	if changed {
 		a.author.schemaChanges++
-		a.tables = append(a.tables, tableChange{mvcc.At(revision, 0), tableIn(is.view), published, a.swapped(was.view, is.view)})
+		a.tables = append(a.tables, tableChange{mvcc.At(revision, 0), tableIn(is.view), published, a.swapped(was.view, is.view), a.author})
 	}
 	a.observeMembers(revision, members)
 	if tableIn(was.view) != nil {
-		a.checkTurn(was, is, claimed, changed)
+		a.checkExclusion(was, is, claimed, changed)
+		a.checkMigrationsInTurn(revision, changed)
 	}
 }
 
@@ -189,6 +162,8 @@ func (a *actor) checkEnd(job fence.Job, s *statement) {
 	a.count(string(job.Kind) + " failed: " + string(job.Error.Kind))
 	a.checkOneWins(job, s)
 	switch kind := job.Error.Kind; {
+	case kind == fault.Duplicate && slices.Contains(s.metPrimaryKeyAt, job.Version) && !s.damaged:
+		a.fail("needless failure: job %d has on_duplicate, and failed on a primary key", job.ID)
 	case kind == fault.Duplicate && (!s.rewrites && s.pass == nil || s.damaged):
 	case kind == fault.Corrupt && s.damaged, job.Error.Message == errStalled.Message:
 	case kind == fault.LockWait && job.GaveWay && a.counts["build paused"] > 0:
@@ -199,64 +174,46 @@ func (a *actor) checkEnd(job fence.Job, s *statement) {
 	}
 }
 
-// checkTurn requires that the table has one holder, changes only at its hands, and goes to the head of the queue.
-// While a build has reserved it, only that build changes its generation, and loads pass those who wait for the build.
-func (a *actor) checkTurn(was, is fenceState, claimed, changed bool) {
+// checkExclusion requires that the table changes only at the hands of a job that has it alone or has reserved it, and
+// not while loads share it. Of those, one at most removes rows.
+func (a *actor) checkExclusion(was, is fenceState, claimed, changed bool) {
 	before, after := tableIn(was.view), tableIn(is.view)
 	if after.ID == before.ID && after.LastLoad < before.LastLoad {
 		a.fail("publication order: the table's last load fell from %x to %x", before.LastLoad, after.LastLoad)
 	}
-	a.checkSharing(was, is, claimed)
-	builder := slices.IndexFunc(was.unsettled, fence.Job.ReservesTable)
-	if slices.ContainsFunc(was.unsettled, fence.Job.SharesTable) {
-		changed = false // by a sharer that leaves, as checkSharing has seen to
-	}
+	a.checkSharers(before, after, is.unsettled)
+	wasShared := slices.ContainsFunc(was.unsettled, fence.Job.SharesTable)
 	if i := slices.IndexFunc(was.unsettled, fence.Job.HoldsTable); i >= 0 {
 		holder := is.jobs[was.unsettled[i].ID]
 		beganCheck := holder.Generation != was.unsettled[i].Generation
 		if claimed || changed && holder.HoldsTable() && !beganCheck {
 			a.fail("one fence: the table was claimed or changed while job %d held it", holder.ID)
 		}
-		if builder >= 0 && is.jobs[was.unsettled[builder].ID].Ended() {
+	} else if i := slices.IndexFunc(was.unsettled, fence.Job.ReservesTable); i >= 0 {
+		build := is.jobs[was.unsettled[i].ID]
+		if build.Ended() && wasShared {
 			a.count("build ended beside a load")
-		}
-		return
-	}
-	if builder >= 0 {
-		build := is.jobs[was.unsettled[builder].ID]
-		if build.Ended() {
-			return
-		}
-		if after.ID != build.Table || after.Generation != build.Generation {
+		} else if !build.Ended() && (after.ID != build.Table || after.Generation != build.Generation) {
 			a.fail("one fence: the table was changed while job %d had reserved it", build.ID)
 		}
-		changed = false // the build's steps go before all who wait
-	} else if before.IsUnfinished() && !slices.ContainsFunc(was.unsettled, fence.Job.SharesTable) {
+	} else if before.IsUnfinished() && !wasShared {
 		a.fail("liveness: an unfinished index has outlived its build and the loads beside it")
 	}
-	claimedByBrief := slices.ContainsFunc(is.unsettled, func(job fence.Job) bool {
-		return job.Claimed && !was.jobs[job.ID].Claimed && a.isBrief(job)
-	})
-	claimedByLoad := slices.ContainsFunc(is.unsettled, func(job fence.Job) bool {
-		return job.Claimed && !was.jobs[job.ID].Claimed && job.Kind != fence.IndexBuild && job.Kind != fence.Rewrite
-	})
-	claimedBySharer := slices.ContainsFunc(is.unsettled, func(job fence.Job) bool { return job.SharesTable() && !was.jobs[job.ID].Claimed })
-	awaitsBuild := builder >= 0 // or, from some ticket on, one that was paused before its claim
-	awaitsRival := false        // a load that gave way behind one that waits for the build must wait with it
-	head := slices.IndexFunc(was.queue, func(t *fence.Ticket) bool {
-		if claimedByBrief && was.mayPass(*t) && is.queuedAt[t.ID] != 0 {
-			a.count("load passed a waiter that the sharers kept waiting")
-			return false
-		}
-		if !slices.Contains(t.Names, theName) {
-			return false
-		}
-		awaitsBuild = awaitsBuild || t.Paused && was.jobs[t.Job].Paused && claimedByLoad
-		awaitsRival = t.GaveWayAt != 0 && (awaitsRival || builder >= 0 && !t.PassesBuild)
-		mayStillJoin := t.GaveWayAt != 0 && builder >= 0 && t.Shares && claimedBySharer
-		return (!awaitsBuild || t.PassesBuild) && !awaitsRival && !mayStillJoin
-	})
-	if head >= 0 && (claimed || changed) && slices.ContainsFunc(is.queue, func(t *fence.Ticket) bool { return t.ID == was.queue[head].ID }) {
-		a.fail("one fence: %s was first in the queue, and was passed over", was.queue[head].ID)
+}
+
+func (a *actor) checkSharers(before, after *schema.Table, jobs []fence.Job) {
+	sharers := slices.DeleteFunc(slices.Clone(jobs), func(j fence.Job) bool { return !j.SharesTable() })
+	switch {
+	case len(sharers) == 0:
+	case slices.ContainsFunc(jobs, fence.Job.HoldsTable):
+		a.fail("one fence: a job holds the table while job %d shares it", sharers[0].ID)
+	case after.ID != before.ID || after.Generation != before.Generation:
+		a.fail("one fence: the table was changed while job %d shared it", sharers[0].ID)
+	case after.LastLoad != before.LastLoad:
+		a.count("load overtook another")
+	}
+	removers := slices.DeleteFunc(sharers, func(j fence.Job) bool { return a.statements[j.Source].removes == nil })
+	if len(removers) > 1 {
+		a.fail("one fence: jobs %d and %d both remove rows", removers[0].ID, removers[1].ID)
 	}
 }

@@ -146,9 +146,6 @@ func (c *coordinator) runGroup() error {
 		return dissolved
 	}
 	c.must(c.planOn(table))
-	if c.spares = table.Removing; c.spares != nil {
-		p.Spares = c.spares.Job
-	}
 	if err := c.stageAndVerify(); err != nil {
 		return err
 	} else if len(c.rivals) > 0 {
@@ -163,7 +160,7 @@ func (c *coordinator) runGroup() error {
 func (a *actor) observeMembers(revision int64, published []*statement) {
 	table := tableIn(a.fence.view)
 	for i, s := range published {
-		a.tables = append(a.tables, tableChange{mvcc.At(revision, 0), table, s, false})
+		a.tables = append(a.tables, tableChange{at: mvcc.At(revision, 0), table: table, published: s})
 		for _, other := range published[:i] {
 			a.count("imports published as one")
 			ours, theirs := keysOf(table, s.rows), keysOf(table, other.rows)

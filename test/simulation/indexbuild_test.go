@@ -194,11 +194,3 @@ func (a *actor) checkProgress(before, job fence.Job) {
 		a.count("build taken over with slices done")
 	}
 }
-
-// newestVersion is the last that a job has taken, which may be that of a slice which runs ahead.
-func newestVersion(job fence.Job) mvcc.Timestamp {
-	if job.Build == nil {
-		return job.Version
-	}
-	return max(job.Version, job.Build.Step.Next.Version)
-}

@@ -36,6 +36,15 @@ type statement struct {
 	pass     *pass
 	// twins are the rows from which this import and some others have each taken a few.
 	twins []row
+	// ticket is its job's. The other revisions are those at which that was accepted, last claimed the table, and ended.
+	ticket                         mvcc.Timestamp
+	acceptedAt, claimedAt, endedAt int64
+	// publishedIn is the table that got its rows.
+	publishedIn schema.TableID
+	// metOthers is set once it has been found to want another job's key, or to collide with an unfinished index.
+	metOthers bool
+	// metPrimaryKeyAt has the versions at which a shard has refused one, in spite of on_duplicate.
+	metPrimaryKeyAt []mvcc.Timestamp
 	// claimedWith stands in for the plan that the catalog keeps.
 	claimedWith *plan.Plan
 	// damaged is set once a builder has lost an entry, which verification must notice if those files won.
@@ -73,11 +82,10 @@ func (a *actor) submit(s *statement) uint64 {
 	} else if s.rewrites {
 		asked.Kind, asked.AdmitsLoads = fence.Rewrite, true
 	}
-	// Some hold the table all the same, as a copy does.
-	if asked.Shared = !s.rewrites && s.canShare() && a.chance(0.85); s.removes != nil && len(s.rows) == 0 && s.canShare() {
+	if s.isDelete() {
 		asked.Kind = fence.Delete
 	}
-	asked.Corrects = s.onDuplicate != ""
+	asked.Corrects, asked.Replaces = s.onDuplicate != "", s.removes != nil && !s.isDelete()
 	var job fence.Job
 	var attached bool
 	_, err := a.update("submit", func(tx *kv.Tx) (err error) {
@@ -110,9 +118,10 @@ func (a *actor) drive(job fence.Job, adopt bool) {
 		}
 		a.epochs[job.Hold()], a.author = true, &author{hold: job.Hold()}
 		c := &coordinator{actor: a, job: job, statement: a.statements[job.Source]}
-		if cause := c.run(); fault.Is(cause, fault.Fenced) {
+		if cause := c.outwaitAfter(c.run()); fault.Is(cause, fault.Fenced) {
 			a.count("coordinator fenced")
 		} else if errors.Is(cause, errUnfinishedIndex) {
+			c.statement.metOthers = true
 			_, err := a.update("give way", func(tx *kv.Tx) error { return fence.GiveWay(tx, job.Hold()) })
 			a.expect(err, fault.Fenced)
 		} else if cause != nil {
@@ -143,8 +152,7 @@ type coordinator struct {
 	job       fence.Job
 	statement *statement
 	plan      *plan.Plan
-	// spares and rivals are those of the latest check of keys.
-	spares *schema.Removal
+	// rivals are those of the latest check of keys.
 	rivals []uint64
 }
 
@@ -157,9 +165,6 @@ func (c *coordinator) run() error {
 	}
 	if c.statement.rewrites {
 		return c.rewrite()
-	}
-	if err := c.noteRemoval(); err != nil {
-		return err
 	}
 	if err := c.stageDraft(); err != nil {
 		return err
@@ -182,7 +187,7 @@ func (c *coordinator) stageAndVerify() error {
 		return err
 	}
 	all := built{report: encoded.scanned}
-	encoded.spares, c.rivals = c.spares, nil
+	c.rivals = nil
 	err = c.parallel(shards, func(a *actor, id int) error {
 		one, err := onNode(a, "build", func(s server) (built, error) { return c.build(s, id, &encoded) })
 		c.rivals = append(c.rivals, one.rivals...)
@@ -216,7 +221,7 @@ func (c *coordinator) table(a *actor) (*schema.Table, error) {
 }
 
 func (c *coordinator) planOn(t *schema.Table) (err error) {
-	c.plan = &plan.Plan{Recipe: plan.Recipe{Table: t, Input: plan.AnyKind{Kind: plan.ReadFiles{}}, Removes: c.statement.removes.condition()}, Generation: t.Generation}
+	c.plan = &plan.Plan{Recipe: plan.Recipe{Table: t, Input: plan.AnyKind{Kind: plan.ReadFiles{}}, Removes: c.statement.condition()}, Generation: t.Generation}
 	c.plan.Options.OnDuplicate = c.statement.onDuplicate
 	if change := c.statement.change; change != nil {
 		c.plan, err = plan.IndexBuild(t, *change, 0)
@@ -242,9 +247,10 @@ func (c *coordinator) claim() error {
 			claim.During, claim.Ranges = c.plan.Table, len(c.statement.bounds)+1
 		}
 		var got fence.Claimed
-		var revision int64
+		var revision, snapshot int64
 		revision, err = c.update("claim", func(tx *kv.Tx) (err error) {
 			got, err = fence.ClaimTable(tx, c.job.Hold(), claim, clock)
+			snapshot = tx.Revision()
 			return err
 		})
 		switch got.Job.FillVersion(revision); {
@@ -256,6 +262,7 @@ func (c *coordinator) claim() error {
 			}
 			err = c.planOn(got.Table)
 		case got.Blocker != nil:
+			c.checkWait(got.Blocker, snapshot)
 			c.sleep(pollEvery)
 		default:
 			c.job = got.Job

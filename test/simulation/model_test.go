@@ -12,13 +12,14 @@ import (
 	"bulkhead/internal/storage/shard"
 )
 
-// row is the table's three integer columns.
-type row [3]int64
+// row is the table's three integer columns, and one that stands in for the hidden ticket of the import that brought it.
+type row [4]int64
 
 const (
 	idColumn = iota
 	aColumn
 	bColumn
+	ticketColumn
 	null = -1
 )
 
@@ -40,6 +41,8 @@ type history struct {
 	readings     []reading
 	migrations   []migration
 	mismatches   []mismatch
+	// loads has the statements that jobs were accepted for, by their tickets.
+	loads map[int64]*statement
 }
 
 // mismatch is an index that a build's check found to differ from the rows.
@@ -97,6 +100,8 @@ type tableChange struct {
 	table     *schema.Table
 	published *statement
 	swap      bool
+	// by is the migration that made it, if one did.
+	by *author
 }
 
 // reading is what a reader found in each index, by position.
@@ -113,6 +118,8 @@ type migration struct {
 
 // model is the table as one map, changed by one event at a time.
 type model struct {
+	count func(what string)
+	loads map[int64]*statement
 	table *schema.Table
 	rows  map[int64]row
 	// away has the rows of the tables that have lost the name.
@@ -124,12 +131,12 @@ type model struct {
 }
 
 // check plays the history in the order of its timestamps.
-func (h *history) check() error {
+func (h *history) check(count func(what string)) error {
 	type event struct {
 		at   mvcc.Timestamp
 		play func() error
 	}
-	m := &model{table: new(schema.Table), away: map[schema.TableID]map[int64]row{}, gone: map[[2]uint32]bool{}, contested: map[shard.Index]bool{}}
+	m := &model{count: count, loads: h.loads, table: new(schema.Table), away: map[schema.TableID]map[int64]row{}, gone: map[[2]uint32]bool{}, contested: map[shard.Index]bool{}}
 	var events []event
 	for _, start := range slices.Sorted(maps.Keys(h.transactions)) {
 		switch t := h.transactions[start]; {
@@ -224,6 +231,9 @@ func (m *model) change(c tableChange) error {
 			m.rows[id] = converted(r)
 		}
 	} else if c.table.ID != m.table.ID {
+		if err := m.checkNoneIsLater(c.by); err != nil {
+			return err
+		}
 		m.away[m.table.ID], m.rows = m.rows, map[int64]row{}
 		maps.Copy(m.rows, m.away[c.table.ID])
 	}
@@ -241,7 +251,7 @@ func (m *model) change(c tableChange) error {
 	if c.published == nil {
 		return nil
 	}
-	return c.published.applyTo(m.rows)
+	return m.publish(c.published, c.at.Revision())
 }
 
 // noteContested compares some rows with the stored ones.

@@ -136,7 +136,9 @@ func (c *coordinator) awaitPass() (state fence.Rewriting, err error) {
 // turnPrefix begins the tickets that have a coordinator's lease.
 const turnPrefix = "turn-"
 
-func hasLease(t fence.Ticket) bool { return t.Job == 0 || strings.HasPrefix(t.ID, turnPrefix) }
+func hasLease(t fence.Ticket) bool {
+	return strings.HasPrefix(t.ID, "token-") || strings.HasPrefix(t.ID, turnPrefix)
+}
 
 func (c *coordinator) freezeAndSwap(hidden *schema.Table, ranges int) error {
 	hold, swap := c.job.Hold(), fence.RewriteSwap{Turn: fence.Turn(turnPrefix + c.token())}

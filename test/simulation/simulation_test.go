@@ -57,8 +57,9 @@ var mustHappen = []string{
 	"row deleted by a load", "row replaced", "row skipped", "draft kept",
 	"load published beside a build", "load gave way", "build waited for a load", "build ended beside a load",
 	"build paused", "build taken over with slices done", "check found a duplicate",
-	"delete succeeded", "load overtook another", "import waited for a rival", "import passed a rival that waited for it", "twin lost",
-	"import met a removal", "correction began again", "load passed a waiter that the sharers kept waiting",
+	"delete succeeded", "load overtook another", "import waited for a rival", "import was found by an earlier rival", "twin lost",
+	"import met a removal", "import began again behind a rival", "later row spared by a removal", "later row kept by a correction",
+	"batch published before an earlier removal", "batch waited for a migration",
 }
 
 var mustHappenInRewrites = []string{

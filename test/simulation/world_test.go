@@ -55,8 +55,10 @@ type world struct {
 	fileSize int64
 	counts   map[string]int
 
-	catalog   *kv.Memory
-	fence     fenceState
+	catalog *kv.Memory
+	fence   fenceState
+	// past has the unsettled jobs at each revision.
+	past      map[int64][]fence.Job
 	lastStamp mvcc.Timestamp
 	spares    []stamp // commit timestamps that no transaction has started at
 	nodes     []*node
@@ -68,6 +70,7 @@ type world struct {
 	drivers    map[uint64]int        // the living coordinators of each job
 	epochs     map[fence.Hold]bool   // those that have had a coordinator
 	waiters    map[string]bool       // the tickets of living migrations
+	queued     []*author             // the migrations that have had a place
 	dropped    map[string]bool       // the tickets whose leases have lapsed
 }
 
@@ -76,11 +79,12 @@ func simulate(ctx context.Context, seed uint64, dir string) *world {
 	r := rand.New(rand.NewPCG(seed, 0))
 	w := &world{
 		scheduler: scheduler{rand: r},
-		history:   history{transactions: map[mvcc.Timestamp]*transaction{}},
+		history:   history{transactions: map[mvcc.Timestamp]*transaction{}, loads: map[int64]*statement{}},
 		keys:      keys{clash: pick(r, 0.03, 0.15, 0.4), hot: pick(r, 3, 8)},
 		weather:   someWeather(r, seed),
 		ctx:       ctx, dir: dir, fileSize: pick[int64](r, 1, 1<<20), counts: map[string]int{},
 		catalog: new(kv.Memory), fence: fenceState{view: new(fence.View), jobs: map[uint64]fence.Job{}},
+		past:     map[int64][]fence.Job{},
 		prepares: map[loadPart][]shard.LoadFile{}, merged: map[indexVersion]bool{},
 		statements: map[string]*statement{}, drivers: map[uint64]int{}, epochs: map[fence.Hold]bool{}, waiters: map[string]bool{}, dropped: map[string]bool{},
 	}
@@ -95,7 +99,7 @@ func simulate(ctx context.Context, seed uint64, dir string) *world {
 	})
 	w.run(deadline)
 	// What the model finds explains more than what follows from it.
-	w.failure = cmp.Or(w.check(), w.failure)
+	w.failure = cmp.Or(w.check(w.count), w.failure)
 	for _, n := range w.nodes {
 		w.failure = cmp.Or(w.failure, n.machine.Close())
 	}
@@ -108,6 +112,7 @@ func (w *world) count(what string) { w.counts[what]++ }
 func (a *actor) setUp() {
 	number := schema.Type{Kind: schema.Int, Bits: 64}
 	columns := []schema.Column{{Name: "id", Type: number}, {Name: "a", Type: number, Nullable: true}, {Name: "b", Type: number, Nullable: true}}
+	columns = append(columns, schema.Column{Name: "ticket", Type: number})
 	t, err := schema.New("db", "t", columns, []string{"id"})
 	a.must(err)
 	if a.chance(0.5) {

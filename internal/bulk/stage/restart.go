@@ -20,6 +20,9 @@ func (c *Pipeline) RunOrBeginAgain(ctx context.Context, run func(context.Context
 	}
 	c.abandoned = uint64(len(c.Job.Abandoned))
 	err := run(ctx)
+	if failure := c.outwaitAfter(ctx, err); failure != nil {
+		return failure
+	}
 	if c.mustGiveWay(ctx, err) {
 		return c.giveWay(ctx)
 	}

@@ -38,6 +38,17 @@ func (c *Pipeline) Contend(ctx context.Context, rivals []uint64, removals ...mvc
 	return c.Catalog.Contend(ctx, c.Hold, met, c.LockWait())
 }
 
+// outwaitAfter is for a job that has failed on the stored rows as it read them. An earlier rival may have gone ahead and
+// changed those, which it says in the catalog first. The job then begins again, and this is fault.Fenced.
+func (c *Pipeline) outwaitAfter(ctx context.Context, failure error) error {
+	if !fault.Is(failure, fault.Duplicate, fault.Corrupt) || !c.Job.HasReadRows() {
+		return nil
+	}
+	c.mayHaveRivals = true
+	_, err := c.Contend(ctx, nil)
+	return err
+}
+
 // NoteTable has the workers verify against the table as the catalog has it now, and notes the Removals.
 func (c *Pipeline) NoteTable(ctx context.Context) error {
 	table, err := c.Table(ctx)

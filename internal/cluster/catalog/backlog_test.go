@@ -36,7 +36,7 @@ func TestABacklogCostsTheMetasAFewCallsForEachJob(t *testing.T) {
 	other := meta.Connect(t)
 	require.NoError(t, other.Set(t.Context(), func(s *catalog.Settings) { s.StallLimit = time.Hour }))
 	table := createTable(t, other)
-	holder := claim(t, other, table)
+	holder := holdAlone(t, other, table)
 	node, err := catalog.Connect(t.Context(), catalog.Config{Metas: []string{addr}, Client: store.client, Dir: t.TempDir()})
 	require.NoError(t, err)
 	defer node.Close()

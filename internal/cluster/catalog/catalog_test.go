@@ -52,6 +52,15 @@ func claim(t testing.TB, c *catalog.Catalog, table *schema.Table) catalog.Job {
 	return job
 }
 
+// holdAlone has a job take the table for itself, as one that adds a column and an index does.
+func holdAlone(t testing.TB, c *catalog.Catalog, table *schema.Table) catalog.Job {
+	job, _, err := c.Submit(t.Context(), catalog.Job{Kind: catalog.IndexBuild, Database: table.Database, TableName: table.Name})
+	require.NoError(t, err)
+	job, _, err = c.Claim(t.Context(), job.Hold(), catalog.Claim{Table: table.ID, Generation: table.Generation})
+	require.NoError(t, err)
+	return job
+}
+
 func awaitWaiters(t *testing.T, c *catalog.Catalog, n int) {
 	require.Eventually(t, func() bool {
 		fences, err := c.Fences(t.Context())
@@ -165,7 +174,7 @@ func TestMetaAbortsAStalledJobButNotItsWaiter(t *testing.T) {
 	t.Parallel()
 	c := catalogtest.New(t)
 	table := createTable(t, c)
-	holder, next := claim(t, c, table), submit(t, c, table)
+	holder, next := holdAlone(t, c, table), submit(t, c, table)
 	claimed := make(chan error)
 	go func() {
 		_, _, err := c.Claim(t.Context(), next, catalog.Claim{Table: table.ID, Generation: table.Generation})

@@ -11,6 +11,3 @@ import (
 func (c *Catalog) SetClosing(ctx context.Context, hold Hold, closing bool) error {
 	return c.update(ctx, func(tx *kv.Tx) error { return fence.SetClosing(tx, hold, closing) })
 }
-
-// HasQueue reports whether this node knows of anybody who waits for a table.
-func (c *Catalog) HasQueue(name Name) bool { return c.mirror.state.Load().HasQueue(name) }

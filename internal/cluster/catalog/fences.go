@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 )
@@ -64,7 +63,7 @@ func (c *Catalog) Fences(ctx context.Context) ([]Fence, error) {
 		if ticket.HasBegun() || ticket.Stage == order.Listing {
 			continue
 		}
-		waiter := Waiter{ticket.Job, ticket.What, ticket.Since, awaitedJob(state.Queue, ticket)}
+		waiter := Waiter{ticket.Job, ticket.What, ticket.Since, state.Queue.AwaitedJob(ticket)}
 		var ids []schema.TableID
 		for _, name := range ticket.Names {
 			for _, table := range view.Resolve(name) {
@@ -76,15 +75,4 @@ func (c *Catalog) Fences(ctx context.Context) ([]Fence, error) {
 		}
 	}
 	return slices.SortedFunc(maps.Values(fences), func(a, b Fence) int { return cmp.Compare(a.Table, b.Table) }), nil
-}
-
-func awaitedJob(queue order.Queue, ticket *fence.Ticket) uint64 {
-	for range order.FarBack {
-		if ticket = queue.Awaited(ticket); ticket == nil {
-			break
-		} else if ticket.Job != 0 {
-			return ticket.Job
-		}
-	}
-	return 0
 }

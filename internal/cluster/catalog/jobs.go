@@ -236,9 +236,7 @@ func (c *Catalog) Jobs(ctx context.Context) ([]Job, error) {
 
 func (c *Catalog) addWaitingFor(job *Job) {
 	if job.State == Running && !job.HoldsTable() {
-		if blocker := c.mirror.state.Load().Blocker(job.ID); blocker != nil {
-			job.WaitingFor = blocker.Job
-		}
+		job.WaitingFor = c.mirror.state.Load().AwaitedJob(*job)
 	}
 }
 

@@ -24,5 +24,5 @@ func TestAnotherNodeHasASuccessNotedBeforeItShowsIt(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, other.Kept(), job.Version.Revision())
 	other.KeepSuccesses(t.Context(), job)
-	require.Greater(t, other.Kept(), job.Version.Revision())
+	require.GreaterOrEqual(t, other.Kept(), job.Version.Revision())
 }

@@ -17,6 +17,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
@@ -28,7 +29,7 @@ var waiters = map[string]func(context.Context, *catalog.Catalog, *schema.Table) 
 		return c.Migrate(ctx, fence.Truncate(fence.NameOf(table)), nil, time.Hour)
 	},
 	"turn": func(ctx context.Context, c *catalog.Catalog, table *schema.Table) error {
-		return c.AtTurn(ctx, "ALTER TABLE", []fence.Name{fence.NameOf(table)}, nil, time.Hour, func(fence.Turn) error { return nil })
+		return c.AtTurn(ctx, order.Alter, "ALTER TABLE", []fence.Name{fence.NameOf(table)}, nil, time.Hour, func(fence.Turn) error { return nil })
 	},
 }
 
@@ -44,9 +45,10 @@ func dropWaiters(t *testing.T, store directStore, forget bool) {
 	require.NoError(t, err)
 	state, err := fence.NewState().Apply(kv.Delta{Revision: all.Revision, Full: true, Entries: all.Entries})
 	require.NoError(t, err)
-	require.Len(t, state.Queue, 1)
+	last := state.Queue[len(state.Queue)-1]
+	require.Zero(t, last.Job)
 	_, err = kv.Update(t.Context(), store, func(tx *kv.Tx) error {
-		fence.DropTicket(tx, state.Queue[0].ID)
+		fence.DropTicket(tx, last.ID)
 		return nil
 	})
 	require.NoError(t, err)
@@ -84,7 +86,7 @@ func TestDroppedTurnIsNotPassedOn(t *testing.T) {
 	meta := catalogtest.Start(t, catalogtest.Options{})
 	c := meta.Connect(t)
 	name := fence.NameOf(createTable(t, c))
-	require.NoError(t, c.AtTurn(t.Context(), "ALTER TABLE", []fence.Name{name}, nil, time.Hour, func(turn fence.Turn) error {
+	require.NoError(t, c.AtTurn(t.Context(), order.Alter, "ALTER TABLE", []fence.Name{name}, nil, time.Hour, func(turn fence.Turn) error {
 		dropWaiters(t, direct(t, meta), true)
 		require.ErrorContains(t, c.Migrate(t.Context(), fence.Truncate(name).In(turn), nil, time.Hour), "lost its place")
 		_, _, err := c.Submit(t.Context(), catalog.Job{Kind: catalog.IndexBuild, Database: name.Database, TableName: name.Table, Turn: turn})
@@ -144,7 +146,7 @@ func TestTakeoverDoesNotRestartALockWait(t *testing.T) {
 	meta := catalogtest.Start(t, catalogtest.Options{})
 	c := meta.Connect(t)
 	table := createTable(t, c)
-	claim(t, c, table)
+	holdAlone(t, c, table)
 	first, request := submit(t, c, table), catalog.Claim{Table: table.ID, Generation: table.Generation, Wait: time.Hour}
 	_, err := kv.Update(t.Context(), direct(t, meta), func(tx *kv.Tx) error {
 		_, err := fence.ClaimTable(tx, first, request, time.Now().Add(-request.Wait))

@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -34,6 +35,23 @@ func (c *Catalog) AtTurn(
 func (c *Catalog) JoinQueue(ctx context.Context, turn fence.Turn, name Name, condition *schema.Condition) error {
 	request := c.request(turn)
 	return c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) error { return fence.Join(tx, request, name, condition) })
+}
+
+// TakeNumber is fence.TakeNumber.
+func (c *Catalog) TakeNumber(ctx context.Context) (mvcc.Timestamp, error) {
+	token := rand.Text()
+	var number uint64
+	err := c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) (err error) {
+		number, err = fence.Once(tx, token, func() (uint64, error) { return uint64(fence.TakeNumber(tx)), nil })
+		return err
+	})
+	return mvcc.Timestamp(number), err
+}
+
+// BatchWouldWait reports whether a small import would have to wait for a table, as far as this node knows.
+func (c *Catalog) BatchWouldWait(name Name) bool {
+	state := c.mirror.state.Load()
+	return state.Queue.BatchWouldWait(name, len(state.Map.Shards))
 }
 
 // CheckPlace is fence.CheckPlace.

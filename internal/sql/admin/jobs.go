@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -181,7 +182,7 @@ var queue = result[place]{
 	{"place", types.Int64, func(p place) any { return int64(p.number) }},
 	{"statement", types.LongText, func(p place) any { return p.waiter().What }},
 	{"job_id", types.Uint64, func(p place) any { return orNull(p.waiter().Job) }},
-	{"waiting_for", types.Uint64, func(p place) any { return orNull(p.fence.Holder) }},
+	{"waiting_for", types.Uint64, func(p place) any { return orNull(cmp.Or(p.waiter().For, p.fence.Holder)) }},
 	{"since", types.DatetimeMaxPrecision, func(p place) any { return instant(p.waiter().Since) }},
 }
 

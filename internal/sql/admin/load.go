@@ -172,7 +172,7 @@ func (l *Load) asFormerly(call *statement.Call, former imports.Import) *imports.
 // wouldWait spares a small load a job that is only turned away. It goes by what this node knows of the table.
 func (l *Load) wouldWait(table statement.Name) bool {
 	jobs, _ := l.admin.Catalog.Unsettled()
-	return l.admin.Catalog.HasQueue(table) || slices.ContainsFunc(jobs, func(other *catalog.Job) bool {
+	return l.admin.Catalog.BatchWouldWait(table) || slices.ContainsFunc(jobs, func(other *catalog.Job) bool {
 		return !l.passes(*other) && strings.EqualFold(other.Database, table.Database) && strings.EqualFold(other.TableName, table.Table)
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"bulkhead/internal/cluster/catalog/kv"
-	"bulkhead/internal/cluster/catalog/order"
 )
 
 // SetClosing has a job's table refuse the commits that have locked its rows, or take them again. The job's end undoes it.
@@ -26,11 +25,4 @@ func (j Job) setClosing(tx *kv.Tx, closing bool) {
 		table.Closing = append(table.Closing, j.ID)
 	}
 	putTable(tx, table)
-}
-
-// HasQueue reports whether a job or a migration waits for a table, or is about to.
-func (s *State) HasQueue(name Name) bool {
-	return slices.ContainsFunc(s.Queue, func(t *Ticket) bool {
-		return !t.HasBegun() && t.Stage != order.Listing && (t.Job != 0 || !t.Role.IsLoad()) && name.Overlaps(t.Names...)
-	})
 }

@@ -20,7 +20,12 @@ func TestOnlyAJobThatKeepsEndingItsCoordinatorsIsAborted(t *testing.T) {
 		"each gets further": {func(w *world, job Job) {
 			w.must(func(tx *kv.Tx) error { return Report(tx, job.Hold(), Progress{Mark: job.Epoch}, now) })
 		}, Running},
-		"it only waits": {func(w *world, job Job) { w.hold(); w.claim(job.Hold()) }, Running},
+		"it only waits": {func(w *world, job Job) {
+			if job.Epoch == 1 {
+				w.hold()
+			}
+			w.claim(job.Hold())
+		}, Running},
 		"it waited through all but the last": {func(w *world, job Job) {
 			switch job.Epoch {
 			case 1:

@@ -89,6 +89,24 @@ func TestWhatTheGuardsOfTheOrderStop(t *testing.T) {
 			w.step(load)
 			return w.begin(build, Step{Kind: Check}) != nil
 		},
+		"no-end-of-passing": func(w *world) bool { // batches would keep a build waiting for good
+			first := w.share()
+			w.claim(w.submit(IndexBuild))
+			w.share()
+			require.NoError(w, w.cancel(first))
+			return w.arrive(batch).Claimed
+		},
+		"no-bound-on-passing": func(w *world) bool { // so would one night after another
+			w.night()
+			w.claim(w.submit(IndexBuild))
+			return w.job(w.night()).Claimed
+		},
+		"no-draining-of-sharers": func(w *world) bool { // and so would they the index of one that has failed
+			build, _ := w.build()
+			w.night()
+			require.NoError(w, w.cancel(build))
+			return w.job(w.night()).Claimed
+		},
 		"no-hidden-names": func(w *world) bool {
 			hidden := NameOf(w.rewrite().hidden)
 			token, load := w.token(), Job{Kind: Import, Database: hidden.Database, TableName: hidden.Table}

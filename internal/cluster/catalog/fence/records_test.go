@@ -133,6 +133,7 @@ func TestSafePointPassesNoLoadAndNoPin(t *testing.T) {
 	version := w.claim(hold).Job.Version
 	require.Equal(t, version-1, advance())
 	require.NoError(t, w.publish(hold, Publication{}))
+	version = w.job(hold).Version
 	require.Equal(t, version-1, advance())
 
 	pin := func(id string, at mvcc.Timestamp) error {

@@ -131,7 +131,7 @@ func (w *world) restoreAsBack(t *testing.T, r Restored, filled func()) schema.Ta
 func TestARestoredTableKeepsTheLossOfItsBackup(t *testing.T) {
 	w := newWorld(t)
 	lostAt := time.Unix(1000, 0)
-	id := w.restoreAsBack(t, Restored{LostAt: map[Name]time.Time{{w.table().Database, "back"}: lostAt}}, func() {})
+	id := w.restoreAsBack(t, Restored{LostAt: map[Name]time.Time{{Database: w.table().Database, Table: "back"}: lostAt}}, func() {})
 	losses := get(w, ReadLosses)
 	require.True(t, lostAt.Equal(losses.RowsLostAt(id)))
 	require.Empty(t, losses.Tables, "this cluster has lost nothing")
@@ -154,7 +154,7 @@ func TestEveryViewHasATableUnderItsNameplate(t *testing.T) {
 			views = append(views, view)
 		}
 	}
-	name := Name{w.table().Database, "back"}
+	name := Name{Database: w.table().Database, Table: "back"}
 	var hidden mvcc.Timestamp
 	id := w.restoreAsBack(t, Restored{ByNameplate: true}, func() { requireIn(name, 0); hidden = w.present() })
 	named := w.present()

@@ -80,12 +80,14 @@ func Outwait(tx *kv.Tx, hold Hold, overdue bool) (Outwaited, error) {
 		return Outwaited{Blocker: blocker}, nil
 	}
 	forgetRivals(tx, job)
-	hasRead := job.Draft != 0 || ticket.Role.IsRemoval()
-	if hasRead {
+	if job.HasReadRows() {
 		return Outwaited{BeginsAgain: true}, Restart(tx, hold)
 	}
 	return Outwaited{}, nil
 }
+
+// HasReadRows reports whether a sharer goes by the stored rows as of its version.
+func (j Job) HasReadRows() bool { return j.SharesTable() && (j.Draft != 0 || j.role().IsRemoval()) }
 
 func forgetRivals(tx *kv.Tx, job Job) {
 	if ticket, _ := getTicket(tx, jobTicket(job.ID)); len(ticket.Rivals) > 0 {

@@ -250,6 +250,17 @@ func (s *State) Blocker(id uint64) *Blocker {
 	return cmp.Or(job.blockerIn(s.Queue), s.partnerBlocker(id))
 }
 
+// AwaitedJob is the job of Blocker or, if that is a statement, the one that it waits for in turn.
+func (s *State) AwaitedJob(job Job) uint64 {
+	blocker := s.Blocker(job.ID)
+	if blocker == nil {
+		return 0
+	} else if blocker.Job != 0 {
+		return blocker.Job
+	}
+	return s.Queue.AwaitedJob(job.ticketIn(s.Queue))
+}
+
 // SureBlocker has the Blocker of a queued load whose claim would surely be refused in this state, and otherwise none.
 // One that waits for a build must ask all the same, since its claim does more than wait if that build is paused.
 func (s *State) SureBlocker(hold Hold) Claimed {

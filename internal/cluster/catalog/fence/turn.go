@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -135,6 +136,15 @@ func Join(tx *kv.Tx, r Request, name Name, condition *schema.Condition) error {
 		wait(tx, ticket, r.Since)
 	}
 	return err
+}
+
+// TakeNumber returns a ticket's number for an import that runs as a transaction, or 0 during an upgrade from 0.7.
+// It queues nothing. Run it under Once.
+func TakeNumber(tx *kv.Tx) mvcc.Timestamp {
+	if checkUpgraded() != nil {
+		return 0
+	}
+	return nextNumber(tx)
 }
 
 // CheckPlace is ErrLostPlace once the ticket of a statement that has joined has lapsed.

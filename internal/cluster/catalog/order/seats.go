@@ -114,7 +114,7 @@ func (q Queue) Pacemaker(id string) (_ string, found bool) {
 
 // BacklogMoves reports whether many batches wait for a table, and the first of them is free to claim it.
 func (q Queue) BacklogMoves(name Name) bool {
-	next := &Ticket{Number: Last, Names: []Name{name}, Role: Append, Batch: true}
+	next := nextBatch(name, 0)
 	first := slices.IndexFunc(q, func(other *Ticket) bool { return other.isInLine() && next.sitsWith(other) })
 	return first >= 0 && q.cutFarAhead(next).Seating(next).Ahead >= FarBack && q.Awaited(q[first]) == nil
 }

@@ -41,6 +41,15 @@ func (q Queue) Blocker(t *Ticket) *Blocker {
 	return blocker
 }
 
+// BatchWouldWait reports whether a batch that came now would have to.
+func (q Queue) BatchWouldWait(name Name, shards int) bool {
+	return q.Awaited(nextBatch(name, shards)) != nil
+}
+
+func nextBatch(name Name, shards int) *Ticket {
+	return &Ticket{Number: Last, Names: []Name{name}, Role: Append, Batch: true, Shards: shards}
+}
+
 // Awaited is Blocker, as a ticket.
 func (q Queue) Awaited(t *Ticket) *Ticket {
 	q = q.cutFarAhead(t)
@@ -55,6 +64,18 @@ func (q Queue) Awaited(t *Ticket) *Ticket {
 		earliest = other
 	}
 	return cmp.Or(earliest, q.seatTaker(t))
+}
+
+// AwaitedJob returns the job that a ticket waits for, perhaps by way of a few statements, or 0.
+func (q Queue) AwaitedJob(t *Ticket) uint64 {
+	for range FarBack {
+		if t = q.Awaited(t); t == nil {
+			break
+		} else if t.Job != 0 {
+			return t.Job
+		}
+	}
+	return 0
 }
 
 // waits is the rule of the order, for two tickets that have a table in common.
