@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog/fence"
