@@ -65,14 +65,6 @@ func (c *changing) runChanges(ctx context.Context) error {
 		return stage.NotVerified(fmt.Errorf("the statement adds %d rows and removes %d, but %d and %d are staged",
 			want.Added, want.Removed, added, removed))
 	}
-	for _, note := range want.Notes {
-		if err := c.leaveNote(ctx, loaded.Note(note)); err != nil {
-			return err
-		}
-	}
-	if err := c.HistoryOf(c.Job.Table).AddEdits(ctx, c.Job.ID, want.Edits); err != nil {
-		return err
-	}
 	c.Progress.Update(func(p *catalog.Progress) {
 		p.Rows, p.ReplacedRows, p.DeletedRows = added, min(added, removed), max(removed-added, 0)
 	})

@@ -106,8 +106,5 @@ func (c *changing) runDelete(ctx context.Context) error {
 		return err
 	}
 	l.CountCorrections()
-	if err := c.NoteEmptied(ctx); err != nil {
-		return err
-	}
 	return c.publishWrite(ctx, l, catalog.Publication{})
 }

@@ -94,14 +94,6 @@ func (c *changing) runSelection(ctx context.Context) error {
 	if removed := found.Removed.Have[schema.PrimaryID].Count; c.Job.Kind == fence.Update && removed != written {
 		return stage.NotVerified(fmt.Errorf("the UPDATE removes %d rows, but writes %d", removed, written))
 	}
-	if written > 0 {
-		if err := c.leaveNote(ctx, NoteFor(c.Spec, p.Table)); err != nil {
-			return err
-		}
-		if err := c.HistoryOf(c.Job.Table).AddEdits(ctx, c.Job.ID, editsOf(c.Spec, p)); err != nil {
-			return err
-		}
-	}
 	c.Progress.Update(func(p *catalog.Progress) { p.Rows = int64(written) })
 	if c.Job.Kind == fence.Update {
 		CountUpdated(c.Progress, int64(written), found.Changed)
@@ -135,28 +127,15 @@ func CountUpdated(progress *job.Progress, picked, changed int64) {
 	progress.Update(func(p *catalog.Progress) { p.ReplacedRows, p.DuplicateRows = picked, picked-changed })
 }
 
-// NoteFor says whether the statement may give loaded rows other keys, after which their files could load again.
-func NoteFor(spec plan.Spec, t *schema.Table) loaded.Note {
-	t = loaded.AsLoaded(t)
-	if spec.Removes == nil {
-		return loaded.NoteFor(t, nil, []codec.Value{}, true)
+// MayChangeKeys reports whether an UPDATE may give rows other primary keys. One that writes a row anew changes a hidden key too.
+func MayChangeKeys(spec plan.Spec, t *schema.Table) bool {
+	var changes func(position int) bool
+	changes = func(position int) bool {
+		c := t.Columns[position]
+		return spec.Transform.Assigns(c.Name) || c.OnUpdate != "" || c.Type.Kind == schema.RowID ||
+			c.Generated != nil && slices.ContainsFunc(c.Generated.Columns, changes)
 	}
-	return loaded.NoteForUpdate(t, UpdatedColumns(spec, t))
-}
-
-// editsOf lists the columns in which the statement may give the table's rows other values.
-func editsOf(spec plan.Spec, p *plan.Plan) []int {
-	if spec.Removes != nil {
-		return UpdatedColumns(spec, p.Table)
-	} else if p.Source().Table.ID == p.Table.ID {
-		return []int{loaded.AllColumns}
-	}
-	return nil
-}
-
-// UpdatedColumns lists those that an UPDATE sets, by name or by ON UPDATE.
-func UpdatedColumns(spec plan.Spec, t *schema.Table) []int {
-	return loaded.UpdatedColumns(t, func(c schema.Column) bool { return spec.Transform.Assigns(c.Name) || c.OnUpdate != "" })
+	return slices.ContainsFunc(t.Indexes[0].Columns, changes)
 }
 
 // suitsBackfill reports whether an UPDATE picks at least half of a large table. In place, it would write each of those
@@ -165,7 +144,7 @@ func (s *Service) suitsBackfill(ctx context.Context, spec plan.Spec, t *schema.T
 	const leastRows = 250_000
 	jobs := s.Catalog.Claimed()
 	mayNeverEnd := func(j *catalog.Job) bool { return j.Table == t.ID && j.ReservesTable() && j.Paused }
-	if NoteFor(spec, t) == loaded.Moved || slices.ContainsFunc(jobs, mayNeverEnd) {
+	if MayChangeKeys(spec, t) || slices.ContainsFunc(jobs, mayNeverEnd) {
 		return false
 	} else if testhook.On("backfill-any-rows") {
 		return true

@@ -58,16 +58,6 @@ func (c *changing) stageWrite(ctx context.Context, p *plan.Plan) (*stage.Load, e
 	return c.StageAndVerify(ctx, p)
 }
 
-func (c *changing) leaveNote(ctx context.Context, note loaded.Note) error {
-	if note == loaded.Unchanged {
-		return nil
-	}
-	table, err := c.Table(ctx)
-	if err != nil || table.LastLoad == 0 && c.Job.Kind != fence.Update {
-		return err
-	}
-	return c.HistoryOf(table.ID).Note(ctx, note)
-}
 
 // publishWrite is publishAmongRivals for a job that has no files in the table's history.
 func (c *changing) publishWrite(ctx context.Context, l *stage.Load, p catalog.Publication) error {

@@ -70,9 +70,6 @@ func (c *importing) runImport(ctx context.Context) error {
 
 // conclude makes an import's last checks of its input, whose rows have the given keys.
 func (c *importing) conclude(ctx context.Context, l *stage.Load, guard *reloadGuard, keys verify.KeyRange) (p catalog.Publication, _ error) {
-	if err := c.checkSums(ctx, guard.plan); err != nil {
-		return p, err
-	}
 	if err := guard.finish(ctx, l); err != nil {
 		return p, err
 	}
@@ -80,6 +77,14 @@ func (c *importing) conclude(ctx context.Context, l *stage.Load, guard *reloadGu
 		return p, err
 	}
 	provenance, err := c.provenance(ctx, l)
-	provenance.Sealed, provenance.Keys = guard.records(), guard.keysOf(l, keys)
+	provenance.Sealed, provenance.Keys = guard.records, spanOf(keys)
 	return catalog.Publication{MaxID: l.Totals.MaxID, Provenance: provenance}, err
+}
+
+// spanOf tells the rows of a group's member from the others'.
+func spanOf(keys verify.KeyRange) schema.KeySpan {
+	if keys.Rows == 0 {
+		return schema.KeySpan{}
+	}
+	return schema.KeySpan{Lo: keys.First, Hi: codec.After(keys.Last)}
 }

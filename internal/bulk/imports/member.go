@@ -43,11 +43,13 @@ func (c *importing) tryInGroup(ctx context.Context, l *stage.Load, guard *reload
 	if totals.Bytes == 0 || totals.Bytes > mostGroupedPerShard*int64(table.Shards) || len(totals.BadRows) > 0 {
 		return false, nil
 	}
-	// Any refusal will come again, after that for duplicates, which says more.
-	publication, err := c.conclude(ctx, l, guard, totals.Keys)
-	if err != nil || len(guard.found.Rivals) > 0 || !guard.found.IsNew() { // a known file is judged after its keys are checked
-		guard.refused = false
+	// A known file is judged by its rows, once those are staged.
+	if !guard.isClear() {
 		return false, ctx.Err()
+	}
+	publication, err := c.conclude(ctx, l, guard, totals.Keys)
+	if err != nil {
+		return false, err
 	}
 	c.Progress.Enter(job.PhaseBuild)
 	return c.apply(ctx, applicant{

@@ -17,7 +17,7 @@ import (
 func (c *importing) publishAmongRivals(ctx context.Context, l *stage.Load, guard *reloadGuard, p catalog.Publication) error {
 	for {
 		testhook.Wait(ctx, "before-contend")
-		again, err := c.Contend(ctx, slices.Concat(l.Built.Rivals, guard.found.Rivals))
+		again, err := c.Contend(ctx, slices.Concat(l.Built.Rivals, guard.verdict.Rivals))
 		if err != nil {
 			return err
 		}
@@ -47,7 +47,7 @@ func (c *importing) outlastsRefusal(ctx context.Context, refusal error) (bool, e
 		return false, nil
 	}
 	if c.Spec.Options.SkipLoaded {
-		if skipped, err := c.guard.history.Loaded(ctx, c.guard.input); err != nil || len(skipped) > 0 {
+		if skips, err := c.guard.wouldSkip(ctx); err != nil || skips {
 			return err == nil, err
 		}
 	}

@@ -46,9 +46,8 @@ type Import struct {
 	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
 	KeepZeroID bool
 	IsLoadData bool
-	// Originals and OriginalHead are as in plan.Spec.
-	Originals    []source.Object
-	OriginalHead uint64
+	// Original is as in plan.Spec.
+	Original content.Sum
 	// Former, if set, is the statement as 0.6 would have prepared it.
 	Former *Import
 }
@@ -97,7 +96,7 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	spec.TimeZone, spec.LockWait, spec.KeepZeroID = i.TimeZone, i.LockWait, i.KeepZeroID
 	spec.Removes, spec.Connection, spec.Rules = i.Removes, i.Connection, job.Rules()
 	if spec.Sent = i.Sent; spec.IsLoadData {
-		spec.Originals, spec.OriginalHead = i.Originals, i.OriginalHead
+		spec.Original = i.Original
 	}
 	spec.NoteOrder(i.Table)
 	job := catalog.Job{Kind: catalog.Import, Access: i.Access, Source: url, Label: options.Label, Fingerprint: current, FormerFingerprint: former}

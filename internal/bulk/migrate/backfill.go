@@ -20,7 +20,7 @@ func (c *migrating) isBackfill() bool { return c.Spec.Selects != nil }
 
 // planBackfill is planRewrite for one.
 func (c *migrating) planBackfill(t *schema.Table, whole plan.RewritePass) (*plan.Plan, error) {
-	if change.NoteFor(c.Spec, t) == loaded.Moved {
+	if change.MayChangeKeys(c.Spec, t) {
 		return new(plan.Plan), change.KeysHaveChanged(c.Name)
 	}
 	whole.Secret = rand.Text()

@@ -43,6 +43,9 @@ func (l *Load) Encode(ctx context.Context) error {
 		p.SkippedRows, p.SkippedLines = int64(len(l.Totals.BadRows)), l.Totals.SkippedLines
 		p.FilteredRows = l.Totals.Filtered
 	})
+	if l.Input != nil {
+		l.Input.Enter(ctx, l)
+	}
 	return nil
 }
 

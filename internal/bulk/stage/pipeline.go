@@ -18,6 +18,8 @@ type Pipeline struct {
 	Resumed bool
 	// Early, if set, returns the results of those of a plan's tasks that have run before its load began.
 	Early func(*plan.Plan) ([]plan.Result, error)
+	// Input, if set, has rivals of its own.
+	Input Input
 	// Relay is empty unless the load takes turns with those of other pipelines.
 	Relay Relay
 	// Removals are the earlier ones that were unfinished when the load last looked.

@@ -13,14 +13,33 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// OutwaitRivals returns once no other job can be published with one of a draft's keys before this one.
-func (l *Load) OutwaitRivals(ctx context.Context) error {
+// Input finds the jobs that may bring a load's rows too, under other keys.
+type Input interface {
+	// Enter is called whenever the tasks have read all of it. It works in the background.
+	Enter(context.Context, *Load)
+	// EnterAgain does the same once some rivals have left.
+	EnterAgain(context.Context)
+	// Rivals waits for either.
+	Rivals() ([]uint64, error)
+}
+
+// OutwaitRivals returns once no other job can be published with one of the load's keys or rows before this one.
+func (l *Load) OutwaitRivals(ctx context.Context) (err error) {
 	for {
-		if again, err := l.Contend(ctx, l.Built.Rivals); !again || err != nil {
+		var rivals []uint64
+		if l.Input != nil {
+			if rivals, err = l.Input.Rivals(); err != nil {
+				return err
+			}
+		}
+		if again, err := l.Contend(ctx, slices.Concat(l.Built.Rivals, rivals)); !again || err != nil {
 			return err
 		}
 		if err := l.CheckKeysAgain(ctx); err != nil {
 			return err
+		}
+		if l.Input != nil {
+			l.Input.EnterAgain(ctx)
 		}
 	}
 }

@@ -30,7 +30,9 @@ const (
 	Heartbeat = wire.Method[uint64, uint64]("bulk.heartbeat")
 	// Underway says how far the node's running tasks have got.
 	Underway = wire.Method[Order, []Advance]("bulk.underway")
-	// Hash reads blocks of local files.
+	// Survey reads files only to learn what they hold.
+	Survey = wire.Method[SurveyRequest, []content.File]("bulk.survey")
+	// Hash reads blocks of files, as earlier releases did to know them.
 	Hash = wire.Method[HashRequest, []uint64]("bulk.hash")
 	// Space tells of the node's disk.
 	Space = wire.Method[struct{}, Disk]("bulk.space")

@@ -38,7 +38,7 @@ var ErrOnlyIfTooLarge = fault.NotSupported("a job that skips rows with generated
 type Load struct {
 	*LoadData
 	received *source.Object
-	original source.Original
+	original content.Sum
 }
 
 // Begin returns a run, which must be closed.
@@ -139,7 +139,7 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 	}
 	session.Of(call.Context).Account().SetIdle(true)
 	prepared.Sent, prepared.IsLoadData = []source.Object{file}, true
-	prepared.Originals, prepared.OriginalHead = l.original.Objects(), l.original.Head()
+	prepared.Original = l.original
 	if request.options["label"] != "" {
 		prepared.Former = l.asFormerly(call, prepared)
 	}
