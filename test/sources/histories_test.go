@@ -109,6 +109,8 @@ func newHistory(t *testing.T, seed uint64) *history {
 			t.Log("\n" + strings.Join(h.log, "\n"))
 		}
 	})
+	h.db.SetMaxOpenConns(1)
+	h.must("SET allow_stale_copy = ON") // tables that were copied to and fro are stale copies of each other
 	for _, name := range []string{"a", "b", "c"} {
 		shape := h.random.IntN(len(modelShapes))
 		h.tables = append(h.tables, &modelTable{name: name, keyed: shape == 0, loadedWhole: map[int]bool{}})
@@ -396,8 +398,7 @@ func (h *history) remake(m *modelTable) {
 	default:
 		h.must("CREATE TABLE fresh LIKE %s", m.name)
 		h.must("IMPORT INTO fresh FROM TABLE %s", m.name)
-		h.must("RENAME TABLE %[1]s TO old, fresh TO %[1]s", m.name)
-		h.must("DROP TABLE old")
+		h.must("RENAME TABLE %s TO old%d, fresh TO %[1]s", m.name, h.next())
 	}
 	m.undoable = nil
 	require.Equal(h.t, before, h.idsOf(m))
