@@ -12,6 +12,8 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/unmet"
 )
 
 // Root is the checkout's folder.
@@ -88,4 +90,18 @@ func produce(output string, command ...string) (string, error) {
 		return "", fmt.Errorf("%s: %w\n%s", strings.Join(command, " "), err, out)
 	}
 	return output, nil
+}
+
+// Release is the path of a bulkhead built from an earlier commit, with hooks. It skips the test if the checkout lacks that.
+func Release(t testing.TB, commit string) string {
+	t.Helper()
+	if exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run() != nil {
+		unmet.Skip(t, "no git history")
+	}
+	const script = `test -x "$2" || { dir=$(mktemp -d) && trap 'rm -r "$dir"' EXIT && git archive "$1" | tar -x -C "$dir" &&
+		go -C "$dir" build -trimpath -ldflags=-w -tags gms_pure_go,testhooks -o "$PWD/$2" ./cmd/bulkhead; }`
+	output := filepath.Join("bin", "test-"+commit, "bulkhead")
+	path, err := produce(output, "sh", "-c", script, "sh", commit, output)
+	require.NoError(t, err)
+	return path
 }

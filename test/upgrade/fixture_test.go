@@ -77,20 +77,8 @@ func options(t *testing.T, archive string) testcluster.Options {
 			require.NoError(t, os.WriteFile(filepath.Join(certs, "root.password"), []byte("root password"), 0o600))
 			if archive != "" {
 				unpack(t, archive, dir)
-				ageQueue(t, dir)
 			}
 		},
-	}
-}
-
-// ageQueue makes the archive's queued jobs 23 hours old, whenever it was recorded. Their
-// lock_wait_timeout is a day, so they fail if the stored timeout is read as a shorter one.
-func ageQueue(t *testing.T, dir string) {
-	recorded, err := os.Stat(filepath.Join(dir, answersFile))
-	require.NoError(t, err)
-	forgiven := time.Since(recorded.ModTime()) - 23*time.Hour
-	for _, node := range []string{"node-1", "node-2", "node-3"} {
-		testcluster.PresetHook(t, dir, node, "archived-queue", forgiven.String())
 	}
 }
 

@@ -1,9 +1,11 @@
 package upgrade
 
 import (
+	"cmp"
 	"database/sql"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/app/sqlclient"
 	"bulkhead/test/testcluster"
 )
 
@@ -30,7 +33,12 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 			c := testcluster.Start(t, options(t, archive))
 			db := c.DB(1)
 			recorded, questions := recordedAnswers(t, c)
-			sameAnswers(t, recorded, answers(t, db, questions))
+			expect(t, db, "SELECT COUNT(*) FROM unlinked", 2*rowsPerNight)
+			query(t, db, "FINISH UPGRADE")
+			repeatAbortedJobs(t, db, recorded)
+			found := answers(t, db, questions)
+			maps.DeleteFunc(found, func(name string, _ []string) bool { _, was := recorded[name]; return !was })
+			sameAnswers(t, recorded, found)
 			heldWorkEnded(t, db)
 			checkTables(t, db)
 			accountsHold(t, c)
@@ -66,6 +74,36 @@ func recordedAnswers(t *testing.T, c *testcluster.Cluster) (recorded map[string]
 		}
 	}
 	return recorded, questions
+}
+
+// caughtJobs has the statement of each job that an archive's stop may have caught, by its table, label and kind.
+var caughtJobs = map[string]string{
+	"staged night-2 import":   "IMPORT INTO staged FROM 's3://nights/2.csv' WITH label = 'night-2'",
+	"claimed night-2 import":  "IMPORT INTO claimed FROM 's3://nights/2.csv' WITH label = 'night-2'",
+	"indexing  index_build":   "CREATE UNIQUE INDEX by_tracking ON indexing (tracking)",
+	"corrected  import":       "IMPORT INTO corrected FROM 's3://nights/2.csv' WITH replace_where = 'id > 1000 AND id <= 3000', on_duplicate = 'replace'",
+	"corrected queued import": "IMPORT INTO corrected FROM 's3://nights/3.csv' WITH replace_where = 'seen >= ''2027-01-03''', label = 'queued'",
+	"corrected  index_build":  "CREATE UNIQUE INDEX by_both ON corrected (tracking, kg)",
+}
+
+// repeatAbortedJobs does what the upgrade's error asks for. The tables must then be as the release's own jobs left them.
+// It takes only those jobs' rows out of the recorded answers.
+func repeatAbortedJobs(t *testing.T, db *sql.DB, recorded map[string][]string) {
+	expect(t, db, "SELECT COUNT(*) FROM staged", rowsPerNight)
+	expect(t, db, "SELECT COUNT(*) FROM claimed", 0)
+	jobs, err := sqlclient.AllJobs(t.Context(), db)
+	require.NoError(t, err)
+	slices.SortFunc(jobs, func(a, b sqlclient.Job) int { return cmp.Compare(a.ID, b.ID) })
+	for _, job := range jobs {
+		if !strings.Contains(job.Error, "aborted by an upgrade") {
+			continue
+		}
+		require.True(t, sqlclient.Retryable(job.Err()), job.Error)
+		statement, caught := caughtJobs[job.Table+" "+job.Label+" "+job.Kind]
+		require.True(t, caught, "%v", job.Row)
+		query(t, db, statement)
+		delete(recorded, fmt.Sprint(aboutJob, job.ID))
+	}
 }
 
 // sameAnswers reports only the first row that differs, since answers have thousands.

@@ -33,28 +33,3 @@ func TestEveryKindOfTaskSurvivesSaving(t *testing.T) {
 	require.True(t, fault.Is(err, fault.Unsupported), err)
 }
 
-func TestPlansOfEarlierReleasesGetTheirKinds(t *testing.T) {
-	type fields = map[string]any
-	files, shards := []Task{{Pieces: []format.Piece{{End: 5}}}}, shardTasks("d.t", 2)
-	source, where := &schema.Table{ID: 3}, &schema.Condition{Expression: "id < 5"}
-	for name, c := range map[string]struct {
-		saved             fields
-		input, correction Kind
-		tasks             []Task
-	}{
-		"import":                 {fields{"Format": 2, "Tasks": files, "MaxFiles": 1, "IndexBuild": false}, ReadFiles{}, nil, files},
-		"import in format 1":     {fields{"Format": 1, "Tasks": [][]format.Piece{files[0].Pieces}}, ReadFiles{}, nil, files},
-		"replace_where, no file": {fields{"Format": 2, "Tasks": nil, "MaxFiles": 1, "Removes": where}, ReadFiles{}, nil, nil},
-		"DELETE":                 {fields{"Format": 2, "Tasks": nil, "Removes": where}, nil, RemoveRows{}, nil},
-		"index build":            {fields{"Format": 2, "Tasks": shards, "IndexBuild": true}, ScanIndexed{}, nil, shards},
-		"copy before its claim":  {fields{"Format": 2, "Tasks": shards}, CopyRows{}, nil, shards},
-		"copy after its draft": {
-			fields{"Format": 2, "Tasks": shards, "From": fields{"Table": source, "At": 9, "Columns": []int{1}}},
-			CopyRows{Table: source, At: 9, Columns: []int{1}}, nil, shards,
-		},
-	} {
-		p, err := saveAndDecode(t, c.saved)
-		require.NoError(t, err, name)
-		require.Equal(t, []any{c.input, c.correction, c.tasks}, []any{p.Input.Kind, p.Correction.Kind, p.Tasks}, name)
-	}
-}

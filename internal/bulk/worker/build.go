@@ -248,6 +248,6 @@ func (b *builder) finish(ctx context.Context, claimed *codec.Table) (Built, erro
 		return Built{}, err
 	}
 	b.unstaged.report.Dropped, b.unstaged.keeps = b.shard.Dropped(), b.req.KeepsDraft
-	b.unstaged.report.ByColumn, b.unstaged.report.Repeated = true, repeated
+	b.unstaged.report.Repeated = repeated
 	return Built{Unstaged: b.keepForStage(b.unstaged)}, nil
 }

@@ -24,8 +24,6 @@ const (
 	// DigestEntries digests the entries of some indexes on a shard, and those that its rows call for.
 	// It fails if a row breaks an unproven constraint.
 	DigestEntries = wire.Method[CheckIndexesRequest, verify.Report]("bulk.digestentries")
-	// CountEntries is what cluster version 5 has in its place.
-	CountEntries = wire.Method[CheckIndexesRequest, verify.Counts]("bulk.countentries")
 	// ProbeIndex is Check with a probe.
 	ProbeIndex = wire.Method[CheckIndexesRequest, verify.Findings]("bulk.probeindex")
 )
@@ -112,10 +110,6 @@ func (s *session) digestEntries(ctx context.Context, req CheckIndexesRequest) (r
 	return report, err
 }
 
-func (s *session) countEntries(ctx context.Context, req CheckIndexesRequest) (verify.Counts, error) {
-	report, err := s.digestEntries(ctx, req)
-	return report.Counts(), err
-}
 
 func (s *session) probeIndex(ctx context.Context, req CheckIndexesRequest) (found verify.Findings, err error) {
 	err = s.withChecker(ctx, req.Check, func(c *checker) error {

@@ -76,6 +76,9 @@ type finishedTask struct {
 // inSession makes a handler that runs only while the request's job and epoch are current.
 func inSession[Req interface{ order() Order }, Resp any](w *Worker, handle func(*session, context.Context, Req) (Resp, error)) func(context.Context, Req) (Resp, error) {
 	return func(ctx context.Context, req Req) (resp Resp, err error) {
+		if err := w.Catalog.CheckUpgraded(ctx); err != nil { // the job is one of 0.7, and its coordinator then ends it
+			return resp, err
+		}
 		s := w.enter(req.order())
 		defer s.calls.Done()
 		if err := s.admit(ctx, req.order().Hold); err != nil {

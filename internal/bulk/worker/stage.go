@@ -257,7 +257,7 @@ func (s *session) checkLoad(ctx context.Context, req StageRequest, load *store.L
 	if load == nil {
 		return built, fault.New(fault.Fenced, "job %d has ended on shard %d", s.job, req.Shard)
 	}
-	logged, err := s.reportOf(ctx, req.Shard, load)
+	logged, err := reportOf(load)
 	if err != nil {
 		return built, err
 	}

@@ -95,7 +95,6 @@ func New(config Config) (*Worker, error) {
 	Check.Handle(w.Server, w.check)
 	Survey.Handle(w.Server, w.survey)
 	DigestEntries.Handle(w.Server, inSession(w, unlessSlow(afterLoads((*session).digestEntries))))
-	CountEntries.Handle(w.Server, inSession(w, unlessSlow(afterLoads((*session).countEntries))))
 	ProbeIndex.Handle(w.Server, inSession(w, unlessSlow((*session).probeIndex)))
 	KeepsAny.Handle(w.Server, inSession(w, unlessSlow((*session).keepsAny)))
 	CountRows.Handle(w.Server, inSession(w, unlessSlow((*session).countRows)))
