@@ -8,7 +8,6 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
-	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/data/schema"
 )
 
@@ -32,4 +31,3 @@ func TestEveryKindOfTaskSurvivesSaving(t *testing.T) {
 	_, err := saveAndDecode(t, map[string]any{"Format": formatVersion, "Input": namedKind{Name: "of_a_later_release"}})
 	require.True(t, fault.Is(err, fault.Unsupported), err)
 }
-

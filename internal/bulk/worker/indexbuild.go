@@ -110,7 +110,6 @@ func (s *session) digestEntries(ctx context.Context, req CheckIndexesRequest) (r
 	return report, err
 }
 
-
 func (s *session) probeIndex(ctx context.Context, req CheckIndexesRequest) (found verify.Findings, err error) {
 	err = s.withChecker(ctx, req.Check, func(c *checker) error {
 		err := c.run()

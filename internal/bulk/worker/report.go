@@ -1,12 +1,8 @@
 package worker
 
 import (
-	"context"
-
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/verify"
-	"bulkhead/internal/data/codec"
-	"bulkhead/internal/data/columns"
 	"bulkhead/internal/storage/store"
 )
 

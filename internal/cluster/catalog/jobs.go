@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
@@ -63,7 +62,7 @@ func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(
 		if claim.Wait == 0 || got.Since.IsZero() { // a job does not queue before its partners have their plans
 			return time.Time{}
 		}
-		return got.Since.Add(claim.Wait + testhook.Duration("archived-queue"))
+		return got.Since.Add(claim.Wait)
 	}
 	transition := func(tx *kv.Tx) (err error) {
 		if err := first(tx); err != nil {

@@ -2,11 +2,12 @@ package catalog
 
 import (
 	"context"
+	"time"
 
 	"bulkhead/internal/base/compat"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
-	"bulkhead/internal/cluster/catalog/topology"
 )
 
 // Permit is compat.Permit for what another node has sent, which may have heard of a later version.
@@ -14,10 +15,9 @@ func (c *Catalog) Permit(ctx context.Context, value any) error {
 	if compat.Permit(value) == nil {
 		return nil
 	}
-	if err := c.refresh(ctx); err != nil {
+	if err := c.hearOfVersion(ctx); err != nil {
 		return err
 	}
-	compat.Reach(c.mirror.state.Load().Map.Version)
 	return compat.Permit(value)
 }
 
@@ -44,10 +44,46 @@ func (c *Catalog) FollowVersion(ctx context.Context, raised func(compat.Version)
 
 // FinishUpgrade raises the cluster version to the newest that all members know. It is
 // fault.Conflict if some know a later one than others, and does nothing if none knows a later one.
+// If it is interrupted, the next call goes on.
 func (c *Catalog) FinishUpgrade(ctx context.Context) error {
 	statuses, err := c.Metas(ctx)
 	if err != nil {
 		return err
 	}
-	return c.change(ctx, func(tx *kv.Tx) error { return topology.FinishUpgrade(tx, metarpc.NewestVersions(statuses)) })
+	err = c.repeat(ctx, func(tx *kv.Tx) (bool, error) {
+		return fence.RaiseVersion(tx, metarpc.NewestVersions(statuses), time.Now())
+	})
+	if err != nil {
+		return err
+	}
+	compat.Reach(c.mirror.state.Load().Map.Version)
+	return c.repeat(ctx, func(tx *kv.Tx) (bool, error) { return fence.ConvertTables(tx), nil })
+}
+
+// repeat makes a change for as long as it finds more to do.
+func (c *Catalog) repeat(ctx context.Context, step func(*kv.Tx) (more bool, _ error)) (err error) {
+	for more := true; more && err == nil; {
+		err = c.change(ctx, func(tx *kv.Tx) (err error) {
+			more, err = step(tx)
+			return err
+		})
+	}
+	return err
+}
+
+// CheckUpgraded refuses work for jobs while a node of 0.7 may be their coordinator.
+func (c *Catalog) CheckUpgraded(ctx context.Context) error {
+	if compat.Active() >= 7 {
+		return nil
+	}
+	if err := c.hearOfVersion(ctx); err != nil || compat.Active() >= 7 {
+		return err
+	}
+	return fence.ErrUpgrading
+}
+
+func (c *Catalog) hearOfVersion(ctx context.Context) error {
+	err := c.refresh(ctx)
+	compat.Reach(c.mirror.state.Load().Map.Version)
+	return err
 }

@@ -22,7 +22,7 @@ func SubmitUnclaimed(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, at
 		job, err = FindJob(tx, id)
 		return job, job.Epoch > 1, err
 	}
-	if err := cmp.Or(checkUpgraded(), job.checkBacklog(tx)); err != nil {
+	if err := cmp.Or(checkConverted(tx), job.checkBacklog(tx)); err != nil {
 		return Job{}, false, err
 	}
 	job.State, job.Epoch, job.Created, job.ID = Running, 1, now, nextJobID(tx)

@@ -16,10 +16,13 @@ import (
 
 const formerTicketPrefix = "w/ticket/"
 
+// ErrUpgrading refuses a job or a schema change.
+var ErrUpgrading error = fault.New(fault.LockWait, "jobs and schema changes cannot run during this upgrade: try again after `bulkhead upgrade finish`")
+
 // checkUpgraded refuses what needs a ticket until the upgrade is finished.
 func checkUpgraded() error {
 	if compat.Active() < 7 {
-		return fault.New(fault.LockWait, "jobs and schema changes cannot run during this upgrade: try again after `bulkhead upgrade finish`")
+		return ErrUpgrading
 	}
 	return nil
 }

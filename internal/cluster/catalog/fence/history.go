@@ -43,7 +43,7 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 	if earlier, attached, err := Attach(tx, job); attached || err != nil {
 		return earlier, attached, err
 	}
-	if err := cmp.Or(checkUpgraded(), job.checkBacklog(tx)); err != nil {
+	if err := cmp.Or(checkConverted(tx), job.checkBacklog(tx)); err != nil {
 		return Job{}, false, err
 	}
 	job.ID = nextJobID(tx)

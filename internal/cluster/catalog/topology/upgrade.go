@@ -12,11 +12,11 @@ import (
 // VersionKey repeats the Cluster's version where every member watches it.
 const VersionKey = "w/version"
 
-// FinishUpgrade raises the active version to the newest that any member knows, if all of them do.
+// NextVersion returns the active version and the newest that any member knows. It is Conflict unless all of them do.
 // metas has the newest of each, which is 0 for one that does not answer.
 //
 // A node that joins meanwhile changes a record that this reads. One that joins later finds the version, and ends.
-func FinishUpgrade(tx *kv.Tx, metas map[string]compat.Version) error {
+func NextVersion(tx *kv.Tx, metas map[string]compat.Version) (from, to compat.Version, _ error) {
 	var cluster Cluster
 	tx.Get(ClusterKey, &cluster)
 	m := &placement.Map{Version: cluster.Version, Nodes: map[placement.NodeID]placement.Node{}}
@@ -29,13 +29,17 @@ func FinishUpgrade(tx *kv.Tx, metas map[string]compat.Version) error {
 	}
 	upgrade := m.Upgrade(metas)
 	if waiting := upgrade.Waiting(); waiting != "" {
-		return fault.New(fault.Conflict, "the upgrade cannot be finished until these run the new release: %s", waiting)
+		return from, to, fault.New(fault.Conflict, "the upgrade cannot be finished until these run the new release: %s", waiting)
 	}
-	if upgrade.Newest > cluster.Version {
-		cluster.Version = upgrade.Newest
-		putCluster(tx, cluster)
-	}
-	return nil
+	return cluster.Version, upgrade.Newest, nil
+}
+
+// SetVersion raises the active version to what NextVersion has returned in the same transition.
+func SetVersion(tx *kv.Tx, version compat.Version) {
+	var cluster Cluster
+	tx.Get(ClusterKey, &cluster)
+	cluster.Version = version
+	putCluster(tx, cluster)
 }
 
 func putCluster(tx *kv.Tx, c Cluster) {
