@@ -46,10 +46,12 @@ func (r *Recipe) selectFrom(spec Spec, source *schema.Table, at mvcc.Timestamp) 
 
 // required is the condition that the load's new rows must meet. Those of an UPDATE may leave theirs.
 func (r *Recipe) required() *schema.Condition {
-	if r.updates() {
+	if r.Removes == nil || r.updates() {
 		return nil
 	}
-	return r.Removes
+	required := *r.Removes
+	required.Line = 0 // they have no ticket yet
+	return &required
 }
 
 func (r *Recipe) updates() bool {

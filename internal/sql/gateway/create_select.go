@@ -44,5 +44,5 @@ func (g *Gateway) createAndFill(ctx *sql.Context, stmt Statement, create *ddl.Cr
 			}
 		}
 	}
-	return g.divert(ctx, filling, def, 0)
+	return g.divert(ctx, filling, def)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -20,9 +19,6 @@ import (
 	"bulkhead/internal/bulk/upload"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/codec"
-	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/schema"
-	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/session"
@@ -56,31 +52,26 @@ func kindOfDiverted(stmt sqlparser.Statement) (fence.Kind, error) {
 // divert runs an autocommit write whose rows the workers of a job could not find by themselves. The statement runs
 // here, but leaves its changes in a file, and a job commits that. Like a transaction, it runs again if it has lost.
 // creates is the zero value, unless the statement fills a new table.
-// Unless since is 0, it may change no row that has been loaded since then: see admin.OvertakenError.
-func (g *Gateway) divert(ctx *sql.Context, stmt Statement, creates ddl.Definition, since mvcc.Timestamp) (sql.Schema, sql.RowIter, error) {
+func (g *Gateway) divert(ctx *sql.Context, stmt Statement, creates ddl.Definition) (sql.Schema, sql.RowIter, error) {
 	kind, err := kindOfDiverted(stmt.Parsed)
 	if err != nil {
 		return nil, nil, err
 	}
 	deadline := time.Now().Add(session.RetryWait(ctx))
-	if release, err := g.keepVersions(ctx); err == nil { // without them a later try may give errImportedMeanwhile
+	if release, err := g.keepVersions(ctx); err == nil { // a later try may look at the table as it was at the line
 		defer release()
 	}
 	for try := 1; ; try++ {
-		schema, rows, err := g.tryDiverted(ctx, stmt, kind, creates, since)
-		since = cmp.Or(since, overtakenSince(err))
+		schema, rows, err := g.tryDiverted(ctx, stmt, kind, creates)
 		again := lost(err) && codeOf(err) != fault.CodeUnknownOutcome || mayWait(stmt, err) || errors.Is(err, memory.ErrEvicted)
-		givesUp := errors.Is(err, errImportedMeanwhile) || try >= leastDivertedTries && time.Now().After(deadline)
+		givesUp := try >= leastDivertedTries && time.Now().After(deadline)
 		if again && !givesUp && wait.Sleep(ctx, longestPause) {
 			testhook.Wait(ctx, "between-diversions")
 			if err = g.keepPlace(ctx, err); err == nil {
 				continue
 			}
 		}
-		if err = unlessInterrupted(ctx, err); err != nil && since != 0 {
-			err = admin.OvertakenError{Cause: err, Since: since}
-		}
-		return schema, rows, err
+		return schema, rows, unlessInterrupted(ctx, err)
 	}
 }
 
@@ -94,11 +85,7 @@ func (g *Gateway) keepVersions(ctx *sql.Context) (release func(), _ error) {
 	return keeper.Rollback, nil
 }
 
-func (g *Gateway) tryDiverted(ctx *sql.Context, stmt Statement, kind fence.Kind, creates ddl.Definition, since mvcc.Timestamp,
-) (sql.Schema, sql.RowIter, error) {
-	if since != 0 { // no transaction can take the job's place any more
-		ctx = session.WaitingFor(ctx, session.LockWaitTimeout(ctx))
-	}
+func (g *Gateway) tryDiverted(ctx *sql.Context, stmt Statement, kind fence.Kind, creates ddl.Definition) (sql.Schema, sql.RowIter, error) {
 	// The job looks for writes since the statement's snapshot, so their versions must outlast its transaction.
 	release, err := g.keepVersions(ctx)
 	if err != nil {
@@ -125,9 +112,6 @@ func (g *Gateway) tryDiverted(ctx *sql.Context, stmt Statement, kind fence.Kind,
 		return nil, nil, err
 	}
 	defer g.admin.Uploads.Release(file)
-	if err := g.checkSparesLoads(ctx, d, file, since); err != nil {
-		return nil, nil, err
-	}
 	testhook.Wait(ctx, "after-diversion")
 	if d.Removed >= largeRows {
 		ctx = session.WaitingFor(ctx, session.LockWaitTimeout(ctx))
@@ -150,33 +134,7 @@ func (g *Gateway) checkKeysUnwritten(ctx *sql.Context, d *backend.Diversion, fil
 	if err := g.config.Txns.Reread(ctx, d.Reads.Of(d.Target.ID)); !fault.Is(err, fault.Conflict) {
 		return err
 	}
-	return g.checkChangedKeys(ctx, d, file, changes.Add, func(keys [][]byte) error {
-		return g.config.Txns.Reread(ctx, txn.WatchedKeys(keys, d.Snapshot))
-	})
-}
-
-var errImportedMeanwhile = fault.New(fault.Conflict,
-	"the statement's job lost to another write, and to run it again could change rows that have been imported since")
-
-// checkSparesLoads is errImportedMeanwhile if a diverted statement may change a row that was loaded after since, unless that is 0.
-func (g *Gateway) checkSparesLoads(ctx *sql.Context, d *backend.Diversion, file source.Object, since mvcc.Timestamp) error {
-	if since == 0 || d.Snapshot.LastLoad < since {
-		return nil
-	}
-	err := g.checkChangedKeys(ctx, d, file, changes.Remove, func(keys [][]byte) error {
-		keys = slices.DeleteFunc(keys, func(key []byte) bool { return codec.IndexOf(key) != schema.PrimaryID })
-		return g.config.Txns.CheckUnloaded(ctx, keys, since, d.Snapshot)
-	})
-	if fault.Is(err, fault.Conflict, fault.TooOld) {
-		return errImportedMeanwhile
-	}
-	return err
-}
-
-// checkChangedKeys gives check the primary and unique keys of the rows that a statement adds or removes, some at a time.
-func (g *Gateway) checkChangedKeys(ctx *sql.Context, d *backend.Diversion, file source.Object, of changes.Op,
-	check func(keys [][]byte) error,
-) error {
+	check := func(keys [][]byte) error { return g.config.Txns.Reread(ctx, txn.WatchedKeys(keys, d.Snapshot)) }
 	const keysAtOnce = 4096
 	stored, err := g.admin.Bulk.Sources.Open(ctx, file, source.Span{End: file.Size})
 	if err != nil {
@@ -186,7 +144,7 @@ func (g *Gateway) checkChangedKeys(ctx *sql.Context, d *backend.Diversion, file 
 	var keys [][]byte
 	writer := table.NewWriter(table.Table{Codec: codec.New(d.Target)})
 	err = changes.ReadRows(stored, file.Size, writer.Codec, func(op changes.Op, _ []byte, row []codec.Value) error {
-		if op != of {
+		if op != changes.Add {
 			return nil
 		} else if keys = writer.AppendUniqueKeys(keys, row); len(keys) < keysAtOnce {
 			return nil

@@ -19,6 +19,7 @@ import (
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/executor"
+	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/storage/txn"
 )
@@ -57,6 +58,7 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 	ctx = limitTime(ctx, stmt)
 	s := session.Of(ctx)
 	s.NewStatement()
+	defer s.EndStatement()
 	if load, ok := target.(*admin.LoadData); ok {
 		return g.load(ctx, stmt, load)
 	} else if create, ok := target.(*ddl.CreateSelect); ok {
@@ -148,7 +150,10 @@ func (g *Gateway) tryInTurn(ctx *sql.Context, stmt Statement, kind session.Kind)
 
 // lost reports whether a statement surely changed nothing, and may succeed on a new snapshot.
 func lost(err error) bool {
-	return !errors.Is(err, txn.ErrUnknown) && fault.Is(err, fault.Conflict, fault.TooOld, fault.Unavailable, fault.NotLeader)
+	if errors.Is(err, txn.ErrUnknown) || errors.Is(err, backend.ErrLaterRow) {
+		return false
+	}
+	return fault.Is(err, fault.Conflict, fault.TooOld, fault.Unavailable, fault.NotLeader)
 }
 
 // try runs a statement once. A blind try is for a write that reads nothing, and only its success counts.

@@ -13,7 +13,6 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	bulk "bulkhead/internal/bulk/job"
-	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/gateway/backend"
@@ -131,12 +130,12 @@ func (g *Gateway) load(ctx *sql.Context, stmt Statement, target *admin.LoadData)
 
 // wasTurnedAway reports whether a job has surely changed nothing, for a cause that a transaction does not have.
 func wasTurnedAway(ctx *sql.Context, err error) bool {
-	return mayRunAgain(ctx, err) && fault.Is(err, fault.LockWait, fault.NoSpace, fault.Unsupported)
+	return hasFailed(ctx, err) && fault.Is(err, fault.LockWait, fault.NoSpace, fault.Unsupported)
 }
 
 // needsJob takes the last error of a transaction. One that meets the rows of another job loses before it can prove too large.
 func needsJob(ctx *sql.Context, err error, isLarge func() bool) bool {
-	return mayRunAgain(ctx, err) && (tooLarge(err) || txn.LostToRival(err) && isLarge())
+	return hasFailed(ctx, err) && (tooLarge(err) || txn.LostToRival(err) && isLarge())
 }
 
 // afterTriedJob runs the transaction of a job that wasTurnedAway. If that is too large, the job waits its turn after all.
@@ -183,7 +182,7 @@ func (g *Gateway) unlessJobIsBetter(ctx *sql.Context, stmt Statement, job worker
 		}
 		return nil
 	})
-	if mayRunAgain(ctx, err) && errors.Is(context.Cause(attempt), errJobIsBetter) {
+	if hasFailed(ctx, err) && errors.Is(context.Cause(attempt), errJobIsBetter) {
 		err = errJobIsBetter
 	}
 	return heading, rows, err
@@ -204,30 +203,19 @@ func (l *losses) starve(err error) bool {
 // asJob leaves a write to the workers, and diverts it if job is nil or they cannot run it, or lose.
 func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.Schema, sql.RowIter, error) {
 	if job == nil {
-		return g.divert(ctx, stmt, ddl.Definition{}, 0)
+		return g.divert(ctx, stmt, ddl.Definition{})
 	}
 	heading, rows, err := g.runAsJob(ctx, stmt, job.Statement())
 	// The workers' job goes by all of its source. A diverted statement knows what it has read, and runs again if it loses.
 	if !hasFailed(ctx, err) || !fault.Is(err, fault.Conflict, fault.Unsupported) {
 		return heading, rows, err
 	}
-	return g.divert(ctx, stmt, ddl.Definition{}, overtakenSince(err))
+	return g.divert(ctx, stmt, ddl.Definition{})
 }
 
 // hasFailed reports whether a transaction or a job has surely failed, and its client still waits.
 func hasFailed(ctx *sql.Context, err error) bool {
 	return err != nil && !errors.Is(err, txn.ErrUnknown) && codeOf(err) != fault.CodeUnknownOutcome && ctx.Err() == nil
-}
-
-// mayRunAgain reports whether a statement that hasFailed may begin anew.
-func mayRunAgain(ctx *sql.Context, err error) bool {
-	return hasFailed(ctx, err) && overtakenSince(err) == 0
-}
-
-// overtakenSince is 0 unless err is an admin.OvertakenError.
-func overtakenSince(err error) mvcc.Timestamp {
-	overtaken, _ := errors.AsType[admin.OvertakenError](err)
-	return overtaken.Since
 }
 
 func (g *Gateway) runAsJob(ctx *sql.Context, stmt Statement, job sqlparser.Statement) (sql.Schema, sql.RowIter, error) {

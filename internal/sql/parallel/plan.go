@@ -68,6 +68,7 @@ type Scan struct {
 	Filter   pushdown.Filter
 	Snapshot mvcc.Snapshot
 	Spans    []table.Span
+	Hiding   Hiding `cbor:",omitzero" since:"7"`
 	// Slots has one for each column of the table, or -1.
 	Slots []int
 	// RowKey, unless it is -1, is a slot for each row's primary key, without its prefix.

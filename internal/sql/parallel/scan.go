@@ -34,6 +34,9 @@ func (w *worker) newScanner(scan *Scan, next consumer) (_ *scanner, err error) {
 	for _, slot := range scan.Slots {
 		s.want = append(s.want, slot >= 0)
 	}
+	if p, _ := s.codec.Schema.Provenance(); scan.Hiding.Line != 0 {
+		s.want[p.Ticket] = true
+	}
 	s.where, err = scan.Filter.Constraints(w.ctx)
 	return s, err
 }
@@ -46,8 +49,10 @@ func (s *scanner) readShard(shard int) (err error) {
 		local.Lo, local.Hi = table.Bounds(s.codec, shard, index, s.Spans[i])
 		if bytes.Compare(local.Lo, local.Hi) >= 0 {
 			continue
+		} else if s.Hiding.Line != 0 {
+			err = s.readEarlierRows(local)
 		} else if index == 0 {
-			err = s.readRows(local)
+			err = s.readRows(local, s.unpack)
 		} else {
 			err = s.readEntries(local)
 		}
@@ -55,7 +60,7 @@ func (s *scanner) readShard(shard int) (err error) {
 	return err
 }
 
-func (s *scanner) readRows(local store.LocalScan) error {
+func (s *scanner) readRows(local store.LocalScan, visit func(*columns.Batch) error) error {
 	backfiller := s.codec.NewBackfiller(s.want)
 	return s.service.Store.ScanBatches(s.ctx, local, s.codec.Layout(0), func(rows *columns.Batch) error {
 		text := 0
@@ -63,7 +68,7 @@ func (s *scanner) readRows(local store.LocalScan) error {
 			text += len(rows.Columns[i].Text)
 		}
 		defer memory.TakeTurn(visitCopies * text)()
-		return backfiller.Each(s.ctx, rows, s.unpack)
+		return backfiller.Each(s.ctx, rows, visit)
 	})
 }
 

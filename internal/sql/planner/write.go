@@ -187,6 +187,7 @@ func (b *binder) update(e *ast.Update) sql.Node {
 		assignment.Name = &ast.ColName{Qualifier: ast.TableName{Name: ast.NewTableIdent(c.source.name)}, Name: assignment.Name.Name}
 	}
 	b.authorize(q.from.tables, changed, ast.AuthType_UPDATE)
+	backend.HideLater(b.ctx, tablesOf(b.read), tablesOf(changed))
 	node, _, err := transform.Node(b.ctx, b.enginePlan(bare), func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		switch n := node.(type) {
 		case *plan.UpdateSource:
@@ -199,6 +200,16 @@ func (b *binder) update(e *ast.Update) sql.Node {
 	})
 	fail(err)
 	return node
+}
+
+// tablesOf leaves out the sources that are no stored tables.
+func tablesOf(sources []*source) (tables []*backend.Table) {
+	for _, t := range sources {
+		if t.table != nil {
+			tables = append(tables, t.table)
+		}
+	}
+	return tables
 }
 
 func checkWritable(t *source, among *relation) {
@@ -231,6 +242,7 @@ func (b *binder) delete(e *ast.Delete) sql.Node {
 	rows := b.found(q, s, nil, b.orderOfWrite(q, changed[0], e.OrderBy, e.Limit), e.Limit)
 	rows.origin.IsWhole = len(q.from.tables) == 1 && e.Where == nil && e.Limit == nil
 	b.authorize(q.from.tables, changed, ast.AuthType_DELETE)
+	backend.HideLater(b.ctx, tablesOf(b.read), tablesOf(changed))
 	node := b.enginePlan(bare)
 	return must(node.WithChildren(b.ctx, b.standIn(rows, node.Children()[0])))
 }

@@ -56,6 +56,7 @@ type Session struct {
 	transaction
 	statement statement
 	origin    origin
+	first     firstSnapshot
 	undone    bool
 	// overwritten has what the user variables held before the latest try assigned them.
 	overwritten map[string]assignment

@@ -49,6 +49,7 @@ func open(ctx *sql.Context, fixes bool) (*txn.Txn, error) {
 		return nil, s.statement.failure
 	}
 	if s.txn != nil {
+		s.noteSnapshot()
 		return s.txn, nil
 	}
 	begin := s.txns.Begin
@@ -66,6 +67,7 @@ func open(ctx *sql.Context, fixes bool) (*txn.Txn, error) {
 	if s.lasting {
 		t.TrackReads()
 	}
+	s.noteSnapshot()
 	return t, nil
 }
 

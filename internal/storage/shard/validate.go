@@ -42,41 +42,6 @@ func (m *Machine) Validate(read Read, earlier mvcc.Snapshot, owner mvcc.Timestam
 	return nil
 }
 
-// CheckOnlyUpdated is Validate for spans of one key each. It returns fault.Conflict unless the earlier snapshot had
-// each key, and nothing but transactions' updates has touched it since.
-func (m *Machine) CheckOnlyUpdated(read Read, earlier mvcc.Snapshot, owner mvcc.Timestamp) (err error) {
-	c, err := m.open(read, earlier.At, owner)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, c.Close()) }()
-	for _, span := range read.Spans {
-		c.iter.Within(span.Lo, span.Hi)
-		if only, err := onlyUpdated(c.iter, earlier, read.Snapshot); err != nil {
-			return err
-		} else if !only {
-			return fault.New(fault.Conflict, "a row has been added or imported since")
-		}
-	}
-	return nil
-}
-
-func onlyUpdated(iter *packed.Iter, earlier, now mvcc.Snapshot) (bool, error) {
-	for valid := iter.First(); valid; valid = iter.Next() {
-		version := iter.Version()
-		if !now.Sees(version) {
-			continue
-		}
-		live, err := isLive(iter)
-		if err != nil || earlier.Sees(version) {
-			return live, err
-		} else if !live || version.IsLoad() {
-			return false, nil
-		}
-	}
-	return false, iter.Error()
-}
-
 // refuseChange fails if the version that iter is at matters, or the one that the earlier snapshot saw. Otherwise it moves to the next key.
 func refuseChange(iter *packed.Iter, earlier mvcc.Snapshot, keep Keep) (valid bool, err error) {
 	key := slices.Clone(iter.Key())

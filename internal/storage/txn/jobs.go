@@ -104,18 +104,6 @@ func (c *Client) Reread(ctx context.Context, w *Watched) error {
 	return c.shards.Validate(ctx, v)
 }
 
-// CheckUnloaded is fault.Conflict if one of the rows that a snapshot has under some keys may stem from a load after since.
-// So may any that has been added, since a transaction can give a loaded row another key.
-func (c *Client) CheckUnloaded(ctx context.Context, keys [][]byte, since mvcc.Timestamp, now mvcc.Snapshot) error {
-	read := remote.Reread{Was: mvcc.Snapshot{At: since, LastLoad: since}, Now: now, OnlyUpdated: true}
-	v := remote.Validation{Owner: now.At}
-	for _, key := range keys {
-		read.Range = keyRange(key)
-		v.Reads = append(v.Reads, read)
-	}
-	return c.shards.Validate(ctx, v)
-}
-
 // checkOpen fails if a job has looked for the locks on one of the tables, and is about to publish without knowing of these.
 func (r *reads) checkOpen(tables Tables) error {
 	r.mu.Lock()

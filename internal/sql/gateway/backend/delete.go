@@ -43,7 +43,7 @@ func (b Builder) delete(ctx *sql.Context, n *plan.DeleteFrom, outer sql.Row) (sq
 		}
 		return nil
 	})
-	if err == nil && deleted > 0 && originOf(n.Child).IsWhole && !Diverts(ctx) {
+	if err == nil && deleted > 0 && originOf(n.Child).IsWhole && !Diverts(ctx) && !targets[0].mayHideLoad() {
 		err = loaded.NoteEmptied(tx, targets[0].stored, began)
 	}
 	return written(ctx, types.NewOkResult(deleted)), err

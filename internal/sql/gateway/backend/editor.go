@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/table"
@@ -44,6 +45,8 @@ type editor struct {
 	// noted has what the statement has told the table's history of loaded files.
 	noted     []loaded.Note
 	diversion *Diversion // or nil
+	// line is the statement's. It changes no later row.
+	line mvcc.Timestamp
 	// storedRows counts those that it has changed or deleted.
 	storedRows int
 }
@@ -57,7 +60,7 @@ func (t *Table) editor(ctx *sql.Context, ignore bool) (*editor, error) {
 	if session.Locks(ctx, false) {
 		tx = tx.Locking()
 	}
-	e := &editor{Table: t, ignore: ignore, unedited: loaded.WatchedColumns(t.stored)}
+	e := &editor{Table: t, ignore: ignore, line: session.Of(ctx).Line(), unedited: loaded.WatchedColumns(t.stored)}
 	e.writer = session.Local(ctx, key(t.stored.ID), func() *table.Writer { return table.NewWriter(table.Table{Codec: t.codec, Txn: tx}) })
 	if d := diversionOf(ctx); d != nil {
 		return e, d.attach(e)
@@ -81,6 +84,9 @@ func (e *editor) refuseDuplicate(ctx *sql.Context, d *table.Duplicate) error {
 
 func (e *editor) change(ctx *sql.Context, before, after []codec.Value) error {
 	if before != nil {
+		if e.codec.IsLater(before, e.line) {
+			return ErrLaterRow
+		}
 		session.Of(ctx).NoteRow(e.codec.AppendRowKey(nil, before))
 		if err := e.countStoredRow(ctx); err != nil {
 			return err

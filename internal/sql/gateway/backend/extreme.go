@@ -46,7 +46,7 @@ func (e extreme) Run(ctx *sql.Context, frame sql.Row, emit func() error) error {
 	row := make([]codec.Value, len(e.table.stored.Columns))
 	read := table.Read{Path: table.Whole(0), Want: make([]bool, len(row))}
 	read.Reverse, read.Want[e.position] = e.isMax, true
-	if err := stored.Open(read).Next(ctx, row); err == io.EOF { //nolint:errorlint // a wrapped EOF is a broken connection
+	if err := e.table.open(stored, read).Next(ctx, row); err == io.EOF { //nolint:errorlint // a wrapped EOF is a broken connection
 		row[e.position].Null = true
 	} else if err != nil {
 		return err

@@ -82,10 +82,16 @@ func (s *Scan) send(ctx *sql.Context, stored table.Table, scan *parallel.Scan) (
 	if err := stored.Txn.View().Losses.Check(s.Table.stored); err != nil {
 		return false, err
 	}
+	hiding, ok := s.Table.hidingOnNodes()
+	if !ok {
+		return false, nil
+	}
+	scan.Hiding = hiding
 	want := make([]bool, len(scan.Slots))
 	for position, slot := range scan.Slots {
 		want[position] = slot >= 0
 	}
+	s.Table.wantTicket(want)
 	if table.Covers(stored.Codec, s.index.position, want) {
 		return true, cover(stored, scan)
 	} else if s.Table.access.restricts() {

@@ -270,11 +270,11 @@ func (s *Scan) open(ctx *sql.Context, frame sql.Row, whole bool) (storedRows, er
 	}
 	switch {
 	case resorts:
-		return &resorted{rows: stored.Open(read), index: s.index, reverse: s.reverse}, nil
+		return &resorted{rows: t.open(stored, read), index: s.index, reverse: s.reverse}, nil
 	case filtersAll && !s.ordered && !t.access.Lock && !t.access.restricts() && !session.Of(ctx).Writes() && !table.Covers(t.codec, read.Index, read.Want):
 		return &switching{Rows: stored.Open(read), statement: ctx, scan: s, stored: stored, read: read, filter: filter, given: map[string]bool{}}, nil
 	default:
-		return stored.Open(read), nil
+		return t.open(stored, read), nil
 	}
 }
 

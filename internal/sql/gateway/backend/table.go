@@ -27,6 +27,7 @@ type Table struct {
 	asksLock bool
 	// past reads the table in the place of the session's transaction, or is nil.
 	past     *txn.Txn
+	hiding   hiding
 	readable []int          // indexes, by position
 	zone     *time.Location // in which the session reads and writes TIMESTAMP
 }

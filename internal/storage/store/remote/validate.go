@@ -24,8 +24,6 @@ type Validation struct {
 type Reread struct {
 	Range    Range
 	Was, Now mvcc.Snapshot
-	// OnlyUpdated is for one key. It must have been there all along, and transactions alone may have changed it.
-	OnlyUpdated bool `cbor:",omitempty" json:"-"`
 }
 
 // On returns the part of v that concerns the given shards.

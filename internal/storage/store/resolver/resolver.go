@@ -109,12 +109,7 @@ func (r Replica) Validate(ctx context.Context, v remote.Validation, compile func
 		}
 		keep, err := compile(reread.Range.Filter)
 		if err == nil {
-			err = r.Retry(ctx, v.Owner, func() error {
-				if reread.OnlyUpdated {
-					return r.Machine.CheckOnlyUpdated(read, reread.Was, v.Owner)
-				}
-				return r.Machine.Validate(read, reread.Was, v.Owner, keep)
-			})
+			err = r.Retry(ctx, v.Owner, func() error { return r.Machine.Validate(read, reread.Was, v.Owner, keep) })
 		}
 		if err != nil {
 			return err

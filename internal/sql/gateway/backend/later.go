@@ -1,0 +1,149 @@
+package backend
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/sql/parallel"
+	"bulkhead/internal/sql/session"
+	"bulkhead/internal/sql/table"
+	"bulkhead/internal/storage/txn"
+)
+
+// A DELETE or an UPDATE that runs again does not see the rows that imports have brought since its line.
+//
+// Where it only reads its table, as in a subquery, it does see a later row that has replaced one which the table had at
+// the line. That row would otherwise seem to be gone, and NOT EXISTS would pick rows that no order of the two picks.
+// Other tables are read as they are.
+
+// ErrLaterRow ends a write that cannot go on without those rows. To try again would not help.
+var ErrLaterRow = fault.New(fault.Conflict,
+	"an import that was sent after the statement has brought one of its rows: send the statement again to change that row too")
+
+// hiding is how one reference to a table treats later rows. The zero value sees all.
+type hiding struct {
+	line mvcc.Timestamp
+	// then, unless it is nil, has the keys whose later rows are seen.
+	then *txn.Txn
+}
+
+// HideLater takes all of a DELETE's or an UPDATE's references to tables, and those of them whose rows it changes.
+func HideLater(ctx *sql.Context, all, changed []*Table) {
+	if !session.HidesLater(ctx) {
+		return
+	}
+	s := session.Of(ctx)
+	for _, t := range all {
+		_, hasTickets := t.stored.Provenance()
+		switch {
+		case !hasTickets || t.IsPast():
+		case slices.Contains(changed, t):
+			t.hiding = hiding{line: s.Line()}
+		case slices.ContainsFunc(changed, func(target *Table) bool { return target.stored.ID == t.stored.ID }):
+			t.hiding = hiding{line: s.Line(), then: s.AtLine()}
+		}
+	}
+}
+
+// mayHideLoad reports whether the table has had a load since the line of a reference that hides later rows.
+func (t *Table) mayHideLoad() bool { return t.hiding.line != 0 && t.stored.LastLoad > t.hiding.line }
+
+// wantTicket marks that column, if the reference hides later rows.
+func (t *Table) wantTicket(want []bool) {
+	if p, _ := t.stored.Provenance(); t.hiding.line != 0 {
+		want[p.Ticket] = true
+	}
+}
+
+// hidingOnNodes reports false if only the gateway can tell which rows to hide.
+func (t *Table) hidingOnNodes() (_ parallel.Hiding, ok bool) {
+	if t.hiding.then == nil {
+		return parallel.Hiding{Line: t.hiding.line}, true
+	}
+	then, found := t.hiding.then.View().TableByID(t.stored.ID)
+	if !found {
+		return parallel.Hiding{}, false
+	}
+	return parallel.Hiding{Line: t.hiding.line, Except: t.hiding.then.Snapshot(then)}, true
+}
+
+// open starts a read of the rows that the reference sees.
+func (t *Table) open(stored table.Table, read table.Read) storedRows {
+	if t.hiding.line == 0 {
+		return stored.Open(read)
+	}
+	t.wantTicket(read.Want)
+	return &earlierRows{table: t, rows: stored.Open(read)}
+}
+
+// earlierRows leaves out the later rows of a read.
+type earlierRows struct {
+	table *Table
+	rows  *table.Rows
+	// ahead have been read and judged, and end follows them.
+	ahead [][]codec.Value
+	end   error
+}
+
+func (r *earlierRows) Next(ctx context.Context, row []codec.Value) error {
+	for len(r.ahead) == 0 && r.end == nil {
+		if err := r.rows.Next(ctx, row); err != nil || !r.isLater(row) {
+			return err
+		} else if r.table.hiding.then != nil {
+			r.end = r.readAhead(ctx, slices.Clone(row))
+		}
+	}
+	if len(r.ahead) == 0 {
+		return r.end
+	}
+	copy(row, r.ahead[0])
+	r.ahead = r.ahead[1:]
+	return nil
+}
+
+func (r *earlierRows) isLater(row []codec.Value) bool {
+	return r.table.codec.IsLater(row, r.table.hiding.line)
+}
+
+// readAhead judges a later row together with those that follow it, since an import brings many.
+func (r *earlierRows) readAhead(ctx context.Context, row []codec.Value) (end error) {
+	var rows [][]codec.Value
+	var keys [][]byte
+	for size := 0; end == nil; {
+		rows, size = append(rows, row), size+storedSize(row)
+		if r.isLater(row) {
+			key, err := r.rows.Key()
+			if err != nil {
+				return err
+			}
+			keys = append(keys, key)
+		}
+		if len(rows) == batchRows || size >= batchBytes {
+			break
+		}
+		row = make([]codec.Value, len(row))
+		end = r.rows.Next(ctx, row)
+	}
+	lookup := r.table.hiding.then.Lookup(keys)
+	lookup.Fields = r.table.codec.Fields(0, make([]bool, len(row)))
+	atLine, err := lookup.Next(ctx, len(keys))
+	if session.Conflicts(err) { // the table is no longer kept as it was
+		err = ErrLaterRow
+	}
+	for i := 0; i < len(rows) && err == nil; i++ {
+		seen := true
+		if r.isLater(rows[i]) {
+			seen, atLine = atLine[0].Found, atLine[1:]
+		}
+		if seen {
+			r.ahead = append(r.ahead, rows[i])
+		}
+	}
+	return cmp.Or(err, end)
+}
