@@ -79,13 +79,21 @@ func (h *Hook) path(m *local.Member) string {
 func (h *Hook) Reached() string {
 	h.c.t.Helper()
 	for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(5 * time.Millisecond) {
-		for _, m := range h.members {
-			if _, err := os.Stat(h.path(m) + ".reached"); err == nil {
-				return m.Name
-			}
+		if name := h.ReachedBy(); name != "" {
+			return name
 		}
 	}
 	h.c.t.Fatalf("no member reached the hook %s", h.name)
+	return ""
+}
+
+// ReachedBy is Reached without the wait. It returns "" if no member has been held.
+func (h *Hook) ReachedBy() string {
+	for _, m := range h.members {
+		if _, err := os.Stat(h.path(m) + ".reached"); err == nil {
+			return m.Name
+		}
+	}
 	return ""
 }
 
