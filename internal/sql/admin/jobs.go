@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
@@ -51,6 +52,7 @@ var jobs = result[catalog.Job]{
 	{"filtered_rows", types.Int64, func(j catalog.Job) any { return j.Progress.FilteredRows }},
 	{"slowed_by", types.Text, func(j catalog.Job) any { return orNull(j.SlowedBy(time.Now())) }},
 	{"joint_id", types.Uint64, func(j catalog.Job) any { return orNull(j.Joint.ID()) }},
+	{"warning", types.LongText, func(j catalog.Job) any { return orNull(j.Progress.Doubt) }},
 }
 
 // jobQuery is a statement whose result is some jobs.
@@ -59,6 +61,11 @@ func (a *Admin) jobQuery(name string, run func(*statement.Call) ([]catalog.Job, 
 		shown, err := run(call)
 		if err == nil {
 			a.Catalog.TimeEnds(call, shown)
+			for _, job := range shown {
+				if job.Progress.Doubt != "" {
+					call.Warn(mysql.ERUnknownError, "%s", job.Progress.Doubt)
+				}
+			}
 		}
 		return shown, err
 	})
