@@ -37,9 +37,6 @@ type corrector struct {
 	removal   *encode.Removal
 	// generatedFrom is as in plan.ApplyDraft.
 	generatedFrom uint64
-	tickets       *ticketReader
-	// metLater is set once one of the draft's keys has had a later row.
-	metLater bool
 
 	add, remove func(*columns.Batch) error
 	result      plan.Result
@@ -61,7 +58,7 @@ func (t *task) removeRows(ctx context.Context) (plan.Result, error) {
 
 func (t *task) applyDraft(ctx context.Context, kind plan.ApplyDraft) (plan.Result, error) {
 	return t.correct(ctx, func(c *corrector) error {
-		c.generatedFrom, c.tickets = kind.GeneratedFrom, newTicketReader(c.table)
+		c.generatedFrom = kind.GeneratedFrom
 		return c.applyDraft(ctx, t.req.Keeper, t.out)
 	})
 }
@@ -104,16 +101,10 @@ func (t *task) correct(ctx context.Context, rest func(*corrector) error) (_ plan
 	return c.result, fault.AboutStored(err)
 }
 
-// scanOf reads what a removal needs, and the columns that also marks.
-func (c *corrector) scanOf(ctx context.Context, lo, hi []byte, also []bool) store.LocalScan {
-	want := slices.Clone(c.removal.Columns())
-	for position, wanted := range also {
-		want[position] = want[position] || wanted
-	}
-	scan := store.LocalScan{Snapshot: c.snapshot, Lo: lo, Hi: hi, Fields: c.table.Fields(0, want)}
-	scan.Pace = func(n int) error { return c.pace(ctx, n) }
-	if c.selection != nil {
-		scan.Fields = c.selection.Fields(want)
+func (c *corrector) scanOf(ctx context.Context, lo, hi []byte) store.LocalScan {
+	scan := store.LocalScan{Snapshot: c.snapshot, Lo: lo, Hi: hi, Fields: c.table.Fields(0, c.removal.Columns())}
+	if scan.Pace = func(n int) error { return c.pace(ctx, n) }; c.selection != nil {
+		scan.Fields = c.selection.Fields(c.removal.Columns())
 	}
 	return scan
 }
@@ -125,7 +116,7 @@ func (c *corrector) removeSelected(ctx context.Context) error {
 		return nil
 	}
 	var judged, counted int64
-	scan := c.scanOf(ctx, lo, hi, nil)
+	scan := c.scanOf(ctx, lo, hi)
 	scan.Where, scan.Recount = c.selection.Constraints(), &counted
 	err := c.Store.ScanBatches(ctx, scan, c.table.Layout(0), func(rows *columns.Batch) error {
 		return c.selection.Each(rows, func(matches *columns.Batch, of int) error {
@@ -160,9 +151,8 @@ func (c *corrector) applyDraft(ctx context.Context, keeper placement.NodeID, out
 			err = c.addUnstored(ctx, file)
 		case !skips:
 			rows, err = append(rows, file), c.removeReplaced(ctx, file)
-			keeps = keeps && !c.metLater
 		case keeps:
-			rows, err = append(rows, file), c.eachStored(ctx, file, func(_, _ []byte, _ bool) error { return errEnough })
+			rows, err = append(rows, file), c.eachStored(ctx, file, func(_, _ []byte) error { return errEnough })
 			if errors.Is(err, errEnough) {
 				keeps, err = false, nil
 			}
@@ -177,7 +167,7 @@ func (c *corrector) applyDraft(ctx context.Context, keeper placement.NodeID, out
 		return c.keep(ctx, rows, draft.Report, out)
 	}
 	for i := 0; i < len(rows) && err == nil; i++ {
-		if skips || c.metLater {
+		if skips {
 			err = c.addUnstored(ctx, rows[i])
 		} else {
 			err = c.addDraft(ctx, rows[i], func(*columns.Batch) error { return nil })
@@ -224,10 +214,9 @@ func (c *corrector) draft(ctx context.Context, keeper placement.NodeID) (_ shard
 }
 
 // eachStored visits the stored rows that have a key of the file, but for those that the condition removes anyway.
-// One stays if the job skips such rows, or if a later import has brought it.
-func (c *corrector) eachStored(ctx context.Context, file shard.DraftFile, visit func(key, payload []byte, stays bool) error) error {
+func (c *corrector) eachStored(ctx context.Context, file shard.DraftFile, visit func(key, payload []byte) error) error {
 	lo, hi := codec.IndexBounds(c.shard, c.table.Schema.ID, schema.PrimaryID)
-	return c.Store.ScanShared(ctx, c.scanOf(ctx, lo, hi, c.tickets.want), file.Path, func(key, payload []byte) error {
+	return c.Store.ScanShared(ctx, c.scanOf(ctx, lo, hi), file.Path, func(key, payload []byte) error {
 		if c.advance(1); c.selection != nil {
 			if removed, err := c.selection.Has(key, payload); removed || err != nil {
 				return err
@@ -239,12 +228,7 @@ func (c *corrector) eachStored(ctx context.Context, file shard.DraftFile, visit 
 		if err := c.table.CheckOldKey(key, payload); err != nil {
 			return err
 		}
-		isLater, err := c.tickets.isLater(key, payload, c.recipe.Ticket)
-		if err != nil {
-			return err
-		}
-		c.metLater = c.metLater || isLater
-		return visit(key[codec.PrefixLen:], payload, isLater || c.recipe.Options.OnDuplicate == plan.Skip)
+		return visit(key[codec.PrefixLen:], payload)
 	})
 }
 
@@ -281,12 +265,8 @@ func (c *corrector) removeReplaced(ctx context.Context, file shard.DraftFile) er
 		}
 		return yield.Pause(ctx)
 	}
-	err := c.eachStored(ctx, file, func(key, payload []byte, stays bool) error {
-		if stays {
-			return nil
-		}
-		cutter.Add(key, payload)
-		if cutter.Len() < columns.BatchLen && cutter.Size() < cutBytes {
+	err := c.eachStored(ctx, file, func(key, payload []byte) error {
+		if cutter.Add(key, payload); cutter.Len() < columns.BatchLen && cutter.Size() < cutBytes {
 			return nil
 		}
 		return flush()
@@ -299,12 +279,12 @@ func (c *corrector) removeReplaced(ctx context.Context, file shard.DraftFile) er
 
 var errEnough = errors.New("the visitor has seen enough")
 
-// addUnstored walks the file and the stored rows that stay under its keys side by side.
+// addUnstored walks the file and the stored rows that share its keys side by side.
 func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile) error {
 	var scanErr error
 	next, stop := iter.Pull(func(yield func([]byte) bool) {
-		scanErr = c.eachStored(ctx, file, func(key, _ []byte, stays bool) error {
-			if stays && !yield(key) {
+		scanErr = c.eachStored(ctx, file, func(key, _ []byte) error {
+			if !yield(key) {
 				return errEnough
 			}
 			return nil
