@@ -79,14 +79,14 @@ func (s *Service) explainAge(ctx context.Context, job uint64, failure error) err
 
 // Undo starts jobs as ImportAll does. They take the loads back all at once, and not at all if one fails.
 func (s *Service) Undo(
-	ctx context.Context, loads []Undoable, access catalog.Access, lockWait time.Duration,
+	ctx context.Context, loads []Undoable, reload bool, access catalog.Access, lockWait time.Duration,
 ) (jobs []catalog.Job, _ error) {
 	for _, u := range loads {
-		if _, err := s.planUndo(ctx, u.Load, u.Table); err != nil {
+		if _, err := s.planUndo(ctx, u.Load, u.Table, reload); err != nil {
 			return nil, s.explainAge(ctx, u.Load.Job, err)
 		}
 		record := catalog.Job{Kind: fence.Undo, Access: access, Source: fmt.Sprint("JOB ", u.Load.Job)}
-		spec := plan.Spec{Undoes: &u.Load, LockWait: lockWait, Rules: job.Rules()}
+		spec := plan.Spec{Undoes: &u.Load, Options: plan.Options{Reload: reload}, LockWait: lockWait, Rules: job.Rules()}
 		if len(loads) == 1 {
 			record, err := s.Submit(ctx, record, u.Table, spec)
 			return []catalog.Job{record}, err
@@ -100,7 +100,7 @@ func (s *Service) Undo(
 	return s.StartJoint(ctx, jobs)
 }
 
-func (s *Service) planUndo(ctx context.Context, load fence.PastLoad, table *schema.Table) (*plan.Plan, error) {
+func (s *Service) planUndo(ctx context.Context, load fence.PastLoad, table *schema.Table, reload bool) (*plan.Plan, error) {
 	if err := s.Catalog.CheckUndoable(ctx, load); err != nil {
 		return nil, err
 	}
@@ -119,7 +119,7 @@ func (s *Service) planUndo(ctx context.Context, load fence.PastLoad, table *sche
 	if err != nil {
 		return nil, err
 	}
-	return plan.Undo(table, then, undo, origin)
+	return plan.Undo(table, then, undo, reload, origin)
 }
 
 func (s *Service) tableBefore(ctx context.Context, load fence.PastLoad, id schema.TableID) (*schema.Table, error) {
@@ -160,6 +160,9 @@ func (c *changing) takeBack(ctx context.Context, undone fence.PastLoad) error {
 		return stage.NotVerified(fmt.Errorf("job %d added %d rows and removed %d, but %d and %d were found",
 			undone.Job, undone.Added, undone.Removed, removed, restored))
 	}
+	if err := c.refuseKept(ctx, l, undone); err != nil {
+		return err
+	}
 	if restored > 0 {
 		if err := c.guardBringingBack(ctx, l, undone); err != nil {
 			return err
@@ -179,16 +182,12 @@ func (c *changing) takeBack(ctx context.Context, undone fence.PastLoad) error {
 // guardBringingBack keeps the staged rows of an undo from being stored twice, now or by a later copy.
 func (c *changing) guardBringingBack(ctx context.Context, l *stage.Load, undone fence.PastLoad) error {
 	history := c.HistoryOf(c.Job.Table)
-	if isUpdate := !undone.Sealed && undone.Added == undone.Removed; !isUpdate {
+	if !undone.IsUpdate() && !c.Spec.Options.Reload {
 		var keys schema.KeySpan
 		if staged := l.Built.Report.Keys; staged.Rows == l.Totals.Rows.Count {
 			keys.Lo, keys.Hi = staged.First, codec.After(staged.Last)
 		}
 		if err := history.CheckBringingBack(ctx, undone.Job, undone.Version, keys); err != nil {
-			return err
-		}
-		undo, _ := l.Plan.Correction.Kind.(plan.UndoLoad)
-		if err := history.CheckTwins(ctx, undone, keys, undo.Columns, l.Totals.Corrected.Returning); err != nil {
 			return err
 		}
 	}
@@ -205,12 +204,12 @@ func (c *changing) claimForUndo(ctx context.Context, undone fence.PastLoad) (*pl
 		if err != nil {
 			return nil, err
 		}
-		if p, err = c.service.planUndo(ctx, undone, table); err != nil {
+		if p, err = c.service.planUndo(ctx, undone, table, c.Spec.Options.Reload); err != nil {
 			return nil, err
 		}
 	}
 	err = c.Claim(ctx, p, func(table *schema.Table) error {
-		fresh, err := c.service.planUndo(ctx, undone, table)
+		fresh, err := c.service.planUndo(ctx, undone, table, c.Spec.Options.Reload)
 		if err == nil {
 			*p = *fresh
 		}

@@ -124,6 +124,8 @@ type Corrected struct {
 	Picked, Changed int64 `cbor:",omitempty"`
 	// Skipped digests the rows of the draft that are left out.
 	Skipped verify.Digest
+	// AsDrafted and AsReplacing digest the same rows, before and after they got the origins of those that they replace.
+	AsDrafted, AsReplacing verify.Digest `cbor:",omitzero"`
 	// Keeping are the shards from whose draft nothing more must be taken out. Their tasks send only its unique entries.
 	Keeping []int `cbor:",omitempty"`
 	// Returning is of the deleted rows that an undo brings back.
@@ -137,6 +139,8 @@ func (c *Corrected) Merge(o Corrected) {
 	c.Picked += o.Picked
 	c.Changed += o.Changed
 	c.Skipped.Merge(o.Skipped)
+	c.AsDrafted.Merge(o.AsDrafted)
+	c.AsReplacing.Merge(o.AsReplacing)
 	c.Keeping = append(c.Keeping, o.Keeping...)
 	if c.Returning == nil && len(o.Returning) > 0 {
 		c.Returning = verify.Sample{}

@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
 )
 
 // UndoLoad deletes the rows that an earlier load added to one shard, and adds those that it removed.
@@ -19,10 +20,42 @@ type UndoLoad struct {
 	Old, New *schema.Table `cbor:",omitempty"`
 	// Columns, unless 0, is how many the table had before the load.
 	Columns int `cbor:",omitempty" since:"6"`
+	// PutBack is nil unless an INSERT could have put removed rows back under other keys.
+	PutBack *PutBack `cbor:",omitempty" since:"7"`
+}
+
+// PutBack picks the rows that may be among those which a load removed.
+type PutBack struct {
+	Where schema.Condition
+	// Table is as it is now, but with the names that its columns had for the condition.
+	Table *schema.Table
+}
+
+// putBackSince takes every row for such a one if the load's condition is not known, or can no longer be judged.
+func putBackSince(load fence.PastLoad, now, then *schema.Table) *PutBack {
+	_, conditionsAreKept := then.Provenance()
+	if !now.MayGenerateKey() || load.Removed == 0 || load.IsUpdate() || load.Removes == nil && conditionsAreKept {
+		return nil
+	}
+	every := &PutBack{Where: schema.Condition{Expression: "true", TimeZone: "UTC"}, Table: now}
+	if load.Removes == nil || load.Removes.PicksNoRow() {
+		return every
+	}
+	named := now.Clone()
+	named.Visible = slices.DeleteFunc(slices.Clone(then.Visible), func(position int) bool { return now.Columns[position].Dropped })
+	for _, position := range named.Visible {
+		named.Columns[position].Name = then.Columns[position].Name
+	}
+	where := *load.Removes
+	where.Line = 0
+	if _, err := sqltype.NewMatcher(named, where); err != nil {
+		return every
+	}
+	return &PutBack{where, named}
 }
 
 // Undo plans the taking back of a load, given its table as it is now and as it was before that load.
-func Undo(now, then *schema.Table, undo UndoLoad, origin mvcc.Timestamp) (*Plan, error) {
+func Undo(now, then *schema.Table, undo UndoLoad, reload bool, origin mvcc.Timestamp) (*Plan, error) {
 	load := undo.Load
 	if !now.Continues(load.Table) && slices.Contains(now.Lineage.FormerIDs, load.Table) {
 		return nil, fault.New(fault.BadInput, "job %d cannot be undone, since ALTER TABLE has rewritten its table", load.Job)
@@ -32,6 +65,9 @@ func Undo(now, then *schema.Table, undo UndoLoad, origin mvcc.Timestamp) (*Plan,
 	if added := newConstraint(now, then); added != "" && load.Removed > 0 {
 		return nil, fault.New(fault.BadInput, "the rows that job %d removed may not meet %s, which is newer: "+
 			"drop that, undo the job, and add it again", load.Job, added)
+	}
+	if !reload {
+		undo.PutBack = putBackSince(load, now, then)
 	}
 	recipe := Recipe{Table: now, Origin: origin, Correction: AnyKind{undo}, MaxFiles: unknownSizeFiles}
 	p := &Plan{Format: formatVersion, Recipe: recipe, Generation: now.Generation}

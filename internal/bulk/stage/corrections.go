@@ -102,8 +102,12 @@ func (l *Load) verifyCorrections(table *schema.Table) error {
 	}
 	if read := l.Totals.Rows; l.Plan.Pass == plan.FinalPass {
 		read.Merge(l.Plan.Drafted.Dropped)
-		if read.Merge(found.Skipped); read != l.Plan.Drafted.Rows {
-			return fmt.Errorf("with those that are left out, %s", rowsDiffer(read.Count, l.Plan.Drafted.Rows.Count))
+		read.Merge(found.Skipped)
+		read.Merge(found.AsDrafted)
+		drafted := l.Plan.Drafted.Rows
+		if drafted.Merge(found.AsReplacing); read != drafted {
+			again := found.AsDrafted.Count // which both sums now have twice
+			return fmt.Errorf("with those that are left out, %s", rowsDiffer(read.Count-again, drafted.Count-again))
 		}
 	}
 	return nil

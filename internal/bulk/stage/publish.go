@@ -53,5 +53,6 @@ func (c *Pipeline) checkStaged(ctx context.Context) error {
 func (c *Pipeline) Completed(p catalog.Publication) catalog.Publication {
 	p.Progress, p.Phases, p.Staged = c.Progress.Now(), c.Progress.LatestPhases(), c.WithFiles
 	p.Progress.Phase, p.Progress.Fraction = job.PhaseDone, 1
+	p.Removes = c.Spec.Removes
 	return p
 }

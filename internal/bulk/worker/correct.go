@@ -101,10 +101,10 @@ func (t *task) correct(ctx context.Context, rest func(*corrector) error) (_ plan
 	return c.result, fault.AboutStored(err)
 }
 
-func (c *corrector) scanOf(ctx context.Context, lo, hi []byte) store.LocalScan {
-	scan := store.LocalScan{Snapshot: c.snapshot, Lo: lo, Hi: hi, Fields: c.table.Fields(0, c.removal.Columns())}
+func (c *corrector) scanOf(ctx context.Context, lo, hi []byte, want []bool) store.LocalScan {
+	scan := store.LocalScan{Snapshot: c.snapshot, Lo: lo, Hi: hi, Fields: c.table.Fields(0, want)}
 	if scan.Pace = func(n int) error { return c.pace(ctx, n) }; c.selection != nil {
-		scan.Fields = c.selection.Fields(c.removal.Columns())
+		scan.Fields = c.selection.Fields(want)
 	}
 	return scan
 }
@@ -116,7 +116,7 @@ func (c *corrector) removeSelected(ctx context.Context) error {
 		return nil
 	}
 	var judged, counted int64
-	scan := c.scanOf(ctx, lo, hi)
+	scan := c.scanOf(ctx, lo, hi, c.removal.Columns())
 	scan.Where, scan.Recount = c.selection.Constraints(), &counted
 	err := c.Store.ScanBatches(ctx, scan, c.table.Layout(0), func(rows *columns.Batch) error {
 		return c.selection.Each(rows, func(matches *columns.Batch, of int) error {
@@ -152,7 +152,7 @@ func (c *corrector) applyDraft(ctx context.Context, keeper placement.NodeID, out
 		case !skips:
 			rows, err = append(rows, file), c.removeReplaced(ctx, file)
 		case keeps:
-			rows, err = append(rows, file), c.eachStored(ctx, file, func(_, _ []byte) error { return errEnough })
+			rows, err = append(rows, file), c.eachStored(ctx, file, c.removal.Columns(), func(_, _ []byte) error { return errEnough })
 			if errors.Is(err, errEnough) {
 				keeps, err = false, nil
 			}
@@ -163,12 +163,15 @@ func (c *corrector) applyDraft(ctx context.Context, keeper placement.NodeID, out
 			return err
 		}
 	}
-	if keeps && len(rows) > 0 && c.result.Rows.Count == 0 { // a shard's rows of one load never overlap
+	inherits := keeps && c.result.Corrected.Replaced > 0
+	if keeps && !inherits && len(rows) > 0 && c.result.Rows.Count == 0 { // a shard's rows of one load never overlap
 		return c.keep(ctx, rows, draft.Report, out)
 	}
 	for i := 0; i < len(rows) && err == nil; i++ {
 		if skips {
 			err = c.addUnstored(ctx, rows[i])
+		} else if inherits {
+			err = c.addReplacing(ctx, rows[i])
 		} else {
 			err = c.addDraft(ctx, rows[i], func(*columns.Batch) error { return nil })
 		}
@@ -214,9 +217,9 @@ func (c *corrector) draft(ctx context.Context, keeper placement.NodeID) (_ shard
 }
 
 // eachStored visits the stored rows that have a key of the file, but for those that the condition removes anyway.
-func (c *corrector) eachStored(ctx context.Context, file shard.DraftFile, visit func(key, payload []byte) error) error {
+func (c *corrector) eachStored(ctx context.Context, file shard.DraftFile, want []bool, visit func(key, payload []byte) error) error {
 	lo, hi := codec.IndexBounds(c.shard, c.table.Schema.ID, schema.PrimaryID)
-	return c.Store.ScanShared(ctx, c.scanOf(ctx, lo, hi), file.Path, func(key, payload []byte) error {
+	return c.Store.ScanShared(ctx, c.scanOf(ctx, lo, hi, want), file.Path, func(key, payload []byte) error {
 		if c.advance(1); c.selection != nil {
 			if removed, err := c.selection.Has(key, payload); removed || err != nil {
 				return err
@@ -265,7 +268,7 @@ func (c *corrector) removeReplaced(ctx context.Context, file shard.DraftFile) er
 		}
 		return yield.Pause(ctx)
 	}
-	err := c.eachStored(ctx, file, func(key, payload []byte) error {
+	err := c.eachStored(ctx, file, c.removal.Columns(), func(key, payload []byte) error {
 		if cutter.Add(key, payload); cutter.Len() < columns.BatchLen && cutter.Size() < cutBytes {
 			return nil
 		}
@@ -283,7 +286,7 @@ var errEnough = errors.New("the visitor has seen enough")
 func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile) error {
 	var scanErr error
 	next, stop := iter.Pull(func(yield func([]byte) bool) {
-		scanErr = c.eachStored(ctx, file, func(key, _ []byte) error {
+		scanErr = c.eachStored(ctx, file, c.removal.Columns(), func(key, _ []byte) error {
 			if !yield(key) {
 				return errEnough
 			}

@@ -27,6 +27,9 @@ func (t *task) undo(ctx context.Context, undo plan.UndoLoad) (plan.Result, error
 	testhook.Wait(ctx, "before-undo-scan")
 	t.partitioner.CheckKeys = true // an index may be newer than the rows that come back
 	return t.correct(ctx, func(c *corrector) error {
+		if err := c.refusePutBack(ctx, undo); err != nil {
+			return err
+		}
 		var hasher verify.Hasher
 		comparer := &rowComparer{table: c.table}
 		going := c.table.NewBatcher(func(rows *columns.Batch) error {
@@ -35,6 +38,7 @@ func (t *task) undo(ctx context.Context, undo plan.UndoLoad) (plan.Result, error
 		})
 		coming := c.table.NewBatcher(func(rows *columns.Batch) error {
 			c.result.Rows.Merge(hasher.Rows(rows))
+			c.result.Origins.Count(c.table.ProvenanceOf(rows).Origins.Numbers)
 			return c.add(rows)
 		})
 		values, sample := verify.NewValueHasher(c.table, undo.Columns), verify.Sample{}

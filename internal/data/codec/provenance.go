@@ -150,14 +150,34 @@ func (s *Stamper) Inherit(rows *columns.Batch, source *Table, stored *columns.Ba
 	s.firstKeys.Reset()
 	for i, j := range from {
 		s.origins[i], s.tickets[i] = was.Origins.Numbers[j], was.Tickets.Numbers[j]
-		first := firstKeyAfterMove(was.FirstKey(j), oldKeys.Cells[j].In(oldKeys.Text), newKeys.Cells[i].In(newKeys.Text))
-		if first == nil {
-			s.firstKeys.Add(append(s.firstKeys.Text, nullTag))
-		} else {
-			s.firstKeys.Add(append(appendUint(s.firstKeys.Text, uint64(len(first))), first...))
-		}
+		s.addFirstKey(firstKeyAfterMove(was.FirstKey(j), oldKeys.Cells[j].In(oldKeys.Text), newKeys.Cells[i].In(newKeys.Text)))
 	}
 	*is.Origins = columns.Column{Field: columns.Number, Numbers: s.origins[:rows.Len]}
 	*is.Tickets = columns.Column{Field: columns.Number, Numbers: s.tickets[:rows.Len]}
 	*is.FirstKeys = s.firstKeys.Column(columns.Counted)
+}
+
+// Replace gives the rows that take a stored one's place its origin and first key. They keep their ticket.
+// Stored is asked for each key in turn, and returns a row whose provenance has been decoded, or nil.
+func (s *Stamper) Replace(rows *columns.Batch, stored func(key []byte) []Value) {
+	at, _ := s.table.Schema.Provenance()
+	p, keys := s.table.ProvenanceOf(rows), s.to.Join(nil, rows.Key(), nil, rows.Len)
+	s.firstKeys.Reset()
+	for i, cell := range keys.Cells {
+		origin, first := p.Origins.Numbers[i], p.FirstKey(i)
+		if row := stored(cell.In(keys.Text)); row != nil {
+			origin, first = row[at.Origin].Int, row[at.FirstKey].Bytes
+		}
+		s.origins[i] = origin
+		s.addFirstKey(first)
+	}
+	*p.Origins, *p.FirstKeys = columns.Column{Field: columns.Number, Numbers: s.origins[:rows.Len]}, s.firstKeys.Column(columns.Counted)
+}
+
+func (s *Stamper) addFirstKey(first []byte) {
+	if first == nil {
+		s.firstKeys.Add(append(s.firstKeys.Text, nullTag))
+	} else {
+		s.firstKeys.Add(append(appendUint(s.firstKeys.Text, uint64(len(first))), first...))
+	}
 }

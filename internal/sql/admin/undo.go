@@ -18,15 +18,16 @@ func (a *Admin) readUndo(t *tokens) ast.Statement {
 	t.need("IMPORT", "JOB")
 	id := t.number("a job id")
 	submit := func(call *statement.Call, options map[string]string) ([]catalog.Job, error) {
-		if err := refuseOthers(options, "UNDO", "detached"); err != nil {
+		reload, err := takeSwitch(options, "reload")
+		if err = cmp.Or(err, refuseOthers(options, "UNDO", "detached and reload")); err != nil {
 			return nil, err
 		}
-		return a.undo(call, id)
+		return a.undo(call, id, reload)
 	}
 	return a.jointStatement("UNDO IMPORT JOB", readOptions(t), submit)
 }
 
-func (a *Admin) undo(call *statement.Call, id uint64) ([]catalog.Job, error) {
+func (a *Admin) undo(call *statement.Call, id uint64, reload bool) ([]catalog.Job, error) {
 	loads, err := a.Bulk.Changes.FindUndoable(call, id)
 	for i := 0; i < len(loads) && err == nil; i++ {
 		err = authorizeUndo(call, fence.NameOf(loads[i].Table))
@@ -34,7 +35,7 @@ func (a *Admin) undo(call *statement.Call, id uint64) ([]catalog.Job, error) {
 	if err != nil {
 		return nil, cmp.Or(a.authorizeToKnow(call, id), err)
 	}
-	return a.Bulk.Changes.Undo(call, loads, call.Access(), session.LockWait(call.Context))
+	return a.Bulk.Changes.Undo(call, loads, reload, call.Access(), session.LockWait(call.Context))
 }
 
 // authorizeUndo requires what an import with replace_where does.

@@ -166,6 +166,8 @@ type Publication struct {
 	Progress   Progress
 	// Phases is as in Report.
 	Phases []PhaseStart
+	// Removes is as in PastLoad.
+	Removes *schema.Condition `cbor:",omitempty" since:"7"`
 	// Undoes is the load that a job of the kind Undo takes back.
 	Undoes *PastLoad
 	// Members are all the jobs whose rows a Group has staged.

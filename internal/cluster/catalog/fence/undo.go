@@ -26,6 +26,8 @@ type PastLoad struct {
 	Replaced schema.TableID `cbor:",omitempty"`
 	// Added and Removed count its rows. One that it replaced is among both.
 	Added, Removed int64 `cbor:",omitempty"`
+	// Removes is the condition by which it removed rows, if it had one and was no UPDATE.
+	Removes *schema.Condition `cbor:",omitempty" since:"7"`
 	// Sealed is as in Provenance.
 	Sealed   bool   `cbor:",omitempty"`
 	UndoneBy uint64 `cbor:",omitempty"`
@@ -39,6 +41,9 @@ func (l PastLoad) key() string { return loadPrefix + kv.Number(l.Table) + "/" + 
 
 // Before is the timestamp at which the table had none of the load, and had all that the load removed.
 func (l PastLoad) Before() mvcc.Timestamp { return l.Version - 1 }
+
+// IsUpdate reports whether the load is a statement's that left as many rows as it found. None of them was ever gone.
+func (l PastLoad) IsUpdate() bool { return !l.Sealed && l.Removes == nil && l.Added == l.Removed }
 
 // Tables lists those that an undo reads as they were Before.
 func (l PastLoad) Tables() []schema.TableID {
@@ -60,6 +65,9 @@ func logLoad(tx *kv.Tx, job Job, p Publication) error {
 		load := PastLoad{
 			Job: job.ID, Table: job.Table, Version: job.Version, Label: job.Label, Sealed: p.Provenance.Sealed,
 			Added: p.Progress.Rows, Removed: p.Progress.ReplacedRows + p.Progress.DeletedRows, Joint: job.Joint.Jobs,
+		}
+		if job.Kind != Update {
+			load.Removes = p.Removes
 		}
 		if job.Group != 0 {
 			load.Keys = p.Provenance.Keys
