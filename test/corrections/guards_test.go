@@ -40,11 +40,35 @@ func TestWhatTheGuardsOfAStatementStop(t *testing.T) {
 				f.exec("INSERT INTO t (id, night) VALUES (11, 1)")
 			}))
 		}},
-		{"no-memory-of-overtaking", "divert-writes", "1213", "0", func(f *fixture) any {
+		{"no-hiding-of-later-rows", "divert-writes", "0", "1213", func(f *fixture) any {
 			return testcluster.ErrorCode(f.racing("DELETE FROM t WHERE night = 1", "after-claim", func(f *fixture) {
 				f.exec("UPDATE t SET note = 'scanned'")
-				f.load("", night(1, 8, 9, "new"))
+				f.load("", laterBatch)
 			}))
+		}},
+		{"no-refusal-of-later-rows", "job-is-quicker", "[later]", "[new]", func(f *fixture) any {
+			_ = f.racing("REPLACE INTO t VALUES (1, 1, 'c1', 'new')", "before-prewrite", func(f *fixture) {
+				f.load("on_duplicate = 'replace'", night(1, 1, 2, "later"))
+			})
+			return f.lines("SELECT note FROM t")
+		}},
+		{"no-line-for-a-job", "delete-as-job", "[later]", "[]", func(f *fixture) any {
+			require.NoError(f.t, f.racing("DELETE FROM t", "before-claim", func(f *fixture) { f.load("", night(1, 2, 3, "later")) }))
+			return f.lines("SELECT note FROM t")
+		}},
+		{"no-line-for-on-duplicate", "job-is-quicker", "[later]", "[new]", func(f *fixture) any {
+			require.NoError(f.t, f.racing(f.importing("on_duplicate = 'replace'", night(1, 1, 2, "new")), "before-claim", func(f *fixture) {
+				f.load("on_duplicate = 'replace'", night(1, 1, 2, "later"))
+			}))
+			return f.lines("SELECT note FROM t")
+		}},
+		{"no-wait-for-takers", "delete-as-job", "[later]", "[]", func(f *fixture) any {
+			var finish func() string
+			require.NoError(f.t, f.racing("DELETE FROM t", "before-claim", func(f *fixture) {
+				_, finish = f.sendBatch("on_duplicate = 'skip'", night(1, 1, 2, "later"))
+			}))
+			finish()
+			return f.lines("SELECT note FROM t")
 		}},
 		{"no-order-of-ids", "job-is-quicker", "[1 2 9]", "[9 10 11]", func(f *fixture) any {
 			f.exec("DROP TABLE t")

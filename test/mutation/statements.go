@@ -2,15 +2,17 @@ package mutation
 
 // These keep a statement's meaning when it becomes a job or runs again. test/corrections shows that each is needed.
 var statements = []Mutation{
-	{"no-sparing-of-loads", "sql/gateway/divert.go", "if since == 0 ||", "if since == 0 || MUTATED ||"},
-	{"no-search-for-loaded-versions", "storage/shard/validate.go", "|| version.IsLoad()", "|| version.IsLoad() && !MUTATED"},
+	{"no-hiding-of-later-rows", "sql/gateway/backend/later.go", "if !session.HidesLater(ctx) {", "if !session.HidesLater(ctx) || MUTATED {"},
+	{"no-refusal-of-later-rows", "sql/gateway/backend/editor.go", "e.codec.IsLater(before, e.line)", "e.codec.IsLater(before, e.line) && !MUTATED"},
+	{"no-line-for-a-job", "sql/admin/delete.go", "where.Line = line", "if !MUTATED { where.Line = line }"},
+	{"no-line-for-on-duplicate", "bulk/worker/correct.go", "c.table.IsLater(row, c.recipe.Ticket)", "c.table.IsLater(row, c.recipe.Ticket) && !MUTATED"},
+	{"no-wait-for-takers", "bulk/worker/rivals.go", "!load.Draft ||", "!load.Draft || MUTATED ||"},
 	{"no-log-of-locks", "cluster/meta/oracle.go", "o.locks.Add(locks.Spans, at)", "if !MUTATED { o.locks.Add(locks.Spans, at) }"},
 	{"no-locks-on-entries", "bulk/change/changes.go", "if places.Has(", "if (i == 0 || !MUTATED) && places.Has("},
 	{"no-reserved-rows", "storage/txn/commit.go", "== metarpc.Reserved", "== metarpc.Reserved && !MUTATED"},
-	{"no-serializable-copy", "sql/admin/select.go", "case j.serializable:", "case j.serializable && !MUTATED:"},
+	{"no-serializable-copy", "sql/admin/select.go", "case session.IsSerializable(ctx):", "case session.IsSerializable(ctx) && !MUTATED:"},
 	{"no-refusal-of-locking-reads", "sql/gateway/backend/table.go", "Diverts(ctx)", "Diverts(ctx) && !MUTATED"},
 	{"no-second-try-after-a-new-duplicate", "sql/gateway/divert.go", "d.Target.ID != 0", "d.Target.ID != 0 && !MUTATED"},
-	{"no-memory-of-overtaking", "sql/admin/changes.go", "a.mayBeOvertaken(call, record)", "a.mayBeOvertaken(call, record) && !MUTATED"},
 	{"no-order-of-ids", "sql/admin/load_order.go", "return errMixedIDs", "if !MUTATED { return errMixedIDs }"},
 	{"no-order-of-replacements", "sql/admin/load_order.go", "err != nil || replaced == nil", "err != nil || replaced == nil || MUTATED"},
 	{"no-restored-variables", "sql/session/variables.go", "restoreVariables(ctx *sql.Context) {", "restoreVariables(ctx *sql.Context) { if MUTATED { return }"},

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/job"
@@ -31,8 +30,6 @@ type Selection struct {
 	Patience Patience
 	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
 	KeepZeroID bool
-	// Serializable keeps out the imports whose rows an UPDATE would miss.
-	Serializable bool
 }
 
 // Select starts a job as Import does. All of its rows are written when that publishes, and none if it fails.
@@ -83,7 +80,7 @@ func (c *changing) runSelection(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.readSelected(ctx, p); err != nil {
+	if err := c.ReadSourceAt(ctx, p, c.Job.Version); err != nil {
 		return err
 	}
 	l, err := c.stageWrite(ctx, p.Correcting())
@@ -107,27 +104,6 @@ func (c *changing) runSelection(ctx context.Context) error {
 		CountUpdated(c.Progress, int64(written), found.Changed)
 	}
 	return c.publishWrite(ctx, l, catalog.Publication{MaxID: l.Totals.MaxID, Provenance: fence.Provenance{NoChange: written == 0}})
-}
-
-// readSelected has an UPDATE that begins again read at its first version, so that it leaves alone the rows that have
-// been imported beside it. Its own are unchanged, since it has held them all along.
-func (c *changing) readSelected(ctx context.Context, p *plan.Plan) error {
-	first := c.Job.FirstVersion()
-	if err := c.ReadSourceAt(ctx, p, c.Job.Version); err != nil || c.Job.Kind != fence.Update || first == c.Job.Version {
-		return err
-	}
-	table, err := c.Table(ctx)
-	if err != nil || table.LastLoad < first {
-		return err
-	}
-	then, err := c.Catalog.TableAt(ctx, table.ID, first)
-	if err != nil {
-		return err
-	} else if then == nil || fence.NameOf(then) != fence.NameOf(table) { // it has let go of its rows
-		return fault.New(fault.Conflict, "rows were imported into table %s while the job waited", c.Name)
-	}
-	p.Snapshot = then.Snapshot(first)
-	return p.CopyFrom(c.Spec, table.AsIn(p.Snapshot), first) // the build may have added a column
 }
 
 // CountUpdated gives a job the counts of an UPDATE.

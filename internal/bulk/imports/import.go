@@ -27,6 +27,9 @@ import (
 //
 // After a takeover the same steps run again, and find most of their work done.
 func (c *importing) runImport(ctx context.Context) error {
+	if c.Spec.Removes != nil {
+		c.Spec.Removes.Line = c.Job.Ticket
+	}
 	p, err := c.planImport(ctx)
 	if err != nil {
 		return err

@@ -51,7 +51,7 @@ func (c *importing) outlastsRefusal(ctx context.Context, refusal error) (bool, e
 			return err == nil, err
 		}
 	}
-	if len(c.Removals) == 0 {
+	if len(c.Removals) == 0 || !c.guard.refused { // the load itself has looked at those that may free its keys
 		return false, nil
 	}
 	_, err := c.Contend(ctx, nil, c.RemovalTickets()...)

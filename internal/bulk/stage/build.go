@@ -89,6 +89,9 @@ func (l *Load) Build(ctx context.Context) error {
 	// Whatever else went wrong, a duplicate is final.
 	if l.duplicates.total > 0 && !l.Plan.Options.DryRun && ctx.Err() == nil && (err != nil || l.IsStaged()) {
 		l.duplicates.more = l.duplicates.more || err != nil
+		if err := l.outwaitTakers(ctx); err != nil {
+			return err
+		}
 		return l.refuseDuplicates(ctx)
 	}
 	if l.duplicates.inUnfinishedIndex && !l.Plan.Options.DryRun && (errors.Is(err, errDuplicate) || l.IsStaged()) {
@@ -199,7 +202,7 @@ func (l *Load) accept(shard int, built worker.Built) error {
 	l.staged[shard] = true
 	if l.rechecking {
 		l.rechecked.Merge(built.Report.Have[schema.PrimaryID])
-		built = worker.Built{Taken: built.Taken, Rivals: built.Rivals}
+		built = worker.Built{Taken: built.Taken, Rivals: built.Rivals, Takers: built.Takers}
 	}
 	if built.Files > 0 {
 		l.WithFiles.Add(shard)

@@ -56,7 +56,7 @@ func (c *Pipeline) StageDraft(ctx context.Context, p *plan.Plan) (err error) {
 		}
 	}
 	// If an earlier coordinator waited after it had read the stored rows, this has the job begin again.
-	if _, err := c.Contend(ctx, nil, c.RemovalTickets()...); err != nil {
+	if _, err := c.Contend(ctx, nil); err != nil {
 		return err
 	}
 	c.Progress.Within(draftShare, 1)

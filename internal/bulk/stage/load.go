@@ -51,6 +51,7 @@ func (c *Pipeline) StartLoad(p *plan.Plan, version mvcc.Timestamp) *Load {
 	c.WithFiles = nil
 	l := &Load{Pipeline: c, Plan: p, Order: c.OrderFor(&p.Recipe, version), Results: plan.NewResults(p.Tasks), staged: make([]bool, p.Table.Shards), lost: map[placement.NodeID]bool{}}
 	l.Order.Shared = c.Job.Shared
+	l.orderRemovals()
 	l.Order.Batch = c.isBatch(p) || p.IsUrgentPass()
 	if c.MayBeBatch() {
 		l.Order.Generation = c.generation

@@ -16,7 +16,7 @@ import (
 // OutwaitRivals returns once no other job can be published with one of a draft's keys before this one.
 func (l *Load) OutwaitRivals(ctx context.Context) error {
 	for {
-		if again, err := l.Contend(ctx, l.Built.Rivals); !again || err != nil {
+		if again, err := l.Contend(ctx, l.Built.Rivals, l.Built.Takers...); !again || err != nil {
 			return err
 		}
 		if err := l.CheckKeysAgain(ctx); err != nil {
@@ -35,7 +35,7 @@ func (c *Pipeline) Contend(ctx context.Context, rivals []uint64, removals ...mvc
 		return false, nil
 	}
 	c.mayHaveRivals = false
-	met := fence.Met{Jobs: slices.Compact(slices.Sorted(slices.Values(rivals))), Removals: removals}
+	met := fence.Met{Jobs: slices.Compact(slices.Sorted(slices.Values(rivals))), Removals: slices.Compact(slices.Sorted(slices.Values(removals)))}
 	return c.Catalog.Contend(ctx, c.Hold, met, c.LockWait())
 }
 
@@ -77,7 +77,8 @@ func (l *Load) CheckKeysAgain(ctx context.Context) error {
 	if err := l.NoteTable(ctx); err != nil {
 		return err
 	}
-	l.Built.Rivals, l.rechecking, l.rechecked = nil, true, verify.Digest{}
+	l.orderRemovals()
+	l.Built.Rivals, l.Built.Takers, l.rechecking, l.rechecked = nil, nil, true, verify.Digest{}
 	clear(l.staged)
 	for !l.IsStaged() {
 		if err := l.Build(ctx); err != nil {

@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -53,6 +54,8 @@ type Order struct {
 	Encoding uint64
 	// Shared is as in store.Load.
 	Shared bool `cbor:",omitempty"`
+	// Removals, for a draft, are the unfinished ones that come before its job.
+	Removals []order.Removal `cbor:",omitempty"`
 	// Generation is the table's under the claim, if the job shares it and reads none of its rows. A node then need
 	// not ask the metas about the job, which on a fleet would be hundreds of calls for each batch.
 	Generation uint64 `cbor:",omitempty"`
@@ -116,8 +119,10 @@ type Built struct {
 	Files  int
 	// Repeated keys came twice in the input; Taken keys are in the table already.
 	Repeated, Taken [][]byte `cbor:",omitempty"`
-	// Rivals are the running jobs that want one of a shared load's keys, or would remove one of its rows.
+	// Rivals are the running jobs that want one of a shared load's keys.
 	Rivals []uint64 `cbor:",omitempty"`
+	// Takers are the tickets of Order.Removals that may take a stored row with one of a draft's keys.
+	Takers []mvcc.Timestamp `cbor:",omitempty"`
 	// Unstaged, if set, names files that are yet to be staged, and Unchecked says that their keys are yet to be checked.
 	Unstaged  uint64 `cbor:",omitempty"`
 	Unchecked bool   `cbor:",omitempty"`
@@ -131,7 +136,7 @@ type Built struct {
 func (b *Built) Merge(o Built) {
 	b.Report.Merge(o.Report)
 	b.Files += o.Files
-	b.Rivals = append(b.Rivals, o.Rivals...)
+	b.Rivals, b.Takers = append(b.Rivals, o.Rivals...), append(b.Takers, o.Takers...)
 }
 
 // Missing names a worker whose output a builder could not get.

@@ -37,6 +37,8 @@ type corrector struct {
 	removal   *encode.Removal
 	// generatedFrom is as in plan.ApplyDraft.
 	generatedFrom uint64
+	// metLater is set once a later import's row has had one of the draft's keys.
+	metLater bool
 
 	add, remove func(*columns.Batch) error
 	result      plan.Result
@@ -148,11 +150,11 @@ func (c *corrector) applyDraft(ctx context.Context, keeper placement.NodeID, out
 	for _, file := range draft.Rows {
 		switch {
 		case file.Aside:
-			err = c.addUnstored(ctx, file)
+			err = c.addUnstored(ctx, file, asTheyAre)
 		case !skips:
 			rows, err = append(rows, file), c.removeReplaced(ctx, file)
 		case keeps:
-			rows, err = append(rows, file), c.eachStored(ctx, file, c.removal.Columns(), func(_, _ []byte) error { return errEnough })
+			rows, err = append(rows, file), c.eachStored(ctx, file, c.removal.Columns(), func(_, _ []byte, _ bool) error { return errEnough })
 			if errors.Is(err, errEnough) {
 				keeps, err = false, nil
 			}
@@ -164,20 +166,27 @@ func (c *corrector) applyDraft(ctx context.Context, keeper placement.NodeID, out
 		}
 	}
 	inherits := keeps && c.result.Corrected.Replaced > 0
-	if keeps && !inherits && len(rows) > 0 && c.result.Rows.Count == 0 { // a shard's rows of one load never overlap
+	if keeps && !inherits && !c.metLater && len(rows) > 0 && c.result.Rows.Count == 0 { // a shard's rows of one load never overlap
 		return c.keep(ctx, rows, draft.Report, out)
 	}
+	add := c.addDraft
+	if skips || c.metLater {
+		add = c.addUnstored
+	}
 	for i := 0; i < len(rows) && err == nil; i++ {
-		if skips {
-			err = c.addUnstored(ctx, rows[i])
-		} else if inherits {
-			err = c.addReplacing(ctx, rows[i])
+		if inherits {
+			err = c.addReplacing(ctx, rows[i], add)
 		} else {
-			err = c.addDraft(ctx, rows[i], func(*columns.Batch) error { return nil })
+			err = add(ctx, rows[i], asTheyAre)
 		}
 	}
 	return err
 }
+
+// draftAdder adds rows of a draft's file, once edit has had them.
+type draftAdder func(ctx context.Context, file shard.DraftFile, edit func(*columns.Batch) error) error
+
+func asTheyAre(*columns.Batch) error { return nil }
 
 // keep sends the unique entries of rows that stay in their files. Their builder has found what they call for.
 func (c *corrector) keep(ctx context.Context, files []shard.DraftFile, report []byte, out encode.Output) error {
@@ -217,8 +226,17 @@ func (c *corrector) draft(ctx context.Context, keeper placement.NodeID) (_ shard
 }
 
 // eachStored visits the stored rows that have a key of the file, but for those that the condition removes anyway.
-func (c *corrector) eachStored(ctx context.Context, file shard.DraftFile, want []bool, visit func(key, payload []byte) error) error {
+// One stays if the job skips such rows, or if a later import has brought it.
+func (c *corrector) eachStored(
+	ctx context.Context, file shard.DraftFile, want []bool, visit func(key, payload []byte, stays bool) error,
+) error {
 	lo, hi := codec.IndexBounds(c.shard, c.table.Schema.ID, schema.PrimaryID)
+	skips := c.recipe.Options.OnDuplicate == plan.Skip
+	row, ticket := make([]codec.Value, len(want)), make([]bool, len(want))
+	if p, ok := c.table.Schema.Provenance(); ok && !skips {
+		want = slices.Clone(want)
+		want[p.Ticket], ticket[p.Ticket] = true, true
+	}
 	return c.Store.ScanShared(ctx, c.scanOf(ctx, lo, hi, want), file.Path, func(key, payload []byte) error {
 		if c.advance(1); c.selection != nil {
 			if removed, err := c.selection.Has(key, payload); removed || err != nil {
@@ -231,7 +249,13 @@ func (c *corrector) eachStored(ctx context.Context, file shard.DraftFile, want [
 		if err := c.table.CheckOldKey(key, payload); err != nil {
 			return err
 		}
-		return visit(key[codec.PrefixLen:], payload)
+		if skips {
+			return visit(key[codec.PrefixLen:], payload, true)
+		}
+		if err := c.table.DecodeRow(row, key, payload, ticket); err != nil {
+			return err
+		}
+		return visit(key[codec.PrefixLen:], payload, c.table.IsLater(row, c.recipe.Ticket))
 	})
 }
 
@@ -268,8 +292,13 @@ func (c *corrector) removeReplaced(ctx context.Context, file shard.DraftFile) er
 		}
 		return yield.Pause(ctx)
 	}
-	err := c.eachStored(ctx, file, c.removal.Columns(), func(key, payload []byte) error {
-		if cutter.Add(key, payload); cutter.Len() < columns.BatchLen && cutter.Size() < cutBytes {
+	err := c.eachStored(ctx, file, c.removal.Columns(), func(key, payload []byte, stays bool) error {
+		if stays {
+			c.metLater = true
+			return nil
+		}
+		cutter.Add(key, payload)
+		if cutter.Len() < columns.BatchLen && cutter.Size() < cutBytes {
 			return nil
 		}
 		return flush()
@@ -282,12 +311,12 @@ func (c *corrector) removeReplaced(ctx context.Context, file shard.DraftFile) er
 
 var errEnough = errors.New("the visitor has seen enough")
 
-// addUnstored walks the file and the stored rows that share its keys side by side.
-func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile) error {
+// addUnstored is a draftAdder that leaves out the rows whose keys belong to stored ones that stay.
+func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile, edit func(*columns.Batch) error) error {
 	var scanErr error
 	next, stop := iter.Pull(func(yield func([]byte) bool) {
-		scanErr = c.eachStored(ctx, file, c.removal.Columns(), func(key, _ []byte) error {
-			if !yield(key) {
+		scanErr = c.eachStored(ctx, file, c.removal.Columns(), func(key, _ []byte, stays bool) error {
+			if stays && !yield(key) {
 				return errEnough
 			}
 			return nil
@@ -301,7 +330,7 @@ func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile) error
 	stored, more := next()
 	err := c.addDraft(ctx, file, func(rows *columns.Batch) error {
 		if !more {
-			return scanErr
+			return cmp.Or(scanErr, edit(rows))
 		}
 		skipped = skipped[:0]
 		keys := joiner.Join(nil, rows.Key(), nil, rows.Len)
@@ -314,7 +343,10 @@ func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile) error
 			}
 		}
 		rows.Remove(skipped)
-		return nil
+		if rows.Len == 0 {
+			return nil
+		}
+		return edit(rows)
 	})
 	if err == nil && more {
 		return fault.New(fault.Internal, "the draft lacks a key that was found in it")
@@ -322,12 +354,12 @@ func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile) error
 	return errors.Join(err, scanErr)
 }
 
-// addDraft adds the rows of a file that narrow leaves.
-func (c *corrector) addDraft(ctx context.Context, file shard.DraftFile, narrow func(*columns.Batch) error) error {
+// addDraft is a draftAdder for all rows that edit leaves.
+func (c *corrector) addDraft(ctx context.Context, file shard.DraftFile, edit func(*columns.Batch) error) error {
 	var hasher verify.Hasher
 	layout := func(*packed.Run) (columns.Layout, error) { return c.table.Layout(0), nil }
 	_, hash, err := packed.ReadBack(packed.File{Path: file.Path}, layout, func(rows *columns.Batch) error {
-		if err := errors.Join(c.pace(ctx, columns.Size(rows.Columns)), yield.Pause(ctx), narrow(rows)); err != nil || rows.Len == 0 {
+		if err := errors.Join(c.pace(ctx, columns.Size(rows.Columns)), yield.Pause(ctx), edit(rows)); err != nil || rows.Len == 0 {
 			return err
 		}
 		c.result.Rows.Merge(hasher.Rows(rows))

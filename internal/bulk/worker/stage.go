@@ -15,6 +15,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/replica"
@@ -268,6 +269,11 @@ func (s *session) checkLoad(ctx context.Context, req StageRequest, load *store.L
 	}
 	if built.Rivals, err = s.rivalsOf(ctx, req, load); err != nil {
 		return built, err
+	}
+	if taker, err := s.takerOf(ctx, req, load); err != nil {
+		return built, err
+	} else if taker != 0 {
+		built.Takers = []mvcc.Timestamp{taker}
 	}
 	built.Taken, err = s.Store.Conflicts(ctx, req.Shard, table, req.Version, plan.MaxDuplicates)
 	return built, err

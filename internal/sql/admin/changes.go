@@ -2,19 +2,15 @@ package admin
 
 import (
 	"context"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/change"
-	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
-	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
@@ -60,48 +56,13 @@ func WithTurn(ctx context.Context, turn *fence.Turn) context.Context {
 
 func patienceOf(call *statement.Call) change.Patience {
 	patience := change.Patience{ForTable: session.LockWait(call.Context), OnceClaimed: session.LockWaitTimeout(call.Context)}
-	if turn, ok := call.Value(turnKey{}).(*fence.Turn); ok && patience.ForTable != job.TriedWait {
+	if turn, ok := call.Value(turnKey{}).(*fence.Turn); ok {
 		patience.Turn = *turn
 	}
 	return patience
 }
 
-// OvertakenError is that of a DELETE or an UPDATE whose job held its table beside loads. Those come after the statement,
-// so it may run again only in a way that leaves alone the rows loaded Since.
-type OvertakenError struct {
-	Cause error
-	Since mvcc.Timestamp
-}
-
-func (e OvertakenError) Error() string { return e.Cause.Error() }
-func (e OvertakenError) Unwrap() error { return e.Cause }
-
 // awaitWrite waits for the job of a statement, which only KILL cancels.
 func (a *Admin) awaitWrite(call *statement.Call, record catalog.Job) (catalog.Job, error) {
-	record, err := statement.Await(call, a.Catalog, record.ID, func() bool { return call.Killed() && !a.Bulk.Stopping() })
-	changesRows := record.Kind == fence.Delete || record.Kind == fence.Update
-	if err == nil || !changesRows || record.FirstVersion() == 0 {
-		return record, err
-	}
-	// One that has used up its wait must not begin another.
-	if fault.Is(err, fault.LockWait) || a.mayBeOvertaken(call, record) {
-		err = OvertakenError{err, record.FirstVersion()}
-	}
-	return record, err
-}
-
-// mayBeOvertaken is false if no load has been published in a job's table since it claimed that, and none is under way.
-func (a *Admin) mayBeOvertaken(call *statement.Call, ended catalog.Job) bool {
-	jobs, _ := a.Catalog.Unsettled() // before the table, so that a load which ends in between is not missed
-	if slices.ContainsFunc(jobs, func(other *catalog.Job) bool {
-		return other.Table == ended.Table && other.ID != ended.ID && !other.Ended() && !other.AdmitsLoads
-	}) {
-		return true
-	}
-	_, view, err := a.Catalog.Now(call)
-	if err != nil {
-		return true
-	}
-	t, found := view.TableByID(ended.Table)
-	return !found || t.LastLoad > ended.FirstVersion()
+	return statement.Await(call, a.Catalog, record.ID, func() bool { return call.Killed() && !a.Bulk.Stopping() })
 }

@@ -11,9 +11,11 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/change"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/gateway/backend"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
 
@@ -61,6 +63,13 @@ func isColumn(node ast.SQLNode) bool {
 	return is && name != nil && !sqltree.IsVariable(name)
 }
 
+// Condition picks the statement's rows, given its line.
+func (j *DeleteJob) Condition(line mvcc.Timestamp) *schema.Condition {
+	where := j.where
+	where.Line = line
+	return &where
+}
+
 // IsQuicker reports whether a sample shows so many rows that a job is the better way. It uses no session.
 func (j *DeleteJob) IsQuicker(ctx context.Context) bool {
 	needed, err := j.admin.Bulk.Changes.SuitsJob(ctx, j.table, j.where)
@@ -89,7 +98,11 @@ func (j *DeleteJob) Statement() ast.Statement {
 		if err != nil {
 			return nil, err
 		}
-		record, err := j.admin.Bulk.Changes.Delete(call, change.Deletion{Table: t, Where: j.where, Access: call.Access(), Patience: patienceOf(call)})
+		line, err := session.DrawLine(call.Context)
+		if err != nil {
+			return nil, err
+		}
+		record, err := j.admin.Bulk.Changes.Delete(call, change.Deletion{Table: t, Where: *j.Condition(line), Access: call.Access(), Patience: patienceOf(call)})
 		if err == nil {
 			record, err = j.admin.awaitWrite(call, record)
 		}

@@ -22,6 +22,7 @@ import (
 	"bulkhead/internal/bulk/upload"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
@@ -39,6 +40,8 @@ type Load struct {
 	*LoadData
 	received *source.Object
 	original source.Original
+	// ticket is taken by its first try as a transaction of its own.
+	ticket mvcc.Timestamp
 }
 
 // Begin returns a run, which must be closed.
@@ -124,7 +127,7 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 	} else if file.Size == 0 && (prepared.Removes != nil || request.options["label"] != "") {
 		return none, fault.New(fault.BadInput, "%s is empty, or the client could not open it", l.file)
 	}
-	if onlyTried && l.wouldWait(fence.NameOf(prepared.Table)) {
+	if onlyTried && l.admin.Catalog.BatchWouldWait(fence.NameOf(prepared.Table)) { // which spares it a job that is only turned away
 		return none, fault.New(fault.LockWait, "table %s is busy", prepared.Table.Name)
 	}
 	fits := onlyTried && !l.IsLarge()
@@ -167,21 +170,6 @@ func (l *Load) asFormerly(call *statement.Call, former imports.Import) *imports.
 	}
 	former.URLs, former.Sent, former.Transform = []string{file.URL}, []source.Object{file}, transform
 	return &former
-}
-
-// wouldWait spares a small load a job that is only turned away. It goes by what this node knows of the table.
-func (l *Load) wouldWait(table statement.Name) bool {
-	jobs, _ := l.admin.Catalog.Unsettled()
-	return l.admin.Catalog.BatchWouldWait(table) || slices.ContainsFunc(jobs, func(other *catalog.Job) bool {
-		return !l.passes(*other) && strings.EqualFold(other.Database, table.Database) && strings.EqualFold(other.TableName, table.Table)
-	})
-}
-
-// passes reports whether the load's job can run beside another of its table.
-func (l *Load) passes(other catalog.Job) bool {
-	onlyAdds := other.Shared && (other.Kind == catalog.Import || other.Kind == fence.Insert) && !other.Corrects
-	letsPass := onlyAdds || other.Kind == fence.Group || other.AdmitsLoads || other.Kind == fence.Backup || other.Kind == fence.Export
-	return other.Ended() || letsPass && !l.ignores && !l.replaces
 }
 
 func (l *Load) outcomeOf(call *statement.Call, job catalog.Job) (types.OkResult, error) {

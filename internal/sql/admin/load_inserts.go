@@ -54,6 +54,12 @@ func (l *Load) insert(call *statement.Call) (none types.OkResult, _ error) {
 	if err != nil {
 		return none, err
 	}
+	if session.Autocommit(call.Context) && l.ticket == 0 {
+		if l.ticket, err = l.admin.Catalog.TakeNumber(call); err != nil {
+			return none, err
+		}
+	}
+	inserter.AsImport(l.ticket)
 	recipe, err := l.recipe(call.Context, inserter.Stored())
 	if err != nil {
 		return none, err

@@ -35,7 +35,6 @@ type SelectJob struct {
 	source, known statement.Name
 	where         schema.Condition
 	placeholders  map[string]ast.Expr
-	serializable  bool
 	// One of these is set.
 	update *ast.Update
 	insert *ast.Insert
@@ -43,7 +42,7 @@ type SelectJob struct {
 
 // SelectJob says why, if the statement cannot be a job. It does no I/O.
 func (a *Admin) SelectJob(ctx *sql.Context, stmt ast.Statement, placeholders map[string]ast.Expr) (*SelectJob, error) {
-	j := &SelectJob{admin: a, placeholders: placeholders, serializable: session.IsSerializable(ctx)}
+	j := &SelectJob{admin: a, placeholders: placeholders}
 	if update, ok := stmt.(*ast.Update); ok {
 		if j.update = update; update.Limit != nil || update.Ignore != "" || update.With != nil || update.Returning != nil {
 			return nil, fault.NotSupported("a job with LIMIT, IGNORE, WITH or RETURNING")
@@ -53,7 +52,7 @@ func (a *Admin) SelectJob(ctx *sql.Context, stmt ast.Statement, placeholders map
 	j.insert = stmt.(*ast.Insert)
 	query, ok := j.insert.Rows.(*ast.Select)
 	switch {
-	case j.serializable: // nothing holds the source still
+	case session.IsSerializable(ctx): // nothing holds the source still
 		return nil, fault.NotSupported("a job that copies rows under SERIALIZABLE")
 	case j.insert.Action != ast.InsertStr || j.insert.Ignore != "" || len(j.insert.OnDup)+len(j.insert.Returning) > 0:
 		return nil, fault.NotSupported("a job with REPLACE, IGNORE, ON DUPLICATE KEY or RETURNING (IMPORT INTO ... FROM TABLE has on_duplicate)")
@@ -199,8 +198,12 @@ func (j *SelectJob) Statement() ast.Statement {
 			return nil, err
 		}
 		selection.Where, selection.Access, selection.Patience = j.where, call.Access(), patienceOf(call)
-		selection.Serializable = j.serializable
 		selection.KeepZeroID = sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero)
+		if j.update != nil {
+			if selection.Where.Line, err = session.DrawLine(call.Context); err != nil {
+				return nil, err
+			}
+		}
 		record, err := j.admin.Bulk.Changes.Select(call, selection)
 		if err == nil {
 			record, err = j.admin.awaitWrite(call, record)

@@ -133,6 +133,9 @@ func (g *Gateway) repeatUnless(ctx *sql.Context, stmt Statement, kind session.Ki
 		if fault.Is(err, fault.Conflict) {
 			session.AwaitRows(ctx)
 		}
+		if err := g.checkPlace(ctx); err != nil {
+			return nil, nil, err
+		}
 	}
 }
 

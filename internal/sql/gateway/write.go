@@ -72,13 +72,9 @@ func (g *Gateway) workersJobOf(ctx *sql.Context, stmt Statement) (_ workersJob, 
 
 // write runs a statement that writesSelection.
 func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (_ sql.Schema, _ sql.RowIter, err error) {
-	ctx, place := withPlace(ctx, stmt.Parsed)
-	defer func() {
-		if place.turn != "" {
-			g.admin.Catalog.LeaveQueue(place.turn, err)
-		}
-	}()
 	job, forced := g.workersJobOf(ctx, stmt)
+	ctx = withPlace(ctx, stmt.Parsed, job)
+	defer func() { g.leavePlace(ctx, err) }()
 	if testhook.On("divert-writes") {
 		return g.asJob(ctx, stmt, nil)
 	} else if forced {
@@ -88,7 +84,6 @@ func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (_
 	heading, rows, err := g.unlessJobIsBetter(ctx, stmt, job, deadline)
 	switch _, selects := job.(*admin.SelectJob); {
 	case errors.Is(err, errJobIsBetter):
-		place.open() // a job that is turned away leaves its place there
 		trying := ctx
 		if !isLarge() {
 			trying = session.WaitingFor(ctx, bulk.TriedWait)
@@ -219,7 +214,9 @@ func hasFailed(ctx *sql.Context, err error) bool {
 }
 
 func (g *Gateway) runAsJob(ctx *sql.Context, stmt Statement, job sqlparser.Statement) (sql.Schema, sql.RowIter, error) {
-	return g.try(ctx, Statement{Text: stmt.Text, Parsed: job}, session.Defines, false)
+	heading, rows, err := g.try(ctx, Statement{Text: stmt.Text, Parsed: job}, session.Defines, false)
+	g.leavePlace(ctx, err)
+	return heading, rows, err
 }
 
 func cannotBeJob(failure, reason error) error {

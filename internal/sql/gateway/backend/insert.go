@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqljson"
 	"bulkhead/internal/sql/session"
@@ -29,7 +30,9 @@ type insertion struct {
 	// passing has the Passage of those assignments. Their subqueries keep the statement's.
 	passing *sql.Context
 	selects bool
-	batch   []newRow
+	// ticket is 0 unless the statement is an import.
+	ticket mvcc.Timestamp
+	batch  []newRow
 	// unread counts the rows of VALUES that have yet to join a batch.
 	unread int
 	ids    idSupply
@@ -233,6 +236,9 @@ func (i *insertion) add(ctx *sql.Context, row newRow) error {
 	i.noteID(row.values)
 	i.records++
 	for i.replacing = false; ; i.replacing = true {
+		if p, ok := i.stored.Provenance(); ok && i.ticket != 0 {
+			row.values[p.Ticket] = codec.Value{Int: int64(i.ticket)}
+		}
 		err := i.change(ctx, nil, row.values)
 		duplicate, taken := errors.AsType[*table.Duplicate](err)
 		switch {
@@ -248,6 +254,10 @@ func (i *insertion) add(ctx *sql.Context, row newRow) error {
 			return i.updateInstead(ctx, duplicate.Existing, row)
 		case !i.plan.IsReplace:
 			return i.refuseDuplicate(ctx, duplicate)
+		case duplicate.Index == 0 && i.codec.IsLater(duplicate.Existing, i.ticket): // it counts as replaced by that row
+			i.added++
+			i.deleted++
+			return nil
 		}
 		if err := i.change(ctx, duplicate.Existing, nil); err != nil {
 			return err

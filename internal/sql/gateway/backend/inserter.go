@@ -1,11 +1,14 @@
 package backend
 
 import (
+	"cmp"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
 )
@@ -33,6 +36,11 @@ func NewInserter(ctx *sql.Context, table sql.Table, ignore, replace bool) (_ *In
 		}
 	}
 	return &Inserter{insertion: i}, i.enforce(ctx, false)
+}
+
+// AsImport gives the rows an import's ticket, unless that is 0. They then replace no row of a later import.
+func (n *Inserter) AsImport(ticket mvcc.Timestamp) {
+	n.insertion.ticket, n.insertion.line = ticket, cmp.Or(ticket, n.insertion.line)
 }
 
 // Stored is the table, whose Columns index a row's values.
