@@ -150,19 +150,16 @@ func (load Load) inherited(filter uint64, from *schema.Table) Load {
 	return load
 }
 
-// undoing is a judge's source if that is its own table's past.
-const undoing = "the past"
-
-// JudgeReturn says what stands in the way of the rows that an undo brings back.
-func (l Ledger) JudgeReturn(ctx context.Context, job catalog.Job, t *schema.Table, origins schema.OriginSet) (verdict Verdict, _ error) {
+// JudgeReturn says what stands in the way of the rows that the undo of a job brings back.
+func (l Ledger) JudgeReturn(ctx context.Context, job catalog.Job, undone uint64, origins schema.OriginSet) (verdict Verdict, _ error) {
 	state, err := l.Open(ctx)
 	if err != nil {
 		return verdict, err
 	}
 	from := leastConcerned(origins, l.Catalog.Origins())
 	err = l.PersistMoving(ctx, func(quiet Ledger, step func()) error {
-		j := quiet.newJudge(Attempt{Job: job, Table: t, State: state, DryRun: true})
-		j.from = undoing
+		j := quiet.newJudge(Attempt{Job: job, State: state, DryRun: true})
+		j.undone = undone
 		err := j.enter(ctx, func(add func(stamp, Load) error) error {
 			return quiet.within(ctx, l.Txns.Begin, func(r *reader) error {
 				return r.eachLoad(ctx, from, func(load Load) error {
@@ -176,7 +173,7 @@ func (l Ledger) JudgeReturn(ctx context.Context, job catalog.Job, t *schema.Tabl
 		if err != nil {
 			return err
 		}
-		j.verdict.Doubts = append(j.verdict.Doubts, sameRows(undoing, origins))
+		j.verdict.Doubts = append(j.verdict.Doubts, sameRows("", origins))
 		verdict, err = j.conclude(ctx)
 		return err
 	})

@@ -79,14 +79,19 @@ func (in Files) loads(a Attempt) (loads []Load) {
 }
 
 // EnterFiles records an import's files, and says what stands in their way. It may be repeated.
-func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (Verdict, error) {
+func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (none Verdict, err error) {
 	j, loads := l.newJudge(a), in.loads(a)
+	if a.Declares {
+		if loads, err = l.sparingKnown(ctx, loads); err != nil {
+			return none, err
+		}
+	}
 	j.verdict.Files = len(in.Reads)
 	// Files with given keys collide if they are alike, and a lake's log knows best what its files are.
 	if !a.AllowsTwins && in.FileReading == 0 && in.LakeFolder == "" {
 		j.refuseTwins(loads)
 	}
-	err := j.enter(ctx, func(add func(stamp, Load) error) (err error) {
+	err = j.enter(ctx, func(add func(stamp, Load) error) (err error) {
 		for i := 0; i < len(loads) && err == nil; i++ {
 			err = add(a.stamp(), loads[i])
 		}
@@ -108,6 +113,27 @@ func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (Verdict, e
 		return j.verdict, err
 	}
 	return j.conclude(ctx)
+}
+
+// sparingKnown is for mark_loaded. A file may be any older row's, unless the ledger knows whose it is, as after a rename.
+func (l Ledger) sparingKnown(ctx context.Context, loads []Load) (spared []Load, _ error) {
+	for _, load := range loads {
+		marks, err := l.lookUp(ctx, len(load.Files), func(i int) []Digest { return load.Files[i].Same })
+		if err != nil {
+			return nil, err
+		}
+		known, files := Load{Holding: Holding{Since: load.Holding.Since, Filter: load.Holding.Filter}}, load.Files
+		load.Files = nil
+		for i, file := range files {
+			if slices.ContainsFunc(standing(marks[i]), func(m mark) bool { return m.Holding.Origins != schema.OriginRange{} }) {
+				known.Files = append(known.Files, file)
+			} else {
+				load.Files = append(load.Files, file)
+			}
+		}
+		spared = append(spared, load, known)
+	}
+	return spared, nil
 }
 
 // noteEvent is for the few jobs that change a ledger's State. Brought is the Summary of a copy's source.

@@ -25,6 +25,8 @@ type Moment struct {
 	At    mvcc.Timestamp
 }
 
+func (m Moment) precedes(other Moment) bool { return m.Space == other.Space && m.At < other.At }
+
 // Holding is what a table holds of some files.
 type Holding struct {
 	// Origins are those of their rows. A file that gave no row has none.

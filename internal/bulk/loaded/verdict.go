@@ -63,6 +63,8 @@ type judge struct {
 	Attempt
 	// from names the source of a copy.
 	from string
+	// undone is the job that an undo takes back. That has no Table, and only looks, as a dry run does.
+	undone uint64
 
 	mu      sync.Mutex
 	verdict Verdict
@@ -132,7 +134,7 @@ func (j *judge) meet(ctx context.Context, probes []probe, marks [][]mark) error 
 }
 
 func (j *judge) sharers(ctx context.Context) ([]uint64, error) {
-	if j.DryRun && j.from != undoing {
+	if j.DryRun && j.undone == 0 {
 		return nil, nil
 	}
 	sharers, err := j.Catalog.Sharers(ctx, j.Ledger.Table)
@@ -142,6 +144,10 @@ func (j *judge) sharers(ctx context.Context) ([]uint64, error) {
 // doubt applies the rule to a file and one mark of it.
 func (j *judge) doubt(p probe, m mark) {
 	own, held := p.load.Holding, m.Holding
+	if j.undone != 0 { // two loads of one table: only the earlier can have left the file's rows under other origins
+		own.Mingled = own.Mingled && !held.Since.precedes(own.Since)
+		held.Mingled = held.Mingled && !own.Since.precedes(held.Since) && m.By.Job != j.undone
+	}
 	d := Doubt{Cause: j.causeOf(p, m), What: p.file.what, Job: held.Since.Job, Exact: !held.Mingled}
 	if j.from != "" {
 		d.What = j.from
@@ -162,7 +168,7 @@ func (j *judge) doubt(p probe, m mark) {
 	if own.Origins != held.Origins || own.Origins.First != own.Origins.Last && own.Since != held.Since {
 		j.add(own, Holding{Lo: held.Lo, Hi: held.Hi, Mingled: held.Mingled}, d)
 	}
-	if j.Attempt.Table.MayGenerateKey() && j.from != undoing && !held.Undone && (j.from == "" || held.Filter == 0) {
+	if j.undone == 0 && j.Attempt.Table.MayGenerateKey() && !held.Undone && (j.from == "" || held.Filter == 0) {
 		d.Relation = lineup.Relation{Added: own.rows(), Stored: held.Since.Space.QueriesSince(held.Since.At)}
 		if d.Exact = false; j.from == "" {
 			d.Cause = queriedSince

@@ -27,8 +27,6 @@ type Diversion struct {
 	Target *schema.Table
 	plan.Changes
 
-	// asLoaded is Target for the notes.
-	asLoaded *schema.Table
 	txn      *txn.Txn
 }
 
@@ -59,8 +57,7 @@ func (d *Diversion) attach(e *editor) error {
 	if d.Target != nil {
 		return fault.NotSupported("a job that changes more than one table")
 	}
-	d.Target, d.asLoaded, d.Snapshot = e.stored, loaded.AsLoaded(e.stored), e.writer.Txn.Snapshot(e.stored)
-	e.unedited = slices.Clone(e.stored.Visible) // a job records all that it changes
+	d.Target, d.Snapshot = e.stored, e.writer.Txn.Snapshot(e.stored)
 	e.diversion, e.writer.Divert, d.txn = d, d.write, e.writer.Txn
 	return nil
 }
@@ -82,12 +79,6 @@ func (d *Diversion) write(removed, added []table.Record) (err error) {
 	return err
 }
 
-func (d *Diversion) note(before, after []codec.Value, fromQuery bool) {
-	note := loaded.NoteFor(d.asLoaded, before, after, fromQuery)
-	if note != loaded.Unchanged && !slices.Contains(d.Notes, byte(note)) {
-		d.Notes = append(d.Notes, byte(note))
-	}
-}
 
 // reserveIDs is the AUTO_INCREMENT counter of the table that the statement creates.
 func (d *Diversion) reserveIDs(count, above uint64) (first uint64, _ error) {
