@@ -159,7 +159,9 @@ func TestANightlyStagingTableStopsOnlyANightThatComesAgain(t *testing.T) {
 
 func TestEachNightsLabelledCopyAttachesUntilALateFileComes(t *testing.T) {
 	c := connect(t, shared.Get(t), notes, keyedStaging)
-	copyOf := func(night int) string { return fmt.Sprintf(fromStaging+" WHERE id DIV 10 = %[1]d WITH label = '%[1]d'", night) }
+	copyOf := func(night int) string {
+		return fmt.Sprintf(fromStaging+" WHERE id DIV 10 = %[1]d WITH label = '%[1]d'", night)
+	}
 	for night := range 3 {
 		c.run(intoStaging(c.write(fmt.Sprint(night, ".csv"), numbered(10*night, 10*night+2))), copyOf(night))
 	}

@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
 )
 
 const labelsPerFrame, filesPerFrame = 256, 4096
@@ -18,7 +19,7 @@ type History struct {
 	Summary loaded.Summary `cbor:",omitzero"`
 	// HasLoads is set since 0.8.0. Entries then has a list of loaded.Load in each frame, and otherwise of loaded.Entry.
 	HasLoads bool `cbor:",omitempty" since:"7"`
-	Entries File `cbor:",omitzero"`
+	Entries  File `cbor:",omitzero"`
 	// Earlier are files of earlier backups, which Entries adds to.
 	Earlier []File `cbor:",omitempty"`
 }

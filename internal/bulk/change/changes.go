@@ -8,7 +8,6 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/changes"
 	"bulkhead/internal/bulk/job"
-	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/stage"

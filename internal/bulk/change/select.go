@@ -9,12 +9,10 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/job"
-	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/stage"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
-	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )

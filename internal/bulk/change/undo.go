@@ -7,12 +7,10 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/job"
-	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/stage"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
-	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 )
@@ -174,7 +172,6 @@ func (c *changing) takeBack(ctx context.Context, undone fence.PastLoad) error {
 	}
 	return c.publishWrite(ctx, l, publication)
 }
-
 
 func (c *changing) claimForUndo(ctx context.Context, undone fence.PastLoad) (*plan.Plan, error) {
 	p, err := c.SavedPlan(ctx)

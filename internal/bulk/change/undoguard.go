@@ -4,9 +4,7 @@ import (
 	"context"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/bulk/lineup"
 	"bulkhead/internal/bulk/stage"
-	"bulkhead/internal/cluster/catalog/fence"
 )
 
 // undoGuard is the stage.Input that fails an undo whose staged rows the table holds again, under whatever keys.

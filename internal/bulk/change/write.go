@@ -7,7 +7,6 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/job"
-	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/stage"
 	"bulkhead/internal/cluster/catalog"
@@ -57,7 +56,6 @@ func (c *changing) stageWrite(ctx context.Context, p *plan.Plan) (*stage.Load, e
 	}
 	return c.StageAndVerify(ctx, p)
 }
-
 
 // publishWrite is publishAmongRivals for a job that has no files in the table's history.
 func (c *changing) publishWrite(ctx context.Context, l *stage.Load, p catalog.Publication) error {

@@ -1,5 +1,10 @@
 package content
 
+import (
+	"cmp"
+	"math"
+)
+
 // File describes a file, or one piece of it.
 type File struct {
 	_ struct{} `cbor:",toarray"`

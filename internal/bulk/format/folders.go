@@ -4,6 +4,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"bulkhead/internal/bulk/content"
 )
 
 var (
@@ -54,4 +56,19 @@ func unescapeFolder(name string) string {
 		return plain
 	}
 	return name
+}
+
+// ValuesTaken is FolderValues for the columns that a file's rows have really taken from there: see content.File.
+func (t Target) ValuesTaken(fileURL string, fromFolders uint64) string {
+	if fromFolders == 0 {
+		return ""
+	}
+	all := t.Columns
+	t.Columns = nil
+	for slot, column := range all {
+		if fromFolders&content.FolderBit(slot) != 0 {
+			t.Columns = append(t.Columns, column)
+		}
+	}
+	return t.FolderValues(fileURL)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
 )

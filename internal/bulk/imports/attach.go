@@ -1,23 +1,20 @@
 package imports
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/encode"
-	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
-	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 )
 
@@ -134,7 +131,7 @@ func (i Import) recipe() (plan.Spec, plan.Recipe, error) {
 	return spec, recipe, err
 }
 
-// readAtHand is survey for a statement that has no job, and so no workers.
+// readAtHand is inspect for a statement that has no job, and so no workers.
 func (s *Service) readAtHand(ctx context.Context, statement Import, state loaded.State, file source.Object) (none loaded.Read, _ error) {
 	spec, recipe, err := statement.recipe()
 	if err == nil {
@@ -147,7 +144,7 @@ func (s *Service) readAtHand(ctx context.Context, statement Import, state loaded
 		return none, err
 	}
 	found, err := job.AskSourceForStatement(ctx, file.URL, func(ctx context.Context, step func(func())) (content.File, error) {
-		return encode.Survey(ctx, s.Sources, &recipe, file, func(int) error {
+		return encode.Inspect(ctx, s.Sources, &recipe, file, func(int) error {
 			step(func() {})
 			return nil
 		})

@@ -6,6 +6,7 @@ import (
 	"bulkhead/internal/bulk/stage"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 )
 

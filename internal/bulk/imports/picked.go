@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/loaded"

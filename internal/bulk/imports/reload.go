@@ -1,8 +1,10 @@
 package imports
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"bulkhead/internal/base/fault"
@@ -14,7 +16,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/stage"
-	"bulkhead/internal/data/schema"
+	"bulkhead/internal/cluster/catalog"
 )
 
 // Package loaded says which rows of an input may be in a table already. This file only asks it at the right moments.
@@ -61,7 +63,7 @@ func (c *importing) guardReload(ctx context.Context, p *plan.Plan) (*reloadGuard
 func (g *reloadGuard) open(ctx context.Context, job catalog.Job) (err error) {
 	options := g.plan.Options
 	a := loaded.Attempt{
-		Job: job, Table: g.plan.Table, DryRun: options.DryRun, AllowsTwins: options.Reload || options.MarkLoaded, Declares: options.MarkLoaded,
+		Job: job, Into: g.plan.Table, DryRun: options.DryRun, AllowsTwins: options.Reload || options.MarkLoaded, Declares: options.MarkLoaded,
 		Reloads: options.Reload || options.MarkLoaded || g.plan.Removes != nil, SkipsLoaded: options.SkipLoaded, ResolvesDuplicates: g.plan.NeedsDraft(),
 	}
 	if a.Filters, err = g.plan.Filters(); err != nil {
@@ -168,7 +170,7 @@ func (g *reloadGuard) enterFiles(ctx context.Context, contents []plan.FileConten
 // markLoaded reads the files only to know them, and takes them out of the plan.
 func (g *reloadGuard) markLoaded(ctx context.Context) error {
 	p := g.plan
-	contents, err := g.survey(ctx, &p.Recipe, p.Objects())
+	contents, err := g.inspect(ctx, &p.Recipe, p.Objects())
 	if err != nil {
 		return err
 	}

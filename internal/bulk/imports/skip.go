@@ -3,6 +3,7 @@ package imports
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -67,7 +68,7 @@ func (s skipping) byContent(ctx context.Context, objects []source.Object) (map[s
 	if err != nil || len(suspects) == 0 {
 		return skipped, err
 	}
-	contents, err := s.survey(ctx, s.recipe, suspects)
+	contents, err := s.inspect(ctx, s.recipe, suspects)
 	if err != nil {
 		return nil, err
 	}

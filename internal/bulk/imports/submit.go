@@ -11,6 +11,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/job"

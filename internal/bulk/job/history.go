@@ -44,4 +44,3 @@ func (s *Service) LedgerOf(table schema.TableID) loaded.Ledger {
 func (c *Coordinator) LedgerOf(table schema.TableID) loaded.Ledger {
 	return loaded.Ledger{Catalog: c.Catalog, Txns: c.Txns, Table: table, Progress: c.Progress.Beat, Stuck: c.doubtReach}
 }
-

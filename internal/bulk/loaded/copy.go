@@ -2,9 +2,7 @@ package loaded
 
 import (
 	"context"
-	"maps"
 	"math"
-	"slices"
 
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"

@@ -12,8 +12,8 @@ import (
 
 // Attempt is what the ledger must know of a job that wants to add rows.
 type Attempt struct {
-	Job   catalog.Job
-	Table *schema.Table
+	Job  catalog.Job
+	Into *schema.Table
 	// State is as Open gave it. Occupied says whether the table then had rows, and is needed only beside a Gap.
 	State    State
 	Occupied bool
@@ -156,7 +156,7 @@ func (j *judge) doubtUnknown(ctx context.Context, files []source.Object) error {
 	}
 	gap := j.State.Gap
 	if i := slices.IndexFunc(files, func(o source.Object) bool { return gap.hides(o.Modified) }); i >= 0 {
-		j.verdict.Unknown = predatesLedger(j.Table, files[i].URL, gap)
+		j.verdict.Unknown = predatesLedger(j.Into, files[i].URL, gap)
 		return nil
 	}
 	if !j.State.Converted {

@@ -125,10 +125,14 @@ type copyLabel struct {
 	files []File
 }
 
-func (c *copyLabel) digest(what ...any) Digest { return digestOf(fmt.Sprintln("copied under", c.Label, what), 0) }
+func (c *copyLabel) digest(what ...any) Digest {
+	return digestOf(fmt.Sprintln("copied under", c.Label, what), 0)
+}
 
 // The Filter tells apart the parts of one input that a staging table has had.
-func (c *copyLabel) byFile(load Load, file File) Digest { return c.digest(file.identity(), load.Holding.Filter) }
+func (c *copyLabel) byFile(load Load, file File) Digest {
+	return c.digest(file.identity(), load.Holding.Filter)
+}
 func (c *copyLabel) byOrigin(load Load) Digest {
 	return c.digest(load.Holding.Origins, load.Holding.Filter)
 }

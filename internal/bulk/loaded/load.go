@@ -105,7 +105,7 @@ type File struct {
 	Beginning Digest         `cbor:"6,keyasint,omitzero"`
 	Sample    content.Sample `cbor:"7,keyasint,omitzero"`
 	// Size is that of its text, or -1 if it is compressed. For a label it counts rows.
-	Size int64          `cbor:"8,keyasint,omitempty"`
+	Size int64 `cbor:"8,keyasint,omitempty"`
 
 	// what names it in the messages of the job that has read it.
 	what   string

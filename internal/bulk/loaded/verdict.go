@@ -63,7 +63,7 @@ type judge struct {
 	Attempt
 	// from names the source of a copy.
 	from string
-	// undone is the job that an undo takes back. That has no Table, and only looks, as a dry run does.
+	// undone is the job that an undo takes back. That has no Into, and only looks, as a dry run does.
 	undone uint64
 
 	mu      sync.Mutex
@@ -137,7 +137,7 @@ func (j *judge) sharers(ctx context.Context) ([]uint64, error) {
 	if j.DryRun && j.undone == 0 {
 		return nil, nil
 	}
-	sharers, err := j.Catalog.Sharers(ctx, j.Ledger.Table)
+	sharers, err := j.Catalog.Sharers(ctx, j.Table)
 	return slices.DeleteFunc(sharers, func(job uint64) bool { return job == j.Job.ID }), err
 }
 
@@ -168,7 +168,7 @@ func (j *judge) doubt(p probe, m mark) {
 	if own.Origins != held.Origins || own.Origins.First != own.Origins.Last && own.Since != held.Since {
 		j.add(own, Holding{Lo: held.Lo, Hi: held.Hi, Mingled: held.Mingled}, d)
 	}
-	if j.undone == 0 && j.Attempt.Table.MayGenerateKey() && !held.Undone && (j.from == "" || held.Filter == 0) {
+	if j.undone == 0 && j.Into.MayGenerateKey() && !held.Undone && (j.from == "" || held.Filter == 0) {
 		d.Relation = lineup.Relation{Added: own.rows(), Stored: held.Since.Space.QueriesSince(held.Since.At)}
 		if d.Exact = false; j.from == "" {
 			d.Cause = queriedSince
@@ -238,7 +238,7 @@ func (j *judge) conclude(ctx context.Context) (Verdict, error) {
 	v.Known = len(j.known)
 	slices.SortStableFunc(v.Doubts, func(a, b Doubt) int { return int(a.Cause) - int(b.Cause) })
 	if j.skipRefusal != nil {
-		v.Refusal = v.explain(*j.skipRefusal, j.Attempt.Table)
+		v.Refusal = v.explain(*j.skipRefusal, j.Into)
 	}
 	if len(v.Doubts) == 0 {
 		return *v, nil

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 
 	"bulkhead/internal/bulk/change"
-	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"

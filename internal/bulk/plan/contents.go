@@ -1,7 +1,11 @@
 package plan
 
 import (
+	"github.com/zeebo/xxh3"
+
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/content"
+	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -40,7 +44,7 @@ func (r *Recipe) Reads(contents []FileContent, original content.Sum) ([]loaded.R
 	for i, file := range contents {
 		reads[i] = loaded.Read{
 			Object: file.Object, File: file.File, Number: file.Number, Set: set, Original: original,
-			FolderValues: target.FolderValues(file.Object.URL, file.FromFolders),
+			FolderValues: target.ValuesTaken(file.Object.URL, file.FromFolders),
 		}
 	}
 	return reads, nil

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/data/lanes"
 	"bulkhead/internal/data/schema"
 )

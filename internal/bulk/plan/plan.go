@@ -49,9 +49,9 @@ type Recipe struct {
 	// Listed is as in format.Target.
 	Listed bool `cbor:",omitempty" since:"6"`
 	// Lake has the input's columns if that is a table in a lake.
-	Lake       []lake.Column `cbor:",omitempty"`
+	Lake []lake.Column `cbor:",omitempty"`
 	// LakeID is the id that its log gives it, if any.
-	LakeID string `cbor:",omitempty" since:"7"`
+	LakeID     string `cbor:",omitempty" since:"7"`
 	TimeZone   string
 	Connection *schema.Connection `cbor:",omitempty"`
 	KeepZeroID bool

@@ -10,7 +10,6 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/data/sqlexpr"
 )
 
 // Reading stands for all that decides which primary keys the rows of a given input get. Tables store it.
@@ -77,9 +76,6 @@ func (r *Recipe) definitionsBehind(names ...string) (definitions []any) {
 	return definitions
 }
 
-
-
-
 // Filters stand for all that decides which rows of a given input WHERE keeps: the first as tables store it now, and any
 // other as 0.6 did. The first is 0 with no WHERE.
 func (r *Recipe) Filters() ([]uint64, error) {
@@ -107,5 +103,3 @@ func (r *Recipe) filter(withDefinitions bool) (uint64, error) {
 	encoded, err := wire.Marshal(settings)
 	return xxh3.Hash(encoded), err
 }
-
-

@@ -1,22 +1,12 @@
 package plan
 
 import (
-	"slices"
-	"strings"
-	"time"
-
 	"bulkhead/internal/base/compat"
-	"bulkhead/internal/bulk/convert"
-	"bulkhead/internal/bulk/lake"
-	"bulkhead/internal/data/schema"
-	"bulkhead/internal/data/sqltype"
 )
 
 // Rules rise with each cluster version that makes other rows of the same files, defaults or condition. A job keeps
 // those that it was submitted under. If they are not the newest, nodes of an earlier release may make some of its rows.
 var Rules = compat.Steps[int]{6: 4}
 
-
 // FollowedRules returns the rules by which this binary runs a job that names some. It lacks those before compat.Oldest.
 func FollowedRules(named int) int { return max(named, Rules.At(compat.Oldest)) }
-

@@ -12,6 +12,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/backup"
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/export"
 	"bulkhead/internal/bulk/format"
@@ -55,9 +56,9 @@ type Spec struct {
 	// Sent has the files of those URLs if the client has sent them, so that there is nothing to list.
 	Sent []source.Object `cbor:",omitempty"`
 	// Original sums the file of a LOAD DATA as its client has it. Originals and OriginalHead did so under 0.7.0.
-	Original content.Sum `cbor:",omitzero" since:"7"`
-	Originals []source.Object `cbor:",omitempty" since:"6"`
-	OriginalHead uint64 `cbor:",omitempty" since:"6"`
+	Original     content.Sum     `cbor:",omitzero" since:"7"`
+	Originals    []source.Object `cbor:",omitempty" since:"6"`
+	OriginalHead uint64          `cbor:",omitempty" since:"6"`
 	// IsLoadData gives a broken CHECK the code that it has in a transaction.
 	IsLoadData bool `cbor:",omitempty" since:"6"`
 	// From is the table of FROM TABLE. URL then only describes it.

@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/bulk/content"
 )
 
 // SumBlock is the length of the blocks whose hashes add up to a file's Sum, by which releases before 0.8 knew it.
@@ -26,7 +28,6 @@ func SentVersion(whole xxh3.Uint128) string { return fmt.Sprintf(`"%x"`, whole.B
 
 // IsSummed reports whether Sum is known.
 func (o Object) IsSummed() bool { return o.Sum != 0 || o.Size == 0 }
-
 
 // Block is the part of a file from Start, which is a multiple of SumBlock.
 type Block struct {

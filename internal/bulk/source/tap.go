@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 
+	"github.com/zeebo/xxh3"
+
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/bulk/content"
 )

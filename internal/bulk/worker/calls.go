@@ -3,6 +3,7 @@ package worker
 import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/verify"
@@ -31,8 +32,8 @@ const (
 	Heartbeat = wire.Method[uint64, uint64]("bulk.heartbeat")
 	// Underway says how far the node's running tasks have got.
 	Underway = wire.Method[Order, []Advance]("bulk.underway")
-	// Survey reads files only to learn what they hold.
-	Survey = wire.Method[SurveyRequest, []content.File]("bulk.survey")
+	// Inspect reads files only to learn what they hold.
+	Inspect = wire.Method[InspectRequest, []content.File]("bulk.inspect")
 	// Hash reads blocks of files, as earlier releases did to know them.
 	Hash = wire.Method[HashRequest, []uint64]("bulk.hash")
 	// Space tells of the node's disk.

@@ -18,8 +18,8 @@ type HashRequest struct {
 	Paced bool
 }
 
-// SurveyRequest needs none either.
-type SurveyRequest struct {
+// InspectRequest needs none either.
+type InspectRequest struct {
 	Job     uint64
 	Recipe  plan.Recipe
 	Objects []source.Object
@@ -54,8 +54,8 @@ func (w *Worker) hash(ctx context.Context, req HashRequest) ([]uint64, error) {
 	return readEach(ctx, w, req.Job, req.Paced, req.Blocks, files.Hash)
 }
 
-func (w *Worker) survey(ctx context.Context, req SurveyRequest) ([]content.File, error) {
+func (w *Worker) inspect(ctx context.Context, req InspectRequest) ([]content.File, error) {
 	return readEach(ctx, w, req.Job, req.Paced, req.Objects, func(ctx context.Context, o source.Object, pace func(int) error) (content.File, error) {
-		return encode.Survey(ctx, w.Sources, &req.Recipe, o, pace)
+		return encode.Inspect(ctx, w.Sources, &req.Recipe, o, pace)
 	})
 }

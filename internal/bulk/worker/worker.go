@@ -91,7 +91,7 @@ func New(config Config) (*Worker, error) {
 	CheckSlice.Handle(w.Server, inSession(w, unlessSlow((*session).checkSlice)))
 	Export.Handle(w.Server, inSession(w, unlessSlow((*session).export)))
 	Hash.Handle(w.Server, w.hash)
-	Survey.Handle(w.Server, w.survey)
+	Inspect.Handle(w.Server, w.inspect)
 	Space.Handle(w.Server, w.space)
 	Check.Handle(w.Server, w.check)
 	Survey.Handle(w.Server, w.survey)

@@ -16,6 +16,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/imports"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/source"

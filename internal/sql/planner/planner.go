@@ -23,7 +23,6 @@ import (
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/executor"
-	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/parallel"
 	"bulkhead/internal/sql/session"
 )

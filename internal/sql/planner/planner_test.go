@@ -97,15 +97,3 @@ func TestColumnsCanHoldTheRowsOfTheirQuery(t *testing.T) {
 	assert.Equal(t, []int{1, 2}, []int{columns[1].Type.Scale, columns[2].Type.Scale})
 	assert.Equal(t, []bool{false, true}, []bool{columns[0].Nullable, columns[1].Nullable})
 }
-
-func TestAnInsertLooksForItsTablesOnceInEachQuery(t *testing.T) {
-	const depth = 10
-	query := ", q0 AS (SELECT id a, id b, id c FROM p)"
-	for i := range depth {
-		query += fmt.Sprintf(", q%d AS (SELECT (SELECT a + hub FROM h) a, (SELECT b + hub FROM h) b, c FROM q%d)", i+1, i)
-	}
-	ctx, p, stmt := parse(t, fmt.Sprint(query, " SELECT * FROM q", depth))
-	b := p.newBinder(ctx, stmt, nil)
-	q := b.query(&scope{}, stmt)
-	assert.Less(t, testing.AllocsPerRun(1, func() { b.tablesGivenBy(q) }), 100.0*depth)
-}

@@ -282,7 +282,6 @@ func (b *binder) insert(e *ast.Insert) sql.Node {
 		return b.enginePlan(&bare)
 	}
 	q := b.query(outside, b.selectedFor(e, e.Rows.(ast.SelectStatement), nil))
-	given := b.tablesGivenBy(q)
 	var typed ast.SelectExprs
 	for _, o := range q.outputs {
 		value := o.field
@@ -296,56 +295,6 @@ func (b *binder) insert(e *ast.Insert) sql.Node {
 	q.isResult = true
 	rows := b.standIn(b.rows(b.plan(q), q.slots()), node.Source.Children()[0])
 	return node.WithSource(must(node.Source.WithChildren(b.ctx, rows)))
-}
-
-// tablesGivenBy lists those whose values a query may return. One that only picks the rows is not among them.
-func (b *binder) tablesGivenBy(q *query) []*backend.Table {
-	return b.unseenTablesGivenBy(q, map[*query]bool{})
-}
-
-func (b *binder) unseenTablesGivenBy(q *query, seen map[*query]bool) (tables []*backend.Table) {
-	if seen[q] {
-		return nil
-	}
-	seen[q] = true
-	for _, operand := range q.operands {
-		tables = append(tables, b.unseenTablesGivenBy(operand, seen)...)
-	}
-	var sources []*source
-	if len(q.groupBy) > 0 && q.from != nil { // an aggregate may give any table's
-		sources = slices.Clone(q.from.tables)
-	}
-	for _, o := range q.outputs {
-		for _, slot := range executor.Slots(o.raw) {
-			if s := b.columns[slot].source; s != nil && !slices.Contains(sources, s) {
-				sources = append(sources, s)
-			}
-		}
-		for _, s := range subqueriesOf(o.raw) {
-			if inner := b.subqueries[s.Query]; inner != nil && !s.Exists && s.Test == nil && !inner.spellsMax() {
-				tables = append(tables, b.unseenTablesGivenBy(inner, seen)...)
-			}
-		}
-	}
-	for _, s := range sources {
-		if s.table != nil {
-			tables = append(tables, s.table)
-		} else if s.query != nil {
-			tables = append(tables, b.unseenTablesGivenBy(s.query, seen)...)
-		}
-	}
-	return tables
-}
-
-// spellsMax reports whether a scalar subquery reads only a column's highest value, as in SELECT id + 1 … ORDER BY id DESC LIMIT 1.
-func (q *query) spellsMax() bool {
-	takesHighest := len(q.order) == 1 && q.order[0].Descending && q.limit != nil && q.limit.Offset == 0
-	if !takesHighest || len(q.outer) > 0 || q.isGrouped() || q.from == nil || len(q.from.tables) != 1 || q.from.tables[0].table == nil {
-		return false
-	}
-	o := q.outputs[0]
-	given, sorted := distinct(executor.Slots(o.raw)), executor.Slots(q.order[0].Value)
-	return len(given) == 1 && len(subqueriesOf(o.raw)) == 0 && (slices.Equal(sorted, given) || slices.Equal(sorted, []int{o.slot}))
 }
 
 // selectedFor returns an INSERT's query, in which an item of parameters alone has the kind of its column.

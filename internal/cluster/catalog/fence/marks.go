@@ -130,12 +130,6 @@ func ArchiveMark(tx *kv.Tx, mark kv.Entry) {
 	tx.Put(bucketKey(marks, name), jobs)
 }
 
-// LoadsWithdrawn reports whether a load of the table may have been undone, or declared lost, since a revision.
-func LoadsWithdrawn(tx *kv.Tx, table schema.TableID, since int64) bool {
-	forgotten := safePoints(tx).Of(table).Revision() > since
-	return forgotten || HistoryChanged(tx, table, since) || tx.WrittenAt(lossesKey) > since
-}
-
 // WithBytes begins the part of a Fingerprint that stands for the bytes which a client has sent.
 const WithBytes = " with bytes "
 

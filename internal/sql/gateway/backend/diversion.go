@@ -3,14 +3,11 @@ package backend
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strings"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/changes"
-	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/table"
 	"bulkhead/internal/storage/txn"
@@ -27,7 +24,7 @@ type Diversion struct {
 	Target *schema.Table
 	plan.Changes
 
-	txn      *txn.Txn
+	txn *txn.Txn
 }
 
 type diversionKey struct{}
@@ -78,7 +75,6 @@ func (d *Diversion) write(removed, added []table.Record) (err error) {
 	}
 	return err
 }
-
 
 // reserveIDs is the AUTO_INCREMENT counter of the table that the statement creates.
 func (d *Diversion) reserveIDs(count, above uint64) (first uint64, _ error) {

@@ -1,7 +1,7 @@
 package backend
 
 import (
-	"slices"
+	"bytes"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"

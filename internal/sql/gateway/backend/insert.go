@@ -262,7 +262,7 @@ func (i *insertion) add(ctx *sql.Context, row newRow) error {
 		if !replacing { // of several rows that make way, the new one continues the first
 			i.codec.Inherit(row.values, duplicate.Existing)
 		}
-		if err := i.noteNewKeys(ctx, duplicate.Existing, row.values); err != nil { // another unique key may have found it
+		if err := i.noteMove(ctx, duplicate.Existing, row.values); err != nil { // another unique key may have found it
 			return err
 		}
 		// MySQL updates the row that the last unique key finds, and doesn't count it if that changes nothing.

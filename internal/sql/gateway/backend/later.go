@@ -51,7 +51,6 @@ func HideLater(ctx *sql.Context, all, changed []*Table) {
 	}
 }
 
-
 // wantTicket marks that column, if the reference hides later rows.
 func (t *Table) wantTicket(want []bool) {
 	if p, _ := t.stored.Provenance(); t.hiding.line != 0 {

@@ -11,9 +11,9 @@ import (
 	"bulkhead/internal/bulk/source"
 )
 
-// Survey reads a file only to learn what it holds, and calls pace with the bytes that it has got through.
+// Inspect reads a file only to learn what it holds, and calls pace with the bytes that it has got through.
 // The table may have changed since it loaded that file, so one that it could no longer take is known by its stored bytes.
-func Survey(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, o source.Object, pace func(bytes int) error) (content.File, error) {
+func Inspect(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, o source.Object, pace func(bytes int) error) (content.File, error) {
 	dialect, target := recipe.Options.Dialect, recipe.Target()
 	dialect.IgnoreUnknownColumns, target.IsRow, target.SamplesAllRows = true, rowTest(recipe), !recipe.GivesKeys(true)
 	for i := range target.Columns {
@@ -23,7 +23,7 @@ func Survey(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, o
 	if err != nil {
 		return content.File{}, err
 	}
-	sink := &surveying{ctx: ctx, reader: format.NewReader(sources, dialect, target), pace: pace}
+	sink := &inspecting{ctx: ctx, reader: format.NewReader(sources, dialect, target), pace: pace}
 	_, err = sink.reader.Read(ctx, pieces, sink)
 	var file content.File
 	if _, isUnreadable := errors.AsType[*format.Error](err); isUnreadable {
@@ -40,8 +40,8 @@ func Survey(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, o
 	return file, err
 }
 
-// surveying is the format.Sink that keeps nothing.
-type surveying struct {
+// inspecting is the format.Sink that keeps nothing.
+type inspecting struct {
 	ctx     context.Context
 	reader  *format.Reader
 	pace    func(bytes int) error
@@ -49,7 +49,7 @@ type surveying struct {
 	badRows int64
 }
 
-func (s *surveying) Rows(*format.Batch) error {
+func (s *inspecting) Rows(*format.Batch) error {
 	if consumed := s.reader.Consumed(); consumed > s.paced {
 		if err := s.pace(int(consumed - s.paced)); err != nil {
 			return err
@@ -59,7 +59,7 @@ func (s *surveying) Rows(*format.Batch) error {
 	return yield.Pause(s.ctx)
 }
 
-func (s *surveying) BadRow(int, int64, string, string) error {
+func (s *inspecting) BadRow(int, int64, string, string) error {
 	s.badRows++
 	return s.Rows(nil)
 }

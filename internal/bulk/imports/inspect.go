@@ -64,13 +64,13 @@ func readApart[Call, Reply any](ctx context.Context, c *importing, method wire.M
 	}.Do(ctx)
 }
 
-// survey reads files only to learn what they hold.
-func (c *importing) survey(ctx context.Context, recipe *plan.Recipe, objects []source.Object) ([]plan.FileContent, error) {
-	calls := deal(objects, func(o source.Object) int64 { return o.Size }, func(some []source.Object, paced bool) worker.SurveyRequest {
-		return worker.SurveyRequest{Job: c.Hold.Job, Recipe: *recipe, Objects: some, Paced: paced}
+// inspect reads files only to learn what they hold.
+func (c *importing) inspect(ctx context.Context, recipe *plan.Recipe, objects []source.Object) ([]plan.FileContent, error) {
+	calls := deal(objects, func(o source.Object) int64 { return o.Size }, func(some []source.Object, paced bool) worker.InspectRequest {
+		return worker.InspectRequest{Job: c.Hold.Job, Recipe: *recipe, Objects: some, Paced: paced}
 	})
 	found := map[string]content.File{}
-	err := readApart(ctx, c, worker.Survey, calls, func(call worker.SurveyRequest, files []content.File) {
+	err := readApart(ctx, c, worker.Inspect, calls, func(call worker.InspectRequest, files []content.File) {
 		for i, o := range call.Objects {
 			found[o.URL] = files[i]
 		}
@@ -94,7 +94,7 @@ func (c *importing) checkUntouched(ctx context.Context, recipe *plan.Recipe, con
 	if err != nil || len(touched) == 0 {
 		return err
 	}
-	now, err := c.survey(ctx, recipe, touched)
+	now, err := c.inspect(ctx, recipe, touched)
 	if err != nil {
 		return err
 	}
