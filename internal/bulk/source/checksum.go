@@ -52,8 +52,8 @@ var algorithms = []algorithm{
 type checksum struct {
 	algorithm
 	value []byte
-	// isETag is set if the value only looks like a sum.
-	isETag bool
+	// presumedIn names the header of a value that may only look like a sum.
+	presumedIn string
 }
 
 func askForChecksum(header http.Header) { header.Set("X-Amz-Checksum-Mode", "ENABLED") }
@@ -89,7 +89,7 @@ func (d *download) checkWhole() error {
 	switch {
 	case !d.whole.isDone() || bytes.Equal(d.whole.sum(), d.whole.value):
 		return nil
-	case d.whole.isETag:
+	case d.whole.presumedIn != "":
 		return d.wrongETag()
 	}
 	return damaged(d.object.URL, d.whole.name)
@@ -215,13 +215,15 @@ func (d *download) share(ctx context.Context, span Span) (Share, error) {
 func (d *download) withStored(ctx context.Context, span Span, share Share) (Share, error) {
 	if span.Start > 0 || span.End == 0 {
 		return share, nil
-	} else if crcNamed(d.object.Checksum).new == nil {
+	}
+	isListed := crcNamed(d.object.Checksum).new != nil
+	if !isListed && d.hasSummingETag() && md5ETag.MatchString(d.object.Version) {
 		return d.withWhole(ctx, share)
 	}
 	stored, err := d.storedChecksum(ctx)
-	if err != nil {
+	if err != nil || !isListed && stored.value == nil {
 		return Share{}, err
-	} else if stored.name != d.object.Checksum {
+	} else if stored.name != d.object.sharedCRC().name {
 		return d.withWhole(ctx, share)
 	}
 	if stored.isComposite() {
@@ -269,7 +271,7 @@ func (d *download) storedChecksum(ctx context.Context) (stored checksum, err err
 	err = d.askOptional(ctx, func(client *s3.Client, options func(*s3.Options)) error {
 		reply, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &d.bucket, Key: &key}, options, withHeader(header))
 		if err == nil {
-			stored = checksumInHeaders(rawReply(reply.ResultMetadata).Header) //nolint:bodyclose // the SDK has closed it
+			stored = d.checksumIn(rawReply(reply.ResultMetadata).Header) //nolint:bodyclose // the SDK has closed it
 		}
 		return err
 	})

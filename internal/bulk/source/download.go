@@ -22,8 +22,8 @@ type download struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	object Object
-	// isWhole is set if it was opened for all of the object.
-	isWhole bool
+	// hasBegun is set by the first Read.
+	hasBegun bool
 	// mu is held while the rest is in use.
 	mu sync.Mutex
 	// offset is the next byte to return, and end is where the current or next request stops.
@@ -38,6 +38,8 @@ type download struct {
 	partEnds []int64
 	// ignoresETag is for a backup's files. Their own sums tell a damaged chain from a store that is down.
 	ignoresETag bool
+	// checksumWasRefused is set if the store takes no request that asks for one.
+	checksumWasRefused bool
 	// byRange is set if a reply came without its length, so that only a Content-Range can show that it is all there.
 	byRange bool
 }
@@ -48,7 +50,7 @@ func (s *objectStore) open(ctx context.Context, o Object, span Span) *download {
 	return &download{
 		caller: caller{store: s, bucket: bucket},
 		ctx:    ctx, cancel: cancel, object: o, offset: span.Start, end: min(span.End, o.Size),
-		parts: new(assumedParts), isWhole: span.Start == 0 && span.End >= o.Size,
+		parts: new(assumedParts),
 	}
 }
 
@@ -72,10 +74,8 @@ func (d *download) sendAhead(release func()) {
 
 func (d *download) Read(p []byte) (n int, err error) {
 	defer delay.Begin(d.ctx, delay.Input)()
-	if d.await != nil {
-		if err := d.await(); err != nil {
-			return 0, err
-		}
+	if err := d.begin(); err != nil {
+		return 0, err
 	}
 	// This comes outside the lock, so that a store which serves few requests at once can have the open one back.
 	if err := d.learnParts(); err != nil {
@@ -83,12 +83,6 @@ func (d *download) Read(p []byte) (n int, err error) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.object.Size == 0 && d.body == nil {
-		// An object that was listed empty may have been filled since.
-		if err := retry(d.ctx, d.object.URL, d.request); err != nil {
-			return 0, err
-		}
-	}
 	if d.offset >= d.object.Size {
 		err = io.EOF
 	} else {
@@ -101,6 +95,22 @@ func (d *download) Read(p []byte) (n int, err error) {
 		return 0, err // the last bytes are held back, so no reader can miss this
 	}
 	return n, err
+}
+
+// begin waits for the first reply. An object that was listed empty needs one too, since it may have been filled since.
+func (d *download) begin() (err error) {
+	switch {
+	case d.await != nil:
+		err = d.await()
+	case !d.hasBegun:
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.offset < d.object.Size || d.object.Size == 0 {
+			err = retry(d.ctx, d.object.URL, d.request)
+		}
+	}
+	d.hasBegun = err == nil
+	return err
 }
 
 // readOnce returns bytes or an error, never both.
@@ -149,8 +159,9 @@ func (d *download) send(acceptGzip bool) error {
 	}
 	_, key := splitURL(o.URL)
 	header, whole := ifMatch(o), d.offset == 0 && d.end == o.Size
-	if whole {
-		askForChecksum(header) // a store gives none for a range
+	asksForChecksum := whole && !d.checksumWasRefused // a store gives none for a range
+	if asksForChecksum {
+		askForChecksum(header)
 	}
 	if !whole || d.byRange {
 		header.Set("Range", fmt.Sprintf("bytes=%d-%d", d.offset, d.end-1))
@@ -160,7 +171,10 @@ func (d *download) send(acceptGzip bool) error {
 		reply, err = d.get(d.ctx, key, header, acceptGzip) //nolint:bodyclose // dropBody does
 		return err
 	})
-	if err != nil {
+	if asksForChecksum && refusalIn(err).lacksFeature() {
+		d.checksumWasRefused = true
+		return d.send(acceptGzip)
+	} else if err != nil {
 		return pinned(o, err)
 	}
 	d.body = reply.Body

@@ -2,6 +2,7 @@ package source
 
 import (
 	"crypto/md5" //nolint:gosec // the store chose it, to notice accidents
+	"encoding/base64"
 	"encoding/hex"
 	"net/http"
 	"regexp"
@@ -21,11 +22,19 @@ func (d *download) checksumIn(header http.Header) checksum {
 	if sum := checksumInHeaders(header); sum.value != nil || !d.hasSummingETag() {
 		return sum
 	}
-	match := md5ETag.FindStringSubmatch(header.Get("ETag"))
-	if cipher := header.Get("X-Amz-Server-Side-Encryption"); match == nil || cipher != "" && cipher != "AES256" {
+	if cipher := header.Get("X-Amz-Server-Side-Encryption"); cipher != "" && cipher != "AES256" {
 		return checksum{}
 	}
-	sum := checksum{algorithm: algorithm{name: "MD5", new: md5.New}, isETag: true}
+	sum := checksum{algorithm: algorithm{name: "MD5", new: md5.New}, presumedIn: "ETag"}
+	match := md5ETag.FindStringSubmatch(header.Get("ETag"))
+	if match == nil {
+		sum.presumedIn = "Content-MD5"
+		sum.value, _ = base64.StdEncoding.DecodeString(header.Get(sum.presumedIn)) // the length tells
+		if len(sum.value) != md5.Size {
+			return checksum{}
+		}
+		return sum
+	}
 	if match[2] != "" {
 		sum.name = composite + sum.name
 	}
@@ -41,6 +50,6 @@ func (d *download) hasSummingETag() bool {
 
 // wrongETag ends the import at once, since another node would only download the file to find the same.
 func (d *download) wrongETag() error {
-	return fault.New(fault.BadInput, "%s: its bytes do not match the MD5 checksum in its ETag, so they were damaged in the store or on the way. "+
-		"If this store's ETags are no MD5 sums, name the bucket in SET GLOBAL opaque_etag_buckets = '%s'", d.object.URL, d.bucket)
+	return fault.New(fault.BadInput, "%s: its bytes do not match the MD5 checksum in its %s, so they were damaged in the store or on the way. "+
+		"If this store's ETags are no MD5 sums, name the bucket in SET GLOBAL opaque_etag_buckets = '%s'", d.object.URL, d.whole.presumedIn, d.bucket)
 }

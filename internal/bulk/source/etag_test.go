@@ -33,8 +33,9 @@ type taggedStore struct {
 	// damages is how many more downloads of the middle byte get another.
 	damages atomic.Int64
 	// isOpaque is the setting, and refusal the status with which any HEAD is answered, if it is not 0.
-	isOpaque           atomic.Bool
-	refusal, downloads atomic.Int64
+	// refusesMode makes it answer 400 to whoever asks for a checksum.
+	isOpaque, refusesMode   atomic.Bool
+	refusal, wholeDownloads atomic.Int64
 }
 
 const always = 1000
@@ -68,8 +69,11 @@ func startTagged(t *testing.T, header map[string]string, partEnds ...int) *tagge
 		if status := store.refusal.Load(); r.Method == http.MethodHead && status != 0 {
 			w.WriteHeader(int(status))
 			return
-		} else if r.Method == http.MethodGet {
-			store.downloads.Add(1)
+		} else if store.refusesMode.Load() && r.Header.Get("X-Amz-Checksum-Mode") != "" {
+			refuseWith(w, http.StatusBadRequest, "InvalidArgument")
+			return
+		} else if r.Method == http.MethodGet && r.Header.Get("Range") == "" {
+			store.wholeDownloads.Add(1)
 		}
 		w.Header().Set("ETag", etag)
 		for name, value := range header {
@@ -119,7 +123,7 @@ func TestAnETagThatOnlyLooksLikeASumNeedsTheSetting(t *testing.T) {
 	_, err := read(t, store.Sources, store.object, source.Span{End: store.object.Size})
 	require.ErrorContains(t, err, "opaque_etag_buckets = 'bucket'")
 	require.True(t, fault.Is(err, fault.BadInput), "another node would download it again: %v", err)
-	require.EqualValues(t, 1, store.downloads.Load())
+	require.EqualValues(t, 1, store.wholeDownloads.Load())
 	store.isOpaque.Store(true)
 	require.Equal(t, allSound, store.verdicts(t, 0))
 
@@ -143,11 +147,58 @@ func TestAnyChecksumThatAStoreOffersIsUsed(t *testing.T) {
 	}
 }
 
+func TestACutObjectWithNoChecksumIsNotAskedForWhole(t *testing.T) {
+	store := startTagged(t, map[string]string{"ETag": `"opaque"`})
+	require.Empty(t, readInPieces(t, store.Sources, store.object, store.object.Size/2))
+	require.Zero(t, store.wholeDownloads.Load())
+}
+
 func TestAnUnknownChecksumLeavesTheETagInUse(t *testing.T) {
 	store := startTagged(t, map[string]string{"X-Amz-Checksum-Future": "AAAA"})
 	store.object.Checksum = "FUTURE"
 	require.Equal(t, allSound, store.verdicts(t, 0))
 	require.Equal(t, allDamaged, store.verdicts(t, always))
+}
+
+func refuseWith(w http.ResponseWriter, status int, code string) {
+	http.Error(w, "<Error><Code>"+code+"</Code></Error>", status)
+}
+
+func TestAChecksumOfPartsIsUsedWhateverTheListingSays(t *testing.T) {
+	content := taggedContent()
+	crc := func(b []byte) []byte { return binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(b)) }
+	sum := base64.StdEncoding.EncodeToString(crc(slices.Concat(crc(content[:2_000_000]), crc(content[2_000_000:])))) + "-2"
+	for _, listed := range []string{"", "CRC32", "composite CRC32"} {
+		store := startTagged(t, map[string]string{"ETag": `"opaque"`, "X-Amz-Checksum-Crc32": sum}, 2_000_000)
+		store.object.Checksum = listed
+		require.Equal(t, allSound, store.verdicts(t, 0), listed)
+		require.Equal(t, allDamaged, store.verdicts(t, always), listed)
+	}
+}
+
+func TestContentMD5StandsInForAnETagThatIsNoSum(t *testing.T) {
+	sum := md5.Sum(taggedContent()) //nolint:gosec // as stores do
+	store := startTagged(t, map[string]string{"ETag": `"opaque"`, "Content-MD5": base64.StdEncoding.EncodeToString(sum[:])})
+	require.Equal(t, allSound, store.verdicts(t, 0))
+	require.Equal(t, allDamaged, store.verdicts(t, always))
+
+	inHex := startTagged(t, map[string]string{"ETag": `"opaque"`, "Content-MD5": fmt.Sprintf("%x", sum)})
+	require.Equal(t, allSound, inHex.verdicts(t, 0))
+}
+
+func TestAStoreThatRefusesToBeAskedForChecksumsIsCheckedByItsETags(t *testing.T) {
+	store := startTagged(t, nil)
+	store.refusesMode.Store(true)
+	require.Equal(t, allSound, store.verdicts(t, 0))
+	require.Equal(t, allDamaged, store.verdicts(t, always))
+}
+
+func TestAPublicBucketMayRefuseAQuestion(t *testing.T) {
+	store := startTagged(t, nil, 1_000_000)
+	t.Setenv("AWS_ACCESS_KEY_ID", "")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "")
+	store.refusal.Store(http.StatusForbidden)
+	require.Equal(t, allSound, store.verdicts(t, 0))
 }
 
 func TestARefusedQuestionFailsNoDownload(t *testing.T) {
@@ -184,4 +235,34 @@ func TestABucketThatTakesNoContentMD5GetsACRCAndKeepsTheCondition(t *testing.T) 
 	require.Equal(t, 1, refused)
 	require.Equal(t, "*", taken[0].Get("If-None-Match"))
 	require.NotEmpty(t, taken[1].Get("X-Amz-Checksum-Crc32"))
+}
+
+func TestAnUploadGivesUpOnlyWhatItsStoreLacks(t *testing.T) {
+	const byMD5, byCRC, condition = "Content-Md5", "X-Amz-Checksum-Crc32", "If-None-Match"
+	for _, c := range []struct {
+		status        int
+		code          string
+		lacks, wanted []string
+	}{
+		{http.StatusBadRequest, "InvalidRequest", []string{byMD5}, []string{byCRC, condition}},
+		{http.StatusBadRequest, "NotImplemented", []string{condition}, []string{byMD5}},
+		{http.StatusNotImplemented, "NotImplemented", []string{byMD5, byCRC}, []string{condition}},
+		{http.StatusBadRequest, "BadDigest", []string{byMD5}, nil}, // damage on the way, which must not be stored unchecked
+	} {
+		var taken []string
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			isAbsent := func(name string) bool { return r.Header.Get(name) == "" }
+			if len(slices.DeleteFunc(slices.Clone(c.lacks), isAbsent)) > 0 {
+				refuseWith(w, c.status, c.code)
+				return
+			}
+			taken = slices.DeleteFunc([]string{byMD5, byCRC, condition}, isAbsent)
+		}))
+		t.Cleanup(server.Close)
+		place, err := sourcesAt(t, server.URL).Place("s3://bucket/backups")
+		require.NoError(t, err)
+		err = place.Create(t.Context(), "manifest", []byte("text"))
+		require.Equal(t, c.wanted, taken, c)
+		require.Equal(t, c.wanted == nil, err != nil, err)
+	}
 }

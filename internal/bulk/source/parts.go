@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -32,11 +33,6 @@ func (p *assumedParts) areUnknown() bool { return p.Load() != nil && len(*p.Load
 // mostParts is S3's limit.
 const mostParts = 10_000
 
-// mayBeComposite reports whether a download of the whole object may need its parts.
-func (o Object) mayBeComposite() bool {
-	return crcNamed(o.Checksum).isComposite() || crcNamed(o.Checksum).new == nil && strings.Contains(o.Version, "-") && md5ETag.MatchString(o.Version)
-}
-
 // cutAt comes before a summing gets bytes. It ends one that cannot be checked.
 func (s *summing) cutAt(partEnds []int64) {
 	if s.partEnds = partEnds; s.isComposite() && len(partEnds) == 0 {
@@ -50,9 +46,9 @@ func (s *summing) partAt(offset int64) int {
 	return part
 }
 
-// learnParts asks for what the download's sums need.
+// learnParts asks for what the download's sums need. Only the first reply can say that, since not every listing does.
 func (d *download) learnParts() error {
-	if d.isWhole && d.partEnds == nil && d.object.mayBeComposite() {
+	if d.whole.isComposite() && d.partEnds == nil {
 		if _, err := d.askPartEnds(d.ctx); err != nil {
 			return err
 		}
@@ -104,7 +100,9 @@ func (d *download) askOptional(ctx context.Context, ask func(*s3.Client, func(*s
 	return retry(ctx, d.object.URL, func() error {
 		err := d.store.reads.do(ctx, d.object.URL, func() error { return d.call(ctx, ask) })
 		refused := refusalIn(err)
-		if refused.status == 0 || refused.slowDown() {
+		if errors.Is(err, errNotPublic) { // the downloads will show whether it is so
+			return nil
+		} else if refused.status == 0 || refused.slowDown() {
 			return err
 		}
 		refusals++

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5" //nolint:gosec // it is the sum of an upload that most stores check
 	"encoding/base64"
@@ -94,8 +95,8 @@ func (p *remotePlace) Create(ctx context.Context, name string, content []byte) e
 	return p.put(ctx, name, Content(content), new("*"))
 }
 
-// put gives up the MD5 sum, as on Amazon's directory buckets, before it gives up the condition. A store says
-// only that it lacks something, so each way is tried in turn.
+// put gives up the MD5 sum, as on Amazon's directory buckets, and then the CRC, before it gives up the condition.
+// A store says only that it lacks something, so each way is tried in turn.
 func (p *remotePlace) put(ctx context.Context, name string, content *io.SectionReader, ifNoneMatch *string) error {
 	fromStart := func() io.Reader { return io.NewSectionReader(content, 0, content.Size()) }
 	sum, crc := md5.New(), crc32.NewIEEE() //nolint:gosec // see the import
@@ -103,9 +104,9 @@ func (p *remotePlace) put(ctx context.Context, name string, content *io.SectionR
 		return err
 	}
 	spell := func(h hash.Hash) *string { return new(base64.StdEncoding.EncodeToString(h.Sum(nil))) }
-	ways := []s3.PutObjectInput{{ContentMD5: spell(sum)}, {ChecksumCRC32: spell(crc)}}
-	if _, refuses := p.store.refusesMD5.Load(p.bucket); refuses {
-		ways = ways[1:]
+	ways := []s3.PutObjectInput{{ContentMD5: spell(sum)}, {ChecksumCRC32: spell(crc)}, {}}
+	if _, prefers := p.store.prefersCRC.Load(p.bucket); prefers {
+		ways[0], ways[1] = ways[1], ways[0]
 	}
 	if ifNoneMatch != nil {
 		conditional := slices.Clone(ways)
@@ -114,21 +115,22 @@ func (p *remotePlace) put(ctx context.Context, name string, content *io.SectionR
 		}
 		ways = append(conditional, ways...)
 	}
-	return unwritable(p.request(ctx, name, func(client *s3.Client, options func(*s3.Options)) (err error) {
+	return unwritable(p.request(ctx, name, func(client *s3.Client, options func(*s3.Options)) (firstRefusal error) {
 		for _, way := range ways {
 			way.Bucket, way.Key, way.Body = &p.bucket, new(p.prefix+name), fromStart()
-			_, err = client.PutObject(ctx, &way, options)
-			switch status := refusalIn(err).status; {
-			case status == http.StatusNotImplemented:
+			_, err := client.PutObject(ctx, &way, options)
+			switch refused := refusalIn(err); {
+			case refused.lacksFeature():
+				firstRefusal = cmp.Or(firstRefusal, err)
 				continue
-			case status == http.StatusPreconditionFailed && way.IfNoneMatch != nil:
+			case refused.status == http.StatusPreconditionFailed && way.IfNoneMatch != nil:
 				return nil
-			case err == nil && way.ContentMD5 == nil:
-				p.store.refusesMD5.Store(p.bucket, true)
+			case err == nil && way.ChecksumCRC32 != nil:
+				p.store.prefersCRC.Store(p.bucket, true)
 			}
-			break
+			return err
 		}
-		return err
+		return firstRefusal
 	}))
 }
 

@@ -79,6 +79,12 @@ func (r refusal) wantsBucketInHost() bool {
 	return slices.Contains([]string{"PathStyleDomainForbidden", "SecondLevelDomainForbidden", "VirtualHostDomainRequired", "InvalidPathAccess"}, r.code)
 }
 
+// lacksFeature reports whether the store may have objected to a header. A sum that does not match has other codes.
+func (r refusal) lacksFeature() bool {
+	return r.status == http.StatusNotImplemented ||
+		r.status == http.StatusBadRequest && slices.Contains([]string{"NotImplemented", "InvalidArgument", "InvalidRequest"}, r.code)
+}
+
 func (r refusal) slowDown() bool {
 	_, throttles := awsretry.DefaultThrottleErrorCodes[strings.TrimPrefix(r.code, "KMS.")]
 	return throttles || r.status == http.StatusServiceUnavailable || r.status == http.StatusTooManyRequests

@@ -45,8 +45,8 @@ type objectStore struct {
 	addresses sync.Map
 	// hasOpaqueETags is as in Config.
 	hasOpaqueETags func(bucket string) bool
-	// refusesMD5 has the buckets that take a CRC of an upload, and no Content-MD5.
-	refusesMD5 sync.Map
+	// prefersCRC has the buckets that have taken a CRC of an upload, and refused its Content-MD5.
+	prefersCRC sync.Map
 	// acceptGzip says how the last object was read. See download.request.
 	acceptGzip atomic.Bool
 	reads      throttle
