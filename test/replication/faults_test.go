@@ -110,6 +110,20 @@ func TestAWaitingNodeKeepsItsMarksThroughACleanStop(t *testing.T) {
 	c.verify(3)
 }
 
+// Any member that starts on a machine clears away the marks of clusters that were deleted.
+func TestMarksOutlastAFolderThatIsAwayWhileAnotherMemberStarts(t *testing.T) {
+	c := start(t, testcluster.Options{Shards: 1})
+	c.insertRows(1)
+	c.Kill("node-2")
+	disk := c.Node(2).DataDir
+	require.NoError(t, os.Rename(disk, disk+".away"))
+	c.Restart("node-3")
+	require.NoError(t, os.Rename(disk+".away", disk))
+	marks := volatile.Machine.Open(filepath.Join(disk, "store", "raft"))
+	defer marks.Close()
+	require.NotEmpty(t, marks.Read())
+}
+
 func TestAnOldDiskGetsNoMarkFromARestart(t *testing.T) {
 	c := start(t, testcluster.Options{Shards: 1})
 	c.awaitRest(1)

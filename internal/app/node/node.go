@@ -126,7 +126,7 @@ func (n *node) storeDir() string { return filepath.Join(n.Dir, "store") }
 
 func (n *node) openStore(ctx context.Context) (err error) {
 	config := store.Config{
-		Node: n.id, Dir: n.storeDir(), Disk: n.Host.Disk, Marks: n.Host.Marks, Memory: n.memory.Store, Restart: n.Host.restart,
+		Node: n.id, Dir: n.storeDir(), DataDir: n.Dir, Disk: n.Host.Disk, Marks: n.Host.Marks, Memory: n.memory.Store, Restart: n.Host.restart,
 		Catalog: n.catalog, Server: n.server, Client: n.client,
 	}
 	config.PeersIndependent = scrub.Config{Node: n.id, Catalog: n.catalog, Client: n.client}.PeersIndependent

@@ -40,13 +40,15 @@ type Place string
 const Machine Place = ""
 
 // Open returns the file of the member that has a data folder, or nil if this machine has no place for one.
-func (p Place) Open(dataDir string) *File { return p.openOrWarn(dataDir, syscall.LOCK_SH) }
+func (p Place) Open(dataDir string) *File { return p.openOrWarn(dataDir, dataDir, syscall.LOCK_SH) }
 
-// OpenAlone is Open that also returns nil while another process has the file, and so may still write it.
-func (p Place) OpenAlone(dir string) *File { return p.openOrWarn(dir, syscall.LOCK_EX) }
+// OpenAlone is Open for a folder within the data folder. It also returns nil while another process has the file, and so may still write it.
+func (p Place) OpenAlone(dataDir, dir string) *File {
+	return p.openOrWarn(dataDir, dir, syscall.LOCK_EX)
+}
 
-func (p Place) openOrWarn(dataDir string, lock int) *File {
-	file, err := p.open(dataDir, lock)
+func (p Place) openOrWarn(dataDir, dir string, lock int) *File {
+	file, err := p.open(dataDir, dir, lock)
 	if err != nil {
 		slog.Warn("nothing outside this member's folder will tell whether that is current after a crash", "error", err)
 		return nil
@@ -54,9 +56,9 @@ func (p Place) openOrWarn(dataDir string, lock int) *File {
 	return &File{file}
 }
 
-func (p Place) open(dataDir string, lock int) (*os.File, error) {
+func (p Place) open(dataDir, dir string, lock int) (*os.File, error) {
 	if p != Machine {
-		return openLocked(filepath.Join(string(p), filepath.Base(dataDir)), lock)
+		return openLocked(filepath.Join(string(p), filepath.Base(dir)), lock)
 	}
 	boot := BootID()
 	if boot == "" {
@@ -73,7 +75,7 @@ func (p Place) open(dataDir string, lock int) (*os.File, error) {
 		return nil, fmt.Errorf("%s is not this user's alone", root)
 	}
 	prune()
-	path := filepath.Join(root, fmt.Sprintf("%.16x", sha256.Sum256([]byte(boot+dataDir))))
+	path := filepath.Join(root, fmt.Sprintf("%.16x", sha256.Sum256([]byte(boot+dir))))
 	// The data folder itself may be gone for a while, which is when the file matters most.
 	if err := os.Symlink(filepath.Dir(dataDir), path+ownerSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err

@@ -58,6 +58,7 @@ type Config struct {
 	Dir       string
 	Disk      vfs.FS // for the logs; nil is the operating system's
 	Marks     volatile.Place
+	DataDir   string // the node's whole folder, if that is more than Dir. The marks outlast its absence.
 	Machine   Machine
 	Directory Directory
 	Server    *wire.Server

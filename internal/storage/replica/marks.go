@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -15,7 +16,7 @@ const markBytes = 32
 
 // openMarks takes over the marks of the last process, for the logs that they prove.
 func (h *Host) openMarks() error {
-	h.marks = h.config.Marks.OpenAlone(h.config.Dir)
+	h.marks = h.config.Marks.OpenAlone(cmp.Or(h.config.DataDir, h.config.Dir), h.config.Dir)
 	content := h.marks.Read()
 	if err := h.marks.Clear(); err != nil {
 		return err

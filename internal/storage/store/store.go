@@ -39,6 +39,8 @@ import (
 type Config struct {
 	Node placement.NodeID
 	Dir  string
+	// DataDir is as in replica.Config.
+	DataDir string
 	// Disk is what the store and the Raft logs write through. Nil is the operating system's.
 	Disk  vfs.FS
 	Marks volatile.Place
@@ -150,7 +152,7 @@ func hostConfig(c Config, watch *damage.Watch) replica.Config {
 	incarnation, predecessor := c.Catalog.Incarnations()
 	return replica.Config{
 		Incarnation: incarnation, Predecessor: predecessor,
-		Node: c.Node, Dir: raftDir(c.Dir), Disk: c.Disk, Marks: c.Marks, Directory: c.Catalog, Confirming: c.Catalog.NoteConfirmed,
+		Node: c.Node, Dir: raftDir(c.Dir), DataDir: c.DataDir, Disk: c.Disk, Marks: c.Marks, Directory: c.Catalog, Confirming: c.Catalog.NoteConfirmed,
 		CopyLimit: func() int64 { return c.Catalog.Settings().RateLimit },
 		Server:    c.Server, Client: c.Client, Memory: c.Memory / 4, Events: watch.Listener(), LogFailed: c.Restart,
 		Quarantined: watch.Record().Quarantined, Reached: c.Reached, Cutoffs: c.Cutoffs, Urgent: shard.OfTransaction,
