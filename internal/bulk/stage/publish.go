@@ -11,8 +11,9 @@ import (
 	"bulkhead/internal/cluster/catalog"
 )
 
-// Publish is step 7, the commit point.
-func (c *Pipeline) Publish(ctx context.Context, p catalog.Publication) error {
+// Publish is step 7, the commit point. It is fault.Conflict if the job must Contend first.
+func (c *Pipeline) Publish(ctx context.Context, p catalog.Publication) (err error) {
+	defer func() { c.mayHaveRivals = fault.Is(err, fault.Conflict) }()
 	c.Progress.Enter(job.PhasePublish)
 	testhook.Wait(ctx, "before-publish")
 	p = c.Completed(p)
@@ -53,5 +54,6 @@ func (c *Pipeline) checkStaged(ctx context.Context) error {
 func (c *Pipeline) Completed(p catalog.Publication) catalog.Publication {
 	p.Progress, p.Phases, p.Staged = c.Progress.Now(), c.Progress.LatestPhases(), c.WithFiles
 	p.Progress.Phase, p.Progress.Fraction = job.PhaseDone, 1
+	p.Removes = c.Spec.Removes
 	return p
 }
