@@ -5,6 +5,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -109,7 +110,7 @@ func (w *Writer) Add(ctx context.Context, rows *columns.Batch) error {
 		if w.values+sizeOf(w.vectors) >= fileBytes {
 			w.read(rows, from, from+w.rowsToFill())
 		}
-		if err := w.refuseInvalid(); err != nil {
+		if err := cmp.Or(w.refuseInvalid(), w.refuseLongRows()); err != nil {
 			return err
 		}
 		if err := w.file.add(w.vectors, w.part.Len); err != nil {

@@ -142,7 +142,7 @@ var plain = func() (table [256]bool) {
 }()
 
 func appendCSVString(dst, text []byte) []byte {
-	bare := len(text) > 0
+	bare := len(text) > 0 && !format.MayMarkNull(text)
 	for _, b := range text {
 		bare = bare && plain[b]
 	}

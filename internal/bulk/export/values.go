@@ -35,6 +35,24 @@ func (w *Writer) refuseInvalid() error {
 	return nil
 }
 
+// refuseLongRows fails at a row that the defaults of added columns have taken past the limit, which no import would take back.
+func (w *Writer) refuseLongRows() error {
+	if sizeOf(w.vectors) < codec.MaxRowSize/2 {
+		return nil
+	}
+	row := make([]codec.Value, len(w.table.Columns))
+	for at := range w.part.Len {
+		for i, position := range w.table.Visible {
+			row[position] = w.vectors[i].Value(at)
+		}
+		if err := w.codec.CheckSize(w.codec.AppendRow(nil, nil, row)); err != nil {
+			return fault.AboutStored(fault.New(fault.BadInput, "%s would not import, since %v: "+
+				"shorten it, leave it out with WHERE, or use BACKUP", w.describe(at), err))
+		}
+	}
+	return nil
+}
+
 func (w *Writer) cannotHold(column string, row int, what string) error {
 	return fault.AboutStored(fault.New(fault.BadInput, "in %s, column %s holds %s, which would not import: "+
 		"change such values, or leave their rows out with WHERE", w.describe(row), column, what))

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"bulkhead/internal/bulk/format/avro"
+	"bulkhead/internal/bulk/format/weight"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/columns"
 )
@@ -38,6 +39,7 @@ func (r *Reader) readAvro(ctx context.Context, piece Piece) error {
 		if a.large.Close(); cap(a.text) > unleasedSize {
 			a.text = nil
 		}
+		a.header, a.records = avro.Header{}, avro.Records{} // the lease that pays for the schema ends
 	}()
 	if r.share = nil; piece.Start > 0 {
 		top, err := r.opener.Open(ctx, o, source.Span{End: readPast})
@@ -102,7 +104,13 @@ func (r *Reader) readAvroHeader(ctx context.Context, file io.Reader) (err error)
 	}
 	r.window.consume(a.header.Size)
 	a.records.MaxNesting, a.records.MaxSize = MaxNesting, MaxRecordSize
-	names, err := a.records.Open(&a.header)
+	schema, err := a.header.Schema(weight.NewMeter(ctx, r.lease, "its schema"))
+	if ctx.Err() != nil {
+		return ctx.Err()
+	} else if err != nil {
+		return unreadableAvro(0, "", err)
+	}
+	names, err := a.records.Open(&a.header, schema)
 	if err != nil {
 		return unreadableAvro(0, "", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"bulkhead/internal/bulk/format/avro"
+	"bulkhead/internal/bulk/format/weight"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -29,11 +30,14 @@ func HasMovedDecimal(ctx context.Context, sources *source.Sources, o source.Obje
 		return false, err
 	}
 	defer closeInput(file)
-	header, isSound, err := avro.HeaderOf(file)
+	lease := sources.NewLease()
+	defer lease.Release()
+	meter := weight.NewMeter(ctx, lease, o.URL)
+	header, isSound, err := avro.HeaderOf(file, meter)
 	if !isSound { // then it gives no rows
 		return false, err
 	}
-	schema, unreadable := header.Schema()
+	schema, unreadable := header.Schema(meter)
 	return unreadable != nil || schema.HasMovedDecimal, nil
 }
 

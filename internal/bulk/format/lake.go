@@ -14,7 +14,7 @@ import (
 func (r *Reader) matchLake(ctx context.Context, file *parquet.File) ([]int, error) {
 	entry, err := lake.EntryOf(file.Object)
 	if err == nil && entry.Deletions != nil {
-		r.deleted.positions, err = entry.Deleted(ctx, r.sources, r.lease)
+		r.deleted.positions, err = entry.Deleted(ctx, r.sources, r.lease, file.Rows())
 	}
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package lake
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -17,7 +18,7 @@ import (
 // Column is one of a table's, or a member of one, as it is now. A file that lacks it has NULL there, unless its partition has a value.
 type Column struct {
 	Name string
-	// A file's column is found by its ID, unless the file has none or ByName is set, and else by the Stored names.
+	// A file's column is found by its ID, unless it has none or ByName is set, and else by the Stored names.
 	ID     int32    `cbor:",omitempty"`
 	Stored []string `cbor:",omitempty"`
 	ByName bool     `cbor:",omitempty"`
@@ -44,10 +45,15 @@ type Type struct {
 // mostNesting bounds the depth of a type, since a plan must hold it.
 const mostNesting = 32
 
+// mostCopied bounds the copies of a type's text, of which each level above it holds one.
+const mostCopied = 4 << 20
+
 // decodeNested reads a schema's struct, list or map, which lies within so many others.
 func decodeNested(spelt json.RawMessage, into any, depth int) error {
 	if depth >= mostNesting {
 		return fmt.Errorf("it nests types more than %d deep", mostNesting)
+	} else if depth*len(spelt) > mostCopied {
+		return errors.New("a nested type is too long")
 	}
 	return json.Unmarshal(spelt, into)
 }
@@ -55,7 +61,8 @@ func decodeNested(spelt json.RawMessage, into any, depth int) error {
 // Find returns the position among a file's fields of each column, or -1. It judges only the wanted ones.
 func Find(columns []Column, fields []parquet.Field, wanted func(column int) bool) ([]int, error) {
 	hasIDs := slices.ContainsFunc(fields, func(f parquet.Field) bool { return f.ID() != 0 })
-	if !hasIDs && !slices.ContainsFunc(columns, func(c Column) bool { return c.Stored != nil }) {
+	hasNames := slices.ContainsFunc(columns, func(c Column) bool { return c.Stored != nil })
+	if !hasIDs && !hasNames {
 		return nil, &parquet.Error{Cause: "the file's columns have no ids, and its table has no name mapping"}
 	}
 	matches, claims := make([][]int, len(columns)), make([]int, len(fields))
@@ -65,10 +72,13 @@ func Find(columns []Column, fields []parquet.Field, wanted func(column int) bool
 			claims[position]++
 		}
 	}
-	var strays []string
+	var strays, unnumbered []string
 	for position, field := range fields {
 		if claims[position] == 0 {
 			strays = append(strays, field.Name())
+		}
+		if claims[position] == 0 && hasIDs && field.ID() == 0 && !strings.HasPrefix(field.Name(), "_") {
+			unnumbered = append(unnumbered, field.Name())
 		}
 	}
 	if byName := !hasIDs || !slices.ContainsFunc(columns, func(c Column) bool { return !c.ByName }); byName && len(strays) == len(fields) { // only an id could show that they were all dropped
@@ -87,6 +97,8 @@ func Find(columns []Column, fields []parquet.Field, wanted func(column int) bool
 			positions[i] = found[0]
 		case column.Type.Lasting && column.Stored != nil && len(strays) > 0:
 			return nil, column.refuse("the file lacks it, and has a column %q that its table's log does not explain", strays[0])
+		case !column.ByName && len(unnumbered) > 0:
+			return nil, column.refuse("the file has no column with its id, but has a column %q with no id, and no name mapping says what that is", unnumbered[0])
 		}
 	}
 	return positions, nil
@@ -100,7 +112,15 @@ func (c *Column) refuse(format string, args ...any) error {
 func (c *Column) matches(fields []parquet.Field, hasIDs bool) (positions []int) {
 	for position, field := range fields {
 		isNamed := func(own string) bool { return own == field.Name() || c.ByName && strings.EqualFold(own, field.Name()) }
-		if byID := hasIDs && !c.ByName; byID && field.ID() == c.ID || !byID && slices.ContainsFunc(c.Stored, isNamed) {
+		matches := slices.ContainsFunc(c.Stored, isNamed)
+		switch {
+		case c.ByName:
+		case field.ID() != 0:
+			matches = field.ID() == c.ID
+		case c.ID == 0 && hasIDs: // which a file cannot tell from none
+			matches = matches || field.Name() == c.Name
+		}
+		if matches {
 			positions = append(positions, position)
 		}
 	}

@@ -19,6 +19,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/format/parquet"
+	"bulkhead/internal/bulk/format/weight"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -105,13 +106,22 @@ func (r *reader) findDeletions(ctx context.Context, files []liveFile) error {
 	return err
 }
 
-// Deleted returns the positions, from 0, of the file's deleted rows. The lease is that of the file's reader.
-func (e Entry) Deleted(ctx context.Context, sources *source.Sources, lease *source.Lease) (*roaring64.Bitmap, error) {
-	all := roaring64.New()
+// Deleted returns the positions, from 0, of the deleted rows of a file that has so many. The lease is that of the file's reader.
+func (e Entry) Deleted(ctx context.Context, sources *source.Sources, lease *source.Lease, rows int64) (*roaring64.Bitmap, error) {
+	// A bitmap takes at most a bit for each row, and its smallest parts grow so many times when they are decoded.
+	const rowsPerByte, vectorExpansion = 8, 12
+	all, meter := roaring64.New(), weight.NewMeter(ctx, lease, "the list of the file's deleted rows")
+	longest := int64(0)
+	for _, d := range e.Deletions {
+		longest = max(longest, min(d.Length, longestVector))
+	}
+	if err := meter.Add(min(rows, math.MaxInt32)/rowsPerByte + vectorExpansion*longest); err != nil {
+		return nil, err
+	}
 	for _, d := range e.Deletions {
 		var err error
 		if d.Path != "" {
-			err = d.addListed(ctx, sources, lease, all)
+			err = d.addListed(ctx, sources, lease, all, rows)
 		} else {
 			err = d.addVector(ctx, sources, all)
 		}
@@ -192,9 +202,9 @@ func (d Deletion) fetchVector(ctx context.Context, sources *source.Sources) ([]b
 	return vector, nil
 }
 
-func (d Deletion) addListed(ctx context.Context, sources *source.Sources, lease *source.Lease, all *roaring64.Bitmap) error {
+func (d Deletion) addListed(ctx context.Context, sources *source.Sources, lease *source.Lease, all *roaring64.Bitmap, rows int64) error {
 	return readPositions(ctx, sources, lease, d.File, func(path []byte, position uint64) {
-		if string(path) == d.Path {
+		if string(path) == d.Path && position < uint64(rows) {
 			all.Add(position)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"bulkhead/internal/bulk/format/parquet"
+	"bulkhead/internal/bulk/format/weight"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -130,10 +131,18 @@ func (p *replay) take(a action) error {
 	}
 	p.live, p.settled[p.keyOf(a.Add)] = append(p.live, a.Add), true
 	p.added[p.urlOf(a.Add.Path)] = &birth{version: unknownVersion, written: a.Add.ModificationTime}
-	for name, value := range a.Add.PartitionValues {
-		p.room -= int64(len(name) + len(orZero(value)))
+	return p.keep(a.Add.Path, a.Add.texts()...)
+}
+
+// texts lists what the action holds beside its path.
+func (a *fileAction) texts() (texts []string) {
+	for name, value := range a.PartitionValues {
+		texts = append(texts, name, orZero(value))
 	}
-	return p.keep(a.Add.Path)
+	if v := a.DeletionVector; v != nil {
+		texts = append(texts, v.StorageType, v.PathOrInlineDv)
+	}
+	return texts
 }
 
 // readCommit applies the removals last, so that a file which one commit removes and adds stays.
@@ -147,7 +156,7 @@ func (p *replay) readCommit(ctx context.Context, commit source.Object, version i
 			return p.take(a)
 		}
 		removed = append(removed, p.keyOf(a.Remove))
-		return p.keep(a.Remove.Path)
+		return p.keep(a.Remove.Path, a.Remove.texts()...)
 	})
 	for _, key := range removed {
 		p.settled[key] = true
@@ -156,8 +165,8 @@ func (p *replay) readCommit(ctx context.Context, commit source.Object, version i
 }
 
 func (p *replay) readLines(ctx context.Context, file source.Object, take func(action) error) error {
-	return p.read(ctx, file, func(in io.Reader) error {
-		for lines := json.NewDecoder(in); ; {
+	return p.read(ctx, file, func(in io.Reader, meter *weight.Meter) error {
+		for lines := json.NewDecoder(meter.ReadJSON(in)); ; meter.Reset() {
 			var a action
 			if err := lines.Decode(&a); err == io.EOF { //nolint:errorlint // a wrapped EOF is a broken connection
 				return nil
@@ -176,6 +185,9 @@ func (p *replay) readCheckpoint(ctx context.Context, parts []source.Object, hasS
 		if a.Sidecar != nil && hasSidecars { // they are always in this folder
 			name := a.Sidecar.Path[strings.LastIndexByte(a.Sidecar.Path, '/')+1:]
 			sidecars = append(sidecars, source.Named{URL: deltaLog + "_sidecars/" + unescape(name)})
+			if err := p.keep(name); err != nil {
+				return err
+			}
 		}
 		return p.take(a)
 	}
@@ -201,13 +213,17 @@ func (p *replay) readCheckpoint(ctx context.Context, parts []source.Object, hasS
 func (p *replay) readRows(ctx context.Context, file source.Object, take func(action) error) error {
 	lease := p.sources.NewLease()
 	defer lease.Release()
+	meter := weight.NewMeter(ctx, lease, file.URL)
 	err := readParquet(ctx, p.sources, lease, file, checkpointMembers, func(names []string, values []parquet.Values, rows int) error {
 		p.found(source.Batch{})
 		for i, v := range values {
 			for _, cell := range v.Cells[:rows] {
 				var a action
+				meter.Reset()
 				if cell.Len == 0 {
 					continue
+				} else if err := meter.Add(weight.JSON(cell.In(v.Text))); err != nil {
+					return err
 				} else if err := json.Unmarshal(fmt.Appendf(nil, `{%q:%s}`, names[i], cell.In(v.Text)), &a); err != nil {
 					return err
 				} else if err := take(a); err != nil {
@@ -247,7 +263,13 @@ func (p *replay) snapshot(ctx context.Context, expired int64) (Table, error) {
 	if err := p.checkProtocol(); err != nil {
 		return Table{}, err
 	}
+	release, err := p.weighText(ctx, "schema", p.metadata.SchemaString)
+	if err != nil {
+		release()
+		return Table{}, err
+	}
 	columns, partitions, err := p.metadata.columns(p.protocol)
+	release()
 	if err != nil {
 		return Table{}, p.damaged("its schema cannot be read: %v", err)
 	}

@@ -29,7 +29,8 @@ func (b *birth) commit() int64 {
 // dateBy reads a commit. A file that it both removes and adds has only got another deletion vector.
 func (p *replay) dateBy(ctx context.Context, commit source.Object, version int64, take func(action) error) error {
 	removed, added, overwrites, onlyMoves := map[string]bool{}, map[string]bool{}, false, false
-	writesUTC := false
+	writesUTC, noted := false, int64(0)
+	defer func() { p.room += noted }() // the two sets are garbage by then
 	err := p.readLines(ctx, commit, func(a action) error {
 		err := take(a)
 		overwrites = overwrites || isOverwrite(a.CommitInfo)
@@ -38,6 +39,9 @@ func (p *replay) dateBy(ctx context.Context, commit source.Object, version int64
 			added[p.urlOf(a.Add.Path)] = true
 		}
 		if file := cmp.Or(a.Remove, a.Add); file != nil {
+			size := int64(len(p.root) + len(file.Path))
+			noted += size
+			err = cmp.Or(err, p.spend(size))
 			onlyMoves = onlyMoves || file.DataChange != nil && !*file.DataChange
 			switch b := p.added[p.urlOf(file.Path)]; {
 			case a.Remove != nil:

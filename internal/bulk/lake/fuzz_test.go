@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/source/flaky"
 )
 
@@ -62,7 +63,7 @@ func FuzzDeletionVector(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, portable []byte, count uint16) {
 		entry := Entry{Deletions: []Deletion{{Inline: append([]byte(vectorMagic), portable...), Count: uint64(count)}}}
-		if deleted, err := entry.Deleted(t.Context(), nil, nil); err == nil {
+		if deleted, err := entry.Deleted(t.Context(), nil, source.New(source.Config{}).NewLease(), 0); err == nil {
 			found := slices.DeleteFunc(deleted.ToArray(), func(at uint64) bool { return !deleted.Contains(at) })
 			require.Len(t, slices.Compact(slices.Sorted(slices.Values(found))), int(count))
 		}

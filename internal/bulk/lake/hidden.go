@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/bulk/format/avro"
 	"bulkhead/internal/bulk/format/parquet"
+	"bulkhead/internal/bulk/format/weight"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -48,7 +49,9 @@ func IsMarkedAvro(ctx context.Context, sources *source.Sources, o source.Object)
 		return false, err
 	}
 	defer file.Close()
-	header, _, err := avro.HeaderOf(file)
+	lease := sources.NewLease()
+	defer lease.Release()
+	header, _, err := avro.HeaderOf(file, weight.NewMeter(ctx, lease, o.URL))
 	return strings.Contains(header.Metadata["avro.schema"], `"field-id"`), err
 }
 

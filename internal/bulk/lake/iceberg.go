@@ -91,7 +91,13 @@ func Iceberg(ctx context.Context, sources *source.Sources, url string, found fun
 		return Table{}, r.unsupported("Iceberg's format version %d", version)
 	}
 	s.isMoved = s.metadata.Location != "" && s.metadata.Properties["write.metadata.path"] == nil && (file == "" || strings.HasPrefix(file, icebergLog))
+	release, err := r.weighText(ctx, "name mapping", s.metadata.nameMapping())
+	if err != nil {
+		release()
+		return Table{}, err
+	}
 	columns, err := s.metadata.columns()
+	release()
 	if err != nil {
 		return Table{}, r.damaged("its schema or its name mapping cannot be read: %v", err)
 	}
@@ -167,6 +173,9 @@ func orZero[T any](optional *T) T { return *cmp.Or(optional, new(T)) }
 func (s *scan) manifestsOf(ctx context.Context, snapshot icebergSnapshot) (manifests []manifestFile, _ error) {
 	if snapshot.ManifestList == "" {
 		for _, path := range snapshot.Manifests {
+			if err := s.keep(path); err != nil {
+				return nil, err
+			}
 			manifests = append(manifests, manifestFile{Path: path})
 		}
 		return manifests, nil
@@ -175,7 +184,7 @@ func (s *scan) manifestsOf(ctx context.Context, snapshot icebergSnapshot) (manif
 	if err != nil {
 		return nil, err
 	}
-	err = readAvro(ctx, s.reader, list[0], func(_ avroFile, manifest manifestFile) error {
+	err = readAvro(ctx, s.reader, list[0], func(avroFile) error { return nil }, func(manifest manifestFile) error {
 		manifests = append(manifests, manifest)
 		return s.keep(manifest.Path)
 	})
@@ -184,23 +193,26 @@ func (s *scan) manifestsOf(ctx context.Context, snapshot icebergSnapshot) (manif
 
 func (s *scan) readManifest(ctx context.Context, manifest source.Object, listed manifestFile) error {
 	var spec *partitionSpec
-	return readAvro(ctx, s.reader, manifest, func(head avroFile, entry manifestEntry) (err error) {
-		if spec == nil {
-			if spec, err = s.specOf(listed, head); err != nil {
-				return err
-			}
-		}
+	begin := func(head avroFile) (err error) {
+		spec, err = s.specOf(listed, head)
+		return err
+	}
+	return readAvro(ctx, s.reader, manifest, begin, func(entry manifestEntry) (err error) {
 		if entry.Status == statusDeleted {
 			return nil
 		}
 		file, age := entry.File, s.ageOf(entry, listed)
+		if err := checkLengths(file.Path, file.Partition); err != nil {
+			return err
+		}
 		partition := spec.key(file.Partition)
+		kept := []string{partition, orZero(file.DataFile)}
 		isVector := strings.EqualFold(file.Format, "puffin") && file.DataFile != nil
 		switch content := orZero(file.Content); {
 		case content != contentData && content != contentPositionDelete:
 			return s.unsupported("an equality delete (rewrite the data files first)")
 		case !strings.EqualFold(file.Format, "parquet") && !isVector:
-			return s.unsupported("a file in the format %s", file.Format)
+			return s.unsupported("a file in the format %.40s", file.Format)
 		case content == contentData:
 			live := liveFile{Named: source.Named{URL: s.urlOf(file.Path), Size: &file.Size}, age: age}
 			rewrites, isKnown := s.rewrites[orZero(cmp.Or(entry.Snapshot, listed.Snapshot))]
@@ -209,6 +221,9 @@ func (s *scan) readManifest(ctx context.Context, manifest source.Object, listed 
 			}
 			if live.Partition, err = spec.identityValues(file.Partition); err != nil {
 				return err
+			}
+			for _, value := range live.Partition {
+				kept = append(kept, string(value))
 			}
 			s.files, s.scopes = append(s.files, live), append(s.scopes, scope{file.Path, partition})
 		default:
@@ -222,7 +237,7 @@ func (s *scan) readManifest(ctx context.Context, manifest source.Object, listed 
 			s.deletions[applies] = append(s.deletions[applies], agedDeletion{d, age})
 			s.deletionCount++
 		}
-		return s.keep(file.Path)
+		return s.keep(file.Path, kept...)
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/format/parquet"
+	"bulkhead/internal/bulk/format/weight"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -66,7 +67,9 @@ func (r *reader) readMetadata(ctx context.Context, url string) (*icebergMetadata
 		return nil, err
 	}
 	var m icebergMetadata
-	return &m, r.read(ctx, files[0], func(in io.Reader) error { return json.NewDecoder(in).Decode(&m) })
+	return &m, r.read(ctx, files[0], func(in io.Reader, meter *weight.Meter) error {
+		return json.NewDecoder(meter.ReadJSON(in)).Decode(&m)
+	})
 }
 
 // newestMetadata stands in for a catalog. It refuses a folder in which the highest number may be a failed commit's,
@@ -142,8 +145,9 @@ func (r *reader) readVersionHint(ctx context.Context) (string, error) {
 		return "", err
 	}
 	var hint strings.Builder
-	err = r.read(ctx, files[0], func(in io.Reader) error {
-		_, err := io.Copy(&hint, in)
+	err = r.read(ctx, files[0], func(in io.Reader, _ *weight.Meter) error {
+		const longestHint = 4 << 10
+		_, err := io.Copy(&hint, io.LimitReader(in, longestHint))
 		return err
 	})
 	return strings.TrimSpace(hint.String()), err
@@ -218,9 +222,14 @@ func (f *icebergField) column(mapping nameMapping, depth int) (Column, error) {
 	return column, nil
 }
 
+func (m *icebergMetadata) nameMapping() string {
+	text, _ := m.Properties["schema.name-mapping.default"].(string)
+	return text
+}
+
 func (m *icebergMetadata) columns() (columns []Column, _ error) {
 	var mapping nameMapping
-	if text, given := m.Properties["schema.name-mapping.default"].(string); given {
+	if text := m.nameMapping(); text != "" {
 		if err := json.Unmarshal([]byte(text), &mapping); err != nil {
 			return nil, err
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/twmb/avro"
 
 	"bulkhead/internal/bulk/format/spell"
+	"bulkhead/internal/bulk/format/weight"
 )
 
 // partitionSpec is how the entries of one manifest are partitioned.
@@ -29,19 +29,26 @@ func (s *scan) specOf(listed manifestFile, manifest avroFile) (*partitionSpec, e
 		Transform string
 		Source    int32 `json:"source-id"`
 	}
-	if err := json.Unmarshal([]byte(manifest.metadata["partition-spec"]), &parts); err != nil {
+	if err := manifest.meter.Add(weight.JSON(manifest.metadata["partition-spec"])); err != nil {
+		return nil, err
+	} else if err := json.Unmarshal([]byte(manifest.metadata["partition-spec"]), &parts); err != nil {
 		return nil, fmt.Errorf("its partition-spec cannot be read: %w", err)
 	}
 	spec := &partitionSpec{id: manifest.metadata["partition-spec-id"], identities: map[string]icebergField{}}
 	if listed.Spec != nil { // a manifest of format version 1 need not have it itself
 		spec.id = strconv.Itoa(*listed.Spec)
 	}
-	if spec.members = membersOf(membersOf(manifest.schema.Top.Fields, "data_file"), "partition"); len(spec.members) != len(parts) {
+	file, err := manifest.membersOf(manifest.schema.Top.Fields, "data_file")
+	if err != nil {
+		return nil, err
+	} else if spec.members, err = manifest.membersOf(file, "partition"); err != nil {
+		return nil, err
+	} else if len(spec.members) != len(parts) {
 		return nil, errors.New("its partitions do not fit its partition-spec")
 	}
 	for i, part := range parts {
-		if kind := typeOf(spec.members[i]); kind.Fields != nil || kind.Items != nil || kind.Values != nil {
-			return nil, errors.New("its partitions hold nested values")
+		if !manifest.schema.IsSingleValue(&spec.members[i].Type) {
+			return nil, errors.New("its partitions hold nested values, or decimals of too many digits")
 		}
 		for _, field := range s.metadata.fields() {
 			if part.Transform == "identity" && field.ID == part.Source {
@@ -52,9 +59,39 @@ func (s *scan) specOf(listed manifestFile, manifest avroFile) (*partitionSpec, e
 	return spec, nil
 }
 
-func membersOf(fields []avro.SchemaField, name string) []avro.SchemaField {
-	if at := slices.IndexFunc(fields, func(field avro.SchemaField) bool { return field.Name == name }); at >= 0 {
-		return fields[at].Type.Fields
+// membersOf returns those of a field that must be a record, if there is such a field. The decoder's names may differ in case.
+func (f avroFile) membersOf(fields []avro.SchemaField, name string) (members []avro.SchemaField, _ error) {
+	for i := range fields {
+		if !strings.EqualFold(fields[i].Name, name) {
+			continue
+		}
+		record := f.schema.Definition(&fields[i].Type)
+		if record.Type != "record" || fields[i].Name != name {
+			return nil, fmt.Errorf("its %s is no record", name)
+		}
+		members = record.Fields
+	}
+	return members, nil
+}
+
+// checkLengths refuses an entry whose texts no table has, before any is copied.
+func checkLengths(path string, partition map[string]any) error {
+	const longest = 64 << 10
+	length := len(path)
+	for _, value := range partition {
+		switch v := value.(type) {
+		case string:
+			length += len(v)
+		case []byte:
+			length += len(v)
+		case *big.Rat:
+			length += v.Num().BitLen()
+		default:
+			length += 8
+		}
+	}
+	if length > longest {
+		return fmt.Errorf("an entry's path and partition are longer than %d bytes", longest)
 	}
 	return nil
 }

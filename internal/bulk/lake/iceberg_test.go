@@ -11,9 +11,10 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/base/compat"
 	"github.com/twmb/avro"
 	"github.com/twmb/avro/ocf"
+
+	"bulkhead/internal/base/compat"
 )
 
 // icebergFile is what one commit adds.

@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/format/weight"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -113,10 +114,19 @@ func (r *reader) unsupported(format string, args ...any) error {
 	return fault.NotSupported(format+", which the table at %s has,", append(args, r.root)...)
 }
 
-// keep accounts for a note of a file.
-func (r *reader) keep(path string) error {
-	const noteBytes = 256
-	if r.room -= int64(noteBytes + 2*len(path)); r.room < 0 {
+// keep accounts for a note of a file, which has its path and perhaps other texts.
+func (r *reader) keep(path string, others ...string) error {
+	const noteBytes, textBytes = 256, 32
+	size := noteBytes + 2*len(path)
+	for _, text := range others {
+		size += textBytes + len(text)
+	}
+	return r.spend(int64(size))
+}
+
+func (r *reader) spend(size int64) error {
+	r.room -= size
+	if r.room < 0 {
 		return fault.New(fault.BadInput, "the table at %s has too many files for this node's --memory: compact it, or give the nodes more", r.root)
 	}
 	return nil
@@ -165,8 +175,10 @@ func (r *reader) table(ctx context.Context, columns []Column, files []liveFile) 
 	return table, nil
 }
 
-// read gives a file of the log to decode, whose errors mean damage unless they have a kind.
-func (r *reader) read(ctx context.Context, file source.Object, decode func(io.Reader) error) error {
+// read gives a file of the log to decode, with a meter for what that takes. Its errors mean damage unless they have a kind.
+func (r *reader) read(ctx context.Context, file source.Object, decode func(io.Reader, *weight.Meter) error) error {
+	lease := r.sources.NewLease()
+	defer lease.Release()
 	in, err := r.sources.Open(ctx, file, source.Span{End: file.Size})
 	if err != nil {
 		return err
@@ -177,7 +189,7 @@ func (r *reader) read(ctx context.Context, file source.Object, decode func(io.Re
 		text, err = gzip.NewReader(in)
 	}
 	if err == nil {
-		err = decode(&bounded{text, r.sources.ListingRoom() / 2, file.URL})
+		err = decode(text, weight.NewMeter(ctx, lease, file.URL))
 	}
 	r.found(source.Batch{})
 	return r.explain(ctx, file, err)
@@ -190,19 +202,10 @@ func (r *reader) explain(ctx context.Context, file source.Object, err error) err
 	return err
 }
 
-// bounded keeps a file that is decoded whole from outgrowing the node.
-type bounded struct {
-	in   io.Reader
-	left int64
-	url  string
-}
-
-func (b *bounded) Read(p []byte) (int, error) {
-	n, err := b.in.Read(p)
-	if b.left -= int64(n); b.left < 0 {
-		return 0, fault.New(fault.BadInput, "%s is too long for this node's --memory", b.url)
-	}
-	return n, err
+// weighText pays for a JSON text that a string of the log holds, until release is called.
+func (r *reader) weighText(ctx context.Context, what, text string) (release func(), _ error) {
+	lease := r.sources.NewLease()
+	return lease.Release, weight.NewMeter(ctx, lease, "the "+what+" of "+r.root).Add(weight.JSON(text))
 }
 
 // ownScheme respells a URL of Hadoop's.

@@ -28,7 +28,7 @@ func open(t *testing.T, as opener, files map[string]string) (Table, error) {
 		require.NoError(t, os.WriteFile(name, []byte(content), 0o600))
 		require.NoError(t, os.Chtimes(name, time.Time{}, time.Unix(1e9, 0))) // a listing waits for a new file to settle
 	}
-	return as(t.Context(), source.New(source.Config{FileRoot: root}), "file://"+root+"/t", func(source.Batch) {})
+	return as(t.Context(), source.New(source.Config{FileRoot: root, Memory: 64 << 20}), "file://"+root+"/t", func(source.Batch) {})
 }
 
 func TestAnIcebergFolderIsReadOnlyAtACommittedFile(t *testing.T) {

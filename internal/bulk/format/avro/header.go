@@ -15,6 +15,8 @@ import (
 
 	"github.com/klauspost/compress/flate"
 	"github.com/twmb/avro/ocf"
+
+	"bulkhead/internal/bulk/format/weight"
 )
 
 const (
@@ -44,7 +46,17 @@ func ReadHeader(data []byte) (h Header, _ error) {
 		return h, errors.New("it doesn't begin as an Avro container file does")
 	}
 	in, metadata := input{data: rest}, map[string]string{}
-	in.items(func() { key := string(in.bytes()); metadata[key] = string(in.bytes()) })
+	in.items(func() {
+		key, value := in.bytes(), in.bytes()
+		if len(data)-len(in.data) > longestHeader && in.err == nil || len(metadata) == mostKeys {
+			in.fail(errLongHeader)
+			return
+		}
+		metadata[string(key)] = string(value)
+	})
+	if errors.Is(in.err, ErrShort) && len(data) >= longestHeader {
+		return h, errLongHeader
+	}
 	copy(h.Sync[:], in.take(SyncLen))
 	h.Size, h.Metadata = len(data)-len(in.data), metadata
 	spark, _, _ := strings.Cut(metadata["org.apache.spark.version"], ".")
@@ -54,16 +66,23 @@ func ReadHeader(data []byte) (h Header, _ error) {
 	return h, in.err
 }
 
-// HeaderSpan is where most headers end, and longestHeader as much as any reader takes.
-const HeaderSpan, longestHeader = 16 << 10, 16 << 20
+// HeaderSpan is where most headers end. LongestHeader has room for the widest table's schema, with a comment on each column.
+const HeaderSpan, longestHeader, mostKeys = 16 << 10, 4 << 20, 1000
+
+var errLongHeader = fmt.Errorf("its header is longer than %d MiB, or has over %d keys", longestHeader>>20, mostKeys)
 
 // HeaderOf reads little more of a file than its header. It reports false if there is no sound one.
-func HeaderOf(file io.Reader) (_ Header, isSound bool, _ error) {
+func HeaderOf(file io.Reader, meter *weight.Meter) (_ Header, isSound bool, _ error) {
 	for data := new(bytes.Buffer); ; {
-		n, err := data.ReadFrom(io.LimitReader(file, int64(max(HeaderSpan, data.Len()))))
+		const copies = 4 // in the buffer as it grows, and in the header
+		more := int64(max(HeaderSpan, data.Len()))
+		if err := meter.Add(copies * more); err != nil {
+			return Header{}, false, err
+		}
+		n, err := data.ReadFrom(io.LimitReader(file, more))
 		if err != nil {
 			return Header{}, false, err
-		} else if h, err := ReadHeader(data.Bytes()); !errors.Is(err, ErrShort) || n == 0 || data.Len() >= longestHeader {
+		} else if h, err := ReadHeader(data.Bytes()); !errors.Is(err, ErrShort) || n == 0 {
 			return h, err == nil, nil
 		}
 	}

@@ -53,10 +53,9 @@ type nestedType struct {
 }
 
 // Open returns the names of the fields.
-func (r *Records) Open(h *Header) (names []string, err error) {
-	if r.schema, err = h.Schema(); err != nil {
-		return nil, err
-	} else if r.schema.Top.Type != "record" || len(r.schema.Top.Fields) == 0 {
+func (r *Records) Open(h *Header, schema *Schema) (names []string, _ error) {
+	r.schema = schema
+	if r.schema.Top.Type != "record" || len(r.schema.Top.Fields) == 0 {
 		return nil, fmt.Errorf("it holds values of the type %s, and only records with fields are rows", r.schema.Top.Type)
 	}
 	r.isJulian, r.nested = h.isJulian, map[nestedType]*reading{}

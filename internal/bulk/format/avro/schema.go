@@ -5,10 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/twmb/avro"
+
+	"bulkhead/internal/bulk/format/spell"
+	"bulkhead/internal/bulk/format/weight"
 )
 
 // Schema is a file's own, with what only a reader of another schema would need left out.
@@ -24,10 +28,17 @@ type Schema struct {
 }
 
 // Schema parses the header's.
-func (h *Header) Schema() (*Schema, error) {
+func (h *Header) Schema(meter *weight.Meter) (*Schema, error) {
+	const trees = 4 // one here, and the others in the library
+	if err := meter.Add(trees * weight.JSON(h.Metadata["avro.schema"])); err != nil {
+		return nil, err
+	}
 	var tree any
 	err := json.Unmarshal([]byte(h.Metadata["avro.schema"]), &tree)
 	s := &Schema{named: map[string]*avro.SchemaNode{}, definitions: map[*avro.SchemaNode]*avro.SchemaNode{}}
+	if err == nil {
+		err = checkShape(tree, 0)
+	}
 	if err == nil {
 		s.prune(tree)
 		text, _ := json.Marshal(tree) // it was read from JSON
@@ -39,6 +50,31 @@ func (h *Header) Schema() (*Schema, error) {
 	s.Top = s.Root()
 	s.noteNames(s.Top, "")
 	return s, nil
+}
+
+// checkShape refuses what costs more than its length shows: a namespace is a part of every name inside it.
+func checkShape(tree any, depth int) error {
+	const mostDepth, longestName = 1000, 512
+	var members []any
+	switch node := tree.(type) {
+	case []any:
+		members = node
+	case map[string]any:
+		name, _ := node["name"].(string)
+		if namespace, _ := node["namespace"].(string); len(name)+len(namespace) > longestName {
+			return fmt.Errorf("it has a name of over %d bytes", longestName)
+		}
+		members = slices.Collect(maps.Values(node))
+	}
+	if depth > mostDepth {
+		return fmt.Errorf("it is nested more than %d deep", mostDepth)
+	}
+	for _, member := range members {
+		if err := checkShape(member, depth+1); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // prune drops defaults, which some writers get wrong, and which can take the library exponential time to work out.
@@ -132,6 +168,16 @@ func membersOf(n *avro.SchemaNode) (members []*avro.SchemaNode) {
 
 // Definition returns the type that n names, or n itself.
 func (s *Schema) Definition(n *avro.SchemaNode) *avro.SchemaNode { return cmp.Or(s.definitions[n], n) }
+
+// IsSingleValue reports whether a type, or each of a union's, is one number or string of a usual kind.
+func (s *Schema) IsSingleValue(n *avro.SchemaNode) bool {
+	const longestFixed = 64 << 10
+	n = s.Definition(n)
+	if n.Type == "union" {
+		return !slices.ContainsFunc(membersOf(n), func(branch *avro.SchemaNode) bool { return !s.IsSingleValue(branch) })
+	}
+	return membersOf(n) == nil && n.Size <= longestFixed && n.Scale <= spell.MaxDecimalDigits && n.LogicalType != "big-decimal"
+}
 
 // CheckModest refuses a schema under which few bytes can stand for very many values. The library's decoder has no such bound.
 func (s *Schema) CheckModest() error {

@@ -39,8 +39,9 @@ func (t arrowTable) union(slot flatbuffers.VOffsetT) (inner arrowTable) {
 }
 
 func (t arrowTable) list(slot flatbuffers.VOffsetT) (items []arrowTable) {
+	const most = 1 << 16 // more than a file has columns
 	at := t.at(slot)
-	for i := 0; at != 0 && i < t.VectorLen(at); i++ {
+	for i := 0; at != 0 && i < min(t.VectorLen(at), most); i++ {
 		item := t.Indirect(t.Vector(at) + flatbuffers.UOffsetT(i)*flatbuffers.SizeUOffsetT)
 		items = append(items, arrowTable{flatbuffers.Table{Bytes: t.Bytes, Pos: item}})
 	}
@@ -89,11 +90,15 @@ func (w writer) periodColumns() (names []string) {
 		return nil
 	}
 	budget := len(w.properties[arrowSchema]) // a damaged schema may list one child many times over
+	const mostDepth = 200                    // or have a field for its own child
+	depth := 0
 	var holdsPeriods func(field arrowTable) bool
 	holdsPeriods = func(field arrowTable) bool {
 		metadata, children := field.list(fieldMetadata), field.list(fieldChildren)
 		budget -= flatbuffers.SizeUOffsetT * (1 + len(metadata) + len(children))
-		return budget > 0 && (slices.ContainsFunc(metadata, marksPeriod) || slices.ContainsFunc(children, holdsPeriods))
+		depth++
+		defer func() { depth-- }()
+		return budget > 0 && depth < mostDepth && (slices.ContainsFunc(metadata, marksPeriod) || slices.ContainsFunc(children, holdsPeriods))
 	}
 	// A schema that cannot be read shows no periods, and the file's own types still hold.
 	_ = w.eachArrowField(func(field arrowTable) {

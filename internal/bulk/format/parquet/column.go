@@ -122,7 +122,7 @@ func (c *column) readHeader() (*meta.PageHeader, error) {
 			return nil, err
 		}
 		var header meta.PageHeader
-		length, err := decodeThrift(c.pending, &header)
+		length, err := decodeThrift(c.pending, &header, nil)
 		if err == nil {
 			c.pending = c.pending[length:]
 			return &header, nil

@@ -15,7 +15,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/content"
+	"bulkhead/internal/bulk/format/weight"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -95,24 +97,30 @@ func Open(ctx context.Context, config Config, tail io.ReadCloser) (*File, error)
 	} else if most := min(maxFooterSize, f.Lease.Limit()/footerExpansion); size > most {
 		return nil, refuse("its footer takes %s, and this node allows %s: write it with fewer row groups, or as several files", bytesText(size), bytesText(most))
 	}
-	if err := f.Lease.Grow(ctx, size*footerExpansion); err != nil {
+	const copies = 4 // its bytes, its strings, and Arrow's schema once decoded
+	meter := weight.NewMeter(ctx, f.Lease, "its footer")
+	if err := meter.Add(copies * size); err != nil {
 		return nil, err
 	}
 	encoded, err := f.fetch(ctx, source.Span{Start: f.Object.Size - 8 - size, End: f.Object.Size - 8})
 	if err != nil {
 		return nil, err
 	}
-	return f, f.readFooter(encoded)
+	return f, f.readFooter(ctx, encoded, meter)
 }
 
-// footerExpansion is about how much larger a footer is once decoded.
+// footerExpansion is about how much larger a usual footer is once decoded.
 const footerExpansion = 8
 
 func bytesText(n int64) string { return humanize.IBytes(uint64(n)) }
 
-func (f *File) readFooter(encoded []byte) error {
+func (f *File) readFooter(ctx context.Context, encoded []byte, meter *weight.Meter) error {
 	var metadata footer
-	if _, err := decodeThrift(encoded, &metadata); err != nil {
+	if _, err := decodeThrift(encoded, &metadata, meter); ctx.Err() != nil {
+		return ctx.Err()
+	} else if fault.Is(err, fault.BadInput) {
+		return refuse("%v", err)
+	} else if err != nil {
 		return damaged("its footer can't be decoded: %v", err)
 	}
 	if err := f.readSchema(metadata.Schema); err != nil {
@@ -194,6 +202,9 @@ func (f *File) aligned(span source.Span) source.Span {
 	first, end := f.Groups(span)
 	return source.Span{Start: bound(span.Start, first), End: bound(span.End, end)}
 }
+
+// Rows counts those of all row groups.
+func (f *File) Rows() int64 { return int64(f.RowCount(0, len(f.groups))) }
 
 // RowCount adds up the row groups from first to before end.
 func (f *File) RowCount(first, end int) (total float64) {

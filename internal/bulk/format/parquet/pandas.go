@@ -14,14 +14,15 @@ type RangeIndex struct {
 // RangeIndex returns the file's, if it has one with a name.
 func (f *File) RangeIndex() (RangeIndex, bool) {
 	var pandas struct {
-		Indexes []struct {
+		// A second one shows that the index is not one range, and any more are left undecoded.
+		Indexes [2]*struct {
 			Kind string
 			RangeIndex
 		} `json:"index_columns"`
 	}
 	// An index that is stored as a column is listed by its name, which does not decode.
 	err := json.Unmarshal([]byte(f.writer.properties["pandas"]), &pandas)
-	if err != nil || len(pandas.Indexes) != 1 || pandas.Indexes[0].Kind != "range" {
+	if err != nil || pandas.Indexes[0] == nil || pandas.Indexes[1] != nil || pandas.Indexes[0].Kind != "range" {
 		return RangeIndex{}, false
 	}
 	return pandas.Indexes[0].RangeIndex, pandas.Indexes[0].Name != ""
@@ -34,6 +35,6 @@ func (f *File) Fits(index RangeIndex) bool {
 		value.Add(value.Mul(value, big.NewInt(index.Step)), big.NewInt(index.Start))
 		return value.Cmp(big.NewInt(index.Stop))*big.NewInt(index.Step).Sign() < 0
 	}
-	rows := int64(f.RowCount(0, len(f.groups)))
+	rows := f.Rows()
 	return rows == 0 || within(rows-1) && !within(rows)
 }

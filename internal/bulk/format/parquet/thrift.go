@@ -1,20 +1,25 @@
 package parquet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"unsafe"
+
+	"bulkhead/internal/bulk/format/weight"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
+	meta "github.com/parquet-go/parquet-go/format"
 )
 
 const maxThriftDepth = 32
 
-// decodeThrift decodes the struct at the start of data, and returns its length.
-func decodeThrift(data []byte, into any) (length int, err error) {
+// decodeThrift decodes the struct at the start of data, and returns its length. A footer's lists go on its meter.
+func decodeThrift(data []byte, into any, meter *weight.Meter) (length int, err error) {
 	defer catch(&err)
-	r := &boundedThrift{thriftReader: new(thrift.CompactProtocol).NewReaderFromBytes(data).(thriftReader), room: len(data), open: []int32{1}}
+	r := &boundedThrift{thriftReader: new(thrift.CompactProtocol).NewReaderFromBytes(data).(thriftReader), room: len(data), open: []int32{1}, meter: meter}
 	err = thrift.NewDecoder(r).Decode(into)
-	return r.BytesRead(), err
+	return r.BytesRead(), cmp.Or(r.refusal, err)
 }
 
 // catch turns into an error the panic with which parquet-go meets some damaged input.
@@ -36,6 +41,10 @@ type boundedThrift struct {
 	room int
 	// open counts, for each level, the structs that have yet to end.
 	open []int32
+	// meter may be nil, and refusal is its error. Part is the id of the outermost struct's field that is being read.
+	meter   *weight.Meter
+	refusal error
+	part    int16
 }
 
 var errThriftShape = errors.New("it has a shape that Parquet never uses")
@@ -49,6 +58,11 @@ func (r *boundedThrift) enter(structs int32) error {
 
 func (r *boundedThrift) ReadField() (thrift.Field, error) {
 	field, err := r.thriftReader.ReadField()
+	if len(r.open) == 1 && field.Delta {
+		r.part += field.ID
+	} else if len(r.open) == 1 {
+		r.part = field.ID
+	}
 	switch last := len(r.open) - 1; {
 	case err != nil:
 	case field.Type == thrift.STRUCT:
@@ -80,6 +94,20 @@ func (r *boundedThrift) ReadList() (thrift.List, error) {
 	}
 	if r.room < 0 {
 		err = errors.New("a list is longer than the data")
+	} else if r.meter != nil && err == nil {
+		r.refusal = r.meter.Add(int64(list.Size) * r.weightOfElement())
 	}
-	return list, err
+	return list, cmp.Or(err, r.refusal)
+}
+
+// weightOfElement is for the list of a footer that has just begun. Deeper ones than a row group's columns are skipped.
+func (r *boundedThrift) weightOfElement() int64 {
+	const schemaPart, deepestKept = 2, 3
+	switch {
+	case r.part == schemaPart:
+		return int64(unsafe.Sizeof(meta.SchemaElement{}) + unsafe.Sizeof(node{}))
+	case len(r.open) <= deepestKept:
+		return int64(unsafe.Sizeof(columnChunk{}))
+	}
+	return 0
 }
