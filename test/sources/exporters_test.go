@@ -115,3 +115,21 @@ func TestORCIsNamed(t *testing.T) {
 		{"a header", "orc INT", "a.csv", "ORC\n1\n", "", []string{"1"}, ""},
 	})
 }
+
+func TestAvrosStringKeepsItsDigitsInAJSONColumn(t *testing.T) {
+	file := func(doc string) string {
+		return avroWith(t, `{"name": "doc", "type": ["null", "string"]}`, map[string]any{"doc": doc})
+	}
+	requireReadings(t, []reading{
+		{"long", "doc JSON", "a.avro", file(`[12345678901234567890.123]`), "", nil, "digits"},
+		{"short", "doc JSON", "a.avro", file(`[12.125]`), "", []string{"[12.125]"}, ""},
+	})
+}
+
+func TestARowThatADefaultTookPastTheLimitIsNotExported(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, body LONGTEXT)")
+	c.load(c.write("a.csv", "id,body\n1,"+strings.Repeat("x", 16<<20-200)+"\n"), "")
+	c.run("EXPORT INTO '"+c.url("before")+"/' FROM TABLE t WITH format = 'parquet'",
+		"ALTER TABLE t ADD note VARCHAR(500) NOT NULL DEFAULT '"+strings.Repeat("y", 400)+"'")
+	c.refused("EXPORT INTO '"+c.url("after")+"/' FROM TABLE t WITH format = 'parquet'", "primary key", "would not import")
+}

@@ -268,3 +268,16 @@ func TestADeltaPartitionsTimestampIsInItsWritersZone(t *testing.T) {
 	c.run("DROP TABLE t", "CREATE TABLE t (id INT, seen TEXT)", importOf(c.url("expired"), "format = 'delta'"))
 	require.Equal(t, []string{"2027-01-05 10:00:00+00:00"}, c.lines("SELECT DISTINCT seen FROM t"))
 }
+
+func TestAnIcebergFileWithOnlySomeIDs(t *testing.T) {
+	data := parquetOf(t, []struct {
+		ID    int64 `parquet:"id,id(1)"`
+		Price int64 `parquet:"cost"`
+	}{{1, 5}})
+	const fields = `{"id": 1, "name": "id", "type": "long"}, {"id": 2, "name": "price", "type": "long"}`
+	const mapping = `"schema.name-mapping.default": "[{\"field-id\": 2, \"names\": [\"cost\"]}]"`
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, price INT)")
+	c.refused(importOf(c.place("unmapped", icebergOfFile(t, data, fields, "")), "format = 'iceberg'"), `"cost" with no id`)
+	c.load(c.place("mapped", icebergOfFile(t, data, fields, mapping)), "format = 'iceberg'")
+	require.Equal(t, []string{"1|5"}, c.lines("SELECT * FROM t"))
+}

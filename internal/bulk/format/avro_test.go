@@ -162,3 +162,18 @@ func FuzzAvro(f *testing.F) {
 		}
 	})
 }
+
+func TestAvroSchemaThatWouldOutgrowTheNodeIsRefused(t *testing.T) {
+	for property, refusal := range map[string]string{
+		`"notes": [` + strings.Repeat("{},", 100_000) + `{}]`: "--memory",
+		`"doc": "` + strings.Repeat("x", 5<<20) + `"`:         "longer than 4 MiB",
+		`"namespace": "` + strings.Repeat("x", 1000) + `"`:    "a name of over",
+	} {
+		schema := `{"type": "record", "name": "r", "fields": [` + idAndText + `], ` + property + `}`
+		header := binary.AppendVarint([]byte("Obj\x01\x02\x16avro.schema"), int64(len(schema)))
+		in := input{name: "f.avro", content: string(header) + schema + "\x000123456789abcdef", columns: "id a", memory: 64 << 20}
+		entries := in.read(t, t.TempDir()).entries
+		require.Len(t, entries, 1)
+		require.Contains(t, entries[0], refusal)
+	}
+}

@@ -58,6 +58,24 @@ func decodeNested(spelt json.RawMessage, into any, depth int) error {
 	return json.Unmarshal(spelt, into)
 }
 
+// columnRoom bounds a schema, of which each node gets a copy in the plan. It has room for thrice the widest table.
+type columnRoom int
+
+const roomForColumns columnRoom = 4 << 20
+
+// take counts a column, but not its members.
+func (room *columnRoom) take(c *Column) error {
+	const columnBytes = 200
+	*room -= columnRoom(columnBytes + len(c.Name) + len(c.Type.Name))
+	for _, name := range c.Stored {
+		*room -= columnRoom(len(name) + 1)
+	}
+	if *room < 0 {
+		return errors.New("it has too many columns")
+	}
+	return nil
+}
+
 // Find returns the position among a file's fields of each column, or -1. It judges only the wanted ones.
 func Find(columns []Column, fields []parquet.Field, wanted func(column int) bool) ([]int, error) {
 	hasIDs := slices.ContainsFunc(fields, func(f parquet.Field) bool { return f.ID() != 0 })

@@ -50,7 +50,7 @@ func (m *deltaMetadata) mappingMode(protocol *deltaProtocol) string {
 	return ""
 }
 
-func (f *deltaField) column(mode string, depth int) (_ Column, err error) {
+func (f *deltaField) column(mode string, room *columnRoom, depth int) (_ Column, err error) {
 	column := Column{Name: f.Name, Stored: []string{f.Name}, ByName: true}
 	isMapped := mode != "" && f.Metadata.PhysicalName != "" // deltalake gives none, and writes the plain names
 	if isMapped {
@@ -59,15 +59,15 @@ func (f *deltaField) column(mode string, depth int) (_ Column, err error) {
 	if mode == "id" && f.Metadata.ID != 0 {
 		column.ID, column.ByName = f.Metadata.ID, false
 	}
-	column.Type, err = deltaType(f.Type, mode, depth)
+	column.Type, err = deltaType(f.Type, mode, room, depth)
 	column.Type.Required, column.Type.Lasting = f.Nullable != nil && !*f.Nullable, !isMapped
 	column.Typed = column.Type.Name != "string" && column.Type.Name != "binary"
-	return column, err
+	return column, cmp.Or(err, room.take(&column))
 }
 
 var icebergNames = map[string]string{"timestamp": "timestamptz", "timestamp_ntz": "timestamp", "array": parquet.List}
 
-func deltaType(spelt json.RawMessage, mode string, depth int) (t Type, _ error) {
+func deltaType(spelt json.RawMessage, mode string, room *columnRoom, depth int) (t Type, _ error) {
 	var nested struct {
 		Type                            string
 		Fields                          []deltaField
@@ -85,7 +85,7 @@ func deltaType(spelt json.RawMessage, mode string, depth int) (t Type, _ error) 
 		nested.Fields = []deltaField{{Type: nested.KeyType}, {Type: nested.ValueType}}
 	}
 	for _, field := range nested.Fields {
-		member, err := field.column(mode, depth+1)
+		member, err := field.column(mode, room, depth+1)
 		if err != nil {
 			return t, err
 		}
@@ -99,9 +99,9 @@ func (m *deltaMetadata) columns(protocol *deltaProtocol) (columns []Column, part
 	if err := json.Unmarshal([]byte(m.SchemaString), &schema); err != nil {
 		return nil, nil, err
 	}
-	mode := m.mappingMode(protocol)
+	mode, room := m.mappingMode(protocol), roomForColumns
 	for _, field := range schema.Fields {
-		column, err := field.column(mode, 0)
+		column, err := field.column(mode, &room, 0)
 		if err != nil {
 			return nil, nil, err
 		}

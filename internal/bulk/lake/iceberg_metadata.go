@@ -184,7 +184,7 @@ type nameMapping []struct {
 	Fields nameMapping
 }
 
-func (f *icebergField) column(mapping nameMapping, depth int) (Column, error) {
+func (f *icebergField) column(mapping nameMapping, room *columnRoom, depth int) (Column, error) {
 	column := Column{Name: f.Name, ID: f.ID, Type: Type{Name: primitive(f.Type), Required: f.Required}}
 	var inner nameMapping
 	for _, mapped := range mapping {
@@ -192,8 +192,8 @@ func (f *icebergField) column(mapping nameMapping, depth int) (Column, error) {
 			column.Stored, inner = mapped.Names, mapped.Fields
 		}
 	}
-	if column.Type.Name != "" {
-		return column, nil
+	if err := room.take(&column); err != nil || column.Type.Name != "" {
+		return column, err
 	}
 	var nested struct {
 		Type                string
@@ -213,7 +213,7 @@ func (f *icebergField) column(mapping nameMapping, depth int) (Column, error) {
 		nested.Fields = []icebergField{{ID: nested.KeyID, Type: nested.Key}, {ID: nested.ValueID, Type: nested.Value}}
 	}
 	for _, field := range nested.Fields {
-		member, err := field.column(inner, depth+1)
+		member, err := field.column(inner, room, depth+1)
 		if err != nil {
 			return column, err
 		}
@@ -234,8 +234,9 @@ func (m *icebergMetadata) columns() (columns []Column, _ error) {
 			return nil, err
 		}
 	}
+	room := roomForColumns
 	for _, field := range m.fields() {
-		column, err := field.column(mapping, 0)
+		column, err := field.column(mapping, &room, 0)
 		if err != nil {
 			return nil, err
 		}

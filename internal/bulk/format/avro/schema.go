@@ -29,7 +29,7 @@ type Schema struct {
 
 // Schema parses the header's.
 func (h *Header) Schema(meter *weight.Meter) (*Schema, error) {
-	const trees = 4 // one here, and the others in the library
+	const trees = 6 // one here, and the others in the library
 	if err := meter.Add(trees * weight.JSON(h.Metadata["avro.schema"])); err != nil {
 		return nil, err
 	}
@@ -61,7 +61,9 @@ func checkShape(tree any, depth int) error {
 		members = node
 	case map[string]any:
 		name, _ := node["name"].(string)
-		if namespace, _ := node["namespace"].(string); len(name)+len(namespace) > longestName {
+		namespace, _ := node["namespace"].(string)
+		kind, _ := node["type"].(string)
+		if slices.Contains(namedKinds, kind) && len(name)+len(namespace) > longestName {
 			return fmt.Errorf("it has a name of over %d bytes", longestName)
 		}
 		members = slices.Collect(maps.Values(node))
