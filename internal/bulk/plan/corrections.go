@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -49,6 +50,24 @@ func Deletion(t *schema.Table, where *schema.Condition, origin mvcc.Timestamp) (
 func (r *Recipe) NeedsDraft() bool {
 	_, hidden := r.Table.RowIDColumn()
 	return r.Options.OnDuplicate != "" && !hidden
+}
+
+// checkOnDuplicate refuses the option where it could never apply. LOAD DATA's REPLACE and IGNORE are as in MySQL.
+func (r *Recipe) checkOnDuplicate() error {
+	if r.Options.OnDuplicate == "" || r.Options.Dialect.IsLoadData() {
+		return nil
+	}
+	if _, hidden := r.Table.RowIDColumn(); hidden {
+		return fault.New(fault.BadInput, "on_duplicate tells rows by their primary key, and table %s has none: add one, or use replace_where", r.Table.Name)
+	}
+	auto, has := r.Table.AutoIncrementColumn()
+	if !has || !slices.Contains(r.Table.Indexes[0].Columns, auto) {
+		return nil
+	}
+	if name := r.Table.Columns[auto].Name; !slices.Contains(r.Columns, auto) && !r.Transform.Assigns(name) {
+		return fault.New(fault.BadInput, "on_duplicate tells rows by their primary key, and this import generates %s: load that column, or use replace_where", name)
+	}
+	return nil
 }
 
 // DraftIndexes are the positions that the DraftPass builds: all that lie with their rows. A dry run's files are never kept.
@@ -124,6 +143,8 @@ type Corrected struct {
 	Picked, Changed int64 `cbor:",omitempty"`
 	// Skipped digests the rows of the draft that are left out.
 	Skipped verify.Digest
+	// AsDrafted and AsReplacing digest the same rows, before and after they got the origins of those that they replace.
+	AsDrafted, AsReplacing verify.Digest `cbor:",omitzero"`
 	// Keeping are the shards from whose draft nothing more must be taken out. Their tasks send only its unique entries.
 	Keeping []int `cbor:",omitempty"`
 	// Returning is of the deleted rows that an undo brings back.
@@ -137,6 +158,8 @@ func (c *Corrected) Merge(o Corrected) {
 	c.Picked += o.Picked
 	c.Changed += o.Changed
 	c.Skipped.Merge(o.Skipped)
+	c.AsDrafted.Merge(o.AsDrafted)
+	c.AsReplacing.Merge(o.AsReplacing)
 	c.Keeping = append(c.Keeping, o.Keeping...)
 	if c.Returning == nil && len(o.Returning) > 0 {
 		c.Returning = verify.Sample{}

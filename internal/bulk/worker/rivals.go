@@ -1,62 +1,60 @@
 package worker
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
-	"bulkhead/internal/base/yield"
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/encode"
-	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/store"
 )
 
-// rivalsOf returns the running jobs that want one of a shared load's keys on a shard, or would remove one of its rows.
+// rivalsOf returns the running jobs that want one of a shared load's keys on a shard.
 func (s *session) rivalsOf(ctx context.Context, req StageRequest, load *store.Load) ([]uint64, error) {
 	if !load.Shared || req.Recipe.Input.Kind == nil { // a DELETE adds no row
 		return nil, nil
 	}
-	rivals, err := s.Store.Rivals(ctx, req.Shard, load.Table, load.Version)
-	if err != nil || req.Spares == nil || req.Spares.OnlyStored || req.Spares.PicksNoRow() {
-		return rivals, err
-	}
-	meets, err := s.meetsCondition(ctx, req.Shard, load, req.Spares.Condition)
-	if meets {
-		rivals = append(rivals, req.Spares.Job)
-	}
-	return rivals, err
+	return s.Store.Rivals(ctx, req.Shard, load.Table, load.Version)
 }
 
-// meetsCondition reports whether any of a load's rows on a shard meets a condition, or cannot be judged by it.
-func (s *session) meetsCondition(ctx context.Context, shard int, load *store.Load, where schema.Condition) (bool, error) {
-	table, err := s.claimedTable(ctx)
+// takerOf returns the ticket of an earlier removal that may take a stored row with one of a draft's keys on a shard,
+// or 0. The shard guards those keys by now, so only a job can still change the answer.
+func (s *session) takerOf(ctx context.Context, req StageRequest, load *store.Load) (taker mvcc.Timestamp, _ error) {
+	if !load.Draft || len(req.Removals) == 0 {
+		return 0, nil
+	}
+	draft, err := s.Store.Draft(ctx, req.Shard, s.job)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
-	selection, err := encode.NewSelection(ctx, table, where)
+	now, view, err := s.Catalog.Now(ctx)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
-	const rowsBetweenPauses = 4096
-	errMeets, rows := errors.New("a row meets the condition"), 0
-	judge := func(key, payload []byte) error {
-		if meets, err := selection.Has(key, payload); meets || err != nil {
-			return cmp.Or(ctx.Err(), errMeets)
-		}
-		if rows++; rows%rowsBetweenPauses == 0 {
-			return yield.Pause(ctx)
-		}
-		return nil
+	stored, found := view.TableByID(load.Table)
+	if !found {
+		return 0, fault.New(fault.Fenced, "job %d no longer has its table", s.job)
 	}
-	for _, file := range load.Files {
-		if file.Index != schema.PrimaryID {
-			continue
-		}
-		if err := s.Store.ScanStaged(shard, load, file, judge); errors.Is(err, errMeets) {
-			return true, nil
+	table := codec.New(stored)
+	takers := encode.NewTakers(ctx, table, req.Removals)
+	scan := s.wholeShard(ctx, stored, now, req.Shard)
+	scan.Fields = table.Fields(0, takers.Columns)
+	for _, file := range draft.Rows {
+		err := s.Store.ScanShared(ctx, scan, file.Path, func(key, payload []byte) error {
+			s.advance(1)
+			taker = takers.Of(key, payload)
+			if taker != 0 {
+				return errEnough
+			}
+			return nil
+		})
+		if errors.Is(err, errEnough) {
+			return taker, ctx.Err()
 		} else if err != nil {
-			return false, err
+			return 0, err
 		}
 	}
-	return false, nil
+	return 0, nil
 }

@@ -3,8 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
-	"slices"
-	"strings"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -12,11 +11,11 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/change"
-	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/gateway/backend"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
 
@@ -64,6 +63,13 @@ func isColumn(node ast.SQLNode) bool {
 	return is && name != nil && !sqltree.IsVariable(name)
 }
 
+// Condition picks the statement's rows, given its line.
+func (j *DeleteJob) Condition(line mvcc.Timestamp) *schema.Condition {
+	where := j.where
+	where.Line = line
+	return &where
+}
+
 // IsQuicker reports whether a sample shows so many rows that a job is the better way. It uses no session.
 func (j *DeleteJob) IsQuicker(ctx context.Context) bool {
 	needed, err := j.admin.Bulk.Changes.SuitsJob(ctx, j.table, j.where)
@@ -79,23 +85,8 @@ func (j *DeleteJob) HasRows(ctx context.Context, rows int) bool {
 // EndsStarving is true for a DELETE of any size.
 func (j *DeleteJob) EndsStarving(context.Context) bool { return true }
 
-// TableIsBusy is that of Admin, for the statement's table.
-func (j *DeleteJob) TableIsBusy() bool { return j.admin.TableIsBusy(j.table) }
-
-// TableIsBusy reports whether this node knows of a job or a migration on the table that the job of a write may have to wait for.
-func (a *Admin) TableIsBusy(table statement.Name) bool { return a.isBusy(table, letsDeletesPass) }
-
-func (a *Admin) isBusy(table statement.Name, letsPass func(catalog.Job) bool) bool {
-	jobs, _ := a.Catalog.Unsettled()
-	return a.Catalog.HasQueue(table) || slices.ContainsFunc(jobs, func(other *catalog.Job) bool {
-		return !letsPass(*other) && strings.EqualFold(other.Database, table.Database) && strings.EqualFold(other.TableName, table.Table)
-	})
-}
-
-func letsDeletesPass(job catalog.Job) bool {
-	onlyAdds := job.Shared && (job.Kind == catalog.Import || job.Kind == fence.Insert) && !job.Corrects
-	return onlyAdds || job.Kind == fence.Group || job.AdmitsLoads || job.Kind == fence.Backup || job.Kind == fence.Export
-}
+// SampleAfter is short, since a job is quicker from a few thousand rows on.
+func (j *DeleteJob) SampleAfter() time.Duration { return 30 * time.Millisecond }
 
 // Statement runs the job, and gives its count.
 func (j *DeleteJob) Statement() ast.Statement {
@@ -107,7 +98,11 @@ func (j *DeleteJob) Statement() ast.Statement {
 		if err != nil {
 			return nil, err
 		}
-		record, err := j.admin.Bulk.Changes.Delete(call, change.Deletion{Table: t, Where: j.where, Access: call.Access(), Patience: patienceOf(call)})
+		line, err := session.DrawLine(call.Context)
+		if err != nil {
+			return nil, err
+		}
+		record, err := j.admin.Bulk.Changes.Delete(call, change.Deletion{Table: t, Where: *j.Condition(line), Access: call.Access(), Patience: patienceOf(call)})
 		if err == nil {
 			record, err = j.admin.awaitWrite(call, record)
 		}

@@ -1,12 +1,14 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
@@ -51,6 +53,7 @@ var jobs = result[catalog.Job]{
 	{"filtered_rows", types.Int64, func(j catalog.Job) any { return j.Progress.FilteredRows }},
 	{"slowed_by", types.Text, func(j catalog.Job) any { return orNull(j.SlowedBy(time.Now())) }},
 	{"joint_id", types.Uint64, func(j catalog.Job) any { return orNull(j.Joint.ID()) }},
+	{"warning", types.LongText, func(j catalog.Job) any { return orNull(j.Progress.Doubt) }},
 }
 
 // jobQuery is a statement whose result is some jobs.
@@ -59,6 +62,11 @@ func (a *Admin) jobQuery(name string, run func(*statement.Call) ([]catalog.Job, 
 		shown, err := run(call)
 		if err == nil {
 			a.Catalog.TimeEnds(call, shown)
+			for _, job := range shown {
+				if job.Progress.Doubt != "" {
+					call.Warn(mysql.ERUnknownError, "%s", job.Progress.Doubt)
+				}
+			}
 		}
 		return shown, err
 	})
@@ -181,7 +189,7 @@ var queue = result[place]{
 	{"place", types.Int64, func(p place) any { return int64(p.number) }},
 	{"statement", types.LongText, func(p place) any { return p.waiter().What }},
 	{"job_id", types.Uint64, func(p place) any { return orNull(p.waiter().Job) }},
-	{"waiting_for", types.Uint64, func(p place) any { return orNull(p.fence.Holder) }},
+	{"waiting_for", types.Uint64, func(p place) any { return orNull(cmp.Or(p.waiter().For, p.fence.Holder)) }},
 	{"since", types.DatetimeMaxPrecision, func(p place) any { return instant(p.waiter().Since) }},
 }
 

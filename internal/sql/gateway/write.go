@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -12,9 +13,6 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	bulk "bulkhead/internal/bulk/job"
-	"bulkhead/internal/cluster/catalog/fence"
-	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/gateway/backend"
@@ -22,18 +20,16 @@ import (
 	"bulkhead/internal/storage/txn"
 )
 
-// This file chooses between a transaction and a job, for every write in autocommit. A write is a transaction unless it
-// is too large for one. A job that is merely quicker is only tried: if it would wait, finds no room or is refused,
-// the transaction runs after all.
+// This file chooses between a transaction and a job, for every write in autocommit. The write's size decides, whatever
+// else its table is doing. A write that probably fits a transaction never waits for its table: its job is only tried,
+// and if that would wait, the transaction runs after all. So it does at any size if the job finds no room or is refused.
 
 const (
-	// sampleAfter is how long a write runs before a sample is taken of its rows. Most are over by then.
-	sampleAfter = 30 * time.Millisecond
 	// A write starves once it has lost to others leastLosses times, and for starvedAfter. They lose to a job.
 	starvedAfter, leastLosses = 5 * time.Second, 3
 	// A statement that runs out of memory with fewer than manyRows owes that to their size, which a job would meet too.
 	manyRows = 10_000
-	// A write of largeRows may well be too large for a transaction.
+	// A write of largeRows may well be too large for a transaction, so its job waits its turn.
 	largeRows = 100_000
 )
 
@@ -42,12 +38,13 @@ var errJobIsBetter = errors.New("the statement is better run as a job")
 // workersJob is a write whose rows the workers of a job can find by themselves.
 type workersJob interface {
 	Statement() sqlparser.Statement
+	// SampleAfter is how long the write runs before a sample is taken of its rows. Most are over by then.
+	SampleAfter() time.Duration
 	// HasRows and IsQuicker go by a sample, and use no session.
 	HasRows(ctx context.Context, rows int) bool
 	IsQuicker(context.Context) bool
 	// EndsStarving reports whether the job is worth the conflicts that it gives the table's other writers.
 	EndsStarving(context.Context) bool
-	TableIsBusy() bool
 }
 
 // writesSelection reports whether a statement is a DELETE, an UPDATE, or an INSERT of a query's rows.
@@ -75,24 +72,24 @@ func (g *Gateway) workersJobOf(ctx *sql.Context, stmt Statement) (_ workersJob, 
 
 // write runs a statement that writesSelection.
 func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (_ sql.Schema, _ sql.RowIter, err error) {
-	ctx, place := withPlace(ctx, stmt.Parsed)
-	defer func() {
-		if place.turn != "" {
-			g.admin.Catalog.LeaveQueue(place.turn, err)
-		}
-	}()
 	job, forced := g.workersJobOf(ctx, stmt)
+	ctx = withPlace(ctx, stmt.Parsed, job)
+	defer func() { g.leavePlace(ctx, err) }()
 	if testhook.On("divert-writes") {
 		return g.asJob(ctx, stmt, nil)
 	} else if forced {
 		return g.asJob(ctx, stmt, job)
 	}
-	isLarge := func() bool { return job != nil && job.HasRows(ctx, largeRows) }
+	isLarge := sync.OnceValue(func() bool { return job != nil && job.HasRows(ctx, largeRows) })
 	heading, rows, err := g.unlessJobIsBetter(ctx, stmt, job, deadline)
 	switch _, selects := job.(*admin.SelectJob); {
 	case errors.Is(err, errJobIsBetter):
-		place.open() // a job that is turned away leaves its place there
-		if heading, rows, err = g.asJob(session.WaitingFor(ctx, bulk.TriedWait), stmt, job); !wasTurnedAway(ctx, err) {
+		trying := ctx
+		if !isLarge() {
+			trying = session.WaitingFor(ctx, bulk.TriedWait)
+		}
+		heading, rows, err = g.asJob(trying, stmt, job)
+		if !wasTurnedAway(ctx, err) || fault.Is(err, fault.LockWait) && isLarge() {
 			return heading, rows, err
 		}
 		return g.afterTriedJob(ctx, stmt, err, isLarge, func() (sql.Schema, sql.RowIter, error) { return g.asJob(ctx, stmt, job) })
@@ -128,12 +125,12 @@ func (g *Gateway) load(ctx *sql.Context, stmt Statement, target *admin.LoadData)
 
 // wasTurnedAway reports whether a job has surely changed nothing, for a cause that a transaction does not have.
 func wasTurnedAway(ctx *sql.Context, err error) bool {
-	return mayRunAgain(ctx, err) && fault.Is(err, fault.LockWait, fault.NoSpace, fault.Unsupported)
+	return hasFailed(ctx, err) && fault.Is(err, fault.LockWait, fault.NoSpace, fault.Unsupported)
 }
 
 // needsJob takes the last error of a transaction. One that meets the rows of another job loses before it can prove too large.
 func needsJob(ctx *sql.Context, err error, isLarge func() bool) bool {
-	return mayRunAgain(ctx, err) && (tooLarge(err) || txn.LostToRival(err) && isLarge())
+	return hasFailed(ctx, err) && (tooLarge(err) || txn.LostToRival(err) && isLarge())
 }
 
 // afterTriedJob runs the transaction of a job that wasTurnedAway. If that is too large, the job waits its turn after all.
@@ -160,12 +157,7 @@ func (g *Gateway) unlessJobIsBetter(ctx *sql.Context, stmt Statement, job worker
 	if testhook.On("job-is-quicker") {
 		return nil, nil, errJobIsBetter
 	} else if job == nil {
-		giveUp := backend.Outgrown(func(t *schema.Table) error {
-			if g.admin.TableIsBusy(fence.NameOf(t)) {
-				return nil
-			}
-			return errJobIsBetter
-		})
+		giveUp := backend.Outgrown{Err: errJobIsBetter}
 		return g.repeat(ctx.WithContext(giveUp.With(ctx.Context)), stmt, session.Writes, deadline)
 	}
 	// Reading up to the limit takes seconds, so a sample may end the transaction early.
@@ -173,35 +165,30 @@ func (g *Gateway) unlessJobIsBetter(ctx *sql.Context, stmt Statement, job worker
 	sampling, stopSampling := context.WithCancel(attempt)
 	defer stopSampling()
 	s := session.Of(ctx)
-	defer time.AfterFunc(sampleAfter, func() {
-		if !job.TableIsBusy() && job.IsQuicker(sampling) && g.admin.Bulk.HasRoom(sampling) && sampling.Err() == nil {
+	defer time.AfterFunc(job.SampleAfter(), func() {
+		if job.IsQuicker(sampling) && g.admin.Bulk.HasRoom(sampling) && sampling.Err() == nil {
 			s.BetweenReservations(func() { giveUp(errJobIsBetter) })
 		}
 	}).Stop()
-	losses := losses{job: job, wasBusy: job.TableIsBusy()}
+	var losses losses
 	heading, rows, err := g.repeatUnless(ctx.WithContext(attempt), stmt, session.Writes, deadline, func(loss error) error {
 		if losses.starve(loss) && job.EndsStarving(attempt) && g.admin.Bulk.HasRoom(attempt) {
 			return errJobIsBetter
 		}
 		return nil
 	})
-	if mayRunAgain(ctx, err) && errors.Is(context.Cause(attempt), errJobIsBetter) {
+	if hasFailed(ctx, err) && errors.Is(context.Cause(attempt), errJobIsBetter) {
 		err = errJobIsBetter
 	}
 	return heading, rows, err
 }
 
 // losses are a write's conflicts with other writes. Those with a job don't count, nor those that a fault has caused.
-type losses struct {
-	job     workersJob
-	wasBusy bool
-	streak
-}
+type losses struct{ streak }
 
 // starve takes the error of a try, and reports whether the write starves.
 func (l *losses) starve(err error) bool {
-	wasBusy := l.wasBusy
-	if l.wasBusy = l.job.TableIsBusy(); wasBusy || l.wasBusy || !txn.LostToRival(err) {
+	if metJob(err) || !txn.LostToRival(err) {
 		l.count = 0
 		return false
 	}
@@ -211,14 +198,14 @@ func (l *losses) starve(err error) bool {
 // asJob leaves a write to the workers, and diverts it if job is nil or they cannot run it, or lose.
 func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.Schema, sql.RowIter, error) {
 	if job == nil {
-		return g.divert(ctx, stmt, ddl.Definition{}, 0)
+		return g.divert(ctx, stmt, ddl.Definition{})
 	}
 	heading, rows, err := g.runAsJob(ctx, stmt, job.Statement())
 	// The workers' job goes by all of its source. A diverted statement knows what it has read, and runs again if it loses.
 	if !hasFailed(ctx, err) || !fault.Is(err, fault.Conflict, fault.Unsupported) {
 		return heading, rows, err
 	}
-	return g.divert(ctx, stmt, ddl.Definition{}, overtakenSince(err))
+	return g.divert(ctx, stmt, ddl.Definition{})
 }
 
 // hasFailed reports whether a transaction or a job has surely failed, and its client still waits.
@@ -226,19 +213,10 @@ func hasFailed(ctx *sql.Context, err error) bool {
 	return err != nil && !errors.Is(err, txn.ErrUnknown) && codeOf(err) != fault.CodeUnknownOutcome && ctx.Err() == nil
 }
 
-// mayRunAgain reports whether a statement that hasFailed may begin anew.
-func mayRunAgain(ctx *sql.Context, err error) bool {
-	return hasFailed(ctx, err) && overtakenSince(err) == 0
-}
-
-// overtakenSince is 0 unless err is an admin.OvertakenError.
-func overtakenSince(err error) mvcc.Timestamp {
-	overtaken, _ := errors.AsType[admin.OvertakenError](err)
-	return overtaken.Since
-}
-
 func (g *Gateway) runAsJob(ctx *sql.Context, stmt Statement, job sqlparser.Statement) (sql.Schema, sql.RowIter, error) {
-	return g.try(ctx, Statement{Text: stmt.Text, Parsed: job}, session.Defines, false)
+	heading, rows, err := g.try(ctx, Statement{Text: stmt.Text, Parsed: job}, session.Defines, false)
+	g.leavePlace(ctx, err)
+	return heading, rows, err
 }
 
 func cannotBeJob(failure, reason error) error {
