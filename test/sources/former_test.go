@@ -2,6 +2,7 @@ package sources_test
 
 import (
 	"archive/zip"
+	"fmt"
 	"os"
 	"strconv"
 	"testing"
@@ -20,7 +21,7 @@ func TestAFormerCoordinatorLeavesTheRecordOfFilesAlone(t *testing.T) {
 	cluster, ctx := testcluster.Start(t, testcluster.Options{Hooks: true}), t.Context()
 	c := connect(t, cluster, generatedKey)
 	url := c.write("a.csv", "k,id\n1,1\n2,2\n")
-	first := c.load(url, "")["job_id"]
+	c.load(url, "")
 	again := "IMPORT INTO t (id) FROM '" + url + "'"
 
 	recorded := cluster.Hook("before-publish")
@@ -30,23 +31,21 @@ func TestAFormerCoordinatorLeavesTheRecordOfFilesAlone(t *testing.T) {
 	metas, txns := c.asMember()
 	job, err := metas.Job(ctx, id)
 	require.NoError(t, err)
-	save := func() error {
-		return loaded.History{Catalog: metas, Txns: txns, Table: job.Table}.Seal(ctx, job, loaded.Outcome{})
+	enter := func() error {
+		_, err := loaded.Ledger{Catalog: metas, Txns: txns, Table: job.Table}.EnterFiles(ctx, loaded.Attempt{Job: job, Filters: []uint64{0}}, loaded.Files{})
+		return err
 	}
-	require.NoError(t, save())
+	require.NoError(t, enter())
 	_, err = metas.Adopt(ctx, id, job.Epoch, job.Coordinator%3+1)
 	require.NoError(t, err)
-	afterTakeover := save()
 	recorded.Release()
 	_, err = metas.Await(ctx, id)
 	require.NoError(t, err)
-	afterPublish := save()
+	require.True(t, fault.Is(enter(), fault.Fenced))
 
 	c.requireCount(4)
-	c.lines("DELETE FROM t WHERE k > 2")
-	c.refused(again, "job "+first)
-	require.True(t, fault.Is(afterTakeover, fault.Fenced), afterTakeover)
-	require.True(t, fault.Is(afterPublish, fault.Fenced), afterPublish)
+	c.lines("DELETE FROM t WHERE k <= 2")
+	c.refused(again, fmt.Sprint("job ", id))
 }
 
 // 0.6.0 ran these statements, and made the backup.

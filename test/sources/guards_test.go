@@ -19,19 +19,12 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 			"CREATE TABLE staging (k INT AUTO_INCREMENT PRIMARY KEY, id INT) AUTO_INCREMENT = 1000000", load)
 		return "IMPORT INTO t FROM TABLE staging"
 	}
-	copiedThen := func(source, change string) func(*client) string {
-		return func(c *client) string {
-			c.run(notes, ownRow, source, "INSERT INTO staging (id) VALUES (1)", upsert, change)
-			return upsert
-		}
-	}
 	removed := func(c *client, table string) (undo string) {
 		c.run(table, importOf(c.write("a.csv", numbered(1, 2)), ""))
 		return "UNDO IMPORT JOB " + c.load(c.write("wrong.csv", numbered(5, 6)), "replace_where = 'id < 9'")["job_id"]
 	}
 	for guard, scenario := range map[string]func(c *client) string{
-		"no-overlap-of-a-copy":        staged,
-		"no-record-of-generated-keys": staged,
+		"no-overlap-of-a-copy": staged,
 		"no-doubt-of-a-lakes-order": func(c *client) string {
 			c.run("CREATE TABLE t (id INT PRIMARY KEY, price INT)")
 			const checkpoint = "_delta_log/00000000000000000009.checkpoint.00000000-0000-0000-0000-000000000000.json"
@@ -51,7 +44,6 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 			table := files{"b": parquetOf(t, []pricedRow{{1, 6}, {1, 5}}), checkpoint: deltaHead(t, "price", "long", "") + deltaAdd("b", "")}
 			return importOf(c.place("lake", table), "format = 'delta', on_duplicate = 'skip'")
 		},
-		"no-doubt-of-a-misread-file": func(c *client) string { return secondLoadOfAvro(t, c, markedField) },
 		"no-doubt-of-a-number-in-set": func(c *client) string {
 			c.run("CREATE TABLE t (n INT)")
 			return "IMPORT INTO t SET n = TRIM(@v) FROM '" + c.write("a.csv", "v\n1.250\n") + "'"
@@ -78,29 +70,6 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 			c.run("CREATE TABLE t (k FLOAT PRIMARY KEY)", load, "ALTER TABLE t MODIFY k DOUBLE NOT NULL")
 			return load
 		},
-		"no-count-of-edits":             copiedThen(keyedStaging, "UPDATE staging SET id = 2"),
-		"no-doubt-of-unwatched-columns": copiedThen(numberedStaging, "UPDATE staging SET id = 2"),
-		"no-edit-by-an-insert":          copiedThen(keyedStaging, "INSERT INTO staging (id) SELECT id + 1 FROM staging"),
-		"no-doubt-of-a-refilled-source": func(c *client) string {
-			c.run(notes, bareStaging, intoStaging(c.write("a.csv", numbered(1, 2))), upsert)
-			c.run("CREATE TABLE aside SELECT id + 1 AS id FROM staging", "DELETE FROM staging", "INSERT INTO staging (id) SELECT id FROM aside")
-			return upsert
-		},
-		"no-doubt-of-an-absent-night": func(c *client) string {
-			url := c.write("a.csv", numbered(1, 2))
-			c.run(notes, keyedStaging, intoStaging(url), "DELETE FROM staging", "INSERT INTO staging (id) VALUES (2)", fromStaging)
-			return importOf(url, "skip_loaded")
-		},
-		"no-doubt-of-a-recopied-file": func(c *client) string {
-			load := importOf(c.write("a.csv", numbered(1, 2)), "")
-			c.run(notes, load, "CREATE TABLE staging SELECT * FROM t", "IMPORT INTO t SET id = id + 1 FROM TABLE staging WITH replace_where = 'id > 0'")
-			return load
-		},
-		"no-move-in-the-way-of-an-undo": func(c *client) string {
-			undo := removed(c, notes)
-			c.run(importOf(c.url("a.csv"), ""), "UPDATE t SET id = 11 WHERE id = 1")
-			return undo
-		},
 		"no-repeat-in-the-way-of-an-undo": func(c *client) string {
 			undo := removed(c, keyless)
 			c.run(importOf(c.url("a.csv"), ""))
@@ -111,7 +80,30 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 			c.run("INSERT INTO t (id, note) SELECT 1, 'parcel 1'")
 			return undo
 		},
-		"no-doubt-of-a-renumbered-source": copiedThen(bareStaging, "UPDATE staging SET id = 2"),
+		"no-origins-of-a-copy": func(c *client) string {
+			c.run(notes, bareStaging, "INSERT INTO staging (id) VALUES (1)", upsert, "UPDATE staging SET id = 2")
+			return upsert
+		},
+		"no-count-of-a-copys-rows": func(c *client) string {
+			url := c.write("a.csv", numbered(1, 2))
+			c.write("b.csv", numbered(2, 3))
+			c.run(notes, keyedStaging, intoStaging(c.url("*.csv")), "DELETE FROM staging WHERE id = 1", fromStaging)
+			return importOf(url, "skip_loaded")
+		},
+		"no-doubt-of-a-query": func(c *client) string {
+			load := importOf(c.write("a.csv", numbered(1, 2)), "")
+			c.run(keyless, load, "INSERT INTO t SELECT id, 'again' FROM t", "DELETE FROM t WHERE note <> 'again'")
+			return load
+		},
+		"no-doubt-of-an-edition": func(c *client) string {
+			c.run(keyless, importOf(c.write("a.csv", numbered(1, 2)), ""))
+			return importOf(c.write("a.csv", numbered(1, 3)), "")
+		},
+		"no-older-rows-of-a-correction": func(c *client) string {
+			load := importOf(c.write("a.csv", numbered(1, 2)), "on_duplicate = 'replace'")
+			c.run(notes, "INSERT INTO t (id) VALUES (1)", load, "UPDATE t SET id = 2")
+			return load
+		},
 		"no-files-behind-a-label": func(c *client) string {
 			nightly := importOf(c.write("a.csv", numbered(1, 2)), "label = 'n'")
 			c.run(notes, nightly)
@@ -131,8 +123,8 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 			return nightly
 		},
 		"no-inherited-label": func(c *client) string {
-			c.run(notes, keyedStaging, intoStaging(c.write("a.csv", numbered(1, 2)))+" WITH label = 'n'", fromStaging)
-			return importOf(c.write("b.csv", numbered(2, 3)), "label = 'n'")
+			c.run(notes, keyedStaging, intoStaging(c.write("a.csv", numbered(1, 2)))+" WITH label = 'n'", fromStaging, "RENAME TABLE staging TO old, t TO staging")
+			return intoStaging(c.write("b.csv", numbered(2, 3))) + " WITH label = 'n'"
 		},
 		"no-gap-in-a-history": func(c *client) string {
 			c.db.SetMaxOpenConns(1)
@@ -152,19 +144,12 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 			c.place("lake", files{"b": parquetOf(t, []pricedRow{{1, 5}, {2, 6}}), deltaCommit(1): `{"remove": {"path": "a"}}` + deltaAdd("b", "")})
 			return load
 		},
-		"no-repeaters-of-a-copy": func(c *client) string {
+		"no-rows-of-an-undone-copy": func(c *client) string {
 			url := c.write("a.csv", numbered(1, 2))
 			c.run(keyless, bareStaging, intoStaging(url))
 			first := c.job(fromStaging)["job_id"]
 			c.run(fromStaging+" WITH reload", "UNDO IMPORT JOB "+first)
 			return importOf(url, "")
-		},
-		"no-doubt-of-restored-numbers": func(c *client) string {
-			load, place := importOf(c.write("a.csv", numbered(1, 3)), ""), "'"+c.url("backup")+"'"
-			c.run(keyless, load, "DELETE FROM t")
-			load = importOf(c.write("b.csv", numbered(3, 5)), "")
-			c.run(load, "BACKUP TABLE t TO "+place, "DROP TABLE t", "RESTORE TABLE "+c.name+".t FROM "+place)
-			return load
 		},
 		"no-filter-of-a-copy": func(c *client) string {
 			url := c.write("a.csv", numbered(0, 2))

@@ -1,6 +1,7 @@
 package sources_test
 
 import (
+	"bytes"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/avro"
+	"github.com/twmb/avro/ocf"
 
 	"bulkhead/test/testcluster"
 )
@@ -70,4 +73,15 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 		c.load("s3://bucket/"+pattern, "reload")
 		hook.Release()
 	}
+}
+
+func avroWith(t *testing.T, fields string, records ...map[string]any) string {
+	var file bytes.Buffer
+	w, err := ocf.NewWriter(&file, avro.MustParse(`{"type": "record", "name": "r", "fields": [`+fields+`]}`))
+	require.NoError(t, err)
+	for _, record := range records {
+		require.NoError(t, w.Encode(record))
+	}
+	require.NoError(t, w.Close())
+	return file.String()
 }

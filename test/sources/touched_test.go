@@ -2,7 +2,6 @@ package sources_test
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"io"
 	"os"
@@ -13,8 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/wire"
-	"bulkhead/internal/bulk/convert"
-	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
@@ -89,63 +86,5 @@ func (c *client) historyKeys(tx *txn.Txn, name string) map[string][]byte {
 		}
 		require.NoError(c.t, err)
 		keys[string(key[codec.PrefixLen:])] = bytes.Clone(key)
-	}
-}
-
-func TestAReadingOfTheLastReleaseStillCounts(t *testing.T) {
-	for _, migration := range []string{"SELECT 0", "ALTER TABLE t MODIFY k VARCHAR(20) NOT NULL"} {
-		c := connect(t, shared.Get(t), "CREATE TABLE t (k VARCHAR(9) PRIMARY KEY)")
-		standing := importOf(c.write("a.csv", "k\na\nb\n"), "on_duplicate = 'replace'")
-		c.giveFormerReading(c.job("%s", standing)["job_id"], plan.Recipe{})
-		if c.run(migration, "DELETE FROM t WHERE k = 'a'"); migration != "SELECT 0" {
-			c.refused(standing, "other keys")
-			c.run(standing + ", reload")
-		}
-		for range 10 { // the oldest marks are folded into one
-			c.run("DELETE FROM t WHERE k = 'a'", standing)
-		}
-		c.requireCount(2)
-	}
-}
-
-// giveFormerReading leaves the marks of table t's one job as 0.6.0 wrote them.
-func (c *client) giveFormerReading(id string, recipe plan.Recipe) {
-	t := c.t
-	job, err := strconv.ParseUint(id, 10, 64)
-	require.NoError(t, err)
-	_, txns := c.asMember()
-	tx, err := txns.Begin(t.Context())
-	require.NoError(t, err)
-	defer tx.Rollback()
-	table, _ := tx.View().Table(c.name, "t")
-	recipe.Table, recipe.Columns = table, table.Writable()
-	reading, err := recipe.FormerReading(false)
-	require.NoError(t, err)
-	marks, err := wire.Marshal([][]byte{binary.AppendUvarint(append(binary.AppendUvarint(nil, job), 0), reading)})
-	require.NoError(t, err)
-	for suffix, key := range c.historyKeys(tx, "t") {
-		if suffix[0] == 'd' {
-			require.NoError(t, tx.Put(key, marks))
-		}
-	}
-	require.NoError(t, tx.Commit(t.Context()))
-}
-
-func TestAFileThatTheLastReleaseMayHaveMisreadIsNotLoadedAgain(t *testing.T) {
-	const mode = "STRICT_TRANS_TABLES"
-	for _, separator := range []string{".", ","} {
-		c := connect(t, shared.Get(t), "CREATE TABLE t (k DECIMAL(9,3) PRIMARY KEY)")
-		c.db.SetMaxOpenConns(1)
-		c.run("SET time_zone = 'UTC', collation_connection = 'utf8mb4_bin', sql_mode = '" + mode + "'")
-		load := "IMPORT INTO t SET k = upper(@v) FROM '" + c.write("a.csv", "v\n1.250\n7\n") + "' WITH on_duplicate = 'replace', decimal_separator = '" + separator + "'"
-		c.giveFormerReading(c.job("%s", load)["job_id"], plan.Recipe{
-			Options: plan.Options{DecimalSeparator: separator}, TimeZone: "UTC", Connection: &schema.Connection{Collation: "utf8mb4_bin", Mode: mode},
-			Transform: &convert.Transform{Set: []convert.Assignment{{Column: "k", Value: convert.Expression{Text: "upper(`@v`)", Reads: []string{"@v"}}}}},
-		})
-		if c.run("DELETE FROM t WHERE k = 7"); separator == "." {
-			c.run(load)
-		} else {
-			c.refused(load, "other keys")
-		}
 	}
 }

@@ -1,13 +1,10 @@
 package format
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
 
-	"bulkhead/internal/bulk/format/avro"
-	"bulkhead/internal/bulk/format/weight"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -21,24 +18,6 @@ func (d Dialect) IsTyped(o source.Object) bool {
 func (d Dialect) KindOf(o source.Object) Kind {
 	kind, _, _ := d.fileType(o.URL)
 	return kind
-}
-
-// HasMovedDecimal reports whether an Avro file may have a decimal that is marked on its field.
-func HasMovedDecimal(ctx context.Context, sources *source.Sources, o source.Object) (bool, error) {
-	file, err := sources.Open(ctx, o, source.Span{End: avro.HeaderSpan})
-	if err != nil {
-		return false, err
-	}
-	defer closeInput(file)
-	lease := sources.NewLease()
-	defer lease.Release()
-	meter := weight.NewMeter(ctx, lease, o.URL)
-	header, isSound, err := avro.HeaderOf(file, meter)
-	if !isSound { // then it gives no rows
-		return false, err
-	}
-	schema, unreadable := header.Schema(meter)
-	return unreadable != nil || schema.HasMovedDecimal, nil
 }
 
 // FolderValues spells the values that a file's folders give to the target's columns. Tables store its hash.

@@ -36,7 +36,7 @@ type fileAction struct {
 var checkpointMembers = map[string][]string{
 	"add":      {"path", "size", "modificationTime", "partitionValues", "deletionVector"},
 	"sidecar":  {"path"},
-	"metaData": {"format", "schemaString", "partitionColumns", "configuration"},
+	"metaData": {"id", "format", "schemaString", "partitionColumns", "configuration"},
 	"protocol": nil,
 }
 
@@ -293,5 +293,5 @@ func (p *replay) snapshot(ctx context.Context, expired int64) (Table, error) {
 		files[i], p.live[i] = file, nil
 	}
 	doubtExpired(files, expired)
-	return p.table(ctx, columns, files)
+	return p.table(ctx, p.metadata.ID, columns, files)
 }

@@ -15,6 +15,7 @@ import (
 )
 
 type deltaMetadata struct {
+	ID               string
 	Format           struct{ Provider string }
 	SchemaString     string
 	PartitionColumns []string

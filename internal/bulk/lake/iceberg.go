@@ -109,7 +109,7 @@ func Iceberg(ctx context.Context, sources *source.Sources, url string, found fun
 			s.files[i].doubt = "and other files have no sequence numbers, and the snapshots that added them have expired"
 		}
 	}
-	return r.table(ctx, columns, s.files)
+	return r.table(ctx, s.metadata.UUID, columns, s.files)
 }
 
 func (s *scan) urlOf(path string) string {

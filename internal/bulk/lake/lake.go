@@ -20,6 +20,8 @@ import (
 
 // Table is a table's current snapshot.
 type Table struct {
+	// ID outlasts a move of its folder. An old Iceberg table has none.
+	ID      string
 	Columns []Column
 	// Files come oldest first. Their Log is for Entry.
 	Files []source.Object
@@ -137,7 +139,7 @@ func (r *reader) lookUp(ctx context.Context, files ...source.Named) ([]source.Ob
 	return r.sources.LookUp(ctx, r.root+"/", files, func(source.Batch) { r.found(source.Batch{}) })
 }
 
-func (r *reader) table(ctx context.Context, columns []Column, files []liveFile) (Table, error) {
+func (r *reader) table(ctx context.Context, id string, columns []Column, files []liveFile) (Table, error) {
 	slices.SortFunc(files, func(a, b liveFile) int {
 		return cmp.Or(cmp.Compare(a.age, b.age), cmp.Compare(a.written, b.written), strings.Compare(a.URL, b.URL))
 	})
@@ -153,7 +155,7 @@ func (r *reader) table(ctx context.Context, columns []Column, files []liveFile) 
 		return Table{}, err
 	}
 	seen := make(map[string]bool, len(files))
-	table := Table{Columns: columns, Files: objects}
+	table := Table{ID: id, Columns: columns, Files: objects}
 	for i, file := range files {
 		if file.doubt != "" {
 			table.Unordered, table.LastUnordered = file.URL+" "+file.doubt, objects[i].URL

@@ -65,7 +65,7 @@ func (l Ledger) Attachable(ctx context.Context, at mvcc.Timestamp, jobs []catalo
 			if err := r.readState(ctx); err != nil {
 				return err
 			}
-			if state = *r.state; !state.unconverted {
+			if state = r.state; !state.unconverted {
 				return nil
 			}
 			former, err := l.readFormer(ctx, r)

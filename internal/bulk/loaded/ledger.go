@@ -121,8 +121,9 @@ type reader struct {
 	blind bool
 	// jobs has what readJobs has found.
 	jobs map[uint64]jobState
-	// state is nil until readState has been called.
-	state *State
+	// state is set by readState, and hasState from then on.
+	state State
+	hasState bool
 }
 
 func newReader(tx *txn.Txn, id schema.TableID) (*reader, error) {

@@ -120,7 +120,7 @@ func (l Ledger) Open(ctx context.Context) (state State, _ error) {
 	read := func(r *reader) error {
 		err := r.readState(ctx)
 		if err == nil {
-			state = *r.state
+			state = r.state
 		}
 		return err
 	}
@@ -135,7 +135,7 @@ func (l Ledger) Open(ctx context.Context) (state State, _ error) {
 }
 
 func (r *reader) readState(ctx context.Context) error {
-	if r.state != nil {
+	if r.hasState {
 		return nil
 	}
 	var events []event
@@ -157,7 +157,7 @@ func (r *reader) readState(ctx context.Context) error {
 		}
 	}
 	state.seeLoss(r.lossAt())
-	r.state = &state
+	r.state, r.hasState = state, true
 	return nil
 }
 

@@ -9,7 +9,8 @@ import (
 
 // TakeLake notes what the log of the input says.
 func (r *Recipe) TakeLake(table lake.Table) error {
-	if r.Lake = table.Columns; r.Options.OnDuplicate != "" {
+	r.Lake, r.LakeID = table.Columns, table.ID
+	if r.Options.OnDuplicate != "" {
 		r.Unordered, r.LastUnordered = table.Unordered, table.LastUnordered
 	}
 	return nil

@@ -21,8 +21,6 @@ type Schema struct {
 	// Top is the type of its values.
 	Top   *avro.SchemaNode
 	named map[string]*avro.SchemaNode
-	// HasMovedDecimal is set if a field had the marks of a decimal, which 0.6 passed over.
-	HasMovedDecimal bool
 	// definitions has the type that each use of a name stands for.
 	definitions map[*avro.SchemaNode]*avro.SchemaNode
 }
@@ -94,7 +92,7 @@ func (s *Schema) prune(tree any) {
 		}
 		fields, _ := node["fields"].([]any)
 		for _, field := range fields {
-			s.moveDecimal(field)
+			moveDecimal(field)
 		}
 		for _, member := range node {
 			s.prune(member)
@@ -104,7 +102,7 @@ func (s *Schema) prune(tree any) {
 
 // moveDecimal gives a field's type the marks of a decimal that a schema written by hand has put on the field itself.
 // Its bytes could otherwise pass for the text of another number.
-func (s *Schema) moveDecimal(tree any) {
+func moveDecimal(tree any) {
 	field, _ := tree.(map[string]any)
 	if field["logicalType"] != "decimal" {
 		return
@@ -112,9 +110,9 @@ func (s *Schema) moveDecimal(tree any) {
 	marked := map[string]any{"type": "bytes", "logicalType": "decimal", "precision": field["precision"], "scale": cmp.Or(field["scale"], 0)}
 	branches, _ := field["type"].([]any)
 	if at := slices.Index(branches, "bytes"); at >= 0 {
-		branches[at], s.HasMovedDecimal = marked, true
+		branches[at] = marked
 	} else if field["type"] == "bytes" {
-		field["type"], s.HasMovedDecimal = marked, true
+		field["type"] = marked
 	}
 }
 
