@@ -99,24 +99,25 @@ func (p Provenance) FirstKey(i int) []byte {
 }
 
 // Stamper fills in the provenance of batches of a table's rows, which a RowBuilder leaves out. What it gives a batch is
-// valid until the next. It does nothing for a table without those columns, and belongs to one goroutine.
+// valid until the next. It belongs to one goroutine.
 type Stamper struct {
 	table            *Table
 	origins, tickets [columns.BatchLen]int64
-	nulls, firstKeys columns.Scratch
+	nulls            [columns.BatchLen]columns.Cell
+	firstKeys        columns.Scratch
 	from, to         columns.Joiner
 }
 
-// NewStamper returns one for the table.
+// nullText has the nullCell. One cell for all rows tells the later steps at a glance that they are alike.
+var nullText = make([]byte, nullCell.End()+columns.Slack)
+
+// NewStamper returns one for the table, or nil if that has no provenance.
 func (c *Table) NewStamper() *Stamper {
 	if _, ok := c.Schema.Provenance(); !ok {
 		return nil
 	}
 	s := &Stamper{table: c}
-	s.nulls.Reset()
-	for range columns.BatchLen {
-		s.nulls.Add(append(s.nulls.Text, nullTag))
-	}
+	lanes.Fill(s.nulls[:], nullCell)
 	return s
 }
 
@@ -126,8 +127,8 @@ func (s *Stamper) Originate(rows *columns.Batch, origins []int64, ticket mvcc.Ti
 		return
 	}
 	p := s.table.ProvenanceOf(rows)
-	*p.Origins, *p.FirstKeys = columns.Column{Field: columns.Number, Numbers: origins}, s.nulls.Column(columns.Counted)
-	p.FirstKeys.Cells = p.FirstKeys.Cells[:rows.Len]
+	*p.Origins = columns.Column{Field: columns.Number, Numbers: origins}
+	*p.FirstKeys = columns.Column{Field: columns.Counted, Cells: s.nulls[:rows.Len], Text: nullText}
 	s.SetTicket(rows, ticket)
 }
 

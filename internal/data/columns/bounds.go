@@ -61,6 +61,9 @@ func (c *Column) interval(n int) Interval {
 		least, most, _ := lanes.Bounds(c.Numbers[:n])
 		return Interval{Least: least, Most: most}
 	}
+	if c.Field == Counted && n > 0 && c.IsNull(0) && lanes.Alike(c.Cells[:n]) {
+		return Nothing
+	}
 	all, done := Nothing, 0
 	if many := lanes.Eights(n); c.Field == Counted && c.Cells != nil && many > 0 {
 		all.Least, all.Most, done = ranks512(c.Text, c.Cells[:many])

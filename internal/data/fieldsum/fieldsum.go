@@ -43,6 +43,10 @@ func (s Sums) Add(c *columns.Column, place int) {
 	case c.Absent():
 	case c.Cells == nil:
 		s.addNumbers(c.Numbers, a, b)
+	case c.Numbers == nil && len(s) > 1 && lanes.Alike(c.Cells[:len(s)]): // as the first keys of a load are
+		var one [1]uint64
+		Sums(one[:]).addText(c.Text, c.Cells[:1], a, b)
+		lanes.AddToAll(s, one[0])
 	case c.Numbers == nil:
 		s.addText(c.Text, c.Cells[:len(s)], a, b)
 	default:

@@ -2,7 +2,10 @@
 // Each is plain Go, and with AVX2 or AVX-512 leaves all but the last few values to a twin in assembly.
 package lanes
 
-import "unsafe"
+import (
+	"bytes"
+	"unsafe"
+)
 
 // Wide is how many of n entries may be left to routines that need AVX2.
 func Wide(n int) int {
@@ -77,6 +80,21 @@ func Unpack(values, first, second []int64, at, width, shift uint, least int64) {
 	for i := n; i < len(values); i++ {
 		values[i] = int64((uint64(first[i])<<at|uint64(second[i])>>(64-at))>>(64-width)<<shift) + least
 	}
+}
+
+// Alike reports whether some values, at least one, are all the same. They must have no padding or pointers.
+func Alike[T comparable](values []T) bool {
+	if values[0] != values[len(values)-1] {
+		return false
+	}
+	size := int(unsafe.Sizeof(values[0]))
+	all := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), size*len(values))
+	return bytes.Equal(all[size:], all[:len(all)-size])
+}
+
+// AddToAll adds a term to each sum.
+func AddToAll(sums []uint64, term uint64) {
+	Rebase(unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(sums))), len(sums)), -int64(term), 0)
 }
 
 // Fill sets every value to v.

@@ -15,6 +15,8 @@ const (
 	fullBytes   = 40 << 10
 	// A batch may be this much larger and still make one page, not a full one and a sliver.
 	batchBytes = 48 << 10
+	// Each of its entries may have so many bytes more. They are a row's provenance, which a page holds about once.
+	sharedBytes = 16
 
 	// Oversized is a size that a page has only for a very long entry. Its buffers are not worth keeping.
 	Oversized = 1 << 20
@@ -87,12 +89,13 @@ func (b *Builder) Pack(dst []byte, batch *columns.Batch, size int) []byte {
 // An entry that would fill a page has its own, or reading and erasing its neighbours would copy it.
 func Split(batch *columns.Batch, page func(part *columns.Batch, size int) error) error {
 	total := columns.Size(batch.Columns)
-	if total < fullBytes || total < batchBytes && longest(batch) < fullBytes {
+	unshared := total - sharedBytes*batch.Len
+	if total < fullBytes || unshared < batchBytes && longest(batch) < fullBytes {
 		return page(batch, total)
 	}
 	room := pool.Slices[uint32]{}.Get(batch.Len)
 	defer pool.Slices[uint32]{}.Put(room)
-	sizes, target := columns.EntrySizes(room[:0], batch.Columns, batch.Len), total/(1+total/batchBytes)+1
+	sizes, target := columns.EntrySizes(room[:0], batch.Columns, batch.Len), total/(1+unshared/batchBytes)+1
 	var part columns.Batch
 	from, size := 0, 0
 	for i, n := range sizes {

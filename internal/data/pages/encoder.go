@@ -139,6 +139,11 @@ func (e *encoder) fractions(c *columns.Column) {
 
 // numbers writes a column of integers.
 func (e *encoder) numbers(values []int64) {
+	if lanes.Alike(values) { // as a load's origin and ticket are
+		e.out = append(e.out, asNumbers)
+		e.frame(values[:1], 0, 0)
+		return
+	}
 	start, work := len(e.out), append(e.ints.take(len(values))[:0], values...)
 	e.out = append(e.out, asNumbers)
 	if e.integers(work); len(e.out)-start <= 3*len(values) || !e.dictionary.mayRepeat(values) {
