@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -118,6 +119,11 @@ func runInBubble(t *testing.T, folder string, config Config, body func(*testing.
 	watch := startWatchdog(folder)
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { exit(t, log.Name()) })
+		defer func() {
+			if cause := recover(); cause != nil { // or the cleanup would exit before anything showed it
+				t.Errorf("panic: %v\n%s", cause, debug.Stack())
+			}
+		}()
 		time.Sleep(time.Until(Epoch))
 		go watch.tick(config.Limit)
 		body(t, start(t, folder, config))

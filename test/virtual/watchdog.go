@@ -42,7 +42,7 @@ func (w *watchdog) tick(limit time.Duration) {
 }
 
 func (w *watchdog) watch(parent int) {
-	const looksToBeSure = 3
+	const looksToBeSure = 5
 	var ticks int64
 	idleLooks, usedAtTick := 0, processorTime()
 	for range time.Tick(time.Second) {
@@ -67,7 +67,7 @@ func (w *watchdog) watch(parent int) {
 
 // These match a goroutine's stack.
 var (
-	atWork     = regexp.MustCompile(`(?m)^goroutine \d+ \[(running|runnable|syscall|preempted|IO wait|GC |wait for GC|stopping the world|semacquire).*synctest bubble`)
+	atWork     = regexp.MustCompile(`(?m)^goroutine \d+ \[(runnable|GC assist|wait for GC|(running|syscall|preempted|IO wait|semacquire).*synctest bubble)`)
 	holdsClock = regexp.MustCompile(`^goroutine \d+ \[[^(\n]*synctest bubble`) // the others say "(durable)"
 	inTest     = regexp.MustCompile(`_test\.go:\d`)
 )
@@ -87,8 +87,12 @@ func (w *watchdog) fail(why string, culprit *regexp.Regexp) {
 }
 
 func stacks() string {
-	room := make([]byte, 32<<20)
-	return string(room[:runtime.Stack(room, true)])
+	for size := 1 << 20; ; size *= 2 {
+		room := make([]byte, size)
+		if n := runtime.Stack(room, true); n < size {
+			return string(room[:n])
+		}
+	}
 }
 
 func processorTime() time.Duration {

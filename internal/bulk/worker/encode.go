@@ -59,6 +59,9 @@ type task struct {
 
 // shuffle runs a task whose entries go to the builders, and keeps its output until the job ends.
 func (s *session) shuffle(ctx context.Context, req EncodeRequest, run func(*task, context.Context) (plan.Result, error)) (result plan.Result, err error) {
+	if req.Recipe.Removes != nil {
+		testhook.Wait(ctx, "before-removal")
+	}
 	memory := int64(2*s.segmentMemory() + readerMemory)
 	end, err := s.shareOf(req.Order).begin(ctx, memory)
 	if err != nil {

@@ -1,0 +1,255 @@
+package model
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// checker judges the rounds of one game.
+type checker struct {
+	// starts[i] has some of the states that histories[i] may begin in. They differ only in what no query shows.
+	starts    [][]state
+	histories [][]*step
+}
+
+func newChecker(start state) *checker { return &checker{starts: [][]state{{start}}} }
+
+// state is one that the tables may be in now.
+func (c *checker) state() state { return c.starts[len(c.histories)][0] }
+
+// add judges one more round. The first order that fits will mostly do for the later rounds too.
+// If it does not, then all orders are tried, from ever further back.
+func (c *checker) add(history []*step) error {
+	last := len(c.histories)
+	histories := append(slices.Clip(c.histories), history)
+	for back := 0; ; back = 2*back + 1 {
+		first := max(0, last-back)
+		starts := slices.Clone(c.starts[:first+1])
+		var err error
+		for i := first; i <= last && err == nil; i++ {
+			var ends []state
+			ends, err = explain(starts[i], histories[i], i < last)
+			starts = append(starts, ends)
+		}
+		if err == nil {
+			c.starts, c.histories = starts, histories
+		}
+		if err == nil || first == 0 {
+			return err
+		}
+	}
+}
+
+// explain looks for one or all of the orders of some steps that explain every answer, and returns the states that they end in.
+// Each step takes effect at one moment between its sending and its end. This is a search for linearizations, but for
+// two things that keep Porcupine out: a step may read an earlier state than it changes, and may have to wait for another.
+func explain(starts []state, steps []*step, all bool) ([]state, error) {
+	s := &search{steps: steps, all: all, placed: make([]byte, len(steps)), seen: map[visit]bool{}, ends: map[uint64]state{}}
+	for _, start := range starts {
+		s.path = []stop{{state: start}}
+		s.explore()
+	}
+	if len(s.ends) == 0 {
+		return nil, errors.New(s.deadEnd)
+	}
+	return slices.Collect(maps.Values(s.ends)), nil
+}
+
+type search struct {
+	steps  []*step
+	all    bool
+	placed []byte
+	path   []stop
+	seen   map[visit]bool
+	ends   map[uint64]state
+	// deadEnd describes the longest path that led nowhere.
+	deadEnd string
+	longest int
+}
+
+// stop is a step in an order, with the state after it.
+type stop struct {
+	index int
+	step  *step
+	state state
+}
+
+// visit is all that the rest of a search depends on.
+type visit struct {
+	placed     string
+	now, reads uint64
+}
+
+func (s *search) now() state { return s.path[len(s.path)-1].state }
+
+func (s *search) push(index int, after state) {
+	s.placed[index] = 1
+	s.path = append(s.path, stop{index, s.steps[index], after})
+}
+
+func (s *search) backTo(length int) {
+	for _, last := range s.path[length:] {
+		s.placed[last.index] = 0
+	}
+	s.path = s.path[:length]
+}
+
+func (s *search) explore() {
+	if len(s.ends) > 0 && !s.all {
+		return
+	}
+	defer s.backTo(len(s.path))
+	for s.placeObserver() {
+	}
+	if len(s.path) > len(s.steps) {
+		end := withoutScratch(s.now())
+		s.ends[end.hash()] = end
+		return
+	}
+	here := s.visit()
+	if s.seen[here] {
+		return
+	}
+	s.seen[here] = true
+	length := len(s.path)
+	for _, index := range s.ready() {
+		if s.steps[index].changesNothing() || len(s.ends) > 0 && !s.all {
+			continue
+		}
+		afters, _ := s.try(s.steps[index])
+		for _, after := range afters {
+			s.push(index, after)
+			s.explore()
+			s.backTo(length)
+		}
+	}
+	if len(s.ends) == 0 && length > s.longest {
+		s.longest, s.deadEnd = length, s.describe()
+	}
+}
+
+func (s *step) changesNothing() bool { return s.observes || s.outcome == refused }
+
+// placeObserver places a step that fits now and changes nothing. No order is lost by that.
+func (s *search) placeObserver() bool {
+	for _, index := range s.ready() {
+		if !s.steps[index].changesNothing() {
+			continue
+		}
+		if afters, _ := s.try(s.steps[index]); len(afters) > 0 {
+			s.push(index, s.now())
+			return true
+		}
+	}
+	return false
+}
+
+// ready returns the steps that were sent before any other that is left had ended.
+func (s *search) ready() (indexes []int) {
+	var left []int
+	for index := range s.steps {
+		if s.placed[index] == 0 {
+			left = append(left, index)
+		}
+	}
+	if len(left) == 0 {
+		return nil
+	}
+	firstEnd := s.steps[left[0]].ended
+	for _, index := range left {
+		firstEnd = min(firstEnd, s.steps[index].ended)
+	}
+	indexes = where(left, func(index int) bool { return s.steps[index].sent < firstEnd })
+	slices.SortFunc(indexes, func(i, j int) int { return cmp.Compare(s.steps[i].ended, s.steps[j].ended) }) // the likeliest order
+	return indexes
+}
+
+// snapshots returns the states that a step may have read, by a hash of its own tables.
+func (s *search) snapshots(reader *step) map[uint64]state {
+	states := map[uint64]state{}
+	for _, at := range slices.Backward(s.path) {
+		var hash uint64
+		for _, name := range reader.tables {
+			if t := at.state[name]; t != nil {
+				hash = maphash.Comparable(hashSeed, [...]uint64{hash, t.hash})
+			}
+		}
+		states[hash] = at.state
+		if !reader.readsEarlier || at.step == nil || at.step.ended <= reader.sent {
+			break
+		}
+	}
+	return states
+}
+
+func (s *search) visit() visit {
+	v := visit{placed: string(s.placed), now: s.now().hash()}
+	for index, next := range s.steps {
+		if s.placed[index] == 0 && next.readsEarlier {
+			v.reads += maphash.Comparable(hashSeed, [...]any{index, hashOfSet(slices.Collect(maps.Keys(s.snapshots(next))))})
+		}
+	}
+	return v
+}
+
+// try returns the states that may follow if a step comes next, and the reasons why others may not.
+func (s *search) try(next *step) (afters []state, objections []string) {
+	now := s.now()
+	if next.outcome == unknown {
+		afters = append(afters, now)
+	}
+	if next.outcome != refused || duplicateKey.MatchString(next.err.Error()) {
+		for index, other := range s.steps {
+			if s.placed[index] == 0 && next.waitsFor(other, now) {
+				return afters, []string{fmt.Sprintf("it must wait for #%d, which was sent before it", other.number)}
+			}
+		}
+	}
+	for _, read := range s.snapshots(next) {
+		m := moment{next, read, now}
+		if next.outcome == refused {
+			if next.isJustified(m) {
+				return []state{now}, nil
+			}
+			objections = append(objections, "nothing justifies its error")
+			continue
+		}
+		for _, r := range next.effect(m) {
+			switch {
+			case r.wrong != "":
+				objections = append(objections, r.wrong)
+			case r.state.hasDuplicate():
+				objections = append(objections, "it would repeat a unique key")
+			case next.answer != "" && next.answer != r.answer:
+				objections = append(objections, "its answer would be: "+r.answer)
+			default:
+				afters = append(afters, r.state)
+			}
+		}
+	}
+	return afters, objections
+}
+
+func (s *search) describe() string {
+	var text strings.Builder
+	text.WriteString("no order of the statements explains the answers. The longest that fits has the changes")
+	for _, at := range s.path[1:] {
+		if !at.step.changesNothing() {
+			fmt.Fprintf(&text, " #%d", at.step.number)
+		}
+	}
+	text.WriteString(", and then none of these can follow:\n")
+	for _, index := range s.ready() {
+		_, objections := s.try(s.steps[index])
+		slices.Sort(objections)
+		if len(objections) > 0 {
+			fmt.Fprintf(&text, "  %v\n      %s\n", s.steps[index], strings.Join(slices.Compact(objections), "\n      "))
+		}
+	}
+	return text.String()
+}

@@ -1,0 +1,204 @@
+package model
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// load is what an import does to one table.
+type load struct {
+	table string
+	// It brings a batch, or the rows of a source table that fit.
+	batch  batch
+	source string
+	picks  condition
+
+	onDuplicate string
+	replaces    *condition
+	label       string
+	// again is empty, reload or skip_loaded.
+	again string
+}
+
+const attachedAnswer, skippedAnswer = "attached", "skipped its files"
+
+func loadAnswer[T int | int64](stored, keptOut, removed T) string {
+	return fmt.Sprintf("stored %d, kept out %d, removed %d", stored, keptOut, removed)
+}
+
+func (l load) text() string {
+	text, options := fmt.Sprintf("INTO %s FROM %s", l.table, l.batch.url()), []string{"ignore_unknown_columns"}
+	if l.source != "" {
+		text = fmt.Sprintf("INTO %s FROM TABLE %s", l.table, l.source)
+	}
+	if l.picks.fits != nil {
+		text += " WHERE " + l.picks.text
+	}
+	if l.onDuplicate != "" {
+		options = append(options, fmt.Sprintf("on_duplicate = '%s'", l.onDuplicate))
+	}
+	if l.replaces != nil {
+		options = append(options, fmt.Sprintf("replace_where = '%s'", l.replaces.text))
+	}
+	if l.label != "" {
+		options = append(options, fmt.Sprintf("label = '%s'", l.label))
+	}
+	if l.again != "" {
+		options = append(options, l.again)
+	}
+	return text + " WITH " + strings.Join(options, ", ")
+}
+
+// importOf returns the step of an import into one table or more.
+func importOf(loads ...load) *step {
+	s := &step{text: "IMPORT " + strings.Join(mapped(loads, load.text), " ALSO ")}
+	for _, l := range loads {
+		s.tables, s.place.imports = append(s.tables, l.table), append(s.place.imports, l.table)
+		s.refusals = append(s.refusals, refusedIf(`\breload\b`, l.mayRepeatRows))
+		if l.source != "" {
+			s.tables, s.readsEarlier = append(s.tables, l.source), true
+		}
+		if l.replaces != nil {
+			s.place.removes, s.place.fits = l.table, l.replaces.fits
+		}
+		if l.label != "" {
+			s.refusals = append(s.refusals, refusedIf(`\blabel\b`, func(m moment) bool { return m.now[l.table].knows(l.label) != never }))
+		}
+	}
+	if len(loads) == 1 {
+		s.place.keys = mapped(loads[0].batch.rows, idOf)
+	}
+	s.effect = func(m moment) []result {
+		results := loads[0].effect(m)
+		for _, l := range loads[1:] {
+			results = l.after(results, m)
+		}
+		return results
+	}
+	return s
+}
+
+func (l load) after(firsts []result, m moment) (results []result) {
+	for _, first := range firsts {
+		for _, r := range l.effect(moment{m.step, m.read, first.state}) {
+			results = append(results, result{r.state, first.answer + "; " + r.answer, first.wrong + r.wrong})
+		}
+	}
+	return results
+}
+
+func describeImport(jobs reply) string {
+	return strings.Join(mapped(jobs, func(job map[string]string) string {
+		switch {
+		case job["attached"] == "1":
+			return attachedAnswer
+		case number(job["skipped_files"]) > 0 && number(job["files"]) == 0:
+			return skippedAnswer
+		}
+		return loadAnswer(number(job["rows"]), number(job["duplicate_rows"]), number(job["replaced_rows"])+number(job["deleted_rows"]))
+	}), "; ")
+}
+
+func (l load) input(m moment) []row {
+	rows := l.batch.rows
+	if l.source != "" {
+		rows = m.read[l.source].rows
+	}
+	if l.picks.fits != nil {
+		rows = where(rows, l.picks.fits)
+	}
+	return mapped(rows, func(r row) row { return row{r.values, r.identity, m.step} })
+}
+
+func (l load) effect(m moment) (results []result) {
+	t := m.now[l.table]
+	known, answer := never, ""
+	if l.label != "" {
+		known, answer = t.knows(l.label), attachedAnswer
+	} else if l.again == "skip_loaded" {
+		known, answer = t.knows(l.batch.name), skippedAnswer
+	}
+	if known >= possibly {
+		results = append(results, result{state: m.now, answer: answer})
+	}
+	if known == surely {
+		return results
+	}
+	input := l.input(m)
+	atRisk := where(t.rows, func(stored row) bool {
+		return l.replaces != nil && l.replaces.fits(stored) || l.onDuplicate == "replace" && t.keyed && indexOfKey(input, stored.id) >= 0
+	})
+	for _, removable := range m.step.notLater(atRisk) {
+		results = append(results, l.store(m, input, removable))
+	}
+	return results
+}
+
+func indexOfKey(rows []row, id int64) int {
+	return slices.IndexFunc(rows, func(r row) bool { return r.id == id })
+}
+
+// store removes some rows, and adds those of the input that on_duplicate does not keep out.
+func (l load) store(m moment, input, removed []row) result {
+	t := m.now[l.table]
+	kept, _ := without(t.rows, removed)
+	var added, brought []row
+	for _, r := range input {
+		settles := t.keyed && l.onDuplicate != ""
+		if settles && indexOfKey(kept, r.id) >= 0 {
+			continue
+		}
+		if replaced := indexOfKey(removed, r.id); settles && replaced >= 0 {
+			r.identity = removed[replaced].identity
+		} else {
+			brought = append(brought, r)
+		}
+		added = append(added, r)
+	}
+	next := t.changed(change{m.step, removed, added}).edited(func(t *table) { t.records = append(t.records, l.records(m)...) })
+	r := result{state: m.now.with(l.table, next), answer: loadAnswer(len(added), len(input)-len(added), len(removed))}
+	if l.again != "reload" && l.replaces == nil {
+		r.wrong = storedTwice(brought, kept)
+	}
+	return r
+}
+
+// storedTwice objects if a table keeps a row that is being added.
+func storedTwice(added, kept []row) string {
+	for _, r := range added {
+		if at := slices.IndexFunc(kept, func(other row) bool { return other.identity == r.identity }); at >= 0 {
+			return fmt.Sprintf("it would store line %d of %s twice: as %v, and as %v", r.identity.line, r.identity.source, kept[at].values, r.values)
+		}
+	}
+	return ""
+}
+
+func (l load) records(m moment) []record {
+	if l.source != "" {
+		var records []record
+		for _, r := range m.read[l.source].records {
+			if copied := (record{r.name, m.step, possibly}); !slices.Contains(records, copied) {
+				records = append(records, copied)
+			}
+		}
+		return records
+	}
+	return where([]record{{l.batch.name, m.step, surely}, {l.label, m.step, surely}}, func(r record) bool { return r.name != "" })
+}
+
+// mayRepeatRows reports whether an import may be refused for lack of reload.
+func (l load) mayRepeatRows(m moment) bool {
+	t := m.now[l.table]
+	if l.again == "reload" || l.replaces != nil {
+		return false
+	}
+	if l.source == "" {
+		// A row that replaces another keeps that one's identity, and where keys are made up an INSERT may have put one back.
+		return t.knows(l.batch.name) != never && (l.again == "skip_loaded" || len(t.rows) > 0)
+	}
+	return slices.ContainsFunc(l.input(m), func(r row) bool {
+		return t.knows(r.identity.source) != never && len(t.rows) > 0 ||
+			slices.ContainsFunc(t.rows, func(kept row) bool { return kept.identity.source == r.identity.source })
+	})
+}

@@ -1,0 +1,57 @@
+//go:build testhooks
+
+package model
+
+import (
+	"flag"
+	"fmt"
+	"regexp"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"bulkhead/test/virtual"
+)
+
+const defaultSeeds, defaultRounds = 64, 24
+
+var (
+	firstSeed  = flag.Uint64("seed", 1, "the first seed")
+	seeds      = flag.Int("seeds", defaultSeeds, "how many seeds to play")
+	rounds     = flag.Int("rounds", defaultRounds, "how many rounds each seed has")
+	withFaults = flag.Bool("faults", true, "cause a fault in every third round")
+	chosen     = flag.String("only", "", "a regular expression for the names of the operations to play")
+)
+
+func TestEveryOperationBesideEveryOther(t *testing.T) {
+	played := where(operations, func(op operation) bool { return regexp.MustCompile(*chosen).MatchString(op.name) })
+	total := newCoverage()
+	var mu sync.Mutex
+	start := func(t *testing.T, name string, s settings) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			covered := virtual.Compute(t, s.cluster(), func(t *testing.T, c *virtual.Cluster) coverage {
+				return play(t, c, s, func(checker, []*step) {})
+			})
+			mu.Lock()
+			defer mu.Unlock()
+			total.merge(covered)
+		})
+	}
+	t.Run("seed", func(t *testing.T) {
+		for n := range uint64(*seeds) {
+			start(t, fmt.Sprint(*firstSeed+n), settings{seed: *firstSeed + n, rounds: *rounds, faults: *withFaults, operations: played})
+		}
+	})
+	if *seeds**rounds >= defaultSeeds*defaultRounds && *chosen == "" && !t.Failed() {
+		// Two quick statements rarely meet by chance. A child has counted no overlap, and so finds its pair here too.
+		t.Run("pair", func(t *testing.T) {
+			for _, pair := range total.missedPairs(played) {
+				start(t, pair[0].name+"+"+pair[1].name, settings{seed: *firstSeed, rounds: *rounds, operations: pair[:]})
+			}
+		})
+		assert.Empty(t, total.gaps(played))
+	}
+	t.Logf("\n%s", total.table(played))
+}

@@ -1,0 +1,176 @@
+package model
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// edit is a DELETE or an UPDATE. A transaction and a job mean the same.
+type edit struct {
+	table string
+	picks condition
+	// set is nil for a DELETE.
+	set func(values) values
+}
+
+// effect picks rows in a snapshot, and needs them unchanged when it takes effect.
+func (e edit) effect(m moment) (results []result) {
+	for _, picked := range m.step.notLater(where(m.read[e.table].rows, e.picks.fits)) {
+		results = append(results, commit(m, e.table, e.change(m.step, picked), affected(len(picked))))
+	}
+	return results
+}
+
+func (e edit) change(by *step, picked []row) change {
+	if e.set == nil {
+		return change{by, picked, nil}
+	}
+	return change{by, picked, mapped(picked, func(r row) row { return row{e.set(r.values), r.identity, r.importer} })}
+}
+
+func commit(m moment, name string, c change, answer string) result {
+	next := m.now[name].changed(c)
+	if next == nil || len(c.removed) > 0 && next.birth != m.read[name].birth {
+		return result{wrong: "a row that it changes has changed since it read that"}
+	}
+	return result{state: m.now.with(name, next), answer: answer}
+}
+
+func (e edit) step(text string) *step {
+	s := &step{text: text, tables: []string{e.table}, readsEarlier: true, effect: e.effect}
+	if e.set == nil {
+		s.place = place{removes: e.table, fits: e.picks.fits}
+	}
+	return s
+}
+
+func deleteRows(hooks ...string) func(*client) {
+	return func(c *client) {
+		e := edit{table: c.table, picks: c.newCondition()}
+		c.write(e.step(fmt.Sprintf("DELETE FROM %s WHERE %s", e.table, e.picks.text)), hooks...)
+	}
+}
+
+// raising returns an UPDATE that changes every row that it picks, and its SET clause. One in four also moves them to another night.
+func (c *client) raising() (edit, string) {
+	by, night := 1+c.Int64N(20), c.Int64N(nights)
+	if c.oneIn(4) {
+		set := func(r values) values { return values{r.id, night, r.u, r.v + by} }
+		return edit{c.table, c.newCondition(), set}, fmt.Sprintf("v = v + %d, night = %d", by, night)
+	}
+	set := func(r values) values { return values{r.id, r.night, r.u, r.v + by} }
+	return edit{c.table, c.newCondition(), set}, fmt.Sprint("v = v + ", by)
+}
+
+func updateRows(hooks ...string) func(*client) {
+	return func(c *client) {
+		e, set := c.raising()
+		c.write(e.step(fmt.Sprintf("UPDATE %s SET %s WHERE %s", e.table, set, e.picks.text)), hooks...)
+	}
+}
+
+// updateKeys hides where rows came from, since no key is left to meet them if they come again.
+func updateKeys(c *client) {
+	by := c.fresh() * moveBy
+	e := edit{c.table, c.newCondition(), func(r values) values { return values{r.id + by, r.night, r.u + by, r.v} }}
+	text := fmt.Sprintf("UPDATE %s SET id = id + %d, u = u + %[2]d WHERE %s", e.table, by, e.picks.text)
+	c.write(e.step(text), pick(c, nil, []string{"write-as-job"}, []string{"divert-writes"})...)
+}
+
+// fromQuery spells a condition so that only a query can find its rows.
+func (c *client) fromQuery(e edit, beginning string) {
+	s := e.step(fmt.Sprintf("%s WHERE %s AND id IN (SELECT id FROM (SELECT id FROM %s WHERE %[2]s) AS picked)", beginning, e.picks.text, e.table))
+	s.refusals = []refusal{conflict}
+	s.place = place{} // it has none until its query has run
+	c.write(s, "divert-writes")
+}
+
+func deleteFromQuery(c *client) {
+	c.fromQuery(edit{table: c.table, picks: c.newCondition()}, "DELETE FROM "+c.table)
+}
+
+func updateFromQuery(c *client) {
+	e, set := c.raising()
+	c.fromQuery(e, fmt.Sprintf("UPDATE %s SET %s", c.table, set))
+}
+
+func (c *client) rowsToInsert() []row {
+	return c.newRows(fmt.Sprint("insert-", c.fresh()), batchShape{rows: 1 + c.IntN(3), night: -1, oldKeys: c.oneIn(4)}).rows
+}
+
+func insertOf(name string, rows []row) *step {
+	return &step{
+		text: fmt.Sprintf("INSERT INTO %s (%s) VALUES %s", name, columns, tuples(rows)), tables: []string{name},
+		effect: func(m moment) []result { return []result{commit(m, name, change{added: rows}, affected(len(rows)))} },
+	}
+}
+
+func insert(c *client) { c.write(insertOf(c.table, c.rowsToInsert())) }
+
+// insertSelect makes new rows, however much they look like their sources.
+func insertSelect(c *client) {
+	source, picks, by := pick(c, tableNames...), ofNight(c.Int64N(nights)), c.fresh()*moveBy
+	name := c.table
+	c.write(&step{
+		text: fmt.Sprintf("INSERT INTO %s (%s) SELECT id + %d, night, u + %[3]d, v, 0, '' FROM %s WHERE %s AND id %% 2 = 0",
+			name, columns, by, source, picks.text),
+		tables: []string{name, source}, readsEarlier: true,
+		effect: func(m moment) []result {
+			var added []row
+			for line, r := range where(m.read[source].rows, func(r row) bool { return picks.fits(r) && r.id%2 == 0 }) {
+				added = append(added, row{values: values{r.id + by, r.night, r.u + by, r.v}, identity: identity{fmt.Sprint("insert-", by), int64(line)}})
+			}
+			return []result{commit(m, name, change{by: m.step, added: added}, affected(len(added)))}
+		},
+	}, pick(c, nil, []string{"write-as-job"}, []string{"divert-writes"})...)
+}
+
+// transaction reads a table, thinks for a while, updates it and inserts into another.
+func transaction(c *client) {
+	e, set := c.raising()
+	other, rows := c.otherTable(), c.rowsToInsert()
+	update, insertion := fmt.Sprintf("UPDATE %s SET %s WHERE %s", e.table, set, e.picks.text), insertOf(other, rows)
+	var seen []values
+	s := &step{
+		text: fmt.Sprintf("BEGIN; SELECT; %s; %s; COMMIT", update, insertion.text), tables: []string{e.table, other},
+		readsEarlier: true, refusals: []refusal{conflict},
+	}
+	s.effect = func(m moment) []result {
+		if !slices.Equal(seen, m.read[e.table].visible()) {
+			return impossible("its snapshot: %s", difference(e.table, seen, m.read[e.table].visible()))
+		}
+		picked := where(m.read[e.table].rows, e.picks.fits)
+		first := commit(m, e.table, e.change(nil, picked), "")
+		if first.wrong != "" {
+			return []result{first}
+		}
+		return []result{commit(moment{s, m.read, first.state}, other, change{added: rows}, affected(len(picked)))}
+	}
+	// Its snapshot may have a key that has gone by now.
+	s.refusals = append(s.refusals, refusedIf(duplicateKey.String(), func(m moment) bool { return m.read[other].changed(change{added: rows}).duplicate }))
+	think := time.Duration(c.IntN(pick(c, 5, 500))) * time.Millisecond
+	c.run(s, func(session session) (err error) {
+		defer func() { _, _ = session.exec("ROLLBACK") }() // the connection is used again
+		if _, err := session.exec("BEGIN"); err != nil {
+			return err
+		}
+		read, err := session.query("SELECT id, night, u, v FROM %s", e.table)
+		if err != nil {
+			return err
+		}
+		seen = valuesOf(read)
+		time.Sleep(think)
+		changed, err := session.exec("%s", update)
+		if err != nil {
+			return err
+		}
+		if _, err := session.exec("%s", insertion.text); err != nil {
+			return err
+		}
+		time.Sleep(think)
+		s.answer = affected(changed)
+		_, err = session.exec("COMMIT")
+		return err
+	})
+}
