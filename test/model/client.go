@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 
@@ -158,6 +159,9 @@ func affected[T int | int64](rows T) string { return fmt.Sprint(rows, " rows") }
 // write runs a step whose answer is a count of rows. The hooks steer it to one way of running, such as a job.
 // They are the whole cluster's, so they are set only for a moment, in which no other write begins.
 func (c *client) write(s *step, hooks ...string) bool {
+	if slices.Contains(hooks, "divert-writes") { // a job from a query keeps no writer off, and is in no queue while that runs
+		s.refusals, s.place = append(s.refusals, conflict), place{}
+	}
 	return c.run(s, func(session session) error {
 		c.steering.Lock()
 		clears := mapped(hooks, testhook.Set)

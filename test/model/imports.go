@@ -132,13 +132,12 @@ func undoOf(job *step) *step {
 	return &step{
 		text: fmt.Sprint("UNDO IMPORT JOB ", job.job), tables: job.tables,
 		// The manual has ten causes. That some undo succeeds is part of the coverage.
-		refusals: []refusal{conflict, mayBeRefused(`(?i)\bundo|dropped or truncated`)},
+		refusals: []refusal{conflict, mayBeRefused(`(?i)\bundo|dropped or truncated|no longer has the name`)},
 		effect: func(m moment) []result {
 			r, tables := result{state: m.now}, 0
-			for _, name := range tableNames {
-				t := m.now[name]
+			for name, t := range m.now {
 				at := slices.IndexFunc(t.changes, func(c change) bool { return c.by == job })
-				if at < 0 {
+				if at < 0 || isFolder(name) {
 					continue
 				}
 				undone := t.changed(change{removed: t.changes[at].added, added: t.changes[at].removed})

@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"maps"
+	"strings"
 )
 
 // tableNames always exist. The first two have id as their primary key, and swap their names.
@@ -84,6 +85,8 @@ func backupOf(name, folder string) *step {
 }
 
 func folderOf(name string) string { return fmt.Sprintf("'file://backups/%s'", name) }
+
+func isFolder(name string) bool { return strings.HasPrefix(name, "'") }
 
 // backUp adds to a table's chain of backups, and reads what it has saved.
 func backUp(c *client) {

@@ -81,8 +81,6 @@ func updateKeys(c *client) {
 // fromQuery spells a condition so that only a query can find its rows.
 func (c *client) fromQuery(e edit, beginning string) {
 	s := e.step(fmt.Sprintf("%s WHERE %s AND id IN (SELECT id FROM (SELECT id FROM %s WHERE %[2]s) AS picked)", beginning, e.picks.text, e.table))
-	s.refusals = []refusal{conflict}
-	s.place = place{} // it has none until its query has run
 	c.write(s, "divert-writes")
 }
 

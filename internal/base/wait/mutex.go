@@ -39,3 +39,14 @@ func (m *Mutex) handOver() chan struct{} {
 	m.once.Do(func() { m.next = make(chan struct{}, 1) })
 	return m.next
 }
+
+// OnceValues is sync.OnceValues for a function that waits, with the same reason as Mutex.
+func OnceValues[T any](get func() (T, error)) func() (T, error) {
+	var mu Mutex
+	once := sync.OnceValues(get)
+	return func() (T, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		return once()
+	}
+}

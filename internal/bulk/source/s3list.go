@@ -186,7 +186,7 @@ func (l *lister) open(ctx context.Context, s *segment) (p page, err error) {
 		if s.after[at] != '/' {
 			continue
 		}
-		probe, _ := l.folders.LoadOrStore(s.after[:at], sync.OnceValues(func() (bool, error) { return l.hasLookalike(ctx, s.after[:at]) }))
+		probe, _ := l.folders.LoadOrStore(s.after[:at], wait.OnceValues(func() (bool, error) { return l.hasLookalike(ctx, s.after[:at]) }))
 		requests.Go(func() error {
 			has, err := probe.(func() (bool, error))()
 			doubtful.CompareAndSwap(false, has)

@@ -15,6 +15,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/pool"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/storage/store"
 	"bulkhead/internal/storage/txn"
@@ -215,7 +216,7 @@ func (s *Service) open(ctx context.Context, p piece, b buckets) blocks {
 	} else if out, ok := s.held.Load(p.ID); ok && !s.Spill {
 		return out.(*output).read(ctx, b)
 	}
-	answer := sync.OnceValues(func() (io.ReadCloser, error) {
+	answer := wait.OnceValues(func() (io.ReadCloser, error) {
 		return pullRows.Open(ctx, s.Client, p.Addr, pullRequest{p.ID, b})
 	})
 	go answer() //nolint:errcheck // pull asks again

@@ -1,11 +1,11 @@
 package session
 
 import (
-	"sync"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/storage/txn"
 )
@@ -24,5 +24,5 @@ func Past(ctx *sql.Context, name catalog.Name, then time.Time) (*txn.Txn, error)
 		}
 		return s.txns.InPast(at, view), nil
 	}
-	return Local(ctx, key{name, then.UnixMicro()}, func() func() (*txn.Txn, error) { return sync.OnceValues(find) })()
+	return Local(ctx, key{name, then.UnixMicro()}, func() func() (*txn.Txn, error) { return wait.OnceValues(find) })()
 }
