@@ -85,6 +85,12 @@ type visit struct {
 	now, reads uint64
 }
 
+// hasEnough also ends a search for all orders that has grown too long. To miss one can only raise a false alarm.
+func (s *search) hasEnough() bool {
+	const mostVisits = 2000
+	return len(s.ends) > 0 && (!s.all || len(s.seen) > mostVisits)
+}
+
 func (s *search) now() state { return s.path[len(s.path)-1].state }
 
 func (s *search) push(index int, after state) {
@@ -100,7 +106,7 @@ func (s *search) backTo(length int) {
 }
 
 func (s *search) explore() {
-	if len(s.ends) > 0 && !s.all {
+	if s.hasEnough() {
 		return
 	}
 	defer s.backTo(len(s.path))
@@ -118,7 +124,7 @@ func (s *search) explore() {
 	s.seen[here] = true
 	length := len(s.path)
 	for _, index := range s.ready() {
-		if s.steps[index].changesNothing() || len(s.ends) > 0 && !s.all {
+		if s.steps[index].changesNothing() || s.hasEnough() {
 			continue
 		}
 		afters, _ := s.try(s.steps[index])

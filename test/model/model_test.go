@@ -55,3 +55,20 @@ func TestEveryOperationBesideEveryOther(t *testing.T) {
 	}
 	t.Logf("\n%s", total.table(played))
 }
+
+// No statement here removes rows, so the audit must notice any that the history leaves out.
+func TestARealHistoryWithoutOneOfItsWritesIsCaught(t *testing.T) {
+	t.Parallel()
+	adding := regexp.MustCompile(`^(batch|large-import|load-data|also-into|insert)$`)
+	s := settings{seed: 1, rounds: 4, operations: where(operations, func(op operation) bool { return adding.MatchString(op.name) })}
+	virtual.Test(t, s.cluster(), func(t *testing.T, c *virtual.Cluster) {
+		doctored := 0
+		play(t, c, s, func(before checker, history []*step) {
+			for _, write := range where(history, func(s *step) bool { return adding.MatchString(s.operation) && s.outcome == done }) {
+				assert.Error(t, before.add(where(history, func(s *step) bool { return s != write })), write)
+				doctored++
+			}
+		})
+		assert.Greater(t, doctored, s.rounds)
+	})
+}

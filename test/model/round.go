@@ -147,7 +147,9 @@ func (c *client) settle() {
 func (c *client) audit() {
 	c.as(auditing, "").read(tableNames...)
 	for _, name := range tableNames {
-		auditTable(c.as(auditing, name))
+		if c.mayHaveChanged(name) {
+			auditTable(c.as(auditing, name))
+		}
 	}
 	for _, shown := range c.ask("SHOW TABLES") {
 		name := shown["Tables_in_"+database]
@@ -157,6 +159,10 @@ func (c *client) audit() {
 			c.report("there is a table %s", name)
 		}
 	}
+}
+
+func (r *round) mayHaveChanged(name string) bool {
+	return r.faultAt != noTime || slices.ContainsFunc(r.steps.all(), func(s *step) bool { return !s.observes && slices.Contains(s.tables, name) })
 }
 
 func isScratch(name string) bool { return strings.Contains(name, scratchPrefix) }

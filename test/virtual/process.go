@@ -94,7 +94,7 @@ func childCommand(t *testing.T, folder string) *exec.Cmd {
 	})
 	child := exec.CommandContext(t.Context(), os.Args[0], append(ownFlags, "-test.v", "-test.run="+strings.Join(levels, "/"))...)
 	// Two threads let goroutines race. More would mostly wake each other.
-	child.Env = append(os.Environ(), folderVariable+"="+folder, "GOMAXPROCS=2")
+	child.Env = append(os.Environ(), folderVariable+"="+folder, "GOMAXPROCS=2", "GOGC=300")
 	return child
 }
 
