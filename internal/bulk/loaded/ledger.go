@@ -122,7 +122,7 @@ type reader struct {
 	// jobs has what readJobs has found.
 	jobs map[uint64]jobState
 	// state is set by readState, and hasState from then on.
-	state State
+	state    State
 	hasState bool
 }
 
