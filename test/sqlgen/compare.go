@@ -28,6 +28,8 @@ const (
 	// FailedToo is an error that the reference meets only under another plan.
 	FailedToo Outcome = "an error from both under another plan of the reference"
 	Different Outcome = "a different answer"
+	// OtherTypes is a result whose columns are described otherwise, or make another table.
+	OtherTypes Outcome = "columns of other types"
 )
 
 // Finding is a statement's outcome, with both answers.
@@ -58,7 +60,7 @@ func Compare(ctx context.Context, subject, reference *sql.DB, seed uint64, state
 	for range statements {
 		s := g.Next()
 		found, err := p.step(ctx, g, s)
-		if err == nil && s.Altered == nil && found.Statement == s.Text && (found.Outcome == Different || found.Outcome == Failed) {
+		if err == nil && s.Altered == nil && !s.Typed && found.Statement == s.Text && (found.Outcome == Different || found.Outcome == Failed) {
 			found.Outcome, err = p.underOtherPlans(ctx, g, name, s, found.Outcome)
 		}
 		if findings = append(findings, found); err != nil || found.Outcome != Same && found.Outcome != BothFailed && found.Outcome != Refused && s.Altered != nil {
@@ -86,13 +88,17 @@ func execOn(ctx context.Context, conn *sql.Conn, statements ...string) error {
 
 // step keeps a write only if both made the same of it.
 func (p pair) step(ctx context.Context, g *Generator, s Statement) (Finding, error) {
-	if s.Writes {
+	if s.Typed {
+		return p.compareTyped(ctx, s, g.chance(10))
+	} else if s.Writes {
 		if err := p.exec(ctx, "BEGIN"); err != nil {
 			return Finding{}, err
 		}
 	}
 	found := p.compare(ctx, s)
-	if s.Altered != nil && found.Outcome == Same {
+	if found.Outcome == Same && s.selects() {
+		found = p.compareDefinitions(ctx, s)
+	} else if s.Altered != nil && found.Outcome == Same {
 		s.Altered()
 	}
 	for _, audit := range g.Audits() {
@@ -118,7 +124,7 @@ var spareZeros = regexp.MustCompile(`(\.\d*[1-9])0+"|\.0+"`)
 
 func (p pair) compare(ctx context.Context, s Statement) Finding {
 	got, gotErr := answer(ctx, p[0], s.spelling(asOf))
-	if errors.Is(gotErr, &mysql.MySQLError{Number: notSupported}) {
+	if isRefusal(gotErr) { // the reference must not carry it out either
 		return Finding{Refused, s.Text, gotErr.Error(), ""}
 	}
 	want, wantErr := answer(ctx, p[1], s.spelling(asCopy))
@@ -134,19 +140,32 @@ func (p pair) compare(ctx context.Context, s Statement) Finding {
 	}
 	trim := func(row string) string { return spareZeros.ReplaceAllString(row, `$1"`) }
 	found := Finding{Different, s.Text, spell(got, strings.Clone), spell(want, strings.Clone)}
-	switch {
-	case gotErr != nil && wantErr != nil:
-		found.Outcome, found.Got, found.Want = BothFailed, gotErr.Error(), wantErr.Error()
-	case gotErr != nil:
-		found.Outcome, found.Got = Failed, gotErr.Error()
-	case wantErr != nil:
-		found.Outcome, found.Want = Accepted, wantErr.Error()
+	switch failing, failed := failure(found, gotErr, wantErr); {
+	case failed:
+		return failing
 	case found.Got == found.Want:
 		found.Outcome = Same
 	case spell(got, trim) == spell(want, trim):
 		found.Outcome = OtherScale
 	}
 	return found
+}
+
+func isRefusal(err error) bool { return errors.Is(err, &mysql.MySQLError{Number: notSupported}) }
+
+// failure puts the errors in the place of the answers, if there are any.
+func failure(found Finding, gotErr, wantErr error) (_ Finding, failed bool) {
+	switch {
+	case isRefusal(gotErr):
+		found.Outcome, found.Got = Refused, gotErr.Error()
+	case gotErr != nil && wantErr != nil:
+		found.Outcome, found.Got, found.Want = BothFailed, gotErr.Error(), wantErr.Error()
+	case gotErr != nil:
+		found.Outcome, found.Got = Failed, gotErr.Error()
+	case wantErr != nil:
+		found.Outcome, found.Want = Accepted, wantErr.Error()
+	}
+	return found, gotErr != nil || wantErr != nil
 }
 
 // answer spells each row, or for a write how many it changed.

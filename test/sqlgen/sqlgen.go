@@ -21,6 +21,8 @@ type Statement struct {
 	// Writes is set if it changes rows, and Altered if it changes a table. That is to be called once it has.
 	Writes  bool
 	Altered func()
+	// Typed says that only the types of its columns are compared. Its values may depend on the plan.
+	Typed bool
 }
 
 // Generator makes the statements of one case.
@@ -33,6 +35,8 @@ type Generator struct {
 	wide      bool
 	// past has the tables as they were at first, in a case from FirstBillingSeed on.
 	past []*table
+	// typed is set in a case from FirstTypedSeed on.
+	typed bool
 }
 
 // New returns the generator of a seed, and the statements that make and fill its tables.
@@ -50,7 +54,9 @@ func New(seed uint64) (*Generator, []string) {
 	for g.wide && !strings.HasPrefix(setup[len(setup)-1], "SET @") {
 		setup = append(setup, g.setting())
 	}
-	if seed >= FirstBillingSeed {
+	if g.typed = seed >= FirstTypedSeed; g.typed {
+		setup = append(setup, everyType()...)
+	} else if seed >= FirstBillingSeed {
 		setup = slices.Concat(setup, g.documents(), g.remember())
 	}
 	return g, setup
@@ -59,6 +65,8 @@ func New(seed uint64) (*Generator, []string) {
 // Next returns a statement for the tables as they are now.
 func (g *Generator) Next() Statement {
 	switch n := g.random.IntN(100); {
+	case g.typed:
+		return Statement{Text: g.typedQuery(), Typed: true}
 	case g.wide && g.chance(6):
 		return Statement{Text: g.setting()}
 	case g.past != nil && g.chance(70):

@@ -46,6 +46,10 @@ type call struct {
 	written fmt.Stringer
 	// nullIf has the arguments of a NULLIF of untyped parameters, which is spelled as a CASE.
 	nullIf []sql.Expression
+	// spellsNullIf is set for the CASE that stands for any NULLIF.
+	spellsNullIf bool
+	// castLength, if set, is the length that a CAST to a string names.
+	castLength *int
 	// memo is where a body may keep what it has made of a constant argument.
 	memo *atomic.Value
 }

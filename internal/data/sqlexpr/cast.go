@@ -160,7 +160,9 @@ func castToString(ctx *sql.Context, format string, e sql.Expression, binary bool
 		}
 		return text + strings.Repeat("\x00", length-len(text))
 	}, asText(ctx, e))
-	c.ownCollation = true
+	if c.ownCollation = true; length >= 0 {
+		c.castLength = &length
+	}
 	return c
 }
 

@@ -122,7 +122,9 @@ func nullIf(engine constructor) constructor {
 			return engine(ctx, args)
 		}
 		e, err := evaluatingOnce(ctx, &call{name: "nullif", args: args}, args[0], func(operand sql.Expression) (sql.Expression, error) {
-			return Case(ctx, []sql.Expression{expression.NewEquals(operand, args[1]), null, operand})
+			spelled, err := Case(ctx, []sql.Expression{expression.NewEquals(operand, args[1]), null, operand})
+			spelled.(*call).spellsNullIf = true
+			return spelled, err
 		})
 		if c, ok := e.(*call); ok && !slices.ContainsFunc(args, func(e sql.Expression) bool { return !isUntyped(e) || !isLiteral(e) }) {
 			c.nullIf = args

@@ -246,7 +246,7 @@ func unprinted(choices []sql.Expression) []sql.Expression {
 var keepsKind = map[string]string{"abs": "abs", "floor": "floor", "ceil": "ceil ceiling", "ceiling": "ceil ceiling"}
 
 func namedAs(old, c *call) *call {
-	c.name, c.format = old.name, old.format
+	c.name, c.format, c.spellsNullIf = old.name, old.format, old.spellsNullIf
 	return c
 }
 

@@ -53,6 +53,9 @@ func AsColumn(e sql.Expression, typ sql.Type, scale int) sql.Expression {
 	return WithScale(ranked(retyped(e, typ), columnCoercibility), scale)
 }
 
+// Computed stands for a value of a type that an operator works out, such as a row's rank. It is never evaluated.
+func Computed(typ sql.Type) sql.Expression { return held{typ: typ} }
+
 func ranked(c *call, rank byte) *call {
 	if c.rank = &rank; rank > columnCoercibility {
 		rank = constantCoercibility

@@ -10,9 +10,6 @@ import (
 	"bulkhead/internal/sql/planner"
 )
 
-// decimalsNotFixed tells a driver not to round a FLOAT or DOUBLE.
-const decimalsNotFixed = 31
-
 // dumps reports whether a statement has the mark that dump tools give their reads.
 func (s Statement) dumps() bool {
 	selected, ok := s.Parsed.(*sqlparser.Select)
@@ -38,17 +35,19 @@ func printable(schema sql.Schema, stmt Statement, binary bool) sql.Schema {
 }
 
 func fieldsOf(ctx *sql.Context, schema sql.Schema) []*query.Field {
+	characters := ctx.GetCharacterSetResults()
+	if characters == sql.CharacterSet_Unspecified {
+		characters = sql.Collation_Default.CharacterSet()
+	}
 	fields := make([]*query.Field, len(schema))
 	for i, c := range schema {
+		heading := planner.HeadingOf(c)
 		f := &query.Field{
-			Name: c.Name, Table: c.Source, Database: c.DatabaseSource,
-			Type: c.Type.Type(), ColumnLength: c.Type.MaxTextResponseByteLength(ctx), Charset: uint32(sql.Collation_Default.CharacterSet()),
+			Name: c.Name, Table: c.Source, Database: c.DatabaseSource, OrgTable: heading.Table, OrgName: heading.Column, Charset: uint32(characters),
 		}
-		f.OrgTable, f.OrgName = planner.Origin(c)
-		if results := ctx.GetCharacterSetResults(); types.IsBinaryType(c.Type) {
+		heading.Describe(f, characters.MaxLength())
+		if types.IsBinaryType(c.Type) {
 			f.Charset = uint32(sql.Collation_binary)
-		} else if results != sql.CharacterSet_Unspecified {
-			f.Charset = uint32(results)
 		}
 		flag := func(flag query.MySqlFlag, set bool) {
 			if set {
@@ -58,19 +57,6 @@ func fieldsOf(ctx *sql.Context, schema sql.Schema) []*query.Field {
 		flag(query.MySqlFlag_NOT_NULL_FLAG, !c.Nullable)
 		flag(query.MySqlFlag_AUTO_INCREMENT_FLAG, c.AutoIncrement)
 		flag(query.MySqlFlag_PRI_KEY_FLAG, c.PrimaryKey)
-		flag(query.MySqlFlag_UNSIGNED_FLAG, types.IsUnsigned(c.Type))
-		switch t := c.Type.(type) {
-		case sql.DecimalType:
-			f.Decimals = uint32(t.Scale())
-		case interface{ Precision() int }: // of a second
-			f.Decimals = uint32(t.Precision())
-		case sql.NumberType:
-			if t.IsFloat() {
-				f.Decimals = decimalsNotFixed
-			} else if t.DisplayWidth() == 1 && c.Source != "" { // which is all that tells a BOOLEAN. In MySQL a comparison is none.
-				f.ColumnLength = 1
-			}
-		}
 		fields[i] = f
 	}
 	return fields

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/data/schema"
@@ -35,16 +34,13 @@ func (p Planner) Columns(ctx *sql.Context, stmt ast.SelectStatement, parameters 
 }
 
 func (b *binder) storedType(e sql.Expression) schema.Type {
-	typ := sqlexpr.ColumnType(b.ctx, e)
-	if typ == types.Null {
-		return schema.Type{Kind: schema.Binary}
+	declared, collation := b.declarer().Declare(e), sql.Collation_Default
+	if text, ok := sqlexpr.ColumnType(b.ctx, e).(sql.TypeWithCollation); ok {
+		collation = text.Collation()
 	}
-	stored := must(sqltype.FromEngine(typ)).Revise()
-	switch stored.Kind {
-	case schema.Int: // a constant has the narrowest type that holds it
-		stored = schema.Type{Kind: schema.Int, Bits: 64, Unsigned: stored.Unsigned && stored.Bits == 64}
-	case schema.Time:
-		stored.Scale = sqlexpr.TimeScale(b.ctx, e)
+	stored := must(sqltype.FromEngine(declared.ColumnType(collation))).Revise()
+	if stored.Kind == schema.Time {
+		stored.Scale = declared.Scale()
 	}
 	return stored
 }

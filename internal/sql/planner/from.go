@@ -38,6 +38,8 @@ type source struct {
 	node  sql.Node
 	// reference is set if it is a table of a database.
 	reference *ast.AliasedTableExpr
+	// isMerged is set for a derived table whose expressions MySQL puts in its columns' places.
+	isMerged bool
 	// isRead is set once an expression reads one of its columns.
 	isRead bool
 	// plan gives all its rows, unless it is a stored table.
@@ -253,7 +255,7 @@ func (b *binder) derived(name string, q *query, renamed ast.Columns) *source {
 	isCopied := q.limit != nil || q.isGrouped() || len(q.windows) > 0 // by MySQL, to a temporary table
 	b.pad(q, func(*output) bool { return isCopied })
 	isMerged := !isCopied && q.combined == nil && !q.distinct && len(q.having) == 0 && len(q.from.tables) > 0
-	t := &source{name: name, query: q, outer: q.outer}
+	t := &source{name: name, query: q, outer: q.outer, isMerged: isMerged}
 	for i, o := range q.outputs {
 		c := b.like(o.name, o.value)
 		c.isHex = isMerged && sqlexpr.IsHex(o.value)

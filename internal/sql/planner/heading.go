@@ -5,24 +5,34 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/data/sqlexpr"
 )
 
-// setOrigin keeps a stored column's own names, for which the engine has no fields, as what a result's column is generated from.
-func setOrigin(described *sql.Column, c *column) {
-	if table := c.source.table; table != nil {
-		described.Generated = &sql.ColumnDefaultValue{Expr: expression.NewUnresolvedQualifiedColumn(table.Name(), c.Name)}
-	}
+// Heading is what a client is told of a result's column, and the engine has no fields for.
+type Heading struct {
+	sqlexpr.Declared
+	// Table and Column name the stored column that it shows, whatever their aliases. Drivers write changed rows back to that.
+	Table, Column string
 }
 
-// Origin names the stored column that a result's column shows, whatever their aliases. Drivers write changed rows back to it.
-func Origin(described *sql.Column) (table, column string) {
+// attachTo keeps the heading as what the column is generated from.
+func (h Heading) attachTo(described *sql.Column) {
+	described.Generated = &sql.ColumnDefaultValue{Expr: &expression.Literal{Val: h, Typ: types.Null}}
+}
+
+// HeadingOf describes a column of any statement's result.
+func HeadingOf(described *sql.Column) Heading {
 	if described.Generated != nil {
-		if origin, ok := described.Generated.Expr.(*expression.UnresolvedColumn); ok {
-			return origin.Table(), origin.Name()
+		if kept, ok := described.Generated.Expr.(*expression.Literal); ok {
+			if h, ok := kept.Val.(Heading); ok {
+				return h
+			}
 		}
 	}
-	return "", ""
+	return Heading{Declared: sqlexpr.DeclareColumn(described.Type, 0)}
 }
 
 // declaredName is the heading of a column of information_schema, which as a view in MySQL keeps its capitals. It is empty for any other item.

@@ -153,11 +153,15 @@ func (b *binder) result(stmt ast.SelectStatement) sql.Node {
 	rows := b.rows(b.plan(q), q.slots())
 	for _, o := range q.outputs {
 		described := &sql.Column{Name: o.name, Type: sqlexpr.ResultType(b.ctx, o.value), Nullable: sqlexpr.MayBeNull(b.ctx, o.value)}
+		told := Heading{Declared: b.declarer().Declare(o.value)}
 		if c := b.columnOf(o.value); c != nil && c.source != nil {
 			described.Source, described.DatabaseSource = c.source.name, c.source.database
 			described.PrimaryKey, described.AutoIncrement = c.PrimaryKey, c.AutoIncrement
-			setOrigin(described, c)
+			if table := c.source.table; table != nil {
+				told.Table, told.Column = table.Name(), c.Name
+			}
 		}
+		told.attachTo(described)
 		rows.schema = append(rows.schema, described)
 	}
 	if counts {

@@ -20,6 +20,10 @@ type column struct {
 	source *source // nil if it is computed
 	// origin, if set, is the expression whose values it holds.
 	origin sql.Expression
+	// choices, if set, are the expressions from which a UNION or a window function takes those values.
+	choices []sql.Expression
+	// declared is its type for clients, once that has been asked for.
+	declared *sqlexpr.Declared
 	// isHex is set if origin is a hexadecimal constant that MySQL puts in the column's place, where it may count as a number.
 	isHex bool
 	// scale is the digits of a second in a TIME, which its type does not tell.

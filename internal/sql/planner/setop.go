@@ -34,6 +34,7 @@ func (b *binder) combine(parts []*query) combination {
 		convert := sqlexpr.Merger(b.ctx, values)
 		merged := b.like(first.name, convert(first.field))
 		merged.block, merged.Nullable, merged.oldWeights = c.block, true, sqlexpr.HasOldWeights(b.ctx, values...)
+		merged.choices = values
 		for _, value := range values {
 			merged.scale = max(merged.scale, sqlexpr.TimeScale(b.ctx, value))
 		}

@@ -30,7 +30,7 @@ type windowFunction struct {
 
 func numbering(typ sql.Type) *windowFunction {
 	return &windowFunction{build: func(*binder, *executor.WindowCall, []sql.Expression) sql.Expression {
-		return expression.NewLiteral(typ.Zero(), typ)
+		return sqlexpr.Computed(typ)
 	}}
 }
 
@@ -75,7 +75,7 @@ var windowFunctions = map[string]*windowFunction{
 	}},
 	"ntile": {1, 1, func(b *binder, call *executor.WindowCall, args []sql.Expression) sql.Expression {
 		call.N = b.positive(args[0])
-		return expression.NewLiteral(uint64(0), types.Uint64)
+		return sqlexpr.Computed(types.Uint64)
 	}},
 }
 
@@ -111,6 +111,7 @@ func (b *binder) window(s *scope, e *ast.FuncExpr) sql.Expression {
 	}
 	c := b.computed(k, result)
 	c.role, c.Name, c.Nullable, w.Slot = windowed, name+"()", true, c.slot
+	c.choices = w.Args
 	b.addWindow(k, w)
 	return sqlexpr.Rounded(b.ctx, b.field(c)) // MySQL keeps it in a temporary table
 }

@@ -45,8 +45,10 @@ func TestPlansOnAllNodesAgreeWithNaiveOnes(t *testing.T) {
 func TestAnswersAgreeWithMySQL(t *testing.T) {
 	reference := startMySQL(t)
 	compare := func(t *testing.T, subject *sql.DB) {
-		for _, first := range []uint64{0, sqlgen.FirstWideSeed, sqlgen.FirstBillingSeed} {
-			t.Run(fmt.Sprint("from ", first), func(t *testing.T) { compareGenerated(t, subject, reference, *firstSeed+first, sqlgen.Different) })
+		for _, first := range []uint64{0, sqlgen.FirstWideSeed, sqlgen.FirstBillingSeed, sqlgen.FirstTypedSeed} {
+			t.Run(fmt.Sprint("from ", first), func(t *testing.T) {
+				compareGenerated(t, subject, reference, *firstSeed+first, sqlgen.Different, sqlgen.OtherTypes)
+			})
 		}
 	}
 	if *cluster != "" {
