@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"bulkhead/internal/base/yield"
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/schema"
 )
@@ -56,7 +57,7 @@ func (r *Reader) startText(ctx context.Context, file io.Reader, kind Kind, compr
 		if err := r.decompress.start(ctx, file, compression, r.lease); err != nil {
 			return false, err
 		}
-		file, r.position = &r.decompress, func() int64 { return r.decompress.file.count.Load() }
+		file, r.position = r.expanded(&r.decompress), func() int64 { return r.decompress.file.count.Load() }
 	}
 	w.reset(file, 0, math.MaxInt64/2)
 	top, _, err := w.peek()
@@ -68,6 +69,9 @@ func (r *Reader) startText(ctx context.Context, file io.Reader, kind Kind, compr
 			return bytes.NewReader(bytes.Clone(top))
 		}
 		return io.MultiReader(bytes.NewReader(bytes.Clone(top)), file)
+	}
+	if isORC(top) {
+		return false, fatal(0, "%s", unreadORC)
 	}
 	if packed := compressionOf(top); packed != "" && r.dialect.Compression != noCompression {
 		if compression != "" || !decompresses(packed) {
@@ -124,6 +128,13 @@ func (r *Reader) readTop(ctx context.Context, o source.Object, file io.Reader) e
 			return err
 		}
 		r.top.layout = layout{syntax: lines, size: r.window.offset, lines: skipped, skipped: skipped}
+		top, _, err := r.window.peek()
+		if err != nil {
+			return err
+		}
+		r.top.omitsNulls = r.dialect.Exporter == Spark || isNamedAsOmittingNulls(o.URL) || r.columns.quotesIntegers(top)
+		r.top.runsOn = followedObjectLen(top) > 0
+		r.top.whole = r.top.whole || r.top.runsOn // no later piece could find its first row
 	} else if r.top.layout, err = r.readLayout(ctx, kind); err != nil {
 		return err
 	}
@@ -166,6 +177,7 @@ func (r *Reader) readLaterPiece(ctx context.Context, piece Piece, kind Kind) err
 			return err
 		}
 		err = r.readTop(ctx, o, top)
+		r.content.Expanded = content.Sum{} // the first piece has all of that
 		closeInput(top)
 		if inFile, ok := errors.AsType[*Error](err); ok {
 			inFile.Line = 0 // it is not a line of this piece; the first piece reports it too

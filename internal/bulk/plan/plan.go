@@ -30,6 +30,9 @@ type Recipe struct {
 	Table *schema.Table
 	// Origin is a timestamp that no other plan or transaction has. Hidden keys begin with it.
 	Origin mvcc.Timestamp
+	// RowOrigin and Ticket are the provenance of the rows that the job makes. A copy's rows get only the Ticket.
+	RowOrigin schema.Origin  `cbor:",omitempty" since:"7"`
+	Ticket    mvcc.Timestamp `cbor:",omitempty" since:"7"`
 	// MaxFiles bounds the output files of one index on one shard.
 	MaxFiles int
 
@@ -105,7 +108,7 @@ func (r *Recipe) Converter() (*convert.Converter, error) {
 		Transform: r.Transform, Inputs: inputs, FromTable: r.Source() != nil, LoadData: r.Options.Dialect.IsLoadData(),
 		TimeZone: r.TimeZone, Now: r.Now, DateFormat: r.Options.DateFormat, DecimalSeparator: r.Options.DecimalSeparator,
 		Exported: r.Exported, KeepZeroID: r.KeepZeroID,
-		BinaryFormat: r.Options.Dialect.BinaryFormat, Connection: r.Connection, Required: r.required(),
+		Dialect: r.Options.Dialect, Connection: r.Connection, Required: r.required(),
 		Secret: r.Secret, Updates: r.updates(),
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/verify"
@@ -66,6 +67,8 @@ type Result struct {
 	Rows verify.Digest
 	// Keys bounds the rows of a batch.
 	Keys verify.KeyRange `cbor:",omitzero"`
+	// Origins are those of the rows of an import, a copy or an undo.
+	Origins Origins `cbor:",omitzero"`
 	// Want digests the entries that an index build's rows call for.
 	Want map[schema.IndexID]verify.Digest `cbor:",omitempty"`
 	// Corrected belongs to the task of a shard.
@@ -81,6 +84,8 @@ type Result struct {
 	Unlisted int `cbor:",omitempty"`
 	// Unskippable is the first bad row of a dry run that would fail the import whatever max_bad_rows allows.
 	Unskippable *format.Error `cbor:",omitempty"`
+	// Contents has one for each of the task's pieces.
+	Contents []content.File `cbor:",omitempty" since:"7"`
 	// Sightings are the writers' conventions that the task met.
 	Sightings []format.Sighting `cbor:",omitempty"`
 	// Failure is what stopped the task: a broken file, or one bad row too many.
@@ -216,6 +221,8 @@ type Totals struct {
 	Tasks int
 	Rows  verify.Digest
 	Keys  verify.KeyRange
+	// Origins are of all rows that the tasks made, before on_duplicate has left any out.
+	Origins Origins
 	// Scanned has what an index build's rows call for.
 	Scanned      verify.Report
 	Corrected    Corrected
@@ -281,6 +288,7 @@ func (l *Results) Totals() Totals {
 		}
 		t.Rows.Merge(r.Rows)
 		t.Keys.Merge(r.Keys)
+		t.Origins.Merge(r.Origins)
 		t.Scanned.Merge(verify.Report{Want: r.Want})
 		t.Corrected.Merge(r.Corrected)
 		t.Bytes += r.Bytes
