@@ -192,6 +192,9 @@ func (t *transformer) bind(written Expression) (sql.Expression, error) {
 	if err = sqltype.Judge(t.session, err); err != nil {
 		return nil, err
 	}
+	if err := (sqlexpr.EnumCheck{Context: t.session}).Value(e); err != nil {
+		return nil, err
+	}
 	return sqlexpr.ChangeReadings(t.session, e, t.respell)
 }
 

@@ -25,9 +25,6 @@ func Arithmetic(ctx *sql.Context, left, right sql.Expression, op string) (sql.Ex
 	}
 	operands := TypeParameters(ctx, left, right)
 	if hasType(ctx, operands, types.IsTime) { // a parameter that is no date is a number
-		if hasType(ctx, operands, types.IsDateType) && op != "/" && op != "div" {
-			operands = each(operands, func(e sql.Expression) sql.Expression { return besideDate(ctx, e) })
-		}
 		operands = each(operands, func(e sql.Expression) sql.Expression { return withParameters(ctx, e, numberLiteral) })
 	}
 	left, right = asNumeric(ctx, operands[0]), asNumeric(ctx, operands[1])

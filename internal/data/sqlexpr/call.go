@@ -46,6 +46,8 @@ type call struct {
 	written fmt.Stringer
 	// nullIf has the arguments of a NULLIF of untyped parameters, which is spelled as a CASE.
 	nullIf []sql.Expression
+	// keepsLabel is set if the ENUM that it is given counts as its text from here on.
+	keepsLabel bool
 	// spellsNullIf is set for the CASE that stands for any NULLIF.
 	spellsNullIf bool
 	// castLength, if set, is the length that a CAST to a string names.

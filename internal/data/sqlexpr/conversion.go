@@ -79,8 +79,9 @@ func asDouble(ctx *sql.Context, e sql.Expression) sql.Expression {
 	return wrap("double", e, types.Float64, func(ctx *sql.Context, value any) (any, error) { return sqlvalue.DoubleOf(ctx, value), nil })
 }
 
+// asInteger rounds a parameter's fraction, even if it was sent as text.
 func asInteger(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if e = asReadable(ctx, e); types.IsSigned(e.Type(ctx)) && e.Type(ctx) != types.Boolean {
+	if e = asReadable(ctx, withParameters(ctx, e, numberLiteral)); types.IsSigned(e.Type(ctx)) && e.Type(ctx) != types.Boolean {
 		return e
 	}
 	return wrap("integer", e, types.Int64, func(ctx *sql.Context, value any) (any, error) { return int64(sqlvalue.IntegerOf(ctx, value)), nil })

@@ -21,7 +21,7 @@ type Declared struct {
 	scale  int
 	// shown, if set, is the display width of a column, which clients are told in place of its length.
 	shown int64
-	maker  maker
+	maker maker
 	// stored is the type of the table's column that it is, or that it is the MIN or MAX of.
 	stored sql.Type
 }

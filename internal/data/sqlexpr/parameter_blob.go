@@ -12,14 +12,26 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqltree"
+	"bulkhead/internal/data/sqlvalue"
 )
 
-// MySQL compares and joins a BLOB parameter as text, but counts its bytes in the functions that measure or cut it.
+// MySQL compares and joins a BLOB parameter as text, but counts its bytes in the functions that measure or cut it, also once some others
+// have passed it on. Where those leave its bytes as they are, it is made binary here. The other cases are refused.
 var (
-	countsUnits = strings.Fields("char_length character_length insert left lpad mid ord reverse right rpad substr substring")
+	countsUnits = strings.Fields("char_length character_length ord")
+	cutsUnits   = strings.Fields("insert left lpad mid reverse right rpad substr substring")
 	keepsUnits  = strings.Fields("any_value ltrim nullif repeat rtrim")
+	// passesUnits pass it on too, in ways that no binary string imitates.
+	passesUnits = strings.Fields("lcase lower make_set max min ucase upper")
+	// mayMakeBinary give a binary string if all their other results are NULL, and readsCase then differ.
+	mayMakeBinary = strings.Fields("greatest if ifnull least")
+	readsCase     = strings.Fields("instr lcase locate lower position ucase upper")
 )
+
+var errAmbiguousBlob = fault.NotSupported("this use of a BLOB parameter that spells text beyond ASCII " +
+	"(send it as text, or write CAST(? AS CHAR) or CAST(? AS BINARY)),")
 
 // IsAmbiguousBlob reports whether a value is a BLOB that spells a text of fewer characters than bytes.
 func IsAmbiguousBlob(value sqltypes.Value) bool {
@@ -28,55 +40,200 @@ func IsAmbiguousBlob(value sqltypes.Value) bool {
 
 // TypeBlobs makes binary the ambiguous BLOBs whose bytes a statement counts, and reports whether there are any.
 // Its tree must be as it was parsed, and then suits only these values.
-func TypeBlobs(tree sqlparser.SQLNode, values []sqltypes.Value) (found bool) {
-	_ = sqltree.Walk(func(node sqlparser.SQLNode) (bool, error) { // the visitor returns no error
+func TypeBlobs(tree sqlparser.SQLNode, values []sqltypes.Value) (found bool, err error) {
+	b := blobs{values: values, columns: map[string]bool{}}
+	b.findColumns(tree)
+	if sqltree.Contains(tree, b.isMisread) {
+		return false, errAmbiguousBlob
+	}
+	err = sqltree.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		for _, operand := range operandsOf(node) {
-			if counts(*operand) && makeBinary(*operand, values) {
+			if b.makeBinary(*operand) {
 				*operand, found = onceBuilt(withOwnType(*operand), asTextAgain), true
 			}
 		}
-		found = counts(node) && makeBinary(node, values) || found
+		found = b.makeBinary(node) || found
 		return true, nil
 	}, tree)
-	return found
+	return found, err
 }
 
-func counts(node sqlparser.SQLNode) bool {
-	f, ok := node.(*sqlparser.FuncExpr)
-	return ok && slices.Contains(countsUnits, f.Name.Lowered())
+// blobs follows the ambiguous BLOBs through a statement.
+type blobs struct {
+	values []sqltypes.Value
+	// columns has the names that queries give them.
+	columns map[string]bool
 }
 
-func makeBinary(operand sqlparser.SQLNode, values []sqltypes.Value) (found bool) {
-	switch e := operand.(type) {
-	case *sqlparser.AliasedExpr:
-		return makeBinary(e.Expr, values)
-	case *sqlparser.ParenExpr:
-		return makeBinary(e.Expr, values)
-	case *sqlparser.TrimExpr:
-		return makeBinary(e.Str, values)
-	case *sqlparser.FuncExpr:
-		for i, arg := range e.Exprs {
-			if name := e.Name.Lowered(); name == "coalesce" || i == 0 && (counts(e) || slices.Contains(keepsUnits, name)) {
-				found = makeBinary(arg, values) || found
+// flow is the ambiguous BLOBs that an expression may hand on.
+type flow struct {
+	// plain has the places of those that it would hand on alike as binary strings. odd is set if there are others.
+	plain []int
+	odd   bool
+	// binary is set if MySQL has made binary strings of them.
+	binary bool
+}
+
+func (f flow) isEmpty() bool { return len(f.plain) == 0 && !f.odd }
+func (f flow) oddly() flow   { return flow{odd: !f.isEmpty(), binary: f.binary} }
+
+// findColumns repeats until a name has passed through all the queries that select it.
+func (b blobs) findColumns(tree sqlparser.SQLNode) {
+	for known := -1; known < len(b.columns); {
+		known = len(b.columns)
+		_ = sqltree.Walk(func(node sqlparser.SQLNode) (bool, error) { // the visitor returns no error
+			var names sqlparser.Columns
+			switch n := node.(type) {
+			case *sqlparser.AliasedExpr:
+				if !n.As.IsEmpty() && !b.flowOf(n.Expr).isEmpty() {
+					names = append(names, n.As)
+				}
+			case *sqlparser.CommonTableExpr:
+				if query, ok := n.Expr.(*sqlparser.Subquery); ok && !b.flowOf(query).isEmpty() {
+					names = n.Columns
+				}
+			case *sqlparser.Subquery:
+				if !b.flowOf(n).isEmpty() {
+					names = n.Columns
+				}
 			}
+			for _, name := range names {
+				b.columns[name.Lowered()] = true
+			}
+			return true, nil
+		}, tree)
+	}
+}
+
+func (b blobs) flowOf(trees ...sqlparser.Expr) (all flow) {
+	for _, tree := range trees {
+		f := b.flowOfOne(tree)
+		all = flow{append(all.plain, f.plain...), all.odd || f.odd, all.binary || f.binary}
+	}
+	return all
+}
+
+func (b blobs) flowOfOne(tree sqlparser.Expr) flow {
+	switch e := tree.(type) {
+	case *sqlparser.ParenExpr:
+		return b.flowOf(e.Expr)
+	case *sqlparser.TrimExpr:
+		return b.flowOf(e.Str)
+	case *sqlparser.FuncExpr:
+		return b.flowOfCall(e.Name.Lowered(), argumentsOf(e))
+	case *sqlparser.ColName:
+		return flow{odd: b.columns[e.Name.Lowered()]}
+	case *sqlparser.Subquery:
+		if selected, ok := e.Select.(*sqlparser.Select); ok {
+			return b.flowOf(argumentsOf(&sqlparser.FuncExpr{Exprs: selected.SelectExprs})...).oddly()
 		}
 	case *sqlparser.SQLVal:
 		n, _ := strconv.Atoi(strings.TrimPrefix(string(e.Val), ":v"))
-		if found = e.Type == sqlparser.ValArg && n >= 1 && n <= len(values) && IsAmbiguousBlob(values[n-1]); found {
-			values[n-1] = sqltypes.MakeTrusted(sqltypes.VarBinary, values[n-1].Raw())
+		if e.Type == sqlparser.ValArg && n >= 1 && n <= len(b.values) && IsAmbiguousBlob(b.values[n-1]) {
+			return flow{plain: []int{n - 1}}
 		}
 	}
-	return found
+	return flow{}
 }
 
-// asTextAgain leaves binary a piece that splits a character, or may do so for some row.
+func (b blobs) flowOfCall(name string, args []sqlparser.Expr) flow {
+	switch {
+	case len(args) == 0:
+	case slices.Contains(cutsUnits, name) || slices.Contains(keepsUnits, name):
+		return b.flowOf(args[0])
+	case slices.Contains(passesUnits, name):
+		return b.flowOf(args...).oddly()
+	case name == "coalesce":
+		given := slices.DeleteFunc(args, isNull)
+		if len(given) > 0 && b.flowOf(given[1:]...).isEmpty() && !slices.ContainsFunc(given[1:], func(e sqlparser.Expr) bool { return !isConstant(e) }) {
+			return b.flowOf(given[0])
+		}
+		return b.flowOf(given...).oddly()
+	case slices.Contains(mayMakeBinary, name):
+		if name == "if" {
+			args = args[1:]
+		}
+		if f := b.flowOf(args...); !f.isEmpty() && !slices.ContainsFunc(args, b.isOtherText) {
+			return flow{odd: true, binary: true}
+		}
+	}
+	return flow{}
+}
+
+// isOtherText reports whether a result gives a choice its character set. A parameter may be NULL or another BLOB.
+func (b blobs) isOtherText(result sqlparser.Expr) bool {
+	value, isValue := result.(*sqlparser.SQLVal)
+	return !isNull(result) && b.flowOf(result).isEmpty() && (!isValue || value.Type != sqlparser.ValArg)
+}
+
+// isMisread reports whether MySQL reads a BLOB here as neither text nor a binary string would be read.
+func (b blobs) isMisread(node sqlparser.SQLNode) bool {
+	switch e := node.(type) {
+	case *sqlparser.ComparisonExpr:
+		return (e.Operator == sqlparser.RegexpStr || e.Operator == sqlparser.NotRegexpStr) && !b.flowOf(e.Left, e.Right).isEmpty()
+	case *sqlparser.SubstrExpr:
+		return e.Name != nil && b.flowOf(e.Name).odd
+	case *sqlparser.FuncExpr:
+		name, args := e.Name.Lowered(), argumentsOf(e)
+		switch {
+		case len(args) == 0:
+		case strings.HasPrefix(name, "regexp_"): // which take it for latin1
+			return !b.flowOf(args...).isEmpty()
+		case slices.Contains(readsCase, name):
+			return b.flowOf(args...).binary
+		case (name == "lpad" || name == "rpad") && len(args) == 3:
+			return b.flowOf(args[0]).odd || !b.flowOf(args[2]).isEmpty() || !b.flowOf(args[0]).isEmpty() && !b.isASCII(args[2])
+		case counts(name):
+			return b.flowOf(args[0]).odd
+		}
+	}
+	return false
+}
+
+func (b blobs) isASCII(tree sqlparser.Expr) bool {
+	value, ok := tree.(*sqlparser.SQLVal)
+	if !ok {
+		return false
+	} else if n, _ := strconv.Atoi(strings.TrimPrefix(string(value.Val), ":v")); value.Type == sqlparser.ValArg && n >= 1 && n <= len(b.values) {
+		return isASCII(b.values[n-1].ToString())
+	}
+	return isASCII(string(value.Val))
+}
+
+func counts(function string) bool {
+	return slices.Contains(countsUnits, function) || slices.Contains(cutsUnits, function)
+}
+
+// makeBinary reports whether a node measures or cuts an ambiguous BLOB, which it no longer is then.
+func (b blobs) makeBinary(node sqlparser.SQLNode) bool {
+	f, ok := node.(*sqlparser.FuncExpr)
+	if !ok || !counts(f.Name.Lowered()) || len(f.Exprs) == 0 {
+		return false
+	}
+	places := b.flowOf(argumentsOf(f)[0]).plain
+	for _, at := range places {
+		b.values[at] = sqltypes.MakeTrusted(sqltypes.VarBinary, b.values[at].Raw())
+	}
+	return len(places) > 0
+}
+
+// asTextAgain leaves binary a constant piece that splits a character. One that depends on a row is text, so it must not.
 func asTextAgain(ctx *sql.Context, piece sql.Expression) (sql.Expression, error) {
-	if !isBytes(piece.Type(ctx)) || !isLiteral(piece) {
+	text := types.CreateLongText(ctx.GetCollation())
+	if !isBytes(piece.Type(ctx)) {
 		return piece, nil
+	} else if !isLiteral(piece) {
+		return ranked(wrap("whole characters", piece, text, func(ctx *sql.Context, value any) (any, error) {
+			spelled, err := sqlvalue.StringOf(ctx, value)
+			if err == nil && !utf8.ValidString(spelled) {
+				err = errAmbiguousBlob
+			}
+			return spelled, err
+		}), constantCoercibility), nil
 	}
 	value, err := piece.Eval(ctx, nil)
 	if bytes, ok := value.([]byte); ok && utf8.Valid(bytes) {
-		return expression.NewLiteral(string(bytes), types.CreateLongText(ctx.GetCollation())), err
+		return expression.NewLiteral(string(bytes), text), err
 	}
 	return piece, err
 }

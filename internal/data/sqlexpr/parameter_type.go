@@ -295,35 +295,6 @@ func numberLiteral(_ *sql.Context, text string) sql.Expression {
 	return expression.NewLiteral(number, Fixed(int(-number.Exponent)))
 }
 
-// besideDate drops the fraction of a parameter that is added to a DATE. Under a minus or ABS, MySQL gives no warning.
-func besideDate(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if isA[*expression.Literal](e) {
-		return withParameters(ctx, e, wholePart)
-	} else if c, ok := e.(*call); !ok || c.format != negation && c.name != "abs" || !isBare(c.args[0]) {
-		return e
-	}
-	return withParameters(ctx, e, func(ctx *sql.Context, text string) sql.Expression {
-		whole, _, _ := strings.Cut(text, ".")
-		return numberLiteral(ctx, whole)
-	})
-}
-
-func isBare(e sql.Expression) bool {
-	if c, ok := e.(*call); ok && c.hidden {
-		return isBare(c.args[0])
-	}
-	return isA[*expression.Literal](e)
-}
-
-// wholePart reads a text as CAST AS SIGNED does, with a warning that fails a write if there is more.
-func wholePart(ctx *sql.Context, text string) sql.Expression {
-	if !strings.ContainsAny(text, ".eE") {
-		return numberLiteral(ctx, text)
-	}
-	cast := func(a *arguments) any { return castToInteger(a.ctx, a.values[0], false) }
-	return operator("convert(%s, signed)", types.Int64, cast, expression.NewLiteral(text, types.LongText))
-}
-
 // shortYear names the hidden call around a parameter under 100 that has been read as a YEAR.
 // In a UNION with other types, MySQL takes it as it was written.
 const shortYear = "short year"

@@ -37,6 +37,10 @@ func correctSyntax(node sqlparser.SQLNode) (descend bool, err error) {
 		if isExtreme(n.Name.Lowered()) {
 			markWords(n.Exprs)
 		}
+	case *sqlparser.CollateExpr:
+		if _, isColumn := n.Expr.(*sqlparser.ColName); isColumn { // the engine's takes no ENUM
+			n.Expr = onceBuilt(n.Expr, func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) { return asLabel(ctx, e), nil })
+		}
 	case *sqlparser.Order:
 		n.Expr = typedKey(n.Expr)
 	case sqlparser.GroupBy:

@@ -181,7 +181,14 @@ func withOwnType(e sqlparser.Expr) sqlparser.Expr {
 			return replace(plainBytes)
 		}
 		return onceBuilt(e, correctOperator)
-	case *sqlparser.BinaryExpr, *sqlparser.CaseExpr:
+	case *sqlparser.BinaryExpr:
+		return onceBuilt(e, func(ctx *sql.Context, built sql.Expression) (sql.Expression, error) {
+			if err := checkBesideDate(ctx, written, built); err != nil {
+				return nil, err
+			}
+			return correctOperator(ctx, built)
+		})
+	case *sqlparser.CaseExpr:
 		return onceBuilt(e, correctOperator)
 	}
 	return e

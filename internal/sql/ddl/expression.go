@@ -124,7 +124,12 @@ func checkExpressions(ctx *sql.Context, old, t *schema.Table) error {
 		bound, err := sqltype.Bind(ctx, t, check.Expression)
 		if isKept := old.HasCheck(check); err != nil && !isKept {
 			return fault.New(fault.BadInput, "a CHECK constraint of '%s' cannot be used: %w", t.Name, err).WithCode(3814)
-		} else if err != nil || !isKept {
+		} else if err != nil || !isKept && session.Restores(ctx) {
+			continue
+		} else if !isKept {
+			if err := (sqlexpr.EnumCheck{Context: ctx}).Condition(bound); err != nil {
+				return err
+			}
 			continue
 		}
 		for _, position := range check.Columns {

@@ -196,6 +196,9 @@ func checkGenerated(ctx *sql.Context, old, t *schema.Table) error {
 		if !isKept && (sqlexpr.ReadsToday(generating, e) || column.Type.Kind.HasDate() && types.IsTimespan(e.Type(generating))) {
 			return fault.NotSupported("generating %s, which would put a TIME on today's date (use TIMESTAMP(day, time)),", column.Name)
 		}
+		if err := (sqlexpr.EnumCheck{Context: generating}).Value(e); err != nil && !isKept {
+			return err
+		}
 		zoned, err := sqltype.DependsOnZone(t, column.Generated.Expression)
 		if err != nil {
 			return err

@@ -177,7 +177,9 @@ func fill(text string, value func(n int) string) (_ string, count int) {
 // bind gives a prepared statement its values.
 func (g *Gateway) bind(ctx *sql.Context, p *session.Prepared, values []sqltypes.Value) (stmt Statement, err error) {
 	if slices.ContainsFunc(values, sqlexpr.IsAmbiguousBlob) {
-		stmt = g.typeBlobs(ctx, p, values)
+		if stmt, err = g.typeBlobs(ctx, p, values); err != nil {
+			return stmt, err
+		}
 	}
 	if p.Spelled {
 		text, _ := fill(p.Text, func(n int) string { return spell(values[n-1]) })
@@ -194,14 +196,17 @@ func (g *Gateway) bind(ctx *sql.Context, p *session.Prepared, values []sqltypes.
 }
 
 // typeBlobs leaves them text in a statement that can be read only once its values are spelled.
-func (g *Gateway) typeBlobs(ctx *sql.Context, p *session.Prepared, values []sqltypes.Value) Statement {
+func (g *Gateway) typeBlobs(ctx *sql.Context, p *session.Prepared, values []sqltypes.Value) (Statement, error) {
 	stmt, err := g.parsePrepared(ctx, p, p.Text)
-	if create, ok := stmt.Parsed.(*ddl.CreateSelect); ok && err == nil {
-		stmt.cutsBlobs = sqlexpr.TypeBlobs(create.Query(), values)
-	} else if err == nil {
-		stmt.cutsBlobs = sqlexpr.TypeBlobs(stmt.Parsed, values)
+	if err != nil {
+		return Statement{}, nil //nolint:nilerr // it is parsed again
 	}
-	return stmt
+	var tree sqlparser.SQLNode = stmt.Parsed
+	if create, ok := tree.(*ddl.CreateSelect); ok {
+		tree = create.Query()
+	}
+	stmt.cutsBlobs, err = sqlexpr.TypeBlobs(tree, values)
+	return stmt, err
 }
 
 // treeOf reuses the tree of a statement's last run, unless the engine plans it, which changes the tree.

@@ -26,7 +26,9 @@ func (b *binder) expr(s *scope, tree ast.Expr) sql.Expression {
 
 // condition binds a WHERE, an ON or a HAVING.
 func (b *binder) condition(s *scope, tree ast.Expr) sql.Expression {
-	return b.finish(s.block, sqlexpr.AsCondition(b.ctx, b.raw(s, tree)))
+	e := b.finish(s.block, sqlexpr.AsCondition(b.ctx, b.raw(s, tree)))
+	fail(b.enums().Condition(e))
+	return e
 }
 
 // raw binds an expression that may still become part of another.
@@ -77,7 +79,7 @@ func (b *binder) replacement(s *scope, tree ast.Expr) ast.Expr {
 		case e.Over != nil:
 			return built(b.window(s, e))
 		case name == "any_value" && len(e.Exprs) == 1:
-			return built(sqlexpr.AnyValue(b.ctx, b.arguments(s, e.Exprs)[0]))
+			return built(sqlexpr.AnyValue(b.ctx, b.enums().Label(b.arguments(s, e.Exprs)[0])))
 		case isAggregate(name):
 			return built(b.aggregate(s, e))
 		case windowFunctions[name] != nil:
@@ -106,12 +108,26 @@ func (b *binder) finish(owner *block, raw sql.Expression) sql.Expression {
 	}
 	fail(sqlexpr.CheckOperands(b.ctx, raw, 1))
 	e := must(sqlexpr.CorrectExpression(b.ctx, raw))
+	fail(b.enums().Value(e))
 	e, _, err := transform.Expr(b.ctx, e, hashLists)
 	fail(err)
 	if owner != nil {
 		owner.reads, owner.volatile = append(owner.reads, executor.Slots(e)...), owner.volatile || isVolatile(e)
 	}
 	return e
+}
+
+// enums looks for chosen ENUMs through the aliases, derived tables and subqueries that MySQL may not keep in temporary tables.
+func (b *binder) enums() sqlexpr.EnumCheck {
+	return sqlexpr.EnumCheck{Context: b.ctx, Origin: func(e sql.Expression) sql.Expression {
+		if subquery, ok := e.(*executor.Subquery); ok && subquery.Result != nil {
+			return b.subqueries[subquery.Query].outputs[subquery.Column].value
+		}
+		if c := b.columnOf(e); c != nil && c.role == plain && c.choices == nil && (c.source == nil || c.source.isMerged) {
+			return c.origin
+		}
+		return nil
+	}}
 }
 
 // hashLists makes IN quick for a long list of constants.

@@ -50,7 +50,7 @@ func (b *binder) scalarSubquery(s *scope, tree *ast.Subquery) sql.Expression {
 		part.Column, part.Result = i, o.field.Type(b.ctx)
 		value := sqlexpr.Like(b.ctx, &part, o.value)
 		if len(q.from.tables) > 0 {
-			value = sqlexpr.TruthAsNumber(b.ctx, value)
+			value = b.enums().Label(sqlexpr.TruthAsNumber(b.ctx, value))
 		}
 		row = append(row, value)
 	}

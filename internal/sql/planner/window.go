@@ -89,6 +89,9 @@ func (b *binder) window(s *scope, e *ast.FuncExpr) sql.Expression {
 	}
 	w := window{Window: &executor.Window{WindowCall: executor.WindowCall{Name: name}}}
 	args := b.callArguments(s, e)
+	if len(args) > 0 && (!isAggregate(name) || !types.IsEnum(args[0].Type(b.ctx))) { // only an aggregate of the column itself reads its place
+		args[0] = b.enums().Label(args[0])
+	}
 	w.reads = b.finishAll(k, args)
 	var result sql.Expression
 	switch f := windowFunctions[name]; {

@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/bulk"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/bulk/upload"
 	"bulkhead/internal/cluster/catalog/catalogtest"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/sql/admin"
@@ -43,15 +44,17 @@ func startNode(t testing.TB, options ...func(*gateway.Config)) (*gateway.Gateway
 	}
 	shards, err := store.Open(store.Config{Node: id, Dir: t.TempDir(), Memory: memory, Catalog: cat, Server: server, Client: client})
 	require.NoError(t, err)
+	uploads, err := upload.New(upload.Config{Node: id, Dir: t.TempDir(), Catalog: cat, Server: server, Client: client})
+	require.NoError(t, err)
 	loads, err := bulk.New(job.Config{
 		Node: id, Dir: t.TempDir(), Memory: memory, Catalog: cat, Store: shards,
-		Sources: source.New(source.Config{}), Server: server, Client: client,
+		Sources: source.New(source.Config{OpenHeld: uploads.Open}), Server: server, Client: client,
 	})
 	require.NoError(t, err)
 	loads.Recheck = statement.Recheck
 	config := gateway.Config{
 		Node: id, Catalog: cat, Txns: txn.NewClient(cat, client), Store: shards, Bulk: loads, Server: server, Client: client,
-		Admin: admin.Config{RootPassword: password}, TLS: pki.Public(meta.TLS), MaxStatement: 1 << 20,
+		Admin: admin.Config{RootPassword: password, Uploads: uploads}, TLS: pki.Public(meta.TLS), MaxStatement: 1 << 20,
 	}
 	for _, option := range options {
 		option(&config)
