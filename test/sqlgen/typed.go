@@ -33,7 +33,7 @@ func everyType() []string {
 // @ for a date, & for any of those, and ^ for a small count. The leaves come first.
 var typedForms = map[string][2]string{
 	"#": {
-		"flag; tiny; octet; small; medium; n; count; big; serial_no; charge; charge; rate; whole; part; 0; 7; 200; -3; 1234567890; 1.25; 0.005; -12.50; TRUE",
+		"flag; tiny; octet; small; medium; n; count; big; serial_no; charge; charge; rate; whole; part; 1; 7; 200; (-3); 1234567890; 1.25; 0.005; -12.50; TRUE",
 		"(# + #); (# - #); (# * #); (# / #); (# % #); (~ DIV #); (- #); ABS(#); ROUND(#); ROUND(#, ^); ROUND(#, -1); TRUNCATE(#, ^); FLOOR(#); CEIL(#); " +
 			"COALESCE(#, #); COALESCE(#, NULL); IFNULL(#, #); NULLIF(#, #); IF(id, #, #); CASE id WHEN 1 THEN # WHEN 2 THEN # END; GREATEST(#, #); LEAST(#, #, #); " +
 			"(# > #); (& IS NULL); SIGN(~); CAST(~ AS SIGNED); CAST(~ AS UNSIGNED); CAST(~ AS DECIMAL(9,3)); LENGTH(&); CHAR_LENGTH($); LOCATE($, $); " +
@@ -43,7 +43,7 @@ var typedForms = map[string][2]string{
 	"~": {"single; ratio; charge; n", "#; #; (~ + ~); (~ * ~); (~ / #); ($ + 1); ROUND(~, ^); ABS(~); COALESCE(~, ~); IF(id, ~, ~); SQRT(~); CAST(~ AS DOUBLE)"},
 	"$": {
 		"code; name; name; note; vat; 'abc'; ''; 'é'",
-		"CONCAT($, &); CONCAT(#, raw); CONCAT_WS('-', &, &); UPPER($); TRIM($); LEFT(&, ^); RIGHT($, id); SUBSTRING($, ^); SUBSTRING($, -2, ^); REPEAT($, ^); " +
+		"CONCAT($, &); CONCAT_WS('-', &, &); UPPER($); TRIM($); LEFT(&, ^); RIGHT($, id); SUBSTRING($, ^); SUBSTRING($, -2, ^); REPEAT($, ^); " +
 			"LPAD(&, 12, '0'); REPLACE($, 'a', 'bcd'); INSERT($, 1, 2, $); REVERSE($); HEX(&); MD5(&); QUOTE($); FORMAT(#, 2); ELT(id, $, &); " +
 			"COALESCE($, &); IF(id, &, $); NULLIF($, $); GREATEST($, $); CAST(& AS CHAR); CAST($ AS CHAR(3)); DATE_FORMAT(@, '%Y-%m'); " +
 			"DAYNAME(@); SUBSTRING_INDEX($, '.', 1); doc->>'$'; (SELECT $ FROM every)",
@@ -77,7 +77,7 @@ func (g *Generator) nested(form string, levels int) string {
 func (g *Generator) typedQuery() string {
 	family := g.pick("#", "#", "#", "~", "$", "$", "@", "&")
 	form := g.pick(
-		"SELECT ? AS v0 FROM every", "SELECT ? AS v0 FROM every", "SELECT DISTINCT ? AS v0 FROM every",
+		"SELECT ? AS v0 FROM every", "SELECT ? AS v0, CONCAT(#, raw) AS v1 FROM every", "SELECT DISTINCT ? AS v0 FROM every",
 		"SELECT ? AS v0 FROM every UNION ALL SELECT ? FROM every", "SELECT ? AS v0 FROM every UNION SELECT NULL UNION SELECT ? FROM every",
 		"SELECT MAX(?) AS v0, COUNT(*) AS v1, MIN(YEAR(@)) AS v2 FROM every", "SELECT SUM(#) AS v0, AVG(#) AS v1, ROUND(SUM(~), 2) AS v2 FROM every GROUP BY id",
 		"SELECT LAG(?, 1, ?) OVER (ORDER BY id) AS v0 FROM every", "SELECT FIRST_VALUE(?) OVER () AS v0, SUM(#) OVER () AS v1, RANK() OVER () AS v2 FROM every",

@@ -28,6 +28,8 @@ func (r Declarer) Declare(e sql.Expression) Declared {
 		if places := doublePlaces(r.Context, e); places > 0 {
 			d.scale = places
 		}
+	} else if d.countsExactly() && d.scale < Scale(r.Context, e) { // a rule that missed a case must not round a table's values
+		return r.widest(e)
 	}
 	return d
 }
@@ -48,6 +50,10 @@ func (r Declarer) declare(e sql.Expression) Declared {
 		if e.Type(r.Context) == types.Null { // it has no value yet
 			return declaredString(untypedLength*utf8Bytes, true)
 		}
+	case *expression.BindVar:
+		d := declaredString(untypedLength, false)
+		d.untyped = true
+		return d
 	case anyValue:
 		return r.DeclareChoice(e.Type(r.Context), e.Child)
 	case *collection:
@@ -89,10 +95,23 @@ func (r Declarer) widest(e sql.Expression) Declared {
 		d := declaredDouble()
 		d.kind = t.Type()
 		return d
-	case isA[*expression.BindVar](e):
-		return declaredString(untypedLength, false)
 	default:
 		return DeclareColumn(t, TimeScale(r.Context, e)).by(byFunction)
+	}
+}
+
+// DeclareParameter returns the type of a constant that was sent for a placeholder, which holds any other of its kind.
+// A DECIMAL keeps its own digits.
+func DeclareParameter(value *expression.Literal) Declared {
+	switch d := declareConstant(value); {
+	case d.isWhole():
+		return declaredInteger(bigintLength, d.unsigned).by(byQuery)
+	case d.binary:
+		return declaredString(max(d.length, math.MaxUint16), true).by(byQuery)
+	case d.isString():
+		return declaredString(max(d.length, untypedLength), false).by(byQuery)
+	default:
+		return d.by(byQuery)
 	}
 }
 
@@ -121,10 +140,10 @@ func declareConstant(literal *expression.Literal) Declared {
 }
 
 func (r Declarer) arithmetic(a *arithmetic) Declared {
-	const mostPrecision = types.DecimalTypeMaxPrecision
+	const mostPrecision, mostScale = types.DecimalTypeMaxPrecision, types.DecimalTypeMaxScale
 	left, right := r.declare(a.LeftChild), r.declare(a.RightChild)
-	scale, unsigned := Scale(r.Context, a), a.typ == types.Uint64
-	var precision int
+	left, right = left.beside(right), right.beside(left)
+	precision, scale, unsigned := 0, max(left.scale, right.scale), a.typ == types.Uint64
 	switch a.Op {
 	case "div":
 		places := right.scale
@@ -133,29 +152,30 @@ func (r Declarer) arithmetic(a *arithmetic) Declared {
 		}
 		return wholeNumber(min(left.wholeDigits()+places, bigintLength), unsigned)
 	case "*":
-		precision = min(left.precision()+right.precision(), mostPrecision)
+		precision, scale = min(left.precision()+right.precision(), mostPrecision), min(left.scale+right.scale, mostScale)
 	case "/":
-		precision = min(left.precision()+right.scale+QuotientDigits, mostPrecision)
+		precision, scale = min(left.precision()+right.scale+QuotientDigits, mostPrecision), min(left.scale+QuotientDigits, mostScale)
 	case "%":
 		precision = max(left.precision(), right.precision())
 	default:
 		precision = max(left.wholeDigits(), right.wholeDigits()) + 1 + scale
 	}
+	isWhole := a.Op != "/" && scale == 0 && left.kind != sqltypes.Decimal && right.kind != sqltypes.Decimal
 	switch {
-	case a.typ == types.Float64 || left.isFloat() || right.isFloat():
+	case !left.countsExactly() || !right.countsExactly():
 		d := declaredDouble()
 		d.unsigned = a.Op == "%" && left.unsigned
 		return d
-	case a.Op == "/" && left.unsigned && right.unsigned:
-		return unsignedDecimal(precision, scale)
-	case a.Op == "%" && left.unsigned && (left.kind == sqltypes.Decimal || scale > 0 || right.kind == sqltypes.Decimal):
-		return unsignedDecimal(precision+1, scale)
-	case a.Op == "/" || scale > 0 || left.kind == sqltypes.Decimal || right.kind == sqltypes.Decimal:
-		return declaredDecimal(precision, scale)
-	case a.Op == "%": // which has room for a sign even if it has none
+	case isWhole && a.Op == "%": // which has room for a sign even if it has none
 		return declaredInteger(int64(precision)+1, unsigned)
-	default:
+	case isWhole:
 		return wholeNumber(precision, unsigned)
+	case a.Op == "%" && left.unsigned:
+		return unsignedDecimal(precision+1, scale)
+	case a.Op != "-" && left.unsigned && right.unsigned:
+		return unsignedDecimal(precision, scale)
+	default:
+		return declaredDecimal(precision, scale)
 	}
 }
 

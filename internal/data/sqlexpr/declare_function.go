@@ -67,25 +67,25 @@ func numberDeclarations() map[string]declaration {
 	// ofNumber is for a function that gives a DOUBLE unless its argument is exact.
 	ofNumber := func(rule func(f declaring, number Declared) Declared) declaration {
 		return func(f declaring) Declared {
-			if number := f.arg(0); number.isExact() && isExact(f.e.Type(f.Context)) {
+			if number := f.arg(0); number.isExact() {
 				return rule(f, number)
 			}
 			return declaredDouble()
 		}
 	}
-	total := func(moreDigits int) declaration {
+	total := func(moreDigits, morePlaces int) declaration {
 		return func(f declaring) Declared {
-			if number := f.arg(0); !number.isFloat() && types.IsDecimal(f.e.Type(f.Context)) {
-				return declaredDecimal(min(number.precision()+moreDigits, types.DecimalTypeMaxPrecision), Scale(f.Context, f.e)).by(byAggregate)
+			if number := f.arg(0); number.countsExactly() {
+				return declaredDecimal(number.precision()+moreDigits, min(number.scale+morePlaces, types.DecimalTypeMaxScale)).by(byAggregate)
 			}
 			return declaredDouble()
 		}
 	}
 	return map[string]declaration{
-		"sum": total(22),
-		"avg": total(QuotientDigits),
+		"sum": total(22, 0),
+		"avg": total(QuotientDigits, QuotientDigits),
 		"-": ofNumber(func(f declaring, number Declared) Declared {
-			if number.isWhole() && isWhole(f.e.Type(f.Context)) {
+			if number.isWhole() && !types.IsDecimal(f.e.Type(f.Context)) {
 				return wholeNumber(number.precision(), false)
 			}
 			return declaredDecimal(number.precision(), number.scale)
@@ -119,10 +119,11 @@ func declareRounded(f declaring, number Declared, carry int) Declared {
 	if number.isWhole() {
 		return declaredInteger(bigintLength, number.unsigned)
 	}
-	scale := Scale(f.Context, f.e)
-	if places, known := f.count(1); scale == number.scale && len(f.args) > 1 && (!known || places > 0) {
-		carry = 0
+	places, known := f.count(1)
+	if len(f.args) > 1 && (!known || places > 0 && places >= int64(number.scale)) {
+		return number.by(byFunction)
 	}
+	scale := int(max(places, 0))
 	return declaredDecimal(min(number.wholeDigits()+carry+scale, types.DecimalTypeMaxPrecision), scale)
 }
 
@@ -134,7 +135,7 @@ func choiceDeclarations() map[string]declaration {
 		if d.isTemporal() || d.kind == sqltypes.Year {
 			return declaredString(d.length, false)
 		}
-		return d.by(byFunction)
+		return d.Selected().by(byFunction)
 	}
 	return map[string]declaration{
 		"coalesce ifnull": func(f declaring) Declared { return choice(f, f.args) },
@@ -153,7 +154,10 @@ func choiceDeclarations() map[string]declaration {
 		},
 		"min max": func(f declaring) Declared {
 			d := f.arg(0)
-			d.maker = byAggregate
+			if d.viewed {
+				return d.by(byAggregate)
+			}
+			d.maker, d.shown = byAggregate, 0
 			return d
 		},
 	}
@@ -221,9 +225,8 @@ func otherDeclarations() map[string]declaration {
 		"group_concat": func(f declaring) Declared {
 			setting, _ := f.Context.GetSessionVariable(f.Context, "group_concat_max_len") // the engine defines it
 			d := declaredString(int64(sqlvalue.IntegerOf(nil, setting)), f.binary())
-			if d.length > 512 {
-				d = declaredString(d.bytes(), f.binary())
-				d.kind = sqltypes.Text
+			if d.length > longestComputedVarChar { // MySQL counts its bytes as characters
+				d.kind, d.length, d.concatenates = sqltypes.Text, d.bytes(), true
 			}
 			return d.by(byAggregate)
 		},
@@ -264,7 +267,7 @@ func stringRules() map[string]func(declaring) int64 {
 		"from_base64": func(f declaring) int64 { return f.arg(0).bytes() * 3 / 4 },
 		"space":       counted(0),
 		"lpad rpad":   counted(1),
-		"repeat":      func(f declaring) int64 { return min(counted(1)(f)*max(f.length(0), 1), longLength) },
+		"repeat":      func(f declaring) int64 { return min(min(counted(1)(f), longLength)*f.length(0), longLength) },
 		"left right":  func(f declaring) int64 { return min(f.length(0), counted(1)(f)) },
 		"format": func(f declaring) int64 {
 			length := f.length(0)

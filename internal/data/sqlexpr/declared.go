@@ -16,10 +16,14 @@ type Declared struct {
 	// kind is a signed type if it is an integer, and Char, VarChar, Text or Enum if it is a string.
 	kind             query.Type
 	unsigned, binary bool
+	// viewed is set for a column that a derived table passes on, and concatenates for GROUP_CONCAT.
+	viewed, concatenates bool
+	// untyped is set for a placeholder that has no value yet, and takes its type from what stands beside it.
+	untyped bool
 	// length counts characters, with a number's sign and point.
 	length int64
 	scale  int
-	// shown, if set, is the display width of a column, which clients are told in place of its length.
+	// shown, if set, is a display width, which clients are told in place of the length.
 	shown int64
 	maker maker
 	// stored is the type of the table's column that it is, or that it is the MIN or MAX of.
@@ -43,6 +47,8 @@ const (
 	anyPlaces = 31
 	// utf8Bytes is the most that one takes in utf8mb4.
 	utf8Bytes = 4
+	// longestComputedVarChar is the length past which a computed string makes a TEXT or a BLOB.
+	longestComputedVarChar = 512
 	// The lengths of a computed BIGINT and DOUBLE, and of a string that nothing bounds.
 	bigintLength, doubleLength, longLength = 21, 23, 1 << 24
 )
@@ -153,6 +159,9 @@ func (d Declared) isTemporal() bool {
 	return d.kind == sqltypes.Date || d.kind == sqltypes.Time || d.kind == sqltypes.Datetime || d.kind == sqltypes.Timestamp
 }
 
+// countsExactly reports whether arithmetic takes a value for an integer or a DECIMAL.
+func (d Declared) countsExactly() bool { return d.isExact() || d.isTemporal() }
+
 func (d Declared) isString() bool {
 	return d.kind == sqltypes.Char || d.kind == sqltypes.VarChar || d.kind == sqltypes.Text || d.kind == sqltypes.Enum
 }
@@ -191,24 +200,44 @@ func (d Declared) wholeDigits() int {
 	return d.precision() - d.scale
 }
 
+// beside gives a placeholder the widest type of another operand's family.
+func (d Declared) beside(other Declared) Declared {
+	switch {
+	case !d.untyped || other.isString() || other.kind == sqltypes.Null:
+		return d
+	case other.isWhole():
+		return declaredInteger(bigintLength, other.unsigned)
+	case other.kind == sqltypes.Decimal:
+		return declaredDecimal(types.DecimalTypeMaxPrecision, types.DecimalTypeMaxScale)
+	default:
+		return other
+	}
+}
+
 func (d Declared) by(m maker) Declared {
 	d.maker, d.stored, d.shown = m, nil, 0
 	return d
 }
 
 // Selected is the type of a subquery or a window function that gives d.
-func (d Declared) Selected() Declared { return d.by(byQuery) }
+func (d Declared) Selected() Declared {
+	if d.kind == sqltypes.Enum {
+		d.kind = sqltypes.Char
+	}
+	return d.by(byQuery)
+}
 
 // Derived is the type of a derived table's column. With copied, MySQL keeps that in a temporary table.
 func (d Declared) Derived(copied bool) Declared {
 	switch {
 	case d.maker == byColumn:
+		d.viewed = !copied
 		return d
 	case d.maker == byFunction:
 		d.maker = byQuery
 	}
 	if !copied {
-		if d.isFloat() && d.length == doubleLength {
+		if d.kind == sqltypes.Float64 && d.length == doubleLength {
 			d.length--
 		}
 		return d
@@ -218,8 +247,13 @@ func (d Declared) Derived(copied bool) Declared {
 	case kept.isFloat():
 		kept.scale = d.scale
 	case d.stored != nil:
-	case kept.isWhole():
+		kept.length = d.length
+	case d.concatenates && d.maker == byAggregate:
 		kept.shown = d.length
+	case kept.isWhole():
+		kept.shown, kept.length = d.length, max(kept.length, d.length)
+	case kept.kind == sqltypes.Decimal && d.unsigned:
+		kept.unsigned, kept.length = true, kept.length-1
 	case kept.kind == sqltypes.Text:
 		kept.shown = d.bytes()
 	}
@@ -233,7 +267,7 @@ func (d Declared) ColumnType(collation sql.CollationID) sql.Type {
 	switch {
 	case d.stored != nil && !d.isString() || d.stored != nil && d.kind == sqltypes.Enum:
 		return d.stored
-	case d.kind == sqltypes.Year && d.maker != byQuery:
+	case d.kind == sqltypes.Year && (d.maker == byFunction || d.maker == byUnion):
 		return types.Year
 	case d.isWhole():
 		if d.maker != byUnion {
@@ -248,6 +282,8 @@ func (d Declared) ColumnType(collation sql.CollationID) sql.Type {
 		return integerTypes[rank].signed
 	case d.isString():
 		return d.stringColumn(collation)
+	case d.isFloat() && d.maker == byAggregate:
+		return types.Float64
 	}
 	switch d.kind {
 	case sqltypes.Decimal:
@@ -272,7 +308,7 @@ func (d Declared) ColumnType(collation sql.CollationID) sql.Type {
 }
 
 func (d Declared) stringColumn(collation sql.CollationID) sql.Type {
-	const longestChar, longestComputedVarChar = 255, 512
+	const longestChar = 255
 	if d.binary {
 		collation = sql.Collation_binary
 	}
@@ -301,7 +337,7 @@ func (d Declared) Scale() int { return d.scale }
 // Describe fills in a field's type, length, scale and sign, for a client whose characters take up to so many bytes.
 func (d Declared) Describe(f *query.Field, clientBytes int64) {
 	kind, length, scale := d.kind, d.length, d.scale
-	if d.maker == byColumn && d.shown > 0 {
+	if d.shown > 0 {
 		length = d.shown
 	}
 	switch rank := integerRank(kind); {

@@ -30,6 +30,11 @@ func (r Declarer) declareEach(list []sql.Expression) []Declared {
 // mergeDeclared is told whether a string is one of bytes, since that depends on the ranks of collations.
 func mergeDeclared(results []Declared, binary bool) Declared {
 	results = slices.DeleteFunc(slices.Clone(results), func(d Declared) bool { return d.kind == sqltypes.Null })
+	if typed := slices.IndexFunc(results, func(d Declared) bool { return !d.untyped }); typed >= 0 {
+		for i, d := range results {
+			results[i] = d.beside(results[typed])
+		}
+	}
 	all := func(is func(Declared) bool) bool {
 		return !slices.ContainsFunc(results, func(d Declared) bool { return !is(d) })
 	}
@@ -82,9 +87,12 @@ func mergeIntegers(results []Declared) Declared {
 }
 
 func mergeDecimals(results []Declared) Declared {
-	var whole, scale int
+	whole, scale, unsigned := 0, 0, true
 	for _, d := range results {
-		whole, scale = max(whole, d.wholeDigits()), max(scale, d.scale)
+		whole, scale, unsigned = max(whole, d.wholeDigits()), max(scale, d.scale), unsigned && d.unsigned
+	}
+	if unsigned {
+		return unsignedDecimal(min(whole+scale, types.DecimalTypeMaxPrecision), scale)
 	}
 	return declaredDecimal(min(whole+scale, types.DecimalTypeMaxPrecision), scale)
 }

@@ -69,6 +69,15 @@ func Parameter(value sqltypes.Value) sqlparser.Expr {
 	}
 }
 
+// Noted has note told of the constant that is built for a Parameter.
+func Noted(parameter sqlparser.Expr, note func(sql.Expression)) sqlparser.Expr {
+	return onceBuilt(parameter, func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+		e, err := correctOperator(ctx, e)
+		note(e)
+		return e, err
+	})
+}
+
 // VariableValue is the value of a variable that EXECUTE names, in the form that Parameter takes.
 func VariableValue(ctx *sql.Context, name string) (sqltypes.Value, error) {
 	typ, value, err := ctx.GetUserVariable(ctx, name)

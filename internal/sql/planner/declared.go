@@ -3,6 +3,7 @@ package planner
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/sql/executor"
@@ -14,6 +15,10 @@ func (b *binder) declarer() sqlexpr.Declarer {
 		switch e := e.(type) {
 		case *expression.GetField:
 			return b.declareColumn(b.columns[e.Index()]), true
+		case *expression.Literal:
+			if b.parameters[e] {
+				return sqlexpr.DeclareParameter(e), true
+			}
 		case *executor.Subquery:
 			if e.Result != nil {
 				return b.declarer().Declare(b.subqueries[e.Query].outputs[e.Column].value).Selected(), true
@@ -21,6 +26,19 @@ func (b *binder) declarer() sqlexpr.Declarer {
 		}
 		return sqlexpr.Declared{}, false
 	}}
+}
+
+// noting keeps a query's parameters known as such, so that the types of its results do not depend on their sizes.
+func (b *binder) noting(parameters map[string]ast.Expr) map[string]ast.Expr {
+	if _, selects := b.tree.(ast.SelectStatement); !selects {
+		return parameters
+	}
+	b.parameters = make(map[sql.Expression]bool, len(parameters))
+	noted, note := make(map[string]ast.Expr, len(parameters)), func(e sql.Expression) { b.parameters[e] = true }
+	for name, value := range parameters {
+		noted[name] = sqlexpr.Noted(value, note)
+	}
+	return noted
 }
 
 // declareColumn works out a column's type once, since each level of a query may read it several times.
@@ -43,7 +61,7 @@ func (b *binder) deriveType(c *column) sqlexpr.Declared {
 	case c.origin == nil:
 		return sqlexpr.DeclareColumn(c.Type, c.scale)
 	case c.source != nil:
-		return r.Declare(c.origin).Derived(!c.source.isMerged)
+		return r.Declare(c.origin).Derived(!c.source.isMerged || c.source.selectsQueries)
 	default:
 		return r.Declare(c.origin)
 	}

@@ -67,11 +67,11 @@ func (p Planner) Plan(ctx *sql.Context, stmt ast.Statement, parameters map[strin
 }
 
 func (p Planner) newBinder(ctx *sql.Context, stmt ast.Statement, parameters map[string]ast.Expr) *binder {
-	builder := planbuilder.New(ctx, p.Engine.Analyzer.Catalog, nil)
+	b := &binder{Planner: p, ctx: ctx, tree: stmt, width: new(int), unwritten: new(int), builder: planbuilder.New(ctx, p.Engine.Analyzer.Catalog, nil)}
 	if len(parameters) > 0 {
-		builder.SetBindings(parameters)
+		b.builder.SetBindings(b.noting(parameters))
 	}
-	return &binder{Planner: p, ctx: ctx, tree: stmt, width: new(int), unwritten: new(int), builder: builder}
+	return b
 }
 
 // recoverFailure is deferred by what calls the binder's methods.
@@ -107,6 +107,8 @@ type binder struct {
 	changeable []*ast.AliasedTableExpr
 	// subqueries has what each was planned from.
 	subqueries map[*executor.Query]*query
+	// parameters are the constants that a query's placeholders have become.
+	parameters map[sql.Expression]bool
 	// root is the plan of the statement's own rows.
 	root executor.Operator
 }
