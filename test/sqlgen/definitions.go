@@ -67,19 +67,19 @@ var (
 	floatDigits = regexp.MustCompile(`(double|float)(\(\d+,\d+\))?( unsigned)?|(decimal\(\d+,\d+\)) unsigned`)
 )
 
-// definition leaves out what tells a client nothing: the width of a time or a DOUBLE, and by how much a string may pass 16 MiB.
+// definition leaves out what no client goes by: the width of a time, a DOUBLE or a TEXT, and digits past a DECIMAL's 65.
 func definition(name string, length, scale uint64) string {
 	switch name = largeString.ReplaceAllString(name, "$2"); name {
-	case "DATE", "FLOAT", "DOUBLE", "JSON", "NULL":
+	case "DATE", "FLOAT", "DOUBLE", "JSON", "NULL", "TEXT", "BLOB":
 		return name
 	case "DATETIME", "TIMESTAMP", "TIME":
 		return fmt.Sprintf("%s(%d)", name, scale)
 	case "DECIMAL":
-		return fmt.Sprintf("%s(%d,%d)", name, length, scale)
+		return fmt.Sprintf("%s(%d,%d)", name, min(length, 66), scale)
 	case "ENUM":
 		name = "CHAR"
 	}
-	return fmt.Sprintf("%s(%d)", name, min(length, 1<<24))
+	return fmt.Sprintf("%s(%d)", name, length)
 }
 
 // compareTyped compares a query's definitions, and with creates the table that it makes. Its values must fit what was declared.

@@ -157,7 +157,7 @@ func choiceDeclarations() map[string]declaration {
 			if d.viewed {
 				return d.by(byAggregate)
 			}
-			d.maker, d.shown = byAggregate, 0
+			d.maker = byAggregate
 			return d
 		},
 	}

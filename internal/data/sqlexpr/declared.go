@@ -247,7 +247,7 @@ func (d Declared) Derived(copied bool) Declared {
 	case kept.isFloat():
 		kept.scale = d.scale
 	case d.stored != nil:
-		kept.length = d.length
+		kept.length, kept.shown = d.length, d.shown
 	case d.concatenates && d.maker == byAggregate:
 		kept.shown = d.length
 	case kept.isWhole():
@@ -337,7 +337,7 @@ func (d Declared) Scale() int { return d.scale }
 // Describe fills in a field's type, length, scale and sign, for a client whose characters take up to so many bytes.
 func (d Declared) Describe(f *query.Field, clientBytes int64) {
 	kind, length, scale := d.kind, d.length, d.scale
-	if d.shown > 0 {
+	if d.maker == byColumn && d.shown > 0 {
 		length = d.shown
 	}
 	switch rank := integerRank(kind); {

@@ -40,7 +40,7 @@ type source struct {
 	reference *ast.AliasedTableExpr
 	// isMerged is set for a derived table whose expressions MySQL puts in its columns' places.
 	isMerged bool
-	// selectsQueries is set if it has a correlated subquery among its results. MySQL then prefers a temporary table.
+	// selectsQueries is set if a result has a subquery and depends on a row. MySQL then prefers a temporary table.
 	selectsQueries bool
 	// isRead is set once an expression reads one of its columns.
 	isRead bool
@@ -260,7 +260,7 @@ func (b *binder) derived(name string, q *query, renamed ast.Columns) *source {
 	t := &source{name: name, query: q, outer: q.outer, isMerged: isMerged}
 	for i, o := range q.outputs {
 		c := b.like(o.name, o.value)
-		t.selectsQueries = t.selectsQueries || hasCorrelatedQuery(o.value)
+		t.selectsQueries = t.selectsQueries || hasQuery(o.value) && len(executor.Slots(o.value)) > 0
 		c.isHex = isMerged && sqlexpr.IsHex(o.value)
 		if len(renamed) > 0 {
 			c.Name = renamed[i].String()

@@ -213,11 +213,6 @@ func (c *column) equalIsSame() bool {
 	return types.IsInteger(c.Type) || types.IsTime(c.Type) || types.IsEnum(c.Type) || sqlexpr.ComparesBytes(c.Type)
 }
 
-func hasCorrelatedQuery(e sql.Expression) bool {
-	subquery, is := e.(*executor.Subquery)
-	return is && len(subquery.Parameters) > 0 || e != nil && slices.ContainsFunc(e.Children(), hasCorrelatedQuery)
-}
-
 func hasQuery(e sql.Expression) bool {
 	_, is := e.(*executor.Subquery)
 	return is || e != nil && slices.ContainsFunc(e.Children(), hasQuery)
