@@ -37,6 +37,8 @@ type corrector struct {
 	removal   *encode.Removal
 	// generatedFrom is as in plan.ApplyDraft.
 	generatedFrom uint64
+	// metLater is set once a later import's row has had one of the draft's keys.
+	metLater bool
 
 	add, remove func(*columns.Batch) error
 	result      plan.Result
@@ -101,10 +103,10 @@ func (t *task) correct(ctx context.Context, rest func(*corrector) error) (_ plan
 	return c.result, fault.AboutStored(err)
 }
 
-func (c *corrector) scanOf(ctx context.Context, lo, hi []byte) store.LocalScan {
-	scan := store.LocalScan{Snapshot: c.snapshot, Lo: lo, Hi: hi, Fields: c.table.Fields(0, c.removal.Columns())}
+func (c *corrector) scanOf(ctx context.Context, lo, hi []byte, want []bool) store.LocalScan {
+	scan := store.LocalScan{Snapshot: c.snapshot, Lo: lo, Hi: hi, Fields: c.table.Fields(0, want)}
 	if scan.Pace = func(n int) error { return c.pace(ctx, n) }; c.selection != nil {
-		scan.Fields = c.selection.Fields(c.removal.Columns())
+		scan.Fields = c.selection.Fields(want)
 	}
 	return scan
 }
@@ -116,7 +118,7 @@ func (c *corrector) removeSelected(ctx context.Context) error {
 		return nil
 	}
 	var judged, counted int64
-	scan := c.scanOf(ctx, lo, hi)
+	scan := c.scanOf(ctx, lo, hi, c.removal.Columns())
 	scan.Where, scan.Recount = c.selection.Constraints(), &counted
 	err := c.Store.ScanBatches(ctx, scan, c.table.Layout(0), func(rows *columns.Batch) error {
 		return c.selection.Each(rows, func(matches *columns.Batch, of int) error {
@@ -148,11 +150,11 @@ func (c *corrector) applyDraft(ctx context.Context, keeper placement.NodeID, out
 	for _, file := range draft.Rows {
 		switch {
 		case file.Aside:
-			err = c.addUnstored(ctx, file)
+			err = c.addUnstored(ctx, file, asTheyAre)
 		case !skips:
 			rows, err = append(rows, file), c.removeReplaced(ctx, file)
 		case keeps:
-			rows, err = append(rows, file), c.eachStored(ctx, file, func(_, _ []byte) error { return errEnough })
+			rows, err = append(rows, file), c.eachStored(ctx, file, c.removal.Columns(), func(_, _ []byte, _ bool) error { return errEnough })
 			if errors.Is(err, errEnough) {
 				keeps, err = false, nil
 			}
@@ -163,18 +165,28 @@ func (c *corrector) applyDraft(ctx context.Context, keeper placement.NodeID, out
 			return err
 		}
 	}
-	if keeps && len(rows) > 0 && c.result.Rows.Count == 0 { // a shard's rows of one load never overlap
+	inherits := keeps && c.result.Corrected.Replaced > 0
+	if keeps && !inherits && !c.metLater && len(rows) > 0 && c.result.Rows.Count == 0 { // a shard's rows of one load never overlap
 		return c.keep(ctx, rows, draft.Report, out)
 	}
+	add := c.addDraft
+	if skips || c.metLater {
+		add = c.addUnstored
+	}
 	for i := 0; i < len(rows) && err == nil; i++ {
-		if skips {
-			err = c.addUnstored(ctx, rows[i])
+		if inherits {
+			err = c.addReplacing(ctx, rows[i], add)
 		} else {
-			err = c.addDraft(ctx, rows[i], func(*columns.Batch) error { return nil })
+			err = add(ctx, rows[i], asTheyAre)
 		}
 	}
 	return err
 }
+
+// draftAdder adds rows of a draft's file, once edit has had them.
+type draftAdder func(ctx context.Context, file shard.DraftFile, edit func(*columns.Batch) error) error
+
+func asTheyAre(*columns.Batch) error { return nil }
 
 // keep sends the unique entries of rows that stay in their files. Their builder has found what they call for.
 func (c *corrector) keep(ctx context.Context, files []shard.DraftFile, report []byte, out encode.Output) error {
@@ -214,9 +226,18 @@ func (c *corrector) draft(ctx context.Context, keeper placement.NodeID) (_ shard
 }
 
 // eachStored visits the stored rows that have a key of the file, but for those that the condition removes anyway.
-func (c *corrector) eachStored(ctx context.Context, file shard.DraftFile, visit func(key, payload []byte) error) error {
+// One stays if the job skips such rows, or if a later import has brought it.
+func (c *corrector) eachStored(
+	ctx context.Context, file shard.DraftFile, want []bool, visit func(key, payload []byte, stays bool) error,
+) error {
 	lo, hi := codec.IndexBounds(c.shard, c.table.Schema.ID, schema.PrimaryID)
-	return c.Store.ScanShared(ctx, c.scanOf(ctx, lo, hi), file.Path, func(key, payload []byte) error {
+	skips := c.recipe.Options.OnDuplicate == plan.Skip
+	row, ticket := make([]codec.Value, len(want)), make([]bool, len(want))
+	if p, ok := c.table.Schema.Provenance(); ok && !skips {
+		want = slices.Clone(want)
+		want[p.Ticket], ticket[p.Ticket] = true, true
+	}
+	return c.Store.ScanShared(ctx, c.scanOf(ctx, lo, hi, want), file.Path, func(key, payload []byte) error {
 		if c.advance(1); c.selection != nil {
 			if removed, err := c.selection.Has(key, payload); removed || err != nil {
 				return err
@@ -228,7 +249,13 @@ func (c *corrector) eachStored(ctx context.Context, file shard.DraftFile, visit 
 		if err := c.table.CheckOldKey(key, payload); err != nil {
 			return err
 		}
-		return visit(key[codec.PrefixLen:], payload)
+		if skips {
+			return visit(key[codec.PrefixLen:], payload, true)
+		}
+		if err := c.table.DecodeRow(row, key, payload, ticket); err != nil {
+			return err
+		}
+		return visit(key[codec.PrefixLen:], payload, c.table.IsLater(row, c.recipe.Ticket))
 	})
 }
 
@@ -265,8 +292,13 @@ func (c *corrector) removeReplaced(ctx context.Context, file shard.DraftFile) er
 		}
 		return yield.Pause(ctx)
 	}
-	err := c.eachStored(ctx, file, func(key, payload []byte) error {
-		if cutter.Add(key, payload); cutter.Len() < columns.BatchLen && cutter.Size() < cutBytes {
+	err := c.eachStored(ctx, file, c.removal.Columns(), func(key, payload []byte, stays bool) error {
+		if stays {
+			c.metLater = true
+			return nil
+		}
+		cutter.Add(key, payload)
+		if cutter.Len() < columns.BatchLen && cutter.Size() < cutBytes {
 			return nil
 		}
 		return flush()
@@ -279,12 +311,12 @@ func (c *corrector) removeReplaced(ctx context.Context, file shard.DraftFile) er
 
 var errEnough = errors.New("the visitor has seen enough")
 
-// addUnstored walks the file and the stored rows that share its keys side by side.
-func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile) error {
+// addUnstored is a draftAdder that leaves out the rows whose keys belong to stored ones that stay.
+func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile, edit func(*columns.Batch) error) error {
 	var scanErr error
 	next, stop := iter.Pull(func(yield func([]byte) bool) {
-		scanErr = c.eachStored(ctx, file, func(key, _ []byte) error {
-			if !yield(key) {
+		scanErr = c.eachStored(ctx, file, c.removal.Columns(), func(key, _ []byte, stays bool) error {
+			if stays && !yield(key) {
 				return errEnough
 			}
 			return nil
@@ -298,7 +330,7 @@ func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile) error
 	stored, more := next()
 	err := c.addDraft(ctx, file, func(rows *columns.Batch) error {
 		if !more {
-			return scanErr
+			return cmp.Or(scanErr, edit(rows))
 		}
 		skipped = skipped[:0]
 		keys := joiner.Join(nil, rows.Key(), nil, rows.Len)
@@ -311,7 +343,10 @@ func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile) error
 			}
 		}
 		rows.Remove(skipped)
-		return nil
+		if rows.Len == 0 {
+			return nil
+		}
+		return edit(rows)
 	})
 	if err == nil && more {
 		return fault.New(fault.Internal, "the draft lacks a key that was found in it")
@@ -319,12 +354,12 @@ func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile) error
 	return errors.Join(err, scanErr)
 }
 
-// addDraft adds the rows of a file that narrow leaves.
-func (c *corrector) addDraft(ctx context.Context, file shard.DraftFile, narrow func(*columns.Batch) error) error {
+// addDraft is a draftAdder for all rows that edit leaves.
+func (c *corrector) addDraft(ctx context.Context, file shard.DraftFile, edit func(*columns.Batch) error) error {
 	var hasher verify.Hasher
 	layout := func(*packed.Run) (columns.Layout, error) { return c.table.Layout(0), nil }
 	_, hash, err := packed.ReadBack(packed.File{Path: file.Path}, layout, func(rows *columns.Batch) error {
-		if err := errors.Join(c.pace(ctx, columns.Size(rows.Columns)), yield.Pause(ctx), narrow(rows)); err != nil || rows.Len == 0 {
+		if err := errors.Join(c.pace(ctx, columns.Size(rows.Columns)), yield.Pause(ctx), edit(rows)); err != nil || rows.Len == 0 {
 			return err
 		}
 		c.result.Rows.Merge(hasher.Rows(rows))
