@@ -214,18 +214,31 @@ func TestADateDividedByATextParameterIsADecimal(t *testing.T) {
 }
 
 // The answers are those of MySQL 8.4.
-func TestADateTakesTheWholePartOfATextParameter(t *testing.T) {
+func TestAParameterBesideADateHasMySQLsValueOrIsRefused(t *testing.T) {
 	w := connect(t, "CREATE TABLE w (d DATE, at DATETIME, n DECIMAL(20, 1))", "INSERT INTO w VALUES ('2027-01-01', '2027-01-01', 0)").wire()
-	for expression, want := range map[string]string{
-		"d + ?": "20270108", "? - d": "-20270094", "d * ?": "141890707", "d % ?": "5", "d + -?": "20270094",
-		"d + CEIL(?)": "20270109", "d / ?": "2702680.1333", "d DIV ?": "2702680", "at + ? = 20270101000007.5": "1",
-	} {
-		w.is(want, w.execute(w.prepare("SELECT CONCAT("+expression+") FROM w"), text("7.5")))
+	with := func(expression string, value parameter) answer {
+		return w.execute(w.prepare("SELECT CONCAT("+expression+") FROM w"), slices.Repeat([]parameter{value}, strings.Count(expression, "?"))...)
 	}
-	w.is("1", w.execute(w.prepare("SELECT COUNT(*) FROM w WHERE d + ? = 20270108"), text("7.5")))
-	update := w.prepare("UPDATE w SET n = d + ?")
-	w.is("error 1292", w.execute(update, text("7.5")))
-	require.Zero(t, w.execute(update, text("7")).code)
+	for expression, want := range map[string]string{
+		"d + CEIL(?)": "20270109", "d / ?": "2702680.1333", "d DIV ?": "2702680", "at + ? = 20270101000007.5": "1", "d + 1 + ?": "20270109.5",
+		"d + CAST(? AS DECIMAL(3,1))": "20270108.5", "d + INTERVAL ? DAY": "2027-01-09", "ADDDATE(d, ?)": "2027-01-09",
+		"at + INTERVAL ? HOUR": "2027-01-01 08:00:00", "LEFT('123456789', ?)": "12345678", "? | 0": "8",
+	} {
+		w.is(want, with(expression, text("7.5")))
+	}
+	for expression, whole := range map[string]string{
+		"d + ?": "20270108", "? - d": "-20270094", "d * ?": "141890707", "d % ?": "5", "d + -?": "20270094", "d + ABS(?)": "20270108",
+		"d + (? + ?)": "20270115", "? + ? + d": "20270115", "d + ? + ?": "20270115", "d + IF(n, ?, ?)": "20270108", "YEAR(d) + ?": "2034",
+	} {
+		w.is(whole, with(expression, text("7")))
+		w.is("error 1235", with(expression, text("7.5")))
+		w.is("error 1235", with(expression, parameter{kind: decimalType, bytes: counted("7.5")}))
+	}
+	for _, expression := range []string{"d + (? / ?)", "d + COALESCE(?, ?)"} { // which MySQL rounds, and reads as dates
+		_, _, refused := w.tryPrepare("SELECT " + expression + " FROM w")
+		w.is("error 1235", refused)
+	}
+	w.is("error 1235", w.execute(w.prepare("UPDATE w SET n = d + (? * ?)"), text("1.5"), text("3")))
 	require.Zero(t, w.execute(w.prepare("UPDATE w SET n = d + ABS(?)"), text("7.0")).code)
 }
 

@@ -289,9 +289,16 @@ func TestABlobParameterThatSpellsTextIsCutAsBytes(t *testing.T) {
 		"LPAD(?, 4, 'x')": "78C3A961", "RPAD(?, 4, 'x')": "C3A96178", "INSERT(?, 2, 1, 'x')": "C37861", "ORD(?)": "C3",
 		"CHAR_LENGTH((?))": "3", "CHAR_LENGTH(TRIM(?))": "3", "CHAR_LENGTH(COALESCE(NULL, ?))": "3", "CHAR_LENGTH(REPEAT(?, 2))": "6",
 		"UPPER(LEFT(?, 2))": "C389", "LEFT(?, 2) COLLATE utf8mb4_bin": "C3A9", "s = LEFT(?, 3)": "1", "CHAR_LENGTH(LEFT(?, 2))": "2",
-		"CHAR_LENGTH(CONCAT(?))": "2", "UPPER(?)": "C38941", "s = ?": "1",
+		"CHAR_LENGTH(CONCAT(?))": "2", "UPPER(?)": "C38941", "s = ?": "1", "UPPER(LEFT(?, LENGTH(s)))": "C38941", "CHAR_LENGTH(IFNULL(?, s))": "2",
 	} {
 		w.is(want, w.execute(w.prepare("SELECT HEX("+expression+") FROM t"), blob))
+	}
+	for _, expression := range []string{
+		"CHAR_LENGTH(LOWER(?))", "LEFT(UPPER(TRIM(?)), 2)", "CHAR_LENGTH(IFNULL(?, NULL))", "UPPER(IF(s, ?, NULL))", "CHAR_LENGTH(COALESCE(?, s))",
+		"CHAR_LENGTH((SELECT ?))", "LPAD('ÉA', 4, ?)", "RPAD(?, 4, 'é')", "ORD(MAX(?))", "REGEXP_SUBSTR(?, '.')", "s REGEXP ?",
+		"(SELECT CHAR_LENGTH(y) FROM (SELECT x AS y FROM (SELECT ? AS x FROM t) a) b)", "LEFT(?, LENGTH(s) - 2)",
+	} {
+		w.is("error 1235", w.execute(w.prepare("SELECT HEX("+expression+") FROM t"), blob))
 	}
 	left := w.prepare("SELECT HEX(LEFT(?, 1))")
 	for range 2 {
@@ -336,7 +343,7 @@ func TestColumnsAreDescribedAsDriversExpect(t *testing.T) {
 	for _, a := range []answer{w.query(statement), w.execute(w.prepare(statement))} {
 		c := a.columns
 		require.Equal(t, []byte{31, 31, 31}, []byte{c[0].decimals, c[1].decimals, c[2].decimals})
-		require.Equal(t, []uint32{1, 4, 4}, []uint32{c[3].length, c[4].length, c[5].length})
+		require.Equal(t, []string{"1 1", "1 4", "8 1"}, []string{c[3].definition(), c[4].definition(), c[5].definition()})
 		require.NotZero(t, c[6].flags&binaryFlag)
 	}
 }

@@ -175,7 +175,14 @@ func (w *wire) reply(binaryRows bool) answer {
 		}
 		return answer{message: takeText(b)}
 	}
-	var columns []column
+	columns := w.columns()
+	if w.status&vitess.ServerCursorExists != 0 {
+		return answer{columns: columns}
+	}
+	return w.rows(columns, binaryRows)
+}
+
+func (w *wire) columns() (columns []column) {
 	described, _ := w.untilEnd()
 	for _, packet := range described {
 		b := bytes.NewBuffer(packet)
@@ -186,10 +193,7 @@ func (w *wire) reply(binaryRows bool) answer {
 		c.length, c.kind, c.flags, c.decimals = little.Uint32(rest[3:]), rest[7], little.Uint16(rest[8:]), rest[10]
 		columns = append(columns, c)
 	}
-	if w.status&vitess.ServerCursorExists != 0 {
-		return answer{columns: columns}
-	}
-	return w.rows(columns, binaryRows)
+	return columns
 }
 
 func (w *wire) rows(columns []column, binaryRows bool) answer {
@@ -289,20 +293,21 @@ func (w *wire) command(kind byte, parts ...[]byte) answer {
 	return w.reply(true)
 }
 
-// tryPrepare returns a statement's id, as commands start with it, and its number of parameters.
-func (w *wire) tryPrepare(statement string) (id []byte, parameters int, failure answer) {
+// tryPrepare returns a statement's id, as commands start with it, its number of parameters, and its columns or the error.
+func (w *wire) tryPrepare(statement string) (id []byte, parameters int, described answer) {
 	w.t.Helper()
 	w.send(vitess.ComPrepare, []byte(statement))
 	first := w.read()
 	if first[0] == vitess.ErrPacket {
 		return nil, 0, refusal(first)
 	}
-	for _, count := range []uint16{little.Uint16(first[7:]), little.Uint16(first[5:])} {
-		if count > 0 {
-			w.untilEnd()
-		}
+	if parameters = int(little.Uint16(first[7:])); parameters > 0 {
+		w.untilEnd()
 	}
-	return first[1:5], int(little.Uint16(first[7:])), answer{}
+	if little.Uint16(first[5:]) > 0 {
+		described.columns = w.columns()
+	}
+	return first[1:5], parameters, described
 }
 
 func (w *wire) prepare(statement string) []byte {

@@ -23,7 +23,7 @@ var lastLimit = regexp.MustCompile(` LIMIT [\d, ]+$`)
 // It asks as a driver does, and as Spark does.
 func (p pair) compareDefinitions(ctx context.Context, s Statement) Finding {
 	forms := []string{lastLimit.ReplaceAllString(s.Text, "") + " LIMIT 0"}
-	if strings.Contains(s.Text, " AS v0") && strings.HasPrefix(s.Text, "SELECT ") {
+	if strings.Contains(s.Text, " AS v0") && strings.HasPrefix(s.Text, "SELECT ") && !strings.Contains(s.Text, "@v") { // a variable changes which it merges
 		forms = append(forms, "SELECT * FROM ("+s.Text+") spark LIMIT 0")
 	}
 	for _, form := range forms {

@@ -89,7 +89,7 @@ func asInteger(ctx *sql.Context, e sql.Expression) sql.Expression {
 
 // asBits is the operand of a bit operation.
 func asBits(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if e = asReadable(ctx, e); isBytes(e.Type(ctx)) {
+	if e = asReadable(ctx, withParameters(ctx, e, numberLiteral)); isBytes(e.Type(ctx)) {
 		return refused(ctx, retyped(e, types.Uint64), "a bit operation on a binary string")
 	}
 	return wrap("bits", e, types.Uint64, func(ctx *sql.Context, value any) (any, error) { return castToInteger(ctx, value, true), nil })

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"errors"
 	"reflect"
 	"regexp"
@@ -111,6 +112,27 @@ func evalDefault(ctx *sql.Context, column schema.Column) (v codec.Value, random 
 
 // checkExpressions refuses a table whose defaults or CHECKs would fail on every row. What it keeps of the old table is no bar.
 func checkExpressions(ctx *sql.Context, old, t *schema.Table) error {
+	return cmp.Or(checkUsable(ctx, old, t), checkChosenEnums(ctx, old, t))
+}
+
+// checkChosenEnums refuses a new CHECK that takes an ENUM for another number than MySQL might.
+func checkChosenEnums(ctx *sql.Context, old, t *schema.Table) error {
+	for _, check := range t.Checks {
+		if old.HasCheck(check) || session.Restores(ctx) {
+			continue
+		}
+		bound, err := sqltype.Bind(ctx, t, check.Expression)
+		if err == nil {
+			err = sqlexpr.EnumCheck{Context: ctx}.Condition(bound)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkUsable(ctx *sql.Context, old, t *schema.Table) error {
 	for _, position := range t.Visible {
 		column := t.Columns[position]
 		if column.Default == "" || position < len(old.Columns) && reflect.DeepEqual(old.Columns[position], column) {
@@ -124,12 +146,7 @@ func checkExpressions(ctx *sql.Context, old, t *schema.Table) error {
 		bound, err := sqltype.Bind(ctx, t, check.Expression)
 		if isKept := old.HasCheck(check); err != nil && !isKept {
 			return fault.New(fault.BadInput, "a CHECK constraint of '%s' cannot be used: %w", t.Name, err).WithCode(3814)
-		} else if err != nil || !isKept && session.Restores(ctx) {
-			continue
-		} else if !isKept {
-			if err := (sqlexpr.EnumCheck{Context: ctx}).Condition(bound); err != nil {
-				return err
-			}
+		} else if err != nil || !isKept {
 			continue
 		}
 		for _, position := range check.Columns {
@@ -155,7 +172,7 @@ func checkRewritten(ctx *sql.Context, old, t *schema.Table) error {
 	}
 	unchecked := old.Clone()
 	unchecked.Checks = nil
-	return checkExpressions(ctx, unchecked, t)
+	return cmp.Or(checkUsable(ctx, unchecked, t), checkChosenEnums(ctx, old, t))
 }
 
 // restoresDefault excuses a dump's expression whose value does not fit. One such as ('2038-01-19 04:00:00') does in its

@@ -93,7 +93,7 @@ func TestColumnsCanHoldTheRowsOfTheirQuery(t *testing.T) {
 	ctx, p, stmt := parse(t, "SELECT 1 AS a, MAX(kg) AS b, CAST('10:00:00.25' AS TIME(2)) AS c FROM p")
 	columns, err := p.Columns(ctx, stmt, nil)
 	require.NoError(t, err)
-	assert.Equal(t, 64, columns[0].Type.Bits)
+	assert.Equal(t, 32, columns[0].Type.Bits)
 	assert.Equal(t, []int{1, 2}, []int{columns[1].Type.Scale, columns[2].Type.Scale})
 	assert.Equal(t, []bool{false, true}, []bool{columns[0].Nullable, columns[1].Nullable})
 }
