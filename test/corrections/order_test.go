@@ -157,12 +157,13 @@ func TestADeleteThatHasWaitedAndThenStarvesBecomesAJob(t *testing.T) {
 	f := fixtureOn(t, withHooks(t), parcels)
 	finishCorrection := behindACorrection(f)
 	met, writing := f.Hook("after-meeting-a-job", "node-3"), f.through(2)
+	f.Hook("job-is-quicker", "node-3") // and is turned away at first
 	deleted := f.through(3).begin("DELETE FROM t WHERE night = 1")
 	met.Reached()
 	finishCorrection()
 	held := f.Hook("before-prewrite", "node-3")
 	met.Release()
-	for len(f.jobs("delete")) == 0 && len(deleted) == 0 {
+	for len(f.jobs("delete")) == 1 && len(deleted) == 0 {
 		if held.ReachedBy() == "" {
 			time.Sleep(10 * time.Millisecond)
 			continue
@@ -177,6 +178,6 @@ func TestADeleteThatHasWaitedAndThenStarvesBecomesAJob(t *testing.T) {
 	}
 	held.Release()
 	require.NoError(t, <-deleted)
-	require.Equal(t, []string{"succeeded"}, f.jobs("delete"))
+	require.Equal(t, []string{"failed", "succeeded"}, f.jobs("delete"))
 	f.holds("4,2,c4,old")
 }

@@ -95,8 +95,8 @@ func TestAJobFromAQueryLosesNoOtherWrite(t *testing.T) {
 		{"before-prepare", "UPDATE t SET note = 'new', code = 'other' WHERE id = 7", "7,new!"},
 		{"after-diversion", "DELETE FROM t WHERE id = 7", "8,old!"},
 		{"before-prepare", "DELETE FROM t WHERE id = 7", "8,old!"},
-		{"after-diversion", "on_duplicate = 'replace'", "7,new!"},
-		{"after-diversion", "replace_where = 'id = 7'", "7,new!"},
+		{"after-diversion", "on_duplicate = 'replace'", "7,new"},
+		{"after-diversion", "replace_where = 'id = 7'", "7,new"},
 		{"after-diversion", "CREATE INDEX by_note ON t (note)", "7,old!"},
 	} {
 		f := fixtureOn(t, c, parcels)

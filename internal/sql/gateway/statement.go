@@ -89,8 +89,10 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 
 // repeat tries a statement until it has not lost, or the deadline has passed.
 func (g *Gateway) repeat(ctx *sql.Context, stmt Statement, kind session.Kind, deadline time.Time) (sql.Schema, sql.RowIter, error) {
-	return g.repeatUnless(ctx, stmt, kind, deadline, func(error) error { return nil })
+	return g.repeatUnless(ctx, stmt, kind, deadline, neverGiveUp)
 }
+
+func neverGiveUp(error) error { return nil }
 
 // repeatUnless is repeat that tells giveUp of each loss, and ends with its error.
 func (g *Gateway) repeatUnless(ctx *sql.Context, stmt Statement, kind session.Kind, deadline time.Time, giveUp func(error) error,

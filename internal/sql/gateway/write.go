@@ -84,15 +84,7 @@ func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (_
 	heading, rows, err := g.unlessJobIsBetter(ctx, stmt, job, deadline)
 	switch _, selects := job.(*admin.SelectJob); {
 	case errors.Is(err, errJobIsBetter):
-		trying := ctx
-		if !isLarge() {
-			trying = session.WaitingFor(ctx, bulk.TriedWait)
-		}
-		heading, rows, err = g.asJob(trying, stmt, job)
-		if !wasTurnedAway(ctx, err) || fault.Is(err, fault.LockWait) && isLarge() {
-			return heading, rows, err
-		}
-		return g.afterTriedJob(ctx, stmt, err, isLarge, func() (sql.Schema, sql.RowIter, error) { return g.asJob(ctx, stmt, job) })
+		return g.preferJob(ctx, stmt, job, isLarge, true)
 	case !needsJob(ctx, err, isLarge):
 		return heading, rows, err
 	case selects && codeOf(err) != txn.CodeTooLarge && !job.HasRows(ctx, manyRows):
@@ -103,6 +95,31 @@ func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (_
 		jobErr = cannotBeJob(err, jobErr)
 	}
 	return heading, rows, jobErr
+}
+
+// preferJob runs a write as a job, and as a transaction if that wasTurnedAway. With mayStarve, a transaction that then
+// starves tries the job once more, since the table may be free by then.
+func (g *Gateway) preferJob(ctx *sql.Context, stmt Statement, job workersJob, isLarge func() bool, mayStarve bool,
+) (sql.Schema, sql.RowIter, error) {
+	trying := ctx
+	if !isLarge() {
+		trying = session.WaitingFor(ctx, bulk.TriedWait)
+	}
+	heading, rows, err := g.asJob(trying, stmt, job)
+	waited := fault.Is(err, fault.LockWait)
+	if !wasTurnedAway(ctx, err) || waited && isLarge() {
+		return heading, rows, err
+	}
+	giveUp := neverGiveUp
+	if waited && mayStarve && job != nil {
+		giveUp = g.unlessStarving(ctx, job)
+	}
+	patiently := func() (sql.Schema, sql.RowIter, error) { return g.asJob(ctx, stmt, job) }
+	heading, rows, err = g.afterTriedJob(ctx, stmt, err, giveUp, isLarge, patiently)
+	if errors.Is(err, errJobIsBetter) {
+		return g.preferJob(ctx, stmt, job, isLarge, false)
+	}
+	return heading, rows, err
 }
 
 // load runs LOAD DATA, for which a job is always the quicker way.
@@ -120,7 +137,7 @@ func (g *Gateway) load(ctx *sql.Context, stmt Statement, target *admin.LoadData)
 	if !wasTurnedAway(ctx, err) {
 		return heading, rows, err
 	}
-	return g.afterTriedJob(ctx, asInserts, err, load.IsLarge, patiently)
+	return g.afterTriedJob(ctx, asInserts, err, neverGiveUp, load.IsLarge, patiently)
 }
 
 // wasTurnedAway reports whether a job has surely changed nothing, for a cause that a transaction does not have.
@@ -134,10 +151,10 @@ func needsJob(ctx *sql.Context, err error, isLarge func() bool) bool {
 }
 
 // afterTriedJob runs the transaction of a job that wasTurnedAway. If that is too large, the job waits its turn after all.
-func (g *Gateway) afterTriedJob(ctx *sql.Context, stmt Statement, jobErr error, isLarge func() bool,
+func (g *Gateway) afterTriedJob(ctx *sql.Context, stmt Statement, jobErr error, giveUp func(error) error, isLarge func() bool,
 	patiently func() (sql.Schema, sql.RowIter, error),
 ) (sql.Schema, sql.RowIter, error) {
-	heading, rows, err := g.repeat(ctx, stmt, session.Writes, time.Now().Add(session.RetryWait(ctx)))
+	heading, rows, err := g.repeatUnless(ctx, stmt, session.Writes, time.Now().Add(session.RetryWait(ctx)), giveUp)
 	switch {
 	case !needsJob(ctx, err, isLarge):
 		return heading, rows, err
@@ -170,29 +187,25 @@ func (g *Gateway) unlessJobIsBetter(ctx *sql.Context, stmt Statement, job worker
 			s.BetweenReservations(func() { giveUp(errJobIsBetter) })
 		}
 	}).Stop()
-	var losses losses
-	heading, rows, err := g.repeatUnless(ctx.WithContext(attempt), stmt, session.Writes, deadline, func(loss error) error {
-		if losses.starve(loss) && job.EndsStarving(attempt) && g.admin.Bulk.HasRoom(attempt) {
-			return errJobIsBetter
-		}
-		return nil
-	})
+	heading, rows, err := g.repeatUnless(ctx.WithContext(attempt), stmt, session.Writes, deadline, g.unlessStarving(attempt, job))
 	if hasFailed(ctx, err) && errors.Is(context.Cause(attempt), errJobIsBetter) {
 		err = errJobIsBetter
 	}
 	return heading, rows, err
 }
 
-// losses are a write's conflicts with other writes. Those with a job don't count, nor those that a fault has caused.
-type losses struct{ streak }
-
-// starve takes the error of a try, and reports whether the write starves.
-func (l *losses) starve(err error) bool {
-	if metJob(err) || !txn.LostToRival(err) {
-		l.count = 0
-		return false
+// unlessStarving is for repeatUnless, and gives errJobIsBetter once a write keeps losing to other writes.
+// Conflicts with a job don't count, nor those that a fault has caused.
+func (g *Gateway) unlessStarving(ctx context.Context, job workersJob) func(error) error {
+	var losses streak
+	return func(loss error) error {
+		if metJob(loss) || !txn.LostToRival(loss) {
+			losses = streak{}
+		} else if losses.lengthen() && job.EndsStarving(ctx) && g.admin.Bulk.HasRoom(ctx) {
+			return errJobIsBetter
+		}
+		return nil
 	}
-	return l.lengthen()
 }
 
 // asJob leaves a write to the workers, and diverts it if job is nil or they cannot run it, or lose.
