@@ -6,4 +6,4 @@
 - **Fix:** It is binary where a function measures or cuts it. The first plan was to make it binary everywhere. MySQL 8.4 proved to compare, join and capitalise it as text, so that would have missed rows under a collation.
 - **Cost:** A statement with such a value, unless that is ASCII, is parsed once more. A piece that splits a character or depends on a row is binary, where MySQL calls it text. MySQL also counts bytes through IFNULL, LOWER and a subquery, in a padding and in the start of LOCATE. In JSON the value stays text, as in 0.6.0.
 - **Test:** `TestABlobParameterThatSpellsTextIsCutAsBytes` in test/sql/protocol_test.go.
-- **Open:** `TestAParameterKeepsItsMeaningThroughAnotherExpression` is expected to fail.
+- **Later:** Its use through other functions [is refused](../result-types.md#what-is-refused).

@@ -5,4 +5,5 @@
 - **Cause:** Beside any date or time, a parameter that is no date was read as a DECIMAL. Beside a DATE, MySQL reads an integer, except to divide.
 - **Fix:** So does Bulkhead.
 - **Cost:** Such a write gets 1292. A parameter that is sent as a DECIMAL still keeps its fraction, which MySQL rounds.
-- **Test:** `TestADateTakesTheWholePartOfATextParameter` in test/sql/meaning_test.go.
+- **Later:** Such a fraction [is refused](../result-types.md#what-is-refused), since MySQL has no one answer.
+- **Test:** `TestAParameterBesideADateHasMySQLsValueOrIsRefused` in test/sql/meaning_test.go.

@@ -5,4 +5,4 @@
 - **Cause:** [One fix](blob-parameter-that-spells-text-is-cut-as-text.md) left the piece binary. [Another](date-plus-a-text-parameter-keeps-its-fraction.md) reached the parameters inside any function, even CEIL.
 - **Fix:** A constant piece that is valid UTF-8 is text again. Only a bare parameter loses its fraction, or with no warning one under a minus or ABS.
 - **Cost:** A large write that cuts such a BLOB is a job from a query.
-- **Test:** `TestABlobParameterThatSpellsTextIsCutAsBytes` and `TestADateTakesTheWholePartOfATextParameter` in test/sql.
+- **Test:** `TestABlobParameterThatSpellsTextIsCutAsBytes` and `TestAParameterBesideADateHasMySQLsValueOrIsRefused` in test/sql.

@@ -24,6 +24,9 @@ func TestAChosenEnumIsRefusedAsANumber(t *testing.T) {
 			require.Contains(t, message, "tier + 0")
 		}
 	}
+	for _, query := range []string{"SELECT MAX(vat) AS x FROM t", "SELECT vat AS x FROM t UNION ALL SELECT NULL"} {
+		c.fails(1235, "SELECT x + 0 FROM ("+query+") d")
+	}
 	c.gives("3,25", "SELECT IF(id, vat + 0, 0) + 0, IF(id, CAST(vat AS CHAR), 0) + 0 FROM t")
 }
 
@@ -32,7 +35,7 @@ func TestAnEnumCountsAsItsLabelWhereItDoesInMySQL(t *testing.T) {
 	for _, expression := range []string{
 		"IF(id, vat, 0)", "CAST(IF(id, vat, 0) AS SIGNED)", "SUM(NULLIF(vat, '0')) OVER (ORDER BY id)", "COALESCE(IF(id, vat, 0)) + 0", "IFNULL(vat, 0) + 0",
 		"ANY_VALUE(vat) + 0", "(SELECT vat FROM t) + 0", "(SELECT IF(id, vat, 0) FROM t) + 0", "FIRST_VALUE(vat) OVER () + 0", "LAG(vat, 0) OVER () + 0",
-		"(vat COLLATE utf8mb4_bin) + 0", "(SELECT x + 0 FROM (SELECT IF(id, vat, 0) AS x FROM t LIMIT 5) d)",
+		"(SELECT vat WHERE id) + 0", "(vat COLLATE utf8mb4_bin) + 0", "(SELECT x + 0 FROM (SELECT IF(id, vat, 0) AS x FROM t LIMIT 5) d)",
 	} {
 		c.gives("25", "SELECT "+expression+" FROM t")
 	}

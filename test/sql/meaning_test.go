@@ -222,13 +222,13 @@ func TestAParameterBesideADateHasMySQLsValueOrIsRefused(t *testing.T) {
 	for expression, want := range map[string]string{
 		"d + CEIL(?)": "20270109", "d / ?": "2702680.1333", "d DIV ?": "2702680", "at + ? = 20270101000007.5": "1", "d + 1 + ?": "20270109.5",
 		"d + CAST(? AS DECIMAL(3,1))": "20270108.5", "d + INTERVAL ? DAY": "2027-01-09", "ADDDATE(d, ?)": "2027-01-09",
-		"at + INTERVAL ? HOUR": "2027-01-01 08:00:00", "LEFT('123456789', ?)": "12345678", "? | 0": "8",
+		"at + INTERVAL ? HOUR": "2027-01-01 08:00:00", "LEFT('123456789', ?)": "12345678", "? | 0": "8", "CAST(? AS SIGNED)": "8",
 	} {
 		w.is(want, with(expression, text("7.5")))
 	}
 	for expression, whole := range map[string]string{
 		"d + ?": "20270108", "? - d": "-20270094", "d * ?": "141890707", "d % ?": "5", "d + -?": "20270094", "d + ABS(?)": "20270108",
-		"d + (? + ?)": "20270115", "? + ? + d": "20270115", "d + ? + ?": "20270115", "d + IF(n, ?, ?)": "20270108", "YEAR(d) + ?": "2034",
+		"d + (? + ?)": "20270115", "? + ? + d": "20270115", "d + ? + ?": "20270115", "d + IF(n, ?, ?)": "20270108", "YEAR(d) + ?": "2034", "MOD(d, ?)": "5",
 	} {
 		w.is(whole, with(expression, text("7")))
 		w.is("error 1235", with(expression, text("7.5")))

@@ -308,6 +308,11 @@ func TestABlobParameterThatSpellsTextIsCutAsBytes(t *testing.T) {
 	require.Zero(t, w.execute(w.prepare("CREATE TABLE made SELECT CHAR_LENGTH(?) AS n"), blob).code)
 	require.Zero(t, w.execute(w.prepare("SET @n = CHAR_LENGTH(?)"), blob).code)
 	w.is("6", w.query("SELECT n + @n FROM made"))
+	require.Zero(t, w.execute(w.prepare("SET @v = ?"), blob).code)
+	w.is("3", w.query("SELECT CHAR_LENGTH(@v)"))
+	ascii := parameter{kind: blobType, bytes: counted("a")}
+	w.is("error 1235", w.execute(w.prepare("SELECT JSON_ARRAY(?)"), ascii))
+	w.is(`["a"]`, w.execute(w.prepare("SELECT JSON_ARRAY(CAST(? AS CHAR))"), ascii))
 }
 
 func TestConnectionsAreLimitedByMemory(t *testing.T) {

@@ -22,7 +22,7 @@ func (s *Service) Export(ctx context.Context, table *schema.Table, url string, s
 	spec.Token = rand.Uint32()
 	place, err := s.Sources.Place(url)
 	if err == nil && spec.Where != nil {
-		err = sqltype.CheckCondition(table, *spec.Where)
+		_, err = sqltype.NewMatcher(table, *spec.Where)
 	}
 	if err == nil {
 		err = spec.CheckEmpty(ctx, place)

@@ -6,16 +6,17 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
 )
 
-// IF, CASE, NULLIF and ELT give an ENUM's label. Asked for a number, MySQL's give its place instead, unless the plan has kept the label
+// IF, CASE, NULLIF, ELT, MIN and MAX give an ENUM's label. Asked for a number, MySQL's give its place instead, unless the plan has kept the label
 // in a temporary table on the way. So such a request is refused. Stored definitions that make one keep the label's number, which their
 // rows and indexes were made with.
 
-var errChosenEnum = fault.NotSupported("an ENUM that IF, CASE, NULLIF or ELT has chosen, as a number or a condition " +
+var errChosenEnum = fault.NotSupported("an ENUM that IF, CASE, NULLIF, ELT, MIN, MAX or UNION has chosen, as a number or a condition " +
 	"(inside the choice, write tier + 0 for its place, or CAST(tier AS CHAR) for its label),")
 
 // EnumCheck finds such requests in corrected expressions.
@@ -82,6 +83,8 @@ func (k EnumCheck) passesEnum(e sql.Expression, chosen bool) bool {
 	switch {
 	case isA[held](e):
 		return k.holdsChoice
+	case isA[*aggregation.Min](e) || isA[*aggregation.Max](e):
+		return types.IsEnum(unconverted(e.Children()[0]).Type(k.Context))
 	case !isCall:
 		if k.Origin == nil {
 			return false

@@ -1,6 +1,7 @@
 package sqlexpr
 
 import (
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,23 +31,41 @@ var (
 	readsCase     = strings.Fields("instr lcase locate lower position ucase upper")
 )
 
-var errAmbiguousBlob = fault.NotSupported("this use of a BLOB parameter that spells text beyond ASCII " +
+var errAmbiguousBlob = fault.NotSupported("this use of a BLOB parameter that spells text " +
 	"(send it as text, or write CAST(? AS CHAR) or CAST(? AS BINARY)),")
 
-// IsAmbiguousBlob reports whether a value is a BLOB that spells a text of fewer characters than bytes.
-func IsAmbiguousBlob(value sqltypes.Value) bool {
-	return value.Type() == sqltypes.Blob && utf8.Valid(value.Raw()) && utf8.RuneCount(value.Raw()) < value.Len()
+// spellsText reports whether a value is a BLOB that Parameter takes for text.
+func spellsText(value sqltypes.Value) bool {
+	return value.Type() == sqltypes.Blob && utf8.Valid(value.Raw())
+}
+
+// isAmbiguous reports whether that text has fewer characters than bytes.
+func isAmbiguous(value sqltypes.Value) bool {
+	return spellsText(value) && utf8.RuneCount(value.Raw()) < value.Len()
+}
+
+var mayKeepBytes = regexp.MustCompile(`(?i)json_|@`)
+
+// NeedsTypeBlobs is false for most statements that TypeBlobs would leave as they are.
+func NeedsTypeBlobs(text string, values []sqltypes.Value) bool {
+	return slices.ContainsFunc(values, isAmbiguous) || slices.ContainsFunc(values, spellsText) && mayKeepBytes.MatchString(text)
 }
 
 // TypeBlobs makes binary the ambiguous BLOBs whose bytes a statement counts, and reports whether there are any.
 // Its tree must be as it was parsed, and then suits only these values.
 func TypeBlobs(tree sqlparser.SQLNode, values []sqltypes.Value) (found bool, err error) {
-	b := blobs{values: values, columns: map[string]bool{}}
-	b.findColumns(tree)
-	if sqltree.Contains(tree, b.isMisread) {
+	b, all := followBlobs(tree, values, isAmbiguous), followBlobs(tree, values, spellsText)
+	if sqltree.Contains(tree, b.isMisread) || sqltree.Contains(tree, all.becomesJSON) {
 		return false, errAmbiguousBlob
 	}
 	err = sqltree.Walk(func(node sqlparser.SQLNode) (bool, error) {
+		if set, ok := node.(*sqlparser.SetVarExpr); ok { // a variable is binary from then on
+			if _, bare := set.Expr.(*sqlparser.SQLVal); bare {
+				all.retype(all.flowOf(set.Expr))
+			} else if !b.flowOf(set.Expr).isEmpty() {
+				return false, errAmbiguousBlob
+			}
+		}
 		for _, operand := range operandsOf(node) {
 			if b.makeBinary(*operand) {
 				*operand, found = onceBuilt(withOwnType(*operand), asTextAgain), true
@@ -58,14 +77,15 @@ func TypeBlobs(tree sqlparser.SQLNode, values []sqltypes.Value) (found bool, err
 	return found, err
 }
 
-// blobs follows the ambiguous BLOBs through a statement.
+// blobs follows some of the BLOBs through a statement.
 type blobs struct {
-	values []sqltypes.Value
+	values  []sqltypes.Value
+	follows func(sqltypes.Value) bool
 	// columns has the names that queries give them.
 	columns map[string]bool
 }
 
-// flow is the ambiguous BLOBs that an expression may hand on.
+// flow is the BLOBs that an expression may hand on.
 type flow struct {
 	// plain has the places of those that it would hand on alike as binary strings. odd is set if there are others.
 	plain []int
@@ -77,8 +97,9 @@ type flow struct {
 func (f flow) isEmpty() bool { return len(f.plain) == 0 && !f.odd }
 func (f flow) oddly() flow   { return flow{odd: !f.isEmpty(), binary: f.binary} }
 
-// findColumns repeats until a name has passed through all the queries that select it.
-func (b blobs) findColumns(tree sqlparser.SQLNode) {
+// followBlobs repeats until a name has passed through all the queries that select it.
+func followBlobs(tree sqlparser.SQLNode, values []sqltypes.Value, follows func(sqltypes.Value) bool) blobs {
+	b := blobs{values: values, follows: follows, columns: map[string]bool{}}
 	for known := -1; known < len(b.columns); {
 		known = len(b.columns)
 		_ = sqltree.Walk(func(node sqlparser.SQLNode) (bool, error) { // the visitor returns no error
@@ -103,6 +124,7 @@ func (b blobs) findColumns(tree sqlparser.SQLNode) {
 			return true, nil
 		}, tree)
 	}
+	return b
 }
 
 func (b blobs) flowOf(trees ...sqlparser.Expr) (all flow) {
@@ -129,7 +151,7 @@ func (b blobs) flowOfOne(tree sqlparser.Expr) flow {
 		}
 	case *sqlparser.SQLVal:
 		n, _ := strconv.Atoi(strings.TrimPrefix(string(e.Val), ":v"))
-		if e.Type == sqlparser.ValArg && n >= 1 && n <= len(b.values) && IsAmbiguousBlob(b.values[n-1]) {
+		if e.Type == sqlparser.ValArg && n >= 1 && n <= len(b.values) && b.follows(b.values[n-1]) {
 			return flow{plain: []int{n - 1}}
 		}
 	}
@@ -190,6 +212,21 @@ func (b blobs) isMisread(node sqlparser.SQLNode) bool {
 	return false
 }
 
+// becomesJSON reports whether a function makes a JSON value of a BLOB, which MySQL spells in base64.
+func (b blobs) becomesJSON(node sqlparser.SQLNode) bool {
+	f, ok := node.(*sqlparser.FuncExpr)
+	if !ok || len(f.Exprs) == 0 {
+		return false
+	}
+	switch f.Name.Lowered() {
+	case "json_array", "json_arrayagg", "json_object", "json_objectagg":
+		return !b.flowOf(argumentsOf(f)...).isEmpty()
+	case "json_set", "json_insert", "json_replace", "json_array_append", "json_array_insert":
+		return !b.flowOf(argumentsOf(f)[1:]...).isEmpty()
+	}
+	return false
+}
+
 func (b blobs) isASCII(tree sqlparser.Expr) bool {
 	value, ok := tree.(*sqlparser.SQLVal)
 	if !ok {
@@ -210,11 +247,15 @@ func (b blobs) makeBinary(node sqlparser.SQLNode) bool {
 	if !ok || !counts(f.Name.Lowered()) || len(f.Exprs) == 0 {
 		return false
 	}
-	places := b.flowOf(argumentsOf(f)[0]).plain
-	for _, at := range places {
+	counted := b.flowOf(argumentsOf(f)[0])
+	b.retype(counted)
+	return len(counted.plain) > 0
+}
+
+func (b blobs) retype(f flow) {
+	for _, at := range f.plain {
 		b.values[at] = sqltypes.MakeTrusted(sqltypes.VarBinary, b.values[at].Raw())
 	}
-	return len(places) > 0
 }
 
 // asTextAgain leaves binary a constant piece that splits a character. One that depends on a row is text, so it must not.

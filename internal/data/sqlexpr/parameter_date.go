@@ -24,7 +24,7 @@ func checkBesideDate(ctx *sql.Context, written *sqlparser.BinaryExpr, built sql.
 		return nil
 	}
 	for i, tree := range []sqlparser.Expr{written.Left, written.Right} {
-		if !isDayOrYear(ctx, operands[1-i]) {
+		if !isDayOrYear(ctx, unconverted(operands[1-i])) {
 			continue
 		}
 		if typed, odd := typedByParameters(tree); typed && (odd || transform.InspectExpr(ctx, operands[i], hasFraction)) {
@@ -73,6 +73,11 @@ func typedByParameters(tree sqlparser.Expr) (typed, odd bool) {
 		odd = odd || isOdd
 	}
 	return typed, odd
+}
+
+func isOfParameters(tree sqlparser.Expr) bool {
+	typed, _ := typedByParameters(tree)
+	return typed
 }
 
 func argumentsOf(f *sqlparser.FuncExpr) []sqlparser.Expr {

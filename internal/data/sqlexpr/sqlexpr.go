@@ -8,7 +8,7 @@
 //  3. As the engine builds the expression, it gets its functions from [Function], and the marked operators are replaced.
 //  4. [CorrectExpression] converts the operands of comparisons and conditions.
 //
-// [Printable] then gives its values MySQL's text.
+// [Printable] then gives its values MySQL's text, and [Declarer] the type that MySQL tells a client.
 //
 // A function is a builtin (builtin.go, function_*.go) that names a conversion for each argument (conversion.go). The conversions
 // read values by MySQL's rules (packages sqlvalue and sqljson). No result may be longer than max_allowed_packet.

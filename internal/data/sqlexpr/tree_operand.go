@@ -188,6 +188,12 @@ func withOwnType(e sqlparser.Expr) sqlparser.Expr {
 			}
 			return correctOperator(ctx, built)
 		})
+	case *sqlparser.FuncExpr:
+		if args := argumentsOf(written); written.Name.EqualString("mod") && len(args) == 2 && slices.ContainsFunc(args, isOfParameters) {
+			return onceBuilt(e, func(ctx *sql.Context, built sql.Expression) (sql.Expression, error) {
+				return built, checkBesideDate(ctx, &sqlparser.BinaryExpr{Operator: sqlparser.ModStr, Left: args[0], Right: args[1]}, built)
+			})
+		}
 	case *sqlparser.CaseExpr:
 		return onceBuilt(e, correctOperator)
 	}

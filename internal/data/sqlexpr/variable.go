@@ -17,7 +17,9 @@ type VariableText struct {
 func AsVariable(ctx *sql.Context, e sql.Expression) sql.Expression {
 	const name = "variable"
 	c, isCall := e.(*call)
-	if t := e.Type(ctx); isCall && c.name == name || !isText(t) && !isTemporal(t) && !types.IsEnum(t) && !types.IsJSON(t) {
+	if isBytes(e.Type(ctx)) && (!isCall || c.name != "bytes") { // the engine takes any string for text
+		return asBytes(ctx, e)
+	} else if t := e.Type(ctx); isCall && c.name == name || !isText(t) && !isTemporal(t) && !types.IsEnum(t) && !types.IsJSON(t) {
 		return e
 	}
 	isTime := isTemporal(e.Type(ctx))

@@ -73,6 +73,18 @@ func BindCondition(ctx *sql.Context, t *schema.Table, text string, variables ...
 	return sqlexpr.AsCondition(ctx, e), nil
 }
 
+// CheckEnums refuses a new condition that takes an ENUM for another number than MySQL might. Its other faults are left to what binds it for use.
+func CheckEnums(t *schema.Table, condition string, variables ...schema.Variable) error {
+	quiet := GeneratingSession() // whose warnings reach no client
+	if err := SetVariables(quiet, variables); err != nil {
+		return err
+	}
+	if e, err := Bind(quiet, t, condition, variables...); err == nil {
+		return sqlexpr.EnumCheck{Context: quiet}.Condition(e)
+	}
+	return nil
+}
+
 // BindWithoutBinary is BindCondition as a release before 0.5.0 had it, where BINARY before a constant did not outrank a column's collation.
 func BindWithoutBinary(ctx *sql.Context, t *schema.Table, text string) (sql.Expression, error) {
 	e, err := (&binder{table: t, dropsBinary: true}).bind(ctx, text)

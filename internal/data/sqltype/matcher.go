@@ -13,7 +13,6 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqlvalue"
 	"bulkhead/internal/data/timezone"
 )
@@ -30,19 +29,6 @@ type Matcher struct {
 	row            sql.Row
 	// line is the condition's, if the table has tickets.
 	line mvcc.Timestamp
-}
-
-// CheckCondition refuses a new job's condition that cannot be used on t. It is stricter than NewMatcher, which also binds those of earlier releases.
-func CheckCondition(t *schema.Table, c schema.Condition) error {
-	m, err := NewMatcher(t, c)
-	if err != nil {
-		return err
-	}
-	condition, err := BindCondition(m.ctx, t, c.Expression, c.Variables...)
-	if err != nil {
-		return err
-	}
-	return sqlexpr.EnumCheck{Context: m.ctx}.Condition(condition)
 }
 
 // NewMatcher binds a condition to t's columns.

@@ -102,5 +102,14 @@ func (a *Admin) readCondition(ctx *sql.Context, table statement.Name, clause, te
 		return nil, statement.SyntaxError("%s takes a condition, such as night = '2027-01-05', not %q", clause, text)
 	}
 	condition, err := conditionOf(ctx, table, stmt.Where.Expr, nil)
+	if err != nil {
+		return nil, err
+	}
+	view, err := session.View(ctx)
+	if err != nil {
+		return nil, err
+	} else if t, exists := view.Table(table.Database, table.Table); exists {
+		err = sqltype.CheckEnums(t, condition.Expression, condition.Variables...)
+	}
 	return &condition, err
 }

@@ -121,11 +121,7 @@ func checkChosenEnums(ctx *sql.Context, old, t *schema.Table) error {
 		if old.HasCheck(check) || session.Restores(ctx) {
 			continue
 		}
-		bound, err := sqltype.Bind(ctx, t, check.Expression)
-		if err == nil {
-			err = sqlexpr.EnumCheck{Context: ctx}.Condition(bound)
-		}
-		if err != nil {
+		if err := sqltype.CheckEnums(t, check.Expression); err != nil {
 			return err
 		}
 	}

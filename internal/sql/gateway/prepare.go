@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math"
 	"runtime/debug"
-	"slices"
 	"strconv"
 	"strings"
 	"weak"
@@ -176,7 +175,7 @@ func fill(text string, value func(n int) string) (_ string, count int) {
 
 // bind gives a prepared statement its values.
 func (g *Gateway) bind(ctx *sql.Context, p *session.Prepared, values []sqltypes.Value) (stmt Statement, err error) {
-	if slices.ContainsFunc(values, sqlexpr.IsAmbiguousBlob) {
+	if sqlexpr.NeedsTypeBlobs(p.Text, values) {
 		if stmt, err = g.typeBlobs(ctx, p, values); err != nil {
 			return stmt, err
 		}

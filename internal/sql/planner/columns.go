@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/data/schema"
@@ -35,8 +36,11 @@ func (p Planner) Columns(ctx *sql.Context, stmt ast.SelectStatement, parameters 
 
 func (b *binder) storedType(e sql.Expression) schema.Type {
 	declared, collation := b.declarer().Declare(e), sql.Collation_Default
-	if text, ok := sqlexpr.ColumnType(b.ctx, e).(sql.TypeWithCollation); ok {
+	computed := sqlexpr.ColumnType(b.ctx, e)
+	if text, ok := computed.(sql.TypeWithCollation); ok {
 		collation = text.Collation()
+	} else if computed != types.Null {
+		must(sqltype.FromEngine(computed)) // which refuses a geometry
 	}
 	stored := must(sqltype.FromEngine(declared.ColumnType(collation))).Revise()
 	if stored.Kind == schema.Time {

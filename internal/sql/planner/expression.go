@@ -123,11 +123,29 @@ func (b *binder) enums() sqlexpr.EnumCheck {
 		if subquery, ok := e.(*executor.Subquery); ok && subquery.Result != nil {
 			return b.subqueries[subquery.Query].outputs[subquery.Column].value
 		}
-		if c := b.columnOf(e); c != nil && c.role == plain && c.choices == nil && (c.source == nil || c.source.isMerged) {
-			return c.origin
+		if c := b.columnOf(e); c != nil {
+			return b.enumOrigin(c)
 		}
 		return nil
 	}}
+}
+
+// enumOrigin returns nil for a column that keeps no more of an ENUM than its label.
+func (b *binder) enumOrigin(c *column) sql.Expression {
+	switch {
+	case c.role == windowed:
+		return nil
+	case c.choices != nil: // a UNION of one ENUM and NULLs keeps its place
+		given := slices.DeleteFunc(slices.Clone(c.choices), func(e sql.Expression) bool { return e.Type(b.ctx) == types.Null })
+		if len(given) != 1 || !types.IsEnum(given[0].Type(b.ctx)) {
+			return nil
+		}
+		return must(sqlexpr.Case(b.ctx, given))
+	case c.origin != nil && c.source != nil && !c.source.isMerged && !sqlexpr.IsColumn(c.origin):
+		return nil
+	default:
+		return c.origin
+	}
 }
 
 // hashLists makes IN quick for a long list of constants.

@@ -32,7 +32,11 @@ func HeadingOf(described *sql.Column) Heading {
 			}
 		}
 	}
-	return Heading{Declared: sqlexpr.DeclareColumn(described.Type, 0)}
+	typ := described.Type
+	if typ == types.Boolean && described.Source == "" { // drivers would no longer give a job's flag as a number
+		typ = types.Int8
+	}
+	return Heading{Declared: sqlexpr.DeclareColumn(typ, 0)}
 }
 
 // declaredName is the heading of a column of information_schema, which as a view in MySQL keeps its capitals. It is empty for any other item.

@@ -50,7 +50,10 @@ func (b *binder) scalarSubquery(s *scope, tree *ast.Subquery) sql.Expression {
 		part.Column, part.Result = i, o.field.Type(b.ctx)
 		value := sqlexpr.Like(b.ctx, &part, o.value)
 		if len(q.from.tables) > 0 {
-			value = b.enums().Label(sqlexpr.TruthAsNumber(b.ctx, value))
+			value = sqlexpr.TruthAsNumber(b.ctx, value)
+		}
+		if !b.isBare(q) {
+			value = b.enums().Label(value)
 		}
 		row = append(row, value)
 	}
