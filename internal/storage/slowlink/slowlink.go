@@ -180,7 +180,7 @@ func (m *Monitor) measure(ctx context.Context, pairs []pair, first time.Duration
 	}
 	var loopbacks []time.Duration
 	began, before := time.Now(), traffic()
-	for round := 0; round < leastRounds || time.Since(began) < lostEcho; round++ {
+	for round := 0; round < leastRounds || time.Since(began) < lostEcho && ctx.Err() == nil; round++ {
 		own := make(chan time.Duration, len(peers))
 		for peer := range peers {
 			go func() { own <- m.echo(ctx, peer) }()
