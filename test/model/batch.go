@@ -19,8 +19,8 @@ const (
 
 // batch is some rows, and a folder of files that has them. It is always imported whole.
 type batch struct {
-	name string
-	rows []row
+	name, url string
+	rows      []row
 	// isNew says that no other batch has one of its keys or unique values.
 	isNew bool
 }
@@ -73,6 +73,7 @@ func (c *client) newRows(source string, shape batchShape) batch {
 // newBatch also writes the files.
 func (c *client) newBatch(shape batchShape) batch {
 	b := c.newRows(fmt.Sprint("batch-", c.fresh()), shape)
+	b.url = c.url(b.name + "/*.csv")
 	file := 0
 	for rows := range slices.Chunk(b.rows, 1+shape.rows/pick(c, 1, 1, 3)) {
 		c.cluster.WriteFile(fmt.Sprintf("%s/%d.csv", b.name, file), strings.ReplaceAll(columns, " ", "")+"\n"+c.csv(rows, shape.pad))
@@ -80,8 +81,6 @@ func (c *client) newBatch(shape batchShape) batch {
 	}
 	return b
 }
-
-func (b batch) url() string { return fmt.Sprintf("'file://%s/*.csv'", b.name) }
 
 func (c *client) csv(rows []row, padLength int) string {
 	var text strings.Builder

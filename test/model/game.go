@@ -27,6 +27,8 @@ type game struct {
 	coverage   coverage
 	// countsKeys says that unkeyedTable has AUTO_INCREMENT, and otherwise it has no primary key.
 	countsKeys bool
+	// store begins the URL of every file.
+	store string
 
 	lastNumber, lastStep atomic.Int64
 	lastJob              int64
@@ -39,6 +41,8 @@ type game struct {
 
 // fresh returns a number that is larger than any before.
 func (g *game) fresh() int64 { return g.lastNumber.Add(1) }
+
+func (g *game) url(path string) string { return "'" + g.store + path + "'" }
 
 // settings choose what a game plays.
 type settings struct {
@@ -98,6 +102,7 @@ func (g *game) setUp(t *testing.T, director *client) {
 		db.SetMaxIdleConns(clientsPerRound)
 		g.dbs = append(g.dbs, db)
 	}
+	g.store = pick(director, "file://", "s3://"+virtual.Bucket+"/")
 	statements := []string{"CREATE DATABASE " + database}
 	g.audited, g.countsKeys = state{}, director.oneIn(2)
 	for _, name := range tableNames {

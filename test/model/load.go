@@ -28,7 +28,7 @@ func loadAnswer[T int | int64](stored, keptOut, removed T) string {
 }
 
 func (l load) text() string {
-	text, options := fmt.Sprintf("INTO %s FROM %s", l.table, l.batch.url()), []string{"ignore_unknown_columns"}
+	text, options := fmt.Sprintf("INTO %s FROM %s", l.table, l.batch.url), []string{"ignore_unknown_columns"}
 	if l.source != "" {
 		text = fmt.Sprintf("INTO %s FROM TABLE %s", l.table, l.source)
 	}

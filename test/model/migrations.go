@@ -84,15 +84,15 @@ func backupOf(name, folder string) *step {
 	}
 }
 
-func folderOf(name string) string { return fmt.Sprintf("'file://backups/%s'", name) }
+func (g *game) folderOf(name string) string { return g.url("backups/" + name) }
 
 func isFolder(name string) bool { return strings.HasPrefix(name, "'") }
 
 // backUp adds to a table's chain of backups, and reads what it has saved.
 func backUp(c *client) {
-	folder := folderOf(c.table)
+	folder := c.folderOf(c.table)
 	if _, busy := c.backingUp.LoadOrStore(folder, true); busy { // which of two backups is the last would be unknown
-		folder = folderOf(fmt.Sprint(scratchPrefix, c.fresh()))
+		folder = c.folderOf(fmt.Sprint(scratchPrefix, c.fresh()))
 	}
 	if c.job(backupOf(c.table, folder), " WITH detached", func(reply) string { return "" }) {
 		c.restore(folder)
@@ -123,7 +123,7 @@ func (c *client) restore(folder string) string {
 
 // restoreAndSwap takes a table back to its last backup.
 func restoreAndSwap(c *client) {
-	if restored := c.restore(folderOf(c.table)); restored != "" {
+	if restored := c.restore(c.folderOf(c.table)); restored != "" {
 		c.runSwap(c.table, restored)
 	}
 }

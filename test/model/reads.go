@@ -82,7 +82,7 @@ func readAsOf(c *client) {
 
 func export(c *client) {
 	seen, folder := sight{}, fmt.Sprint("export-", c.fresh())
-	s := seen.step(fmt.Sprintf("EXPORT INTO 'file://%s/' FROM TABLE %s WITH format = 'csv'", folder, c.table), c.table)
+	s := seen.step(fmt.Sprintf("EXPORT INTO %s FROM TABLE %s WITH format = 'csv'", c.url(folder+"/"), c.table), c.table)
 	if !c.job(s, ", detached", func(reply) string { return "" }) {
 		return
 	}

@@ -41,7 +41,7 @@ func (c *Config) complete() {
 type Cluster struct {
 	Meta  *Member
 	Nodes []*Member
-	// Files is the folder that file:// reads and writes, on every node.
+	// Files is the folder that file:// and s3://files/ read and write, on every node.
 	Files string
 
 	t        *testing.T
@@ -75,6 +75,7 @@ func start(t *testing.T, folder string, config Config) *Cluster {
 		c.Nodes = append(c.Nodes, add(fmt.Sprint("node-", i+1)))
 	}
 	c.Meta = add("meta-1")
+	c.startObjectStore()
 	c.Heal()
 	c.AwaitServing()
 	return c

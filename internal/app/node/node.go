@@ -155,7 +155,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	})
 	sources := source.New(source.Config{
 		FileRoot: n.FileRoot, Forbidden: append(n.Forbidden, n.Dir, string(n.Certs)), ForbidHidden: n.ForbidHidden,
-		Memory: n.memory.Bulk, IsData: format.HasEnding, OpenHeld: n.uploads.Open,
+		Memory: n.memory.Bulk, IsData: format.HasEnding, OpenHeld: n.uploads.Open, Network: n.Host.Network,
 		HasOpaqueETags: func(bucket string) bool { return n.catalog.Settings().HasOpaqueETags(bucket) },
 	})
 	n.bulk, err = bulk.New(job.Config{

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"sync"
 
 	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
+	"bulkhead/internal/base/wait"
 )
 
 // overrun is how much is asked for at a time past the end of a reader's span.
@@ -25,7 +25,7 @@ type download struct {
 	// hasBegun is set by the first Read.
 	hasBegun bool
 	// mu is held while the rest is in use.
-	mu sync.Mutex
+	mu wait.Mutex
 	// offset is the next byte to return, and end is where the current or next request stops.
 	offset, end int64
 	body        io.ReadCloser

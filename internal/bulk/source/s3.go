@@ -20,6 +20,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/network"
 )
 
 const (
@@ -58,7 +59,7 @@ type route struct {
 	pathStyle bool
 }
 
-func newObjectStore(hasOpaqueETags func(bucket string) bool) (*objectStore, error) {
+func newObjectStore(links network.Network, hasOpaqueETags func(bucket string) bool) (*objectStore, error) {
 	settings, err := loadSettings()
 	if err != nil {
 		return nil, err
@@ -66,7 +67,7 @@ func newObjectStore(hasOpaqueETags func(bucket string) bool) (*objectStore, erro
 	s := &objectStore{
 		keys:  &keyring{provider: settings.Credentials},
 		usual: route{region: settings.Region}, settings: settings, hasOpaqueETags: hasOpaqueETags,
-		quick: newTransport(settings, firstSilence), patient: newTransport(settings, retryFor),
+		quick: newTransport(links, settings, firstSilence), patient: newTransport(links, settings, retryFor),
 	}
 	custom := s.signersFor(aws.Credentials{}).client.Options().BaseEndpoint
 	if custom == nil {

@@ -15,6 +15,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/network"
 )
 
 // onlyProfile makes this text the default profile, and takes away all other AWS settings.
@@ -85,7 +87,7 @@ func TestASecondTryWaitsLongerForASlowStore(t *testing.T) {
 	store, err := s.store()
 	require.NoError(t, err)
 	require.Equal(t, &server.URL, store.settings.BaseEndpoint, "the profile names the endpoint")
-	store.quick = newTransport(aws.Config{}, first)
+	store.quick = newTransport(network.TCP{}, aws.Config{}, first)
 
 	objects, err := s.List(t.Context(), "s3://bucket/a", nil)
 	require.NoError(t, err)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/network"
 )
 
 const (
@@ -39,6 +40,8 @@ type Config struct {
 	IsData func(name string) bool
 	// HasOpaqueETags reports whether a bucket's ETags only look like MD5 sums. If it is nil, none do.
 	HasOpaqueETags func(bucket string) bool
+	// Network is how object stores are reached. It defaults to TCP.
+	Network network.Network
 	// OpenHeld is Open for an Object that is Held.
 	OpenHeld func(context.Context, Object, Span) io.ReadCloser
 }
@@ -79,6 +82,7 @@ type Sources struct {
 	shared *sharedMemory
 	memory int64
 
+	network    network.Network
 	connecting sync.Mutex
 	connected  *objectStore
 }
@@ -94,6 +98,7 @@ func New(config Config) *Sources {
 		folder:         func() (*folder, error) { return newFolder(config) },
 		isData:         config.IsData,
 		openHeld:       config.OpenHeld,
+		network:        network.OrTCP(config.Network),
 		hasOpaqueETags: func(bucket string) bool { return config.HasOpaqueETags != nil && config.HasOpaqueETags(bucket) },
 		ahead:          semaphore.NewWeighted(ahead),
 		leastAhead:     ahead / maxAhead,
@@ -105,7 +110,7 @@ func (s *Sources) store() (_ *objectStore, err error) {
 	s.connecting.Lock()
 	defer s.connecting.Unlock()
 	if s.connected == nil {
-		s.connected, err = newObjectStore(s.hasOpaqueETags)
+		s.connected, err = newObjectStore(s.network, s.hasOpaqueETags)
 	}
 	return s.connected, err
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+
+	"bulkhead/internal/base/network"
 )
 
 // firstSilence is how long a connection may be silent before a new one is tried. That one gets all of retryFor,
@@ -58,16 +60,18 @@ func (s sender) Do(req *http.Request) (*http.Response, error) {
 	return reply, nil
 }
 
-func newTransport(settings aws.Config, silence time.Duration) *http.Transport {
+func newTransport(links network.Network, settings aws.Config, silence time.Duration) *http.Transport {
 	dialer := &net.Dialer{Timeout: firstSilence}
 	transport := &http.Transport{
 		Proxy: http.ProxyFromEnvironment,
-		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
-			conn, err := dialer.DialContext(ctx, network, addr)
+		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			conn, err := links.Dial(ctx, dialer, addr)
 			if err != nil {
 				return nil, err
 			}
-			widenWindow(conn.(*net.TCPConn))
+			if tcp, ok := conn.(*net.TCPConn); ok {
+				widenWindow(tcp)
+			}
 			return watchedConn{conn, silence}, nil
 		},
 		MaxIdleConnsPerHost: maxAhead,
