@@ -61,21 +61,20 @@ func checkOldKeys(table *codec.Table, prefix []byte, rows *columns.Batch) error 
 }
 
 // first removes all rows but the first of each key.
-func (r *ranking) first(rows *columns.Batch, unordered Unordered) (*columns.Batch, error) {
+func (r *ranking) first(table *codec.Table, rows *columns.Batch, unordered Unordered) (*columns.Batch, error) {
 	keys, last := r.joiner.Join(nil, rows.Key(), nil, rows.Len), r.last
 	r.others = r.others[:0]
 	for i, cell := range keys.Cells {
 		if key := cell.In(keys.Text); !bytes.Equal(key, last) {
 			if last, r.isOpen = key, unordered.Tasks > 0 && unordered.has(r.tasks[i]); r.isOpen {
-				r.kept = r.digest(rows, i)
+				r.kept = r.digestValues(table, rows, i)
 			}
 			continue
 		}
-		other := r.digest(rows, i)
-		if r.isOpen && unordered.has(r.tasks[i]) && other != r.kept {
+		if r.isOpen && unordered.has(r.tasks[i]) && r.digestValues(table, rows, i) != r.kept {
 			return nil, unordered.Refusal
 		}
-		r.dropped.Merge(other)
+		r.dropped.Merge(r.digest(rows, i))
 		r.others = append(r.others, i)
 	}
 	r.last = slices.Clone(last)
@@ -85,6 +84,16 @@ func (r *ranking) first(rows *columns.Batch, unordered Unordered) (*columns.Batc
 
 func (r *ranking) digest(rows *columns.Batch, i int) verify.Digest {
 	rows.Slice(&r.one, i, i+1)
+	return r.hasher.Rows(&r.one)
+}
+
+// digestValues leaves out the row's provenance, in which equal rows of two files differ.
+func (r *ranking) digestValues(table *codec.Table, rows *columns.Batch, i int) verify.Digest {
+	rows.Slice(&r.one, i, i+1)
+	if _, ok := table.Schema.Provenance(); ok {
+		p := table.ProvenanceOf(&r.one)
+		*p.Origins, *p.Tickets, *p.FirstKeys = columns.Column{}, columns.Column{}, columns.Column{}
+	}
 	return r.hasher.Rows(&r.one)
 }
 

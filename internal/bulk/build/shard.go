@@ -146,7 +146,7 @@ func (s *Shard) buildIndex(ctx context.Context, index int) error {
 				return err
 			}
 			var err error
-			if batch, err = s.ranking.first(rows, s.config.Unordered); err != nil {
+			if batch, err = s.ranking.first(s.config.Codec, rows, s.config.Unordered); err != nil {
 				return err
 			}
 			if err := s.aside.take(batch); err != nil || batch.Len == 0 {

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"strings"
 	"time"
 
 	"bulkhead/internal/base/compat"
@@ -10,7 +11,7 @@ import (
 )
 
 // convertingKey exists from the write that raises the version to 7 until every table has the columns of its rows'
-// provenance. It has the key of the next table to look at.
+// provenance. It has the key of the next table to look at, without its prefix.
 const convertingKey = "converting"
 
 // RaiseVersion is one step of an upgrade's finish, which the caller repeats until it returns false. The jobs of 0.7 end
@@ -24,7 +25,7 @@ func RaiseVersion(tx *kv.Tx, metas map[string]compat.Version, now time.Time) (mo
 		if EndFormerJobs(tx, now) {
 			return true, nil
 		}
-		tx.Put(convertingKey, tablePrefix)
+		tx.Put(convertingKey, "")
 	}
 	topology.SetVersion(tx, to)
 	return false, nil
@@ -49,7 +50,7 @@ func ConvertTables(tx *kv.Tx) (more bool) {
 		if t, found := getTable(tx, listed.ID); found && t.WithProvenance() != t {
 			nextGeneration(tx, t, t.WithProvenance())
 		}
-		next, size = entry.Key+"\x00", size+len(entry.Value)
+		next, size = strings.TrimPrefix(entry.Key, tablePrefix)+"\x00", size+len(entry.Value)
 	}
 	tx.Put(convertingKey, next)
 	return true
