@@ -79,8 +79,9 @@ func asDouble(ctx *sql.Context, e sql.Expression) sql.Expression {
 	return wrap("double", e, types.Float64, func(ctx *sql.Context, value any) (any, error) { return sqlvalue.DoubleOf(ctx, value), nil })
 }
 
+// asInteger rounds a parameter's fraction, even if it was sent as text.
 func asInteger(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if e = asReadable(ctx, e); types.IsSigned(e.Type(ctx)) && e.Type(ctx) != types.Boolean {
+	if e = asReadable(ctx, withParameters(ctx, e, numberLiteral)); types.IsSigned(e.Type(ctx)) && e.Type(ctx) != types.Boolean {
 		return e
 	}
 	return wrap("integer", e, types.Int64, func(ctx *sql.Context, value any) (any, error) { return int64(sqlvalue.IntegerOf(ctx, value)), nil })
@@ -88,7 +89,7 @@ func asInteger(ctx *sql.Context, e sql.Expression) sql.Expression {
 
 // asBits is the operand of a bit operation.
 func asBits(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if e = asReadable(ctx, e); isBytes(e.Type(ctx)) {
+	if e = asReadable(ctx, withParameters(ctx, e, numberLiteral)); isBytes(e.Type(ctx)) {
 		return refused(ctx, retyped(e, types.Uint64), "a bit operation on a binary string")
 	}
 	return wrap("bits", e, types.Uint64, func(ctx *sql.Context, value any) (any, error) { return castToInteger(ctx, value, true), nil })

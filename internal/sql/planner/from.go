@@ -38,6 +38,10 @@ type source struct {
 	node  sql.Node
 	// reference is set if it is a table of a database.
 	reference *ast.AliasedTableExpr
+	// isMerged is set for a derived table whose expressions MySQL puts in its columns' places.
+	isMerged bool
+	// selectsQueries is set if a result has a subquery and depends on a row. MySQL then prefers a temporary table.
+	selectsQueries bool
 	// isRead is set once an expression reads one of its columns.
 	isRead bool
 	// plan gives all its rows, unless it is a stored table.
@@ -253,9 +257,10 @@ func (b *binder) derived(name string, q *query, renamed ast.Columns) *source {
 	isCopied := q.limit != nil || q.isGrouped() || len(q.windows) > 0 // by MySQL, to a temporary table
 	b.pad(q, func(*output) bool { return isCopied })
 	isMerged := !isCopied && q.combined == nil && !q.distinct && len(q.having) == 0 && len(q.from.tables) > 0
-	t := &source{name: name, query: q, outer: q.outer}
+	t := &source{name: name, query: q, outer: q.outer, isMerged: isMerged}
 	for i, o := range q.outputs {
 		c := b.like(o.name, o.value)
+		t.selectsQueries = t.selectsQueries || hasQuery(o.value) && len(executor.Slots(o.value)) > 0
 		c.isHex = isMerged && sqlexpr.IsHex(o.value)
 		if len(renamed) > 0 {
 			c.Name = renamed[i].String()
