@@ -32,7 +32,7 @@ var reloads = []Mutation{
 	{"no-mark-of-a-hidden-lake", "bulk/lake/hidden.go", "; !marked {", "; !marked || MUTATED {"},
 	{"no-doubt-of-an-expired-commit", "bulk/lake/delta_order.go", "commits > 1", "commits > 1 && !MUTATED"},
 	{"no-doubt-of-a-misread-file", "bulk/imports/misread.go", "misread.Load()", "misread.Load() && !MUTATED"},
-	{"no-doubt-of-a-lakes-order", "bulk/build/draft.go", "other != r.kept", "other != r.kept && !MUTATED"},
+	{"no-doubt-of-a-lakes-order", "bulk/build/draft.go", "r.digestValues(table, rows, i) != r.kept", "r.digestValues(table, rows, i) != r.kept && !MUTATED"},
 	{"no-doubt-of-a-compaction", "bulk/lake/lake.go", "!mayBeRewritten", "!mayBeRewritten || MUTATED"},
 	{"no-doubt-of-a-number-in-set", "bulk/convert/doubts.go", "errors.Is(err, format.TwoNumbers)", "errors.Is(err, format.TwoNumbers) && !MUTATED"},
 	{"no-doubt-of-a-date-in-set", "bulk/convert/respell.go", "errors.Is(err, format.TwoDates)", "errors.Is(err, format.TwoDates) && !MUTATED"},
