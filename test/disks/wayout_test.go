@@ -151,6 +151,7 @@ func restartMetasOnAFilledDisk(t *testing.T, meanwhile func(c *cluster, disk *lo
 	c.dbs = []*sql.DB{c.DB(1)}
 	c.exec(t, "SET GLOBAL version_retention_seconds = 2")
 	c.loadNoise(t, "old", 150_000)
+	withTable := folderBytes(c.Node(1).DataDir)
 	require.NoError(t, disk.Fill(50<<20))
 	meanwhile(c, disk)
 	c.Kill(metas...)
@@ -160,12 +161,24 @@ func restartMetasOnAFilledDisk(t *testing.T, meanwhile func(c *cluster, disk *lo
 		_, err := c.dbs[0].Exec("DROP TABLE IF EXISTS old")
 		require.NoError(t, err)
 	}, time.Minute, 100*time.Millisecond)
+	// Free space alone says nothing of the drop: the metas give up their ballast to start, and soon take it back.
 	require.Eventually(t, func() bool {
 		free, _, err := headroom.ForRows().Room(disk.Dir)
-		return err == nil && free > 90<<20
+		return err == nil && free > 90<<20 && folderBytes(c.Node(1).DataDir) < withTable-50<<20
 	}, time.Minute, 100*time.Millisecond)
 	c.awaitHealth(t)
 	c.loadNoise(t, "tonight", 10)
+}
+
+// folderBytes passes over the files that go meanwhile.
+func folderBytes(dir string) (total int64) {
+	_ = filepath.Walk(dir, func(_ string, file os.FileInfo, err error) error {
+		if err == nil {
+			total += file.Size()
+		}
+		return nil
+	})
+	return total
 }
 
 func TestReplicasLeaveADiskBeforeItIsFull(t *testing.T) {
