@@ -192,6 +192,35 @@ func TestOptionsThatMakeNoSenseAreRefused(t *testing.T) {
 	}
 }
 
+func TestOnDuplicateIsRefusedWhereEveryRowGetsANewKey(t *testing.T) {
+	const generates, lacks = "this import generates serial", "serial"
+	const auto, drawn = "serial BIGINT AUTO_INCREMENT PRIMARY KEY", "serial BINARY(16) DEFAULT (UUID_TO_BIN(UUID())) PRIMARY KEY"
+	for _, c := range []struct{ key, clauses, want string }{
+		{"serial INT", "FROM FILE", "has none"},
+		{auto, "(id) FROM FILE", generates},
+		{auto, "FROM FILE", lacks},
+		{auto, "FROM TABLE fixes", lacks},
+		{auto, "(id) SET serial = NULL FROM FILE", generates},
+		{auto, "(id) SET serial = DEFAULT FROM FILE", generates},
+		{drawn, "(id) FROM FILE", generates},
+		{"serial VARCHAR(40) PRIMARY KEY", "(id) SET serial = CONCAT('p-', UUID()) FROM FILE", generates},
+		{auto, "(id) SET serial = id FROM FILE", ""},
+		{"serial VARCHAR(40) PRIMARY KEY", "(id) SET serial = COALESCE(id, UUID()) FROM FILE", ""},
+		{"serial DATE DEFAULT (CURDATE()), PRIMARY KEY (serial, id)", "(id) FROM FILE", ""},
+	} {
+		f := newFixture(t, "id INT, "+c.key)
+		f.exec("CREATE TABLE fixes (id INT)")
+		file := "'" + f.WriteFile(f.database+".csv", []byte("id\n1\n1\n")) + "'"
+		err := f.try("IMPORT INTO t " + strings.Replace(c.clauses, "FILE", file, 1) + " WITH on_duplicate = 'replace'")
+		if c.want != "" {
+			require.ErrorContains(t, err, c.want, c)
+			continue
+		}
+		require.NoError(t, err, c)
+		require.Equal(t, []string{"1"}, f.lines("SELECT id FROM t"), c)
+	}
+}
+
 func TestFilesMayBeLoadedAgainOnceTheirRowsAreGone(t *testing.T) {
 	for _, id := range []string{"id INT", "id INT, serial BIGINT AUTO_INCREMENT PRIMARY KEY"} {
 		f := newFixture(t, id+", night INT, code TEXT, note TEXT")

@@ -203,4 +203,5 @@ func TestTheSQLCommandPrintsWarningsAndKeepsTheCounts(t *testing.T) {
 	run := s.run("sql", "INSERT INTO t VALUES (1, 'a'), (2, 'b')", "SELECT 40 + ROW_COUNT()", "INSERT IGNORE INTO t VALUES (1, 'c')").exits(0)
 	require.Contains(t, run.stdout.String(), "42")
 	require.Contains(t, run.stderr.String(), "Warning: Duplicate entry")
+	require.Contains(t, s.run("sql", "SELECT 1 / 0, FOUND_ROWS()").exits(0).stderr.String(), "Warning: Division by 0")
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"regexp"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +13,9 @@ var errInterrupted = errors.New("interrupted, but the statement may still take e
 	"An import or index build goes on: `bulkhead jobs` lists it, and `bulkhead jobs ID --cancel` ends it")
 
 // readsDiagnostics finds a statement that asks about the one before it, so that no SHOW WARNINGS may come between them.
-var readsDiagnostics = regexp.MustCompile(`(?i)\b(row_count|found_rows)\s*\(|^\s*show\s+warnings`)
+var readsDiagnostics = regexp.MustCompile(`(?i)\b(row_count|found_rows)\s*\(|` + showsWarnings.String())
+
+var showsWarnings = regexp.MustCompile(`(?i)^\s*show\s+warnings`)
 
 func sqlCommand() *cobra.Command {
 	return clientCommand(&cobra.Command{
@@ -30,7 +31,7 @@ func sqlCommand() *cobra.Command {
 		defer session.Close()
 		for i, statement := range statements {
 			var result sqlclient.Result
-			if slices.ContainsFunc(statements[i:min(i+2, len(statements))], readsDiagnostics.MatchString) {
+			if showsWarnings.MatchString(statement) || i+1 < len(statements) && readsDiagnostics.MatchString(statements[i+1]) {
 				result, err = sqlclient.Query(c.Context(), session, statement)
 			} else {
 				result, err = sqlclient.QueryWithWarnings(c.Context(), session, statement)

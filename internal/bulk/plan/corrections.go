@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -50,24 +49,6 @@ func Deletion(t *schema.Table, where *schema.Condition, origin mvcc.Timestamp) (
 func (r *Recipe) NeedsDraft() bool {
 	_, hidden := r.Table.RowIDColumn()
 	return r.Options.OnDuplicate != "" && !hidden
-}
-
-// checkOnDuplicate refuses the option where it could never apply. LOAD DATA's REPLACE and IGNORE are as in MySQL.
-func (r *Recipe) checkOnDuplicate() error {
-	if r.Options.OnDuplicate == "" || r.Options.Dialect.IsLoadData() {
-		return nil
-	}
-	if _, hidden := r.Table.RowIDColumn(); hidden {
-		return fault.New(fault.BadInput, "on_duplicate tells rows by their primary key, and table %s has none: add one, or use replace_where", r.Table.Name)
-	}
-	auto, has := r.Table.AutoIncrementColumn()
-	if !has || !slices.Contains(r.Table.Indexes[0].Columns, auto) {
-		return nil
-	}
-	if name := r.Table.Columns[auto].Name; !slices.Contains(r.Columns, auto) && !r.Transform.Assigns(name) {
-		return fault.New(fault.BadInput, "on_duplicate tells rows by their primary key, and this import generates %s: load that column, or use replace_where", name)
-	}
-	return nil
 }
 
 // DraftIndexes are the positions that the DraftPass builds: all that lie with their rows. A dry run's files are never kept.
