@@ -36,6 +36,8 @@ type taggedStore struct {
 	// refusesMode makes it answer 400 to whoever asks for a checksum.
 	isOpaque, refusesMode   atomic.Bool
 	refusal, wholeDownloads atomic.Int64
+	// hidesParts makes it tell their sizes only among the attributes, as SeaweedFS does. It lists one at a time.
+	hidesParts atomic.Bool
 }
 
 const always = 1000
@@ -72,6 +74,11 @@ func startTagged(t *testing.T, header map[string]string, partEnds ...int) *tagge
 		} else if store.refusesMode.Load() && r.Header.Get("X-Amz-Checksum-Mode") != "" {
 			refuseWith(w, http.StatusBadRequest, "InvalidArgument")
 			return
+		} else if r.URL.Query().Has("attributes") {
+			after, _ := strconv.Atoi(r.Header.Get("X-Amz-Part-Number-Marker"))
+			fmt.Fprintf(w, "<GetObjectAttributesResponse><ObjectParts><NextPartNumberMarker>%d</NextPartNumberMarker>"+
+				"<Part><Size>%d</Size></Part></ObjectParts></GetObjectAttributesResponse>", after+1, bounds[after+1]-bounds[after])
+			return
 		} else if r.Method == http.MethodGet && r.Header.Get("Range") == "" {
 			store.wholeDownloads.Add(1)
 		}
@@ -83,7 +90,9 @@ func startTagged(t *testing.T, header map[string]string, partEnds ...int) *tagge
 		_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
 		if part, err := strconv.Atoi(r.URL.Query().Get("partNumber")); err == nil {
 			w.Header().Set("X-Amz-Mp-Parts-Count", fmt.Sprint(len(bounds)-1))
-			body = content[bounds[part-1]:bounds[part]]
+			if !store.hidesParts.Load() {
+				body = content[bounds[part-1]:bounds[part]]
+			}
 		} else if r.URL.Path == "/bucket/a" && first <= middle && middle <= last && store.damages.Add(-1) >= 0 {
 			body = damaged
 		}
@@ -115,6 +124,13 @@ func TestAnETagThatIsAnMD5SumIsChecked(t *testing.T) {
 		require.Equal(t, allDamaged, store.verdicts(t, 1), partEnds)
 		require.Equal(t, allSound, store.verdicts(t, 0), partEnds)
 	}
+}
+
+func TestPartsAreListedWhereTheirOwnSizesAreWrong(t *testing.T) {
+	store := startTagged(t, nil, 1_200_000, 1_300_000)
+	store.hidesParts.Store(true)
+	require.Equal(t, allSound, store.verdicts(t, 0))
+	require.Equal(t, allDamaged, store.verdicts(t, always))
 }
 
 func TestAnETagThatOnlyLooksLikeASumNeedsTheSetting(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/yield"
@@ -138,6 +139,8 @@ func (d *download) askPartSizes(ctx context.Context) ([]int64, error) {
 	first, count, err := d.askPart(ctx, 1)
 	if err != nil || count < 1 || count > mostParts {
 		return nil, err
+	} else if count > 1 && first == d.object.Size { // SeaweedFS gives the object's size for every part
+		return d.listPartSizes(ctx, count)
 	}
 	sizes := make([]int64, count)
 	sizes[0] = first
@@ -152,6 +155,30 @@ func (d *download) askPartSizes(ctx context.Context) ([]int64, error) {
 		paused = yield.Pause(ctx) // which shows that the task makes progress
 	}
 	return sizes, cmp.Or(group.Wait(), paused)
+}
+
+// listPartSizes is not the first choice, since Amazon lists the parts of only some objects, and under a permission of its own.
+func (d *download) listPartSizes(ctx context.Context, count int64) (sizes []int64, _ error) {
+	_, key := splitURL(d.object.URL)
+	query := &s3.GetObjectAttributesInput{Bucket: &d.bucket, Key: &key, ObjectAttributes: []types.ObjectAttributes{types.ObjectAttributesObjectParts}}
+	for int64(len(sizes)) < count {
+		var listed types.GetObjectAttributesParts
+		err := d.askOptional(ctx, func(client *s3.Client, options func(*s3.Options)) error {
+			reply, err := client.GetObjectAttributes(ctx, query, options)
+			if err == nil && reply.ObjectParts != nil {
+				listed = *reply.ObjectParts
+			}
+			return err
+		})
+		if err != nil || len(listed.Parts) == 0 {
+			return nil, err
+		}
+		for _, part := range listed.Parts {
+			sizes = append(sizes, aws.ToInt64(part.Size))
+		}
+		query.PartNumberMarker = listed.NextPartNumberMarker
+	}
+	return sizes, nil
 }
 
 // partsShare is summing.share for a composite CRC, which is as linear in each part's CRC as that is in the part's spans.
