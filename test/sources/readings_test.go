@@ -206,7 +206,7 @@ func TestRowsWithTheOtherLineEndAreNeverDropped(t *testing.T) {
 	requireReadings(t, []reading{
 		{"returns below a feed", table, "a.csv", "id,hub\n1,OSL\r2,BGO\r3,TRD\r", skip, nil, "read as rows"},
 		{"feeds below a return", table, "a.csv", "id,hub\r1,OSL\n2,BGO\n3,TRD\n", skip, nil, "read as rows"},
-		{"objects with returns", table, "a.jsonl", "{\"id\":1}\r{\"id\":2}\r", skip, nil, "read as rows"},
+		{"objects with returns", table, "a.jsonl", "{\"id\":1}\r{\"id\":2}\r", skip, []string{"1|<null>", "2|<null>"}, ""},
 		{"an object after a torn one", table, "a.jsonl", "{\"id\":\"x}{\"id\":2}\n", skip, nil, "read as rows"},
 		{"a return in one bad row", table, "a.csv", "id,hub\n1,OS\rLO\n2,BGO\r\n", skip, []string{"2|BGO"}, ""},
 		{"one bad object", table, "a.jsonl", "{\"id\":1,}\r\n{\"id\":2}\r\n", skip, []string{"2|<null>"}, ""},

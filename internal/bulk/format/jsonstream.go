@@ -31,7 +31,7 @@ func (r *Reader) takeObject() (text []byte, ok bool) {
 
 // followedObjectLen measures the object that text begins with, if another opens after it on the same line. Or else it is 0.
 func followedObjectLen(text []byte) int {
-	start := len(text) - len(bytes.TrimLeft(text, " \t"))
+	start := len(text) - len(bytes.TrimLeft(text, " \t\r"))
 	if start == len(text) || text[start] != '{' {
 		return 0
 	}
@@ -48,7 +48,7 @@ func followedObjectLen(text []byte) int {
 			depth++
 		case c == '}' && depth > 1:
 			depth--
-		case c == '}' && bytes.HasPrefix(bytes.TrimLeft(text[i+1:], " \t"), []byte("{")):
+		case c == '}' && bytes.HasPrefix(bytes.TrimLeft(text[i+1:], " \t\r"), []byte("{")):
 			return i + 1
 		case c == '}':
 			return 0
