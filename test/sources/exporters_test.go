@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestDefaultsOfExporters(t *testing.T) {
@@ -13,6 +15,7 @@ func TestDefaultsOfExporters(t *testing.T) {
 		{"BigQuery's CSV", "bigquery", "t-000000000000.csv", "id,note,seal,kg,seen\n1,\"a, b\\\",b2sh,12.5,2027-01-05 13:05:06.25 UTC\n2,,,,\n", ""},
 		{"BigQuery's JSON", "bigquery", "t.json", `{"id":"1","note":"a, b\\","seal":"b2sh","kg":"12.5","seen":"2027-01-05T13:05:06.25"}` + "\n" + `{"id":"2"}`, ""},
 		{"Snowflake", "snowflake", "data_0_0_0.csv", `1,a\, b\\,6F6B21,12.50,2027-01-05 05:05:06.250 -0800` + "\n" + `2,\\N,\\N,\\N,\\N` + "\n", "dialect"},
+		{"Snowflake's JSON", "snowflake", "data_0_0_0.json", `{"ID":1,"KG":12.5,"NOTE":"a, b\\","SEAL":"6F6B21","SEEN":"2027-01-05 13:05:06.250 Z"}` + "\n" + `{"ID":2}`, "binary_format"},
 		{"bcp", "bcp", "t.dat", "1\ta, b\\\t6F6B21\t12.50\t2027-01-05 13:05:06.2500000\r\n2\t\t\t\t\r\n", "dialect"},
 		{"sqlcmd", "sqlcmd", "t.csv", "id;note ;seal    ;kg   ;seen\r\n--;-----;--------;-----;----\r\n 1;a, b\\;0x6F6B21;12.50;2027-01-05 13:05:06.250\r\n" +
 			" 2;NULL ;NULL    ; NULL;NULL\r\n\r\n(2 rows affected)\r\n", "report_lines"},
@@ -45,11 +48,21 @@ func TestMarkersInDoubt(t *testing.T) {
 		{"Namibia", table, "a.csv", "id,note\n1,NA\n", "", []string{"1|NA"}, ""},
 		{"R", table, "a.csv", "\"id\",\"note\"\n1,NA\n", "", nil, "may stand for NULL"},
 		{"in a number", "id INT, n INT", "a.csv", "id,n\n1,NULL\n", "", nil, "null = 'NULL'"},
+		{"with only an escape", table, "a.csv", "id,note\n1,\\\\N\n", `escape = '\\'`, nil, "snowflake"},
+		{"a quoted nothing in a number", "id INT, n INT", "a.csv", "id,n\n1,\"\"\n", "", nil, "null = ''"},
 		{"bcp's empty string", table, "a.csv", "id,note\n1,\x00\n", "nul_field = 'empty'", []string{"1|"}, ""},
 		{"Snowflake's escapes", table, "data_0_1_0.csv", "id,note\n1,c:\\\\x\n", "", nil, "dialect = 'snowflake'"},
 		{"a date in the name", table, "scans_2027_1_5.csv", "id,note\n1,c:\\\\x\n", "", []string{`1|c:\\x`}, ""},
 		{"Snowflake with quotes", table, "a.csv", "1,\"c:\\n\"\n2,\\\\N\n", `dialect = 'snowflake', quote = '"'`, []string{`1|c:\n`, "2|<null>"}, ""},
 	}...))
+}
+
+func TestSetMayDealWithAMarker(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, hub TEXT, note TEXT)")
+	from := " FROM '" + c.write("a.csv", "id,h,n\n1,NULL,\\\\N\n") + "'"
+	c.refused("IMPORT INTO t SET hub = UPPER(@h), note = UPPER(@n)"+from, "may stand for NULL")
+	c.run(`IMPORT INTO t SET hub = NULLIF(@h, "NULL"), note = NULLIF(@n, '\\\\N')` + from)
+	require.Equal(t, []string{"1|<null>|<null>"}, c.lines("SELECT * FROM t"))
 }
 
 func TestLinesOfAReport(t *testing.T) {
@@ -98,6 +111,7 @@ func TestCenturiesInDoubt(t *testing.T) {
 	requireReadings(t, []reading{
 		{"no option", table, "a.csv", file, "", nil, "two_digit_years"},
 		{"only an order", table, "a.csv", "id,built\n1,01/02/30\n", "date_format = 'dmy'", nil, "two_digit_years"},
+		{"Oracle's format", table, "a.csv", file, "date_format = 'DD-MON-RR'", nil, "two_digit_years"},
 		{"Oracle", table, "a.csv", file, "dialect = 'oracle'", []string{"1|1965-12-17", "2|2049-12-17"}, ""},
 		{"Excel", table, "a.csv", file, "two_digit_years = 1930", []string{"1|1965-12-17", "2|1949-12-17"}, ""},
 		{"all agree", table, "a.csv", "id,built\n1,17-DEC-29\n2,17-DEC-70\n", "", []string{"1|2029-12-17", "2|1970-12-17"}, ""},

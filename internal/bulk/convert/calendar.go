@@ -22,7 +22,7 @@ var (
 func dateOrder(dateFormat string) (string, error) {
 	letters := specifierOrder(dateFormat)
 	if !strings.Contains(dateFormat, "%") {
-		lower := strings.ToLower(dateFormat)
+		lower := strings.ReplaceAll(strings.ToLower(dateFormat), "rr", "yy") // Oracle's year
 		if letters = spreadsheetOrder(quotedText.ReplaceAllString(lower, " ")); len(letters) < 3 {
 			letters = spreadsheetOrder(lower)
 		}

@@ -77,6 +77,8 @@ type Target struct {
 	// IsRow reports whether the table would take these fields. It keeps a row
 	// above the header from passing for a title. If nil, any fields are a row.
 	IsRow func(fields []Field) bool
+	// Expressions is the text of SET and WHERE, which may deal with a marker of NULL.
+	Expressions string
 	// SkipsBadRows says that the sink will ask CheckSkip.
 	SkipsBadRows bool
 	// SamplesAllRows lets any row into a file's content.Sample, and not only those at its ends. That costs a hash of each field.

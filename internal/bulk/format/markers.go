@@ -3,6 +3,7 @@ package format
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"bulkhead/internal/data/schema"
 )
@@ -60,9 +61,7 @@ func (r *Reader) doubtedMarkers(l *layout, top []byte) (doubted markers) {
 	if d.Null != "" || d.EmptyIsNull {
 		return doubted
 	}
-	if d.Escape == 0 {
-		doubted |= snowflakeMarker
-	}
+	doubted |= snowflakeMarker
 	if l.hasField(top, `\N`) { // its writer has that for NULL
 		return doubted
 	}
@@ -93,9 +92,9 @@ func (r *Reader) checkMarkers(l *layout, line int64) *Error {
 	if len(s.marked) == 0 || !l.fits(s) || l.endsInNULs(s) {
 		return nil
 	}
-	for _, i := range s.marked {
-		text := s.fields[i].Text
-		if l.slots[i] < 0 {
+	for _, marked := range s.marked {
+		i, text := marked.field, marked.raw
+		if l.slots[i] < 0 || r.columns.handles(l.slots[i], text) {
 			continue
 		} else if r.dialect.NullInDoubt {
 			if string(text) == wordNull {
@@ -109,6 +108,19 @@ func (r *Reader) checkMarkers(l *layout, line int64) *Error {
 	}
 	return nil
 }
+
+// markedField is a field that is a doubted marker, as the file has it.
+type markedField struct {
+	field int
+	raw   []byte
+}
+
+// handles reports whether SET or WHERE reads a field and spells a marker, as in NULLIF(@hub, 'NULL').
+func (m *matcher) handles(slot int, marker []byte) bool {
+	return m.Columns[slot].Input && strings.Contains(m.Expressions, "'"+asInSQL.Replace(string(marker))+"'")
+}
+
+var asInSQL = strings.NewReplacer(`\`, `\\`, "\x00", `\0`)
 
 func (m *matcher) doubtOfMarker(slot int, marker markers) *Doubt {
 	for _, slot := range append(m.viewsOf(slot), slot) {
@@ -130,7 +142,7 @@ func (m *matcher) doubtOfMarker(slot int, marker markers) *Doubt {
 // HintAtMarker is what to add to the refusal of a field that is no value of its column, or nothing.
 func HintAtMarker(field *Field) string {
 	switch marker := markerOf(field.Text); {
-	case field.Delimiter == 0 || marker == 0:
+	case field.Delimiter == 0 || marker == 0 && len(field.Text) > 0:
 		return ""
 	case marker == snowflakeMarker:
 		return "; it " + mayBeSnowflakesNull.sign + ": give dialect = 'snowflake', or the option null"

@@ -42,8 +42,8 @@ type splitter struct {
 	// unpadded counts, if padded, the unquoted values since reset that lack the space.
 	unpadded  int
 	unescaped []byte
-	// marked has the positions of the last record's fields that are doubted markers.
-	marked []int
+	// marked has the last record's doubted markers.
+	marked []markedField
 
 	// found has the marks of the stretch at data[base], of which so many have been visited.
 	base, visited int
@@ -194,7 +194,7 @@ func (s *splitter) unquotedField(from int) (field []byte, null bool, stop int, r
 		case marker == nulMarker && s.nulls.nulIsEmpty:
 			return raw[:0], false, stop, gotRecord
 		case marker&s.nulls.doubted != 0 && len(s.fields) <= MaxFields:
-			s.marked = append(s.marked, len(s.fields))
+			s.marked = append(s.marked, markedField{len(s.fields), raw})
 		}
 	}
 	return s.join(text, end), null, stop, gotRecord

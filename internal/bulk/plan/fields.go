@@ -149,6 +149,9 @@ func (r *Recipe) Target() format.Target {
 	if r.Source() == nil {
 		_, _, target.Views = r.inputs()
 	}
+	for _, expression := range r.Transform.Expressions() {
+		target.Expressions += expression.Text
+	}
 	for _, name := range r.listedInputs {
 		target.Known = append(target.Known, name)
 	}

@@ -42,7 +42,9 @@ type Header struct {
 // ReadHeader takes the start of a file.
 func ReadHeader(data []byte) (h Header, _ error) {
 	rest, ok := bytes.CutPrefix(data, []byte(magic))
-	if !ok && !strings.HasPrefix(magic, string(data)) {
+	if bytes.HasPrefix(data, []byte("ORC")) {
+		return h, errors.New("it is ORC, which cannot be read: export Parquet instead")
+	} else if !ok && !strings.HasPrefix(magic, string(data)) {
 		return h, errors.New("it doesn't begin as an Avro container file does")
 	}
 	in, metadata := input{data: rest}, map[string]string{}
