@@ -91,6 +91,7 @@ func BenchmarkRead(b *testing.B) {
 	for name, content := range files {
 		b.Run(name, func(b *testing.B) {
 			reader, pieces := input{name: name, content: content, columns: shipmentColumns}.open(b, b.TempDir())
+			reader.columns.SamplesAllRows = false // as for a table with a key
 			for b.Loop() {
 				_, err := reader.Read(b.Context(), pieces, &counter{})
 				require.NoError(b, err)

@@ -1,0 +1,60 @@
+# One rule of doubt
+
+## The problem
+
+Testers loaded the default exports of BigQuery, Snowflake, SQL Server, Oracle and Db2 into 0.7.0. Several succeeded with other values than their writer meant:
+`\\N` and `NULL` as text, base64 as its letters, a ruler of dashes as a row, `17-DEC-65` in 2065, a left-out NULL as a default. Each format had its own idea of
+when to ask. JSON asked about base64 and CSV did not, and a folder named `hub=NULL` was asked about while the same word in a field was not.
+
+The rule is now in `format/doubt.go`: refuse what the table would take in two readings, if the input shows a sign of a writer that means the less usual one.
+With no sign we cannot ask, or [every sparse JSON file would stop](what-a-file-cannot-tell.md). The commits are 41d94378 and ddd22884.
+
+## Finding markers in every row
+
+| Option | Result |
+|---|---|
+| Look at the file's first 256 KiB | Not built. A column's first NULL may come after a million rows, and would load as text. |
+| Search each window for each marker | Not built. It is another pass over all bytes for each of four markers. |
+| Send each field that begins with `N` to the slow splitter, as for the `null` option | Not built. A column of countries with `NO` would take every row off the fast path. It is used only under a quoted header, where unquoted text is rare. |
+| Test two first bytes and the length in `cutMarked` | **Chosen.** The assembly has those bytes already. It is nine more vector instructions for eight fields. |
+
+`BenchmarkRead`, in ns a row, 100 alternating runs of each on a machine with a load near 60:
+
+| | Before: least, median, most | After |
+|---|---|---|
+| Plain CSV | 33.9, 51.4, 71.7 | 37.7, 53.5, 84.7 |
+| Quoted CSV | 55.9, 87.5, 107.2 | 52.6, 91.3, 145.6 |
+| JSON Lines | 129, 231, 283 | 133, 235, 373 |
+
+So it is not free: about 2 ns a row by the medians, which is within this machine's noise. A first comparison showed three times the cost, and I took it for the markers'.
+A profile showed the sampling of rows for tables with no key, which had been merged meanwhile and which the tests' target turns on.
+
+The word `NULL` is also a surname. It stays text where the column takes no NULL, where the file has `\N`, and where SET spells it. `None` and `NA` are common values,
+and no database writes them, so they are doubted only from a writer that quotes its text.
+
+## Encoded bytes
+
+One value proves little: four random bytes are base64 once in 256 times, so a large dump of raw bytes would always be refused. The top of the file misses a sparse column.
+So a column is suspected of each encoding until one value could not have come from it, and is refused if a whole batch fits and one value would be odd otherwise.
+A column of raw bytes is cleared by its first values, and costs nothing after them.
+
+## Objects with no line breaks
+
+A piece finds its first row by a line break, so a file whose first object has another right after it is read by one worker. Each object counts as a line,
+because a row's place must be its own: it decides `on_duplicate` and names a bad row. Searching for the line's end before each object would have been quadratic,
+so a line that has shown a second object is measured object by object.
+
+## Metadata
+
+A limit on bytes does not bound a decoder: `{},` is three bytes of JSON and about a hundred of Go, and a 9 MB Avro schema took 600 MiB.
+Limits low enough for the worst text would refuse real tables. So `format/weight` counts 4 for each byte and 128 for each value, and the reader's lease pays before the decoder runs.
+A Delta commit is weighed by action, so its length is free.
+
+I wrote 22 kinds of hostile file at seven sizes each, and sent them to a node of 256 MiB that idles at 80. Twenty-one stayed at or under 207 MiB.
+Delta schemas of up to 160,000 columns passed their weight, and that series reached 318. The columns that go into a plan now have a bound of their own, and it reaches 232. An Avro record of 22,000 fields reached 200,
+for which a schema now counts six times and not four. Ten imports at once, of each of five kinds, reached 180 to 224.
+
+## Not solved
+
+Under a log that the store hides, a Parquet file with no lake's path and no column ids is equal, in name and bytes, to a plain export. A converted Delta table and Iceberg's
+`add_files` keep such files as they are. The only sure rule refuses every wildcard over Parquet under a policy that keeps the nodes to one prefix, which is the usual policy. It still loads, with a warning.
