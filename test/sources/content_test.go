@@ -141,17 +141,16 @@ func TestADeletedNightLoadsAgainWhateverElseHasHappened(t *testing.T) {
 }
 
 func TestANightlyStagingTableStopsOnlyANightThatComesAgain(t *testing.T) {
-	for table, set := range map[string]string{keyless: "", generatedKey: "", notes: "SET id = id + 100 * @run"} {
+	for table, set := range map[string]string{keyless: "", generatedKey: "", notes: "SET id = id + 100 * RUN"} {
 		c := connect(t, shared.Get(t), table, keyedStaging)
-		c.db.SetMaxOpenConns(1)
-		publish := "IMPORT INTO t " + set + " FROM TABLE staging WHERE id > 0"
 		for run, night := range []int{5, 6, 7, 6} {
 			url := c.write("tonight.csv", fmt.Sprintf("id,note\n0,%[1]d\n1,%[1]d\n2,%[1]d\n", night))
-			c.run(fmt.Sprint("SET @run = ", run), "DELETE FROM staging", intoStaging(url))
+			publish := "IMPORT INTO t " + strings.Replace(set, "RUN", fmt.Sprint(run), 1) + " FROM TABLE staging WHERE id > 0"
+			c.run("DELETE FROM staging", intoStaging(url))
 			if run < 3 {
 				c.run(publish)
 			}
-			c.refused(publish, "")
+			require.Regexp(t, "already copied|Duplicate", c.refused(publish).Message)
 		}
 		c.requireCount(6)
 	}
@@ -170,4 +169,13 @@ func TestEachNightsLabelledCopyAttachesUntilALateFileComes(t *testing.T) {
 	for _, night := range []int{0, 2} {
 		require.Equal(t, "1", c.job("%s", copyOf(night))["attached"])
 	}
+}
+
+func TestFilesThatOnlyRepeatAFewRowsMayBeAlikeInOneImport(t *testing.T) {
+	c := connect(t, shared.Get(t), keyless)
+	for _, name := range []string{"a.csv", "b.csv"} {
+		c.write(name, "id\n1\n1\n1\n2\n")
+	}
+	require.Equal(t, "8", c.load(c.url("*.csv"), "")["rows"])
+	c.refused(importOf(c.write("c.csv", "id\n1\n1\n1\n2\n"), ""), "under another name")
 }

@@ -31,16 +31,15 @@ func (c *client) rewrite(url, text string) {
 	require.NoError(c.t, os.Chtimes(path, before.ModTime(), before.ModTime()))
 }
 
-func TestAFileRewrittenWithItsSizeAndTimeIsNew(t *testing.T) {
+func TestAFileRewrittenWithItsSizeAndTimeIsNotSkipped(t *testing.T) {
 	c := connect(t, shared.Get(t), keyless)
-	const rows = 500_000 // of several blocks
+	const rows = 500_000 // of several tasks
 	c.write("a.csv", "id,note\n1,a\n")
 	url := c.write("b.csv", numbered(0, rows))
 	c.load(c.url("*.csv"), "")
 
 	c.rewrite(url, strings.Replace(numbered(0, rows), "parcel 250000", "pallet 250000", 1))
-	require.Equal(t, "1 files, 1 skipped, 0 ignored, 500000 rows", fileCounts(c.load(c.url("*.csv"), "skip_loaded")))
-	require.Equal(t, []string{"250000"}, c.lines("SELECT id FROM t WHERE note LIKE 'pallet%%'"))
+	c.refused(importOf(c.url("*.csv"), "skip_loaded"), "b.csv", "grown or changed")
 
 	c.rewrite(url, numbered(0, rows))
 	require.Equal(t, "0 files, 2 skipped, 0 ignored, 0 rows", fileCounts(c.load(c.url("*.csv"), "skip_loaded")), "its first bytes are back")
@@ -63,7 +62,7 @@ func TestARunningImportTellsARewriteFromAChmod(t *testing.T) {
 	c := connect(t, cluster, keyless)
 	url := c.write("a.csv", "id,note\n1,a\n")
 	during := func(change func()) (job map[string]string) {
-		claimed := cluster.Hook("after-claim")
+		claimed := cluster.Hook("after-reading-files")
 		id := c.load(url, "detached")["job_id"]
 		claimed.Reached()
 		change()

@@ -46,3 +46,8 @@ func (f File) Digest() [16]byte {
 	}
 	return f.Stored.Digest()
 }
+
+// IsRepetitive reports whether the file has only a handful of different rows, of which some recur. It needs a sample of all rows.
+func (f File) IsRepetitive() bool {
+	return len(f.Sample.Least) < leastRows && int64(len(f.Sample.Least)) < f.Rows
+}

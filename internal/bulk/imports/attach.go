@@ -242,7 +242,12 @@ func (s *Service) attachToFormer(ctx context.Context, parts []Import) (jobs []ca
 		if err != nil || !attached || earlier.Fingerprint != job.Fingerprint {
 			return nil, false
 		}
-		if never, err := s.LedgerOf(job.Table).NeverLoaded(ctx, loaded.State{}, earlier.ID, earlier.Created, parts[i].Sent); err != nil || len(never) > 0 {
+		ledger := s.LedgerOf(job.Table)
+		state, err := ledger.Open(ctx)
+		if err != nil {
+			return nil, false
+		}
+		if never, err := ledger.NeverLoaded(ctx, state, earlier.ID, earlier.Created, parts[i].Sent); err != nil || len(never) > 0 {
 			return nil, false
 		}
 		jobs[i] = earlier

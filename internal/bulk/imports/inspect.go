@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/job"
@@ -84,6 +85,7 @@ func (c *importing) inspect(ctx context.Context, recipe *plan.Recipe, objects []
 
 // checkUntouched fails an import whose tasks may have read a file while it was rewritten under its old size and time.
 func (c *importing) checkUntouched(ctx context.Context, recipe *plan.Recipe, contents []plan.FileContent) error {
+	testhook.Wait(ctx, "after-reading-files")
 	objects, read := make([]source.Object, len(contents)), map[string]content.Sum{}
 	for i, file := range contents {
 		objects[i], read[file.Object.URL] = file.Object, file.Stored

@@ -68,7 +68,7 @@ func partitionOf(o source.Object) string {
 
 // file leaves out the content of one without rows. Those are often alike, and do no harm.
 func (r Read) file() File {
-	f := File{Version: byVersion(r.Object), what: r.Object.URL}
+	f := File{Version: byVersion(r.Object), what: r.Object.URL, isRepetitive: r.IsRepetitive()}
 	if r.Rows == 0 {
 		return f
 	}

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
@@ -105,7 +103,7 @@ func (c *Converter) add(job uint64, e Entry, hasRows bool) error {
 		h.Reading = e.Reading
 	}
 	if e.Keys != nil {
-		h.Lo, h.Hi = cbor.ByteString(e.Keys.Lo), cbor.ByteString(e.Keys.Hi)
+		h.Lo, h.Hi = string(e.Keys.Lo), string(e.Keys.Hi)
 	}
 	file := File{Aliases: []Digest{e.Digest}}
 	if e.OfRows || namesAFile(e.Digest) { // the others may be of files without rows, which are often alike

@@ -3,76 +3,14 @@ package loaded
 import (
 	"bytes"
 	"cmp"
-	"slices"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"bulkhead/internal/bulk/content"
-	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/schema"
 )
 
 // Digest stands for one way to recognize an input. With fewer bytes, a false match could skip a file.
 type Digest = [16]byte
 
 func compareDigests(a, b Digest) int { return bytes.Compare(a[:], b[:]) }
-
-// Moment is when a job read its input, in the terms of its own cluster.
-type Moment struct {
-	_     struct{} `cbor:",toarray"`
-	Space schema.OriginSpace
-	Job   uint64
-	At    mvcc.Timestamp
-}
-
-func (m Moment) precedes(other Moment) bool { return m.Space == other.Space && m.At < other.At }
-
-// Holding is what a table holds of some files.
-type Holding struct {
-	// Origins are those of their rows. A file that gave no row has none.
-	Origins schema.OriginRange `cbor:"1,keyasint,omitzero"`
-	Since   Moment             `cbor:"2,keyasint,omitzero"`
-	// Reading stands for all that decides the rows' first keys beside the files themselves. Zero equals no Reading.
-	Reading uint64 `cbor:"3,keyasint,omitempty"`
-	// Filter stands for the WHERE that left out some of the rows. It is 0 if there was none.
-	Filter uint64 `cbor:"4,keyasint,omitempty"`
-	// Mingled is set if any older row may be one of the files' too: they were only marked, or some of their rows met stored ones.
-	Mingled bool `cbor:"5,keyasint,omitempty"`
-	// Partial is set if the table may never have had some of the rows, or has lost them other than by a DELETE.
-	Partial bool `cbor:"6,keyasint,omitempty"`
-	// Undone is set if the job has been taken back. A later copy may have brought the same origins again.
-	Undone bool `cbor:"7,keyasint,omitempty"`
-	// HeirOf, unless 0, is the Identity of the table whose name this one must take for the Holding to count.
-	HeirOf int64 `cbor:"8,keyasint,omitempty"`
-	// Lo and Hi, if set, span the rows' first keys. All that earlier releases loaded has one origin, and only this tells it apart.
-	Lo cbor.ByteString `cbor:"9,keyasint,omitempty"`
-	Hi cbor.ByteString `cbor:"10,keyasint,omitempty"`
-}
-
-// rows returns the origins that the files' rows may have.
-func (h Holding) rows() schema.OriginSet {
-	if h.Mingled && !h.Undone {
-		return schema.Origins(append(h.Since.Space.Until(h.Since.Job, h.Since.At), h.Origins)...)
-	}
-	return schema.Origins(h.Origins)
-}
-
-// covers reports whether the table has had all the rows that an import would take under one of some Filters.
-func (h Holding) covers(filters []uint64) bool {
-	return !h.Partial && !h.Undone && (h.Filter == 0 || slices.Contains(filters, h.Filter))
-}
-
-// join returns a Holding that claims only what both do, and suspects every row that either does.
-func (h Holding) join(later Holding) Holding {
-	joined := Holding{Origins: h.Origins.Union(later.Origins), Since: h.Since, Mingled: h.Mingled || later.Mingled, Partial: true}
-	if joined.Mingled {
-		joined.Since = later.Since
-	}
-	if h.Reading == later.Reading {
-		joined.Reading = h.Reading
-	}
-	return joined
-}
 
 // Load lists files that have one Holding. It refers to no record of its table, so it can go wherever the rows go.
 type Load struct {
@@ -110,6 +48,8 @@ type File struct {
 	// what names it in the messages of the job that has read it.
 	what   string
 	isLake bool
+	// isRepetitive is as in content.File.
+	isRepetitive bool
 }
 
 // identity is the same for a file that is loaded again.

@@ -161,7 +161,7 @@ func (j *judge) doubt(p probe, m mark) {
 		}
 		return
 	}
-	d.Relation = lineup.Relation{Added: own.rows(), Stored: held.rows(), Keys: schema.KeySpan{Lo: held.Lo.Bytes(), Hi: held.Hi.Bytes()}}
+	d.Relation = lineup.Relation{Added: own.rows(), Stored: held.rows(), Keys: schema.KeySpan{Lo: []byte(held.Lo), Hi: []byte(held.Hi)}}
 	if own.Reading != 0 && own.Reading == held.Reading {
 		d.Relation.By = lineup.FirstKey
 	}
@@ -209,11 +209,12 @@ func (j *judge) causeOf(p probe, m mark) cause {
 	return otherName
 }
 
-// refuseTwins looks for two files of one import that have the same rows, or begin with them.
+// refuseTwins looks for two files of one import that have the same rows, or begin with them. It passes over files that
+// only repeat a few rows: equal rows are meant there, and such files are alike by chance.
 func (j *judge) refuseTwins(loads []Load) {
 	names := map[Digest]string{}
 	for _, load := range loads {
-		if !load.OneFile || load.Holding.Reading != 0 {
+		if !load.OneFile || load.Holding.Reading != 0 || load.Files[0].isRepetitive {
 			continue
 		}
 		file := load.Files[0]

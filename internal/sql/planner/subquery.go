@@ -52,6 +52,9 @@ func (b *binder) scalarSubquery(s *scope, tree *ast.Subquery) sql.Expression {
 		if len(q.from.tables) > 0 {
 			value = sqlexpr.TruthAsNumber(b.ctx, value)
 		}
+		if !b.isBare(q) {
+			value = b.enums().Label(value)
+		}
 		row = append(row, value)
 	}
 	return rowOrValue(row)

@@ -30,7 +30,7 @@ type windowFunction struct {
 
 func numbering(typ sql.Type) *windowFunction {
 	return &windowFunction{build: func(*binder, *executor.WindowCall, []sql.Expression) sql.Expression {
-		return expression.NewLiteral(typ.Zero(), typ)
+		return sqlexpr.Computed(typ)
 	}}
 }
 
@@ -75,7 +75,7 @@ var windowFunctions = map[string]*windowFunction{
 	}},
 	"ntile": {1, 1, func(b *binder, call *executor.WindowCall, args []sql.Expression) sql.Expression {
 		call.N = b.positive(args[0])
-		return expression.NewLiteral(uint64(0), types.Uint64)
+		return sqlexpr.Computed(types.Uint64)
 	}},
 }
 
@@ -89,6 +89,9 @@ func (b *binder) window(s *scope, e *ast.FuncExpr) sql.Expression {
 	}
 	w := window{Window: &executor.Window{WindowCall: executor.WindowCall{Name: name}}}
 	args := b.callArguments(s, e)
+	if len(args) > 0 && (!isAggregate(name) || !types.IsEnum(args[0].Type(b.ctx))) { // only an aggregate of the column itself reads its place
+		args[0] = b.enums().Label(args[0])
+	}
 	w.reads = b.finishAll(k, args)
 	var result sql.Expression
 	switch f := windowFunctions[name]; {
@@ -111,6 +114,7 @@ func (b *binder) window(s *scope, e *ast.FuncExpr) sql.Expression {
 	}
 	c := b.computed(k, result)
 	c.role, c.Name, c.Nullable, w.Slot = windowed, name+"()", true, c.slot
+	c.choices = w.Args
 	b.addWindow(k, w)
 	return sqlexpr.Rounded(b.ctx, b.field(c)) // MySQL keeps it in a temporary table
 }
