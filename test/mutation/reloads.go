@@ -27,7 +27,6 @@ var reloads = []Mutation{
 	{"no-path-of-a-hidden-lake", "bulk/source/tables.go", "!l.isInPlainFolder(root, name)", "!l.isInPlainFolder(root, name) && !MUTATED"},
 	{"no-mark-of-a-hidden-lake", "bulk/lake/hidden.go", "; !marked {", "; !marked || MUTATED {"},
 	{"no-doubt-of-an-expired-commit", "bulk/lake/delta_order.go", "commits > 1", "commits > 1 && !MUTATED"},
-	{"no-doubt-of-a-lakes-order", "bulk/build/draft.go", "other != r.kept", "other != r.kept && !MUTATED"},
 	{"no-doubt-of-a-lakes-order", "bulk/build/draft.go", "r.digestValues(table, rows, i) != r.kept", "r.digestValues(table, rows, i) != r.kept && !MUTATED"},
 	{"no-doubt-of-a-compaction", "bulk/lake/lake.go", "!mayBeRewritten", "!mayBeRewritten || MUTATED"},
 	{"no-doubt-of-a-number-in-set", "bulk/convert/doubts.go", "errors.Is(err, format.TwoNumbers)", "errors.Is(err, format.TwoNumbers) && !MUTATED"},

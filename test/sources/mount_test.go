@@ -2,7 +2,9 @@ package sources_test
 
 import (
 	"fmt"
+	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,7 +39,7 @@ func TestARepeatedLabelDoesNotWaitForAHungMount(t *testing.T) {
 	c := connect(t, cluster, notes)
 	nightly := importOf(c.write("a.csv", numbered(0, 1)), "label = 'n'")
 	c.run(nightly)
-	c.setTime("a.csv", 2)
+	require.NoError(t, os.Chtimes(c.path("a.csv"), time.Time{}, time.Unix(2, 0)))
 	hung := cluster.Hook("hung-mount")
 	require.EqualValues(t, 1297, c.refused(nightly, "has not answered").Number)
 	hung.Release()
