@@ -27,6 +27,8 @@ type game struct {
 	coverage   coverage
 	// countsKeys says that unkeyedTable has AUTO_INCREMENT, and otherwise it has no primary key.
 	countsKeys bool
+	// forgets says that the cluster keeps little of the past.
+	forgets bool
 	// store begins the URL of every file.
 	store string
 
@@ -66,6 +68,10 @@ func play(t *testing.T, cluster *virtual.Cluster, s settings, checked func(befor
 	for n := range s.rounds + 1 {
 		r := &round{game: g, began: clock(), faultAt: noTime, unsteadyAt: noTime}
 		director.round = r
+		if g.forgets && n%8 == 7 {
+			time.Sleep(150 * time.Second) // for the safe points to move, and old versions to be merged away
+			r.began = clock()
+		}
 		if n == 0 {
 			director.fill()
 		} else {
@@ -114,12 +120,16 @@ func (g *game) setUp(t *testing.T, director *client) {
 			"crc BIGINT NOT NULL, pad TEXT NOT NULL%s, KEY by_night (night))", database, name, key))
 		g.audited[name] = emptyTable(name)
 	}
+	g.forgets = director.oneIn(4)
+	if g.forgets {
+		statements = slices.Insert(statements, 0, "SET GLOBAL version_retention_seconds = 60")
+	}
 	db := g.cluster.Nodes[0].DB("")
 	for _, statement := range statements {
 		_, err := db.Exec(statement)
 		require.NoError(t, err)
 	}
-	t.Log(statements[len(statements)-1])
+	t.Logf("AUTO_INCREMENT in %s: %t, a short past: %t", unkeyedTable, g.countsKeys, g.forgets)
 	time.Sleep(3 * time.Second) // for every shard to have a leader
 }
 

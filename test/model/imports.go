@@ -130,9 +130,9 @@ func undo(c *client) {
 
 func undoOf(job *step) *step {
 	return &step{
-		text: fmt.Sprint("UNDO IMPORT JOB ", job.job), tables: job.tables,
+		text: fmt.Sprint("UNDO IMPORT JOB ", job.job), tables: job.tables, place: place{undoes: job},
 		// The manual has ten causes. That some undo succeeds is part of the coverage.
-		refusals: []refusal{conflict, mayBeRefused(`(?i)\bundo|dropped or truncated|no longer has the name`)},
+		refusals: []refusal{conflict, mayBeRefused(`(?i)\bundo|dropped or truncated|no longer has the name|version_retention_seconds`)},
 		effect: func(m moment) []result {
 			r, tables := result{state: m.now}, 0
 			for name, t := range m.now {
@@ -144,8 +144,7 @@ func undoOf(job *step) *step {
 				if undone == nil {
 					return impossible("a row of #%d is no longer as that left it", job.number)
 				}
-				kept, _ := without(t.rows, t.changes[at].added)
-				r.state, r.wrong = r.state.with(name, undone.edited(forget(job))), r.wrong+storedTwice(t.changes[at].removed, kept)
+				r.state, r.wrong = r.state.with(name, undone.edited(forget(job))), r.wrong+returnsTwice(t, t.changes[at])
 				tables++
 			}
 			if tables < max(1, len(job.place.imports)) && job.answer != skippedAnswer {
@@ -154,6 +153,14 @@ func undoOf(job *step) *step {
 			return []result{r}
 		},
 	}
+}
+
+// returnsTwice objects if undoing a change brings back a row that the table has again. One that only gets its old values back is no more than it was.
+func returnsTwice(t *table, c change) string {
+	kept, _ := without(t.rows, c.added)
+	return storedTwice(where(c.removed, func(r row) bool {
+		return !slices.ContainsFunc(c.added, func(newer row) bool { return newer.identity == r.identity })
+	}), kept)
 }
 
 // forget frees the files and the label of a job that is undone.

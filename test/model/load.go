@@ -59,6 +59,7 @@ func importOf(loads ...load) *step {
 		if l.source != "" {
 			s.tables, s.readsEarlier = append(s.tables, l.source), true
 		}
+		s.reloads = s.reloads || l.again == "reload"
 		if l.replaces != nil {
 			s.place.removes, s.place.fits = l.table, l.replaces.fits
 		}
@@ -159,7 +160,8 @@ func (l load) store(m moment, input, removed []row) result {
 	next := t.changed(change{m.step, removed, added}).edited(func(t *table) { t.records = append(t.records, l.records(m)...) })
 	r := result{state: m.now.with(l.table, next), answer: loadAnswer(len(added), len(input)-len(added), len(removed))}
 	if l.again != "reload" && l.replaces == nil {
-		r.wrong = storedTwice(brought, kept)
+		// A reload that ran at the same time may count as the second load, even if it was published first.
+		r.wrong = storedTwice(brought, where(kept, func(r row) bool { return r.importer == nil || !r.importer.reloads || r.importer.ended < m.step.sent }))
 	}
 	return r
 }

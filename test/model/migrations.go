@@ -19,13 +19,44 @@ func altering(name, text string, edit func(moment, *table), refusals ...refusal)
 	}}
 }
 
+// binOf is where a state keeps the tables that this round has taken from a name. It is quoted as a folder is, since no statement sees them.
+func binOf(name string, n int) string {
+	return fmt.Sprintf("'%s bin %d of %s'", scratchPrefix, n, name)
+}
+
 func truncateOf(name string) *step {
 	s := altering(name, "TRUNCATE TABLE "+name, func(m moment, t *table) { t.birth, t.rows, t.records, t.changes = m.step, nil, nil, nil })
 	s.place.empties = []string{name}
+	empty := s.effect
+	s.effect = func(m moment) []result {
+		dropped := 0
+		for m.now[binOf(name, dropped)] != nil {
+			dropped++
+		}
+		return only(empty(m)[0].state.with(binOf(name, dropped), m.now[name]))
+	}
 	return s
 }
 
 func truncate(c *client) { c.exec(truncateOf(c.table)) }
+
+// truncateAndUndrop brings back the last table that has lost the name, and swaps it in.
+func truncateAndUndrop(c *client) {
+	name, back := c.table, fmt.Sprint(scratchPrefix, c.fresh())
+	undrop := &step{text: fmt.Sprintf("UNDROP TABLE %s AS %s", name, back), tables: []string{name}, effect: func(m moment) []result {
+		last := 0
+		for m.now[binOf(name, last+1)] != nil {
+			last++
+		}
+		next := m.now.with(back, m.now[binOf(name, last)])
+		delete(next, binOf(name, last))
+		return only(next)
+	}}
+	if c.exec(truncateOf(name)) && c.exec(undrop) {
+		c.read(back)
+		c.runSwap(name, back)
+	}
+}
 
 // toggle adds something to the client's table, or drops it, going by the last audit. It is refused if another has been quicker.
 func (c *client) toggle(flag func(*table) *bool, add, drop string) {

@@ -30,6 +30,7 @@ var operations = []operation{
 	{name: "cancel", play: cancel},
 
 	{name: "insert", play: insert},
+	{name: "upsert", play: upsert},
 	{name: "transaction", play: transaction},
 	{name: "insert-select", play: insertSelect},
 	{name: "delete", play: deleteRows()},
@@ -42,6 +43,7 @@ var operations = []operation{
 	{name: "backfill", play: updateRows("write-as-job", "backfill-any-rows"), migrates: true},
 
 	{name: "truncate", play: truncate, migrates: true},
+	{name: "undrop", play: truncateAndUndrop, migrates: true},
 	{name: "swap", play: swap, migrates: true},
 	{name: "unique-index", play: toggleUniqueIndex, migrates: true},
 	{name: "column", play: toggleColumn, migrates: true},

@@ -13,6 +13,8 @@ type place struct {
 	// removes is the table of a DELETE or a replace_where, which takes the rows that fit.
 	removes string
 	fits    func(row) bool
+	// undoes is the job that an UNDO takes back, in whichever tables have its change.
+	undoes *step
 	// empties are the names whose tables a TRUNCATE or a RENAME takes away.
 	empties []string
 }
@@ -38,6 +40,11 @@ func (s *step) notLater(rows []row) [][]row {
 	return choices
 }
 
+// mayTake reports whether a removal's condition fits a row. That of an UNDO fits all.
+func (s *step) mayTake(name string, t *table, r row) bool {
+	return s.place.removes == name && s.place.fits(r) || slices.ContainsFunc(t.changes, func(c change) bool { return c.by == s.place.undoes })
+}
+
 // waitsFor reports whether s must let another step end first, which is yet to take effect.
 func (s *step) waitsFor(other *step, now state) bool {
 	if other.outcome != done || !other.precedes(s) {
@@ -45,14 +52,14 @@ func (s *step) waitsFor(other *step, now state) bool {
 	}
 	for _, name := range s.place.imports {
 		takesAKey := func(r row) bool {
-			return slices.Contains(s.place.keys, r.id) && other.place.fits(r) && (r.importer == nil || r.importer.precedes(other))
+			return slices.Contains(s.place.keys, r.id) && other.mayTake(name, now[name], r) && (r.importer == nil || r.importer.precedes(other))
 		}
 		switch {
 		case slices.Contains(other.place.empties, name):
 			return true
 		case s.place.removes == name && slices.Contains(other.place.imports, name):
 			return true
-		case other.place.removes == name && now[name].keyed && slices.ContainsFunc(now[name].rows, takesAKey):
+		case now[name].keyed && slices.ContainsFunc(now[name].rows, takesAKey):
 			return true
 		}
 	}

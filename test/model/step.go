@@ -20,6 +20,8 @@ type step struct {
 	// refusals are the errors that it may get without a fault. A duplicate key needs no entry.
 	refusals []refusal
 	place    place
+	// reloads says that it may store rows a second time.
+	reloads bool
 
 	number    int
 	operation string

@@ -106,6 +106,25 @@ func insertOf(name string, rows []row) *step {
 
 func insert(c *client) { c.write(insertOf(c.table, c.rowsToInsert())) }
 
+// upsert raises a row that has the key, and otherwise adds one. Its u is new, so no other key can be in the way.
+func upsert(c *client) {
+	name, n := c.table, c.fresh()
+	r := row{values: values{max(1, n-c.Int64N(60)), c.Int64N(nights), n, 1000 * n}, identity: identity{fmt.Sprint("insert-", n), 0}}
+	s := insertOf(name, []row{r})
+	s.text += " ON DUPLICATE KEY UPDATE v = v + 1"
+	insert := s.effect
+	s.effect = func(m moment) []result {
+		t := m.now[name]
+		at := indexOfKey(t.rows, r.id)
+		if at < 0 || !t.keyed {
+			return insert(m)
+		}
+		raise := edit{set: func(r values) values { return values{r.id, r.night, r.u, r.v + 1} }}
+		return []result{commit(m, name, raise.change(nil, t.rows[at:at+1]), affected(2))}
+	}
+	c.write(s)
+}
+
 // insertSelect makes new rows, however much they look like their sources.
 func insertSelect(c *client) {
 	source, picks, by := pick(c, tableNames...), ofNight(c.Int64N(nights)), c.fresh()*moveBy
