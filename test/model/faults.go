@@ -52,17 +52,18 @@ func (c *client) strike() {
 }
 
 // Computing takes no virtual time, so a job of any size ends within a few round trips. A hold stops all work
-// that reaches one test hook for a while, as a large input would. Each list is of the hooks that one rule allows.
+// that reaches one test hook for a while, as a large input would.
 var (
 	// removalHolds stop no plain import, so a batch of new keys must pass whatever they hold.
 	removalHolds = []string{"before-removal", "before-removal", "before-removal", "before-undo-scan", "after-draft", "after-restamp", "after-diversion"}
 	// jobHolds come after a statement has its place.
 	jobHolds = []string{
-		"before-plan", "before-claim", "after-claim", "before-input", "before-build", "after-gather", "before-prepare", "after-prepare",
-		"before-conflict-check", "before-contend", "before-publish", "before-publish", "before-link", "before-settling", "before-group",
+		"before-plan", "before-claim", "before-input", "after-gather", "before-conflict-check", "before-contend", "before-settling", "before-group",
 		"before-group-publish", "before-index-scan", "before-slice-commit", "before-index-check", "after-index-check", "before-rewrite-scan", "after-rewrite-copy",
 		"before-rewrite-turn", "before-rewrite-swap", "before-backup-scan", "before-export-scan", "before-naming",
 	}
+	// commonHolds are those that most jobs reach.
+	commonHolds = []string{"after-claim", "before-build", "before-prepare", "after-prepare", "before-publish", "before-link"}
 	// statementHolds may come before that.
 	statementHolds = []string{"before-prewrite", "after-prewrite", "after-stamp", "before-decision", "before-migration", "before-swap"}
 )
@@ -73,7 +74,7 @@ func (c *client) hold(hook string, length time.Duration) {
 	time.Sleep(length)
 }
 
-// someTime is mostly within a quick job's life, or else enough to leave no doubt about who came first.
+// someTime is when something begins or ends. Within a wave things race, and between waves there is no doubt who came first.
 func (c *client) someTime() time.Duration {
-	return time.Duration(c.Int64N(int64(c.spread)))
+	return time.Duration(c.IntN(c.waves))*waveEvery + time.Duration(c.Int64N(int64(c.spread)))
 }

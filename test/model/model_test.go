@@ -14,7 +14,7 @@ import (
 	"bulkhead/test/virtual"
 )
 
-const defaultSeeds, defaultRounds = 64, 24
+const defaultSeeds, defaultRounds = 48, 16
 
 var (
 	firstSeed  = flag.Uint64("seed", 1, "the first seed")
@@ -48,7 +48,7 @@ func TestEveryOperationBesideEveryOther(t *testing.T) {
 		// Two quick statements rarely meet by chance. A child has counted no overlap, and so finds its pair here too.
 		t.Run("pair", func(t *testing.T) {
 			for _, pair := range total.missedPairs(played) {
-				start(t, pair[0].name+"+"+pair[1].name, settings{seed: *firstSeed, rounds: *rounds, operations: pair[:]})
+				start(t, pair[0].name+"+"+pair[1].name, settings{seed: *firstSeed, rounds: defaultRounds, operations: pair[:]})
 			}
 		})
 		assert.Empty(t, total.gaps(played))

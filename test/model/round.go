@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	clientsPerRound = 6
+	clientsPerRound = 7
+	waveEvery       = 400 * time.Millisecond
 	// placeWithin is how soon a statement has its place in the order, when nothing is amiss. It needs a few round trips.
 	placeWithin = 200 * time.Millisecond
 	// batchWithin is how long a batch of new keys may take, of which it may wait 1.5 s to join a group. A removal is held for longer.
@@ -28,7 +29,8 @@ const (
 type round struct {
 	*game
 	began time.Duration
-	// spread is the time within which its operations and faults begin.
+	// Its operations and faults begin in waves, each within spread.
+	waves  int
 	spread time.Duration
 	// busyNight is one that many of its conditions name.
 	busyNight int64
@@ -68,21 +70,21 @@ func (c *client) as(operation, table string) *client {
 
 // race plays the round's operations, holds and faults.
 func (c *client) race(faulty bool) {
-	c.spread, c.busyNight = pick(c, 10*time.Millisecond, 60*time.Millisecond, 2*time.Second, 2*time.Second), c.Int64N(nights)
+	c.waves, c.spread, c.busyNight = pick(c, 1, 2, 4), pick(c, 2*time.Millisecond, 10*time.Millisecond, 40*time.Millisecond), c.Int64N(nights)
 	var players sync.WaitGroup
 	start := func(player *client, play func(*client)) { players.Go(func() { play(player) }) }
 
 	c.batchesPass = !faulty && c.oneIn(3)
 	if c.batchesPass {
-		c.spread = 2 * time.Second
+		c.waves = 4
 		start(c.fork(), func(c *client) { c.hold(pick(c, removalHolds...), removalHold) })
 	} else {
-		for range pick(c, 0, 1, 1, 2) {
-			hook := pick(c, slices.Concat(removalHolds, jobHolds, statementHolds)...)
+		for range c.IntN(3) + min(c.waves-1, 1) {
+			hook := pick(c, pick(c, commonHolds, commonHolds, removalHolds, jobHolds, jobHolds, statementHolds)...)
 			if slices.Contains(statementHolds, hook) {
 				c.unsteadyAt = clock()
 			}
-			start(c.fork(), func(c *client) { c.hold(hook, c.spread/2+c.someTime()) })
+			start(c.fork(), func(c *client) { c.hold(hook, max(c.someTime(), c.someTime())+c.spread) })
 		}
 	}
 	if faulty {
@@ -110,9 +112,15 @@ func (c *client) watch(players *sync.WaitGroup) {
 	var watcher sync.WaitGroup
 	reader := c.as(watching, "")
 	watcher.Go(func() {
-		for pause := c.spread / 8; !over.Load(); pause = min(pause*5/4, 2*time.Second) {
+		for !over.Load() {
 			reader.read(tableNames...)
-			time.Sleep(pause)
+			// It looks most often just after a wave, when most happens.
+			since := clock() - c.began
+			if since < time.Duration(c.waves)*waveEvery {
+				since %= waveEvery
+			}
+			untilWave := waveEvery - (clock()-c.began)%waveEvery
+			time.Sleep(min(since+c.spread/2, untilWave+since/waveEvery*waveEvery))
 		}
 	})
 	players.Wait()
