@@ -25,8 +25,6 @@ type game struct {
 	dbs        []*sql.DB
 	operations []operation
 	coverage   coverage
-	// countsKeys says that unkeyedTable has AUTO_INCREMENT, and otherwise it has no primary key.
-	countsKeys bool
 	// forgets says that the cluster keeps little of the past.
 	forgets bool
 	// store begins the URL of every file.
@@ -110,11 +108,12 @@ func (g *game) setUp(t *testing.T, director *client) {
 	}
 	g.store = pick(director, "file://", "s3://"+virtual.Bucket+"/")
 	statements := []string{"CREATE DATABASE " + database}
-	g.audited, g.countsKeys = state{}, director.oneIn(2)
+	g.audited = state{}
+	ownKey := pick(director, "", ", seq BIGINT AUTO_INCREMENT PRIMARY KEY")
 	for _, name := range tableNames {
 		key := ", PRIMARY KEY (id)"
 		if name == unkeyedTable {
-			key = map[bool]string{true: ", seq BIGINT AUTO_INCREMENT PRIMARY KEY"}[g.countsKeys]
+			key = ownKey
 		}
 		statements = append(statements, fmt.Sprintf("CREATE TABLE %s.%s (id BIGINT NOT NULL, night INT NOT NULL, u BIGINT NOT NULL, v BIGINT NOT NULL, "+
 			"crc BIGINT NOT NULL, pad TEXT NOT NULL%s, KEY by_night (night))", database, name, key))
@@ -129,7 +128,7 @@ func (g *game) setUp(t *testing.T, director *client) {
 		_, err := db.Exec(statement)
 		require.NoError(t, err)
 	}
-	t.Logf("AUTO_INCREMENT in %s: %t, a short past: %t", unkeyedTable, g.countsKeys, g.forgets)
+	t.Logf("the key of %s: %q; a short past: %t", unkeyedTable, ownKey, g.forgets)
 	time.Sleep(3 * time.Second) // for every shard to have a leader
 }
 

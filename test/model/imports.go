@@ -13,8 +13,8 @@ import (
 
 func (c *client) runImport(loads ...load) *step {
 	for i, l := range loads {
-		if l.table == unkeyedTable && !c.countsKeys {
-			loads[i].onDuplicate = "" // which needs a primary key
+		if l.table == unkeyedTable {
+			loads[i].onDuplicate = "" // which needs the input to give the primary key
 		}
 		if l.source == "" {
 			c.loads.add(l)
