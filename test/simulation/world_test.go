@@ -211,7 +211,9 @@ func (a *actor) checkRecovery() {
 		for id := range shards {
 			a.catchUp(n, id)
 		}
-		a.rewriteRuns(n, 1)
+		for range 2 { // a replica puts off a purge while that would be small beside its other runs
+			a.rewriteRuns(n, 1)
+		}
 	}
 	at, view = a.timestamp("begin to read")
 	a.must(a.readAt(at, tableIn(view)))
