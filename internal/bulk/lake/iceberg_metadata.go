@@ -14,6 +14,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/format/parquet"
+	"bulkhead/internal/bulk/format/weight"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -66,7 +67,9 @@ func (r *reader) readMetadata(ctx context.Context, url string) (*icebergMetadata
 		return nil, err
 	}
 	var m icebergMetadata
-	return &m, r.read(ctx, files[0], func(in io.Reader) error { return json.NewDecoder(in).Decode(&m) })
+	return &m, r.read(ctx, files[0], func(in io.Reader, meter *weight.Meter) error {
+		return json.NewDecoder(meter.ReadJSON(in)).Decode(&m)
+	})
 }
 
 // newestMetadata stands in for a catalog. It refuses a folder in which the highest number may be a failed commit's,
@@ -142,8 +145,9 @@ func (r *reader) readVersionHint(ctx context.Context) (string, error) {
 		return "", err
 	}
 	var hint strings.Builder
-	err = r.read(ctx, files[0], func(in io.Reader) error {
-		_, err := io.Copy(&hint, in)
+	err = r.read(ctx, files[0], func(in io.Reader, _ *weight.Meter) error {
+		const longestHint = 4 << 10
+		_, err := io.Copy(&hint, io.LimitReader(in, longestHint))
 		return err
 	})
 	return strings.TrimSpace(hint.String()), err
@@ -180,7 +184,7 @@ type nameMapping []struct {
 	Fields nameMapping
 }
 
-func (f *icebergField) column(mapping nameMapping, depth int) (Column, error) {
+func (f *icebergField) column(mapping nameMapping, room *columnRoom, depth int) (Column, error) {
 	column := Column{Name: f.Name, ID: f.ID, Type: Type{Name: primitive(f.Type), Required: f.Required}}
 	var inner nameMapping
 	for _, mapped := range mapping {
@@ -188,8 +192,8 @@ func (f *icebergField) column(mapping nameMapping, depth int) (Column, error) {
 			column.Stored, inner = mapped.Names, mapped.Fields
 		}
 	}
-	if column.Type.Name != "" {
-		return column, nil
+	if err := room.take(&column); err != nil || column.Type.Name != "" {
+		return column, err
 	}
 	var nested struct {
 		Type                string
@@ -209,7 +213,7 @@ func (f *icebergField) column(mapping nameMapping, depth int) (Column, error) {
 		nested.Fields = []icebergField{{ID: nested.KeyID, Type: nested.Key}, {ID: nested.ValueID, Type: nested.Value}}
 	}
 	for _, field := range nested.Fields {
-		member, err := field.column(inner, depth+1)
+		member, err := field.column(inner, room, depth+1)
 		if err != nil {
 			return column, err
 		}
@@ -218,15 +222,21 @@ func (f *icebergField) column(mapping nameMapping, depth int) (Column, error) {
 	return column, nil
 }
 
+func (m *icebergMetadata) nameMapping() string {
+	text, _ := m.Properties["schema.name-mapping.default"].(string)
+	return text
+}
+
 func (m *icebergMetadata) columns() (columns []Column, _ error) {
 	var mapping nameMapping
-	if text, given := m.Properties["schema.name-mapping.default"].(string); given {
+	if text := m.nameMapping(); text != "" {
 		if err := json.Unmarshal([]byte(text), &mapping); err != nil {
 			return nil, err
 		}
 	}
+	room := roomForColumns
 	for _, field := range m.fields() {
-		column, err := field.column(mapping, 0)
+		column, err := field.column(mapping, &room, 0)
 		if err != nil {
 			return nil, err
 		}

@@ -99,24 +99,25 @@ func (p Provenance) FirstKey(i int) []byte {
 }
 
 // Stamper fills in the provenance of batches of a table's rows, which a RowBuilder leaves out. What it gives a batch is
-// valid until the next. It does nothing for a table without those columns, and belongs to one goroutine.
+// valid until the next. It belongs to one goroutine.
 type Stamper struct {
 	table            *Table
 	origins, tickets [columns.BatchLen]int64
-	nulls, firstKeys columns.Scratch
+	nulls            [columns.BatchLen]columns.Cell
+	firstKeys        columns.Scratch
 	from, to         columns.Joiner
 }
 
-// NewStamper returns one for the table.
+// nullText has the nullCell. One cell for all rows tells the later steps at a glance that they are alike.
+var nullText = make([]byte, nullCell.End()+columns.Slack)
+
+// NewStamper returns one for the table, or nil if that has no provenance.
 func (c *Table) NewStamper() *Stamper {
 	if _, ok := c.Schema.Provenance(); !ok {
 		return nil
 	}
 	s := &Stamper{table: c}
-	s.nulls.Reset()
-	for range columns.BatchLen {
-		s.nulls.Add(append(s.nulls.Text, nullTag))
-	}
+	lanes.Fill(s.nulls[:], nullCell)
 	return s
 }
 
@@ -126,8 +127,8 @@ func (s *Stamper) Originate(rows *columns.Batch, origins []int64, ticket mvcc.Ti
 		return
 	}
 	p := s.table.ProvenanceOf(rows)
-	*p.Origins, *p.FirstKeys = columns.Column{Field: columns.Number, Numbers: origins}, s.nulls.Column(columns.Counted)
-	p.FirstKeys.Cells = p.FirstKeys.Cells[:rows.Len]
+	*p.Origins = columns.Column{Field: columns.Number, Numbers: origins}
+	*p.FirstKeys = columns.Column{Field: columns.Counted, Cells: s.nulls[:rows.Len], Text: nullText}
 	s.SetTicket(rows, ticket)
 }
 
@@ -150,14 +151,34 @@ func (s *Stamper) Inherit(rows *columns.Batch, source *Table, stored *columns.Ba
 	s.firstKeys.Reset()
 	for i, j := range from {
 		s.origins[i], s.tickets[i] = was.Origins.Numbers[j], was.Tickets.Numbers[j]
-		first := firstKeyAfterMove(was.FirstKey(j), oldKeys.Cells[j].In(oldKeys.Text), newKeys.Cells[i].In(newKeys.Text))
-		if first == nil {
-			s.firstKeys.Add(append(s.firstKeys.Text, nullTag))
-		} else {
-			s.firstKeys.Add(append(appendUint(s.firstKeys.Text, uint64(len(first))), first...))
-		}
+		s.addFirstKey(firstKeyAfterMove(was.FirstKey(j), oldKeys.Cells[j].In(oldKeys.Text), newKeys.Cells[i].In(newKeys.Text)))
 	}
 	*is.Origins = columns.Column{Field: columns.Number, Numbers: s.origins[:rows.Len]}
 	*is.Tickets = columns.Column{Field: columns.Number, Numbers: s.tickets[:rows.Len]}
 	*is.FirstKeys = s.firstKeys.Column(columns.Counted)
+}
+
+// Replace gives the rows that take a stored one's place its origin and first key. They keep their ticket.
+// Stored is asked for each key in turn, and returns a row whose provenance has been decoded, or nil.
+func (s *Stamper) Replace(rows *columns.Batch, stored func(key []byte) []Value) {
+	at, _ := s.table.Schema.Provenance()
+	p, keys := s.table.ProvenanceOf(rows), s.to.Join(nil, rows.Key(), nil, rows.Len)
+	s.firstKeys.Reset()
+	for i, cell := range keys.Cells {
+		origin, first := p.Origins.Numbers[i], p.FirstKey(i)
+		if row := stored(cell.In(keys.Text)); row != nil {
+			origin, first = row[at.Origin].Int, row[at.FirstKey].Bytes
+		}
+		s.origins[i] = origin
+		s.addFirstKey(first)
+	}
+	*p.Origins, *p.FirstKeys = columns.Column{Field: columns.Number, Numbers: s.origins[:rows.Len]}, s.firstKeys.Column(columns.Counted)
+}
+
+func (s *Stamper) addFirstKey(first []byte) {
+	if first == nil {
+		s.firstKeys.Add(append(s.firstKeys.Text, nullTag))
+	} else {
+		s.firstKeys.Add(append(appendUint(s.firstKeys.Text, uint64(len(first))), first...))
+	}
 }

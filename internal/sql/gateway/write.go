@@ -13,7 +13,6 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	bulk "bulkhead/internal/bulk/job"
-	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/gateway/backend"
@@ -73,13 +72,9 @@ func (g *Gateway) workersJobOf(ctx *sql.Context, stmt Statement) (_ workersJob, 
 
 // write runs a statement that writesSelection.
 func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (_ sql.Schema, _ sql.RowIter, err error) {
-	ctx, place := withPlace(ctx, stmt.Parsed)
-	defer func() {
-		if place.turn != "" {
-			g.admin.Catalog.LeaveQueue(place.turn, err)
-		}
-	}()
 	job, forced := g.workersJobOf(ctx, stmt)
+	ctx = withPlace(ctx, stmt.Parsed, job)
+	defer func() { g.leavePlace(ctx, err) }()
 	if testhook.On("divert-writes") {
 		return g.asJob(ctx, stmt, nil)
 	} else if forced {
@@ -89,16 +84,7 @@ func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (_
 	heading, rows, err := g.unlessJobIsBetter(ctx, stmt, job, deadline)
 	switch _, selects := job.(*admin.SelectJob); {
 	case errors.Is(err, errJobIsBetter):
-		place.open() // a job that is turned away leaves its place there
-		trying := ctx
-		if !isLarge() {
-			trying = session.WaitingFor(ctx, bulk.TriedWait)
-		}
-		heading, rows, err = g.asJob(trying, stmt, job)
-		if !wasTurnedAway(ctx, err) || fault.Is(err, fault.LockWait) && isLarge() {
-			return heading, rows, err
-		}
-		return g.afterTriedJob(ctx, stmt, err, isLarge, func() (sql.Schema, sql.RowIter, error) { return g.asJob(ctx, stmt, job) })
+		return g.preferJob(ctx, stmt, job, isLarge, true)
 	case !needsJob(ctx, err, isLarge):
 		return heading, rows, err
 	case selects && codeOf(err) != txn.CodeTooLarge && !job.HasRows(ctx, manyRows):
@@ -109,6 +95,31 @@ func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (_
 		jobErr = cannotBeJob(err, jobErr)
 	}
 	return heading, rows, jobErr
+}
+
+// preferJob runs a write as a job, and as a transaction if that wasTurnedAway. With mayStarve, a transaction that then
+// starves tries the job once more, since the table may be free by then.
+func (g *Gateway) preferJob(ctx *sql.Context, stmt Statement, job workersJob, isLarge func() bool, mayStarve bool,
+) (sql.Schema, sql.RowIter, error) {
+	trying := ctx
+	if !isLarge() {
+		trying = session.WaitingFor(ctx, bulk.TriedWait)
+	}
+	heading, rows, err := g.asJob(trying, stmt, job)
+	waited := fault.Is(err, fault.LockWait)
+	if !wasTurnedAway(ctx, err) || waited && isLarge() {
+		return heading, rows, err
+	}
+	giveUp := neverGiveUp
+	if waited && mayStarve && job != nil {
+		giveUp = g.unlessStarving(ctx, job)
+	}
+	patiently := func() (sql.Schema, sql.RowIter, error) { return g.asJob(ctx, stmt, job) }
+	heading, rows, err = g.afterTriedJob(ctx, stmt, err, giveUp, isLarge, patiently)
+	if errors.Is(err, errJobIsBetter) {
+		return g.preferJob(ctx, stmt, job, isLarge, false)
+	}
+	return heading, rows, err
 }
 
 // load runs LOAD DATA, for which a job is always the quicker way.
@@ -126,24 +137,24 @@ func (g *Gateway) load(ctx *sql.Context, stmt Statement, target *admin.LoadData)
 	if !wasTurnedAway(ctx, err) {
 		return heading, rows, err
 	}
-	return g.afterTriedJob(ctx, asInserts, err, load.IsLarge, patiently)
+	return g.afterTriedJob(ctx, asInserts, err, neverGiveUp, load.IsLarge, patiently)
 }
 
 // wasTurnedAway reports whether a job has surely changed nothing, for a cause that a transaction does not have.
 func wasTurnedAway(ctx *sql.Context, err error) bool {
-	return mayRunAgain(ctx, err) && fault.Is(err, fault.LockWait, fault.NoSpace, fault.Unsupported)
+	return hasFailed(ctx, err) && fault.Is(err, fault.LockWait, fault.NoSpace, fault.Unsupported)
 }
 
 // needsJob takes the last error of a transaction. One that meets the rows of another job loses before it can prove too large.
 func needsJob(ctx *sql.Context, err error, isLarge func() bool) bool {
-	return mayRunAgain(ctx, err) && (tooLarge(err) || txn.LostToRival(err) && isLarge())
+	return hasFailed(ctx, err) && (tooLarge(err) || txn.LostToRival(err) && isLarge())
 }
 
 // afterTriedJob runs the transaction of a job that wasTurnedAway. If that is too large, the job waits its turn after all.
-func (g *Gateway) afterTriedJob(ctx *sql.Context, stmt Statement, jobErr error, isLarge func() bool,
+func (g *Gateway) afterTriedJob(ctx *sql.Context, stmt Statement, jobErr error, giveUp func(error) error, isLarge func() bool,
 	patiently func() (sql.Schema, sql.RowIter, error),
 ) (sql.Schema, sql.RowIter, error) {
-	heading, rows, err := g.repeat(ctx, stmt, session.Writes, time.Now().Add(session.RetryWait(ctx)))
+	heading, rows, err := g.repeatUnless(ctx, stmt, session.Writes, time.Now().Add(session.RetryWait(ctx)), giveUp)
 	switch {
 	case !needsJob(ctx, err, isLarge):
 		return heading, rows, err
@@ -176,42 +187,38 @@ func (g *Gateway) unlessJobIsBetter(ctx *sql.Context, stmt Statement, job worker
 			s.BetweenReservations(func() { giveUp(errJobIsBetter) })
 		}
 	}).Stop()
-	var losses losses
-	heading, rows, err := g.repeatUnless(ctx.WithContext(attempt), stmt, session.Writes, deadline, func(loss error) error {
-		if losses.starve(loss) && job.EndsStarving(attempt) && g.admin.Bulk.HasRoom(attempt) {
-			return errJobIsBetter
-		}
-		return nil
-	})
-	if mayRunAgain(ctx, err) && errors.Is(context.Cause(attempt), errJobIsBetter) {
+	heading, rows, err := g.repeatUnless(ctx.WithContext(attempt), stmt, session.Writes, deadline, g.unlessStarving(attempt, job))
+	if hasFailed(ctx, err) && errors.Is(context.Cause(attempt), errJobIsBetter) {
 		err = errJobIsBetter
 	}
 	return heading, rows, err
 }
 
-// losses are a write's conflicts with other writes. Those with a job don't count, nor those that a fault has caused.
-type losses struct{ streak }
-
-// starve takes the error of a try, and reports whether the write starves.
-func (l *losses) starve(err error) bool {
-	if metJob(err) || !txn.LostToRival(err) {
-		l.count = 0
-		return false
+// unlessStarving is for repeatUnless, and gives errJobIsBetter once a write keeps losing to other writes.
+// Conflicts with a job don't count, nor those that a fault has caused.
+func (g *Gateway) unlessStarving(ctx context.Context, job workersJob) func(error) error {
+	var losses streak
+	return func(loss error) error {
+		if metJob(loss) || !txn.LostToRival(loss) {
+			losses = streak{}
+		} else if losses.lengthen() && job.EndsStarving(ctx) && g.admin.Bulk.HasRoom(ctx) {
+			return errJobIsBetter
+		}
+		return nil
 	}
-	return l.lengthen()
 }
 
 // asJob leaves a write to the workers, and diverts it if job is nil or they cannot run it, or lose.
 func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.Schema, sql.RowIter, error) {
 	if job == nil {
-		return g.divert(ctx, stmt, ddl.Definition{}, 0)
+		return g.divert(ctx, stmt, ddl.Definition{})
 	}
 	heading, rows, err := g.runAsJob(ctx, stmt, job.Statement())
 	// The workers' job goes by all of its source. A diverted statement knows what it has read, and runs again if it loses.
 	if !hasFailed(ctx, err) || !fault.Is(err, fault.Conflict, fault.Unsupported) {
 		return heading, rows, err
 	}
-	return g.divert(ctx, stmt, ddl.Definition{}, overtakenSince(err))
+	return g.divert(ctx, stmt, ddl.Definition{})
 }
 
 // hasFailed reports whether a transaction or a job has surely failed, and its client still waits.
@@ -219,19 +226,10 @@ func hasFailed(ctx *sql.Context, err error) bool {
 	return err != nil && !errors.Is(err, txn.ErrUnknown) && codeOf(err) != fault.CodeUnknownOutcome && ctx.Err() == nil
 }
 
-// mayRunAgain reports whether a statement that hasFailed may begin anew.
-func mayRunAgain(ctx *sql.Context, err error) bool {
-	return hasFailed(ctx, err) && overtakenSince(err) == 0
-}
-
-// overtakenSince is 0 unless err is an admin.OvertakenError.
-func overtakenSince(err error) mvcc.Timestamp {
-	overtaken, _ := errors.AsType[admin.OvertakenError](err)
-	return overtaken.Since
-}
-
 func (g *Gateway) runAsJob(ctx *sql.Context, stmt Statement, job sqlparser.Statement) (sql.Schema, sql.RowIter, error) {
-	return g.try(ctx, Statement{Text: stmt.Text, Parsed: job}, session.Defines, false)
+	heading, rows, err := g.try(ctx, Statement{Text: stmt.Text, Parsed: job}, session.Defines, false)
+	g.leavePlace(ctx, err)
+	return heading, rows, err
 }
 
 func cannotBeJob(failure, reason error) error {
