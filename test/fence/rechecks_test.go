@@ -29,12 +29,10 @@ func TestTheSecondCheckOfKeysSeesEveryStagedRow(t *testing.T) {
 	}
 }
 
-// A DELETE that begins after an import's first check of its rows is noticed only by the second.
-func TestTheSecondCheckHoldsEveryRowAgainstALateDelete(t *testing.T) {
+func TestAnImportAndALaterDeleteDoNotWaitForEachOther(t *testing.T) {
 	f := start(t, testcluster.Options{}, 0)
 	f.exec("INSERT INTO t VALUES (1, 'a', 'a', 1)")
 	f.Hook("delete-as-job")
-	f.Hook("outputs-lost-while-staging", "node-2")
 	checked, deleting := f.Hook("before-contend", "node-2"), f.Hook("after-claim", "node-1")
 	f.rows = []row{newRow(2)}
 	batch := f.on(2).background(f.batch(f.rows...))
@@ -42,9 +40,9 @@ func TestTheSecondCheckHoldsEveryRowAgainstALateDelete(t *testing.T) {
 	f.background("DELETE FROM t WHERE zone = 1")
 	deleting.Reached()
 	checked.Release()
-	f.awaitWait("1", "2")
-	deleting.Release()
 	succeeds(t, batch)
+	deleting.Release()
+	require.Equal(t, "succeeded", f.awaitJob("2", hasEnded)["state"])
 	f.requireLoaded()
 }
 
@@ -163,8 +161,7 @@ func TestADeleteThatGivesWayStaysAheadOfTheImportThatWaitsForIt(t *testing.T) {
 	f.rows = []row{newRow(1), newRow(3)}
 	sameKey := f.on(2).background(f.batch(f.rows[0]))
 	f.awaitWait("3", "2")
-	newKey := f.on(2).background(f.batch(f.rows[1]))
-	f.awaitWait("4", "2")
+	require.NoError(t, f.impatient(f.batch(f.rows[1])))
 
 	deleting.Release()
 	f.awaitWait("2", "1")
@@ -173,7 +170,6 @@ func TestADeleteThatGivesWayStaysAheadOfTheImportThatWaitsForIt(t *testing.T) {
 	requireCode(t, 1062, err)
 	_, _ = deletion() // it gives no row
 	succeeds(t, sameKey)
-	succeeds(t, newKey)
 	f.requireLoaded()
 }
 
@@ -188,16 +184,18 @@ func TestOnlyBatchesThatItAffectsWaitBehindACorrectionThatGaveWay(t *testing.T) 
 			f.on(3).background("CREATE UNIQUE INDEX by_ref ON t (ref)")
 			building.Reached()
 			f.rows = []row{newRow(10), {3, "c", "c", 5}, {4, "d", "d", 5}, {5, "b", "e", 6}}
-			statements := []string{f.batch(f.rows[1]) + " WITH replace_where = 'zone = 5'", f.batch(f.rows[2]), f.batch(f.rows[3])}
+			statements := []string{f.batch(f.rows[1]) + " WITH replace_where = 'zone = 5'", f.batch(f.rows[3])}
+			passing := []row{f.rows[0], f.rows[2]} // the second meets the condition
 			if undoes {
 				f.rows, statements = append(wrong, f.rows[0]), []string{"UNDO IMPORT JOB 1", night + " WITH skip_loaded"}
+				passing = passing[:1]
 			}
 			var waiting []awaited
 			for i, statement := range statements {
 				waiting = append(waiting, f.background(statement))
 				f.awaitWait(fmt.Sprint(3+i), fmt.Sprint(2+min(i, 1)))
 			}
-			require.NoError(t, f.impatient(f.batch(newRow(10))))
+			require.NoError(t, f.impatient(f.batch(passing...)))
 
 			building.Release()
 			for _, job := range waiting {
@@ -208,7 +206,7 @@ func TestOnlyBatchesThatItAffectsWaitBehindACorrectionThatGaveWay(t *testing.T) 
 	}
 }
 
-func TestAWriteWhoseNodeIsLostBeforeItsClaimKeepsItsPlace(t *testing.T) {
+func TestAWriteWhoseNodeIsLostBeforeItsClaimSparesALaterBatch(t *testing.T) {
 	t.Parallel()
 	for _, statement := range []string{"DELETE FROM t WHERE zone = 1", "UPDATE t SET zone = 2 WHERE zone = 1", "UNDO IMPORT JOB 1"} {
 		t.Run(statement, func(t *testing.T) {
@@ -219,10 +217,8 @@ func TestAWriteWhoseNodeIsLostBeforeItsClaimKeepsItsPlace(t *testing.T) {
 			held := f.Hook("before-claim", "node-3")
 			f.on(3).background(statement)
 			held.Reached()
-			later := f.background(f.batch(newRow(2)))
-			f.awaitWait("3", "2")
+			f.exec(f.batch(newRow(2)))
 			f.Kill("node-3")
-			succeeds(t, later)
 			f.awaitJob("2", func(job map[string]string) bool { return job["state"] == "succeeded" })
 			left, err := testcluster.Query(t.Context(), f.db, "SELECT id FROM t WHERE zone = 1")
 			require.NoError(t, err)

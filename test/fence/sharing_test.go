@@ -204,7 +204,7 @@ func TestEveryOverlappingImportIsRemembered(t *testing.T) {
 	require.Equal(t, len(statements), f.rowsIn("log"))
 }
 
-func TestBatchesPassAnExpiryUnlessItWouldRemoveTheirRows(t *testing.T) {
+func TestBatchesPassAnExpiryUnlessTheyTakeTheKeyOfARowThatItRemoves(t *testing.T) {
 	f := start(t, testcluster.Options{}, 40_000)
 	f.exec("IMPORT INTO t FROM '" + f.write(4, f.WriteFile) + "'")
 	// This batch has checked its rows before the expiry begins.
@@ -216,11 +216,11 @@ func TestBatchesPassAnExpiryUnlessItWouldRemoveTheirRows(t *testing.T) {
 	expiry := f.background("DELETE FROM t WHERE zone < 40")
 	held.Reached()
 	early.Release()
-	f.awaitWait("2", "3")
+	succeeds(t, unaware)
 
-	fresh := row{5_000_001, "fresh", "fresh", 45}
+	fresh := row{5_000_001, "fresh", "fresh", 5}
 	f.on(2).exec(f.batch(fresh))
-	require.Equal(t, 40_001, f.rowsIn("t"))
+	require.Equal(t, 40_002, f.rowsIn("t"))
 	// And this one takes the key and the value of a row that is about to go.
 	again := f.rows[slices.IndexFunc(f.rows, func(r row) bool { return r.zone < 40 })]
 	again.zone = 45
@@ -229,7 +229,6 @@ func TestBatchesPassAnExpiryUnlessItWouldRemoveTheirRows(t *testing.T) {
 
 	held.Release()
 	_, _ = expiry()
-	succeeds(t, unaware)
 	succeeds(t, reload)
 	f.rows = append(slices.DeleteFunc(f.rows, func(r row) bool { return r.zone < 40 }), old, fresh, again)
 	f.requireLoaded()
