@@ -164,7 +164,7 @@ type Variable struct {
 // Removal is the condition of a job.
 type Removal struct {
 	Job uint64 `json:"job"`
-	// OnlyStored says that the job leaves alone the rows of the loads that are published while it runs.
+	// OnlyStored is only there to be decoded, in the records of 0.7.
 	OnlyStored bool `json:"only_stored,omitempty"`
 	Condition
 }

@@ -110,10 +110,7 @@ func AdvanceSafePoint(tx *kv.Tx, limits Limits, members *placement.Map) mvcc.Tim
 	}
 	current := safePoints(tx)
 	wanted := SafePoints{Floor: limits.Floor, Default: limits.Tables, Held: map[schema.TableID]mvcc.Timestamp{}}
-	jobs, repeated := jobsWithVersions(tx)
-	for _, job := range repeated {
-		wanted.hold(job.FirstVersion()-1, job.Table)
-	}
+	jobs := jobsWithVersions(tx)
 	pins := livePins(tx, limits.Floor, members, jobs)
 	for _, job := range jobs {
 		wanted.Floor = min(wanted.Floor, job.Version-1)
@@ -141,8 +138,7 @@ func AdvanceSafePoint(tx *kv.Tx, limits Limits, members *placement.Map) mvcc.Tim
 	return next.Floor
 }
 
-// jobsWithVersions also returns the UPDATEs that have begun again, which still read at their first version.
-func jobsWithVersions(tx *kv.Tx) (jobs, repeated []Job) {
+func jobsWithVersions(tx *kv.Tx) (jobs []Job) {
 	for _, entry := range tx.Scan(activePrefix) {
 		var job Job
 		tx.Decode(entry, &job)
@@ -150,11 +146,8 @@ func jobsWithVersions(tx *kv.Tx) (jobs, repeated []Job) {
 		if job.NeedsVersion() {
 			jobs = append(jobs, job)
 		}
-		if job.Kind == Update && len(job.Abandoned) > 0 && !job.Ended() {
-			repeated = append(repeated, job)
-		}
 	}
-	return jobs, repeated
+	return jobs
 }
 
 // livePins deletes the pins that are abandoned, and returns the others.
