@@ -1,0 +1,41 @@
+# One ticket, and one function that says who waits
+
+## The problem
+
+Up to `40f03082` a removal took whatever it found when it finally read. So the queue had to choose between losing a later batch and holding it up, and it chose case by case. A ticket had twelve flags and three special places. A job had a ticket only while it waited, so its place had to be kept, given back or taken over by other means. Scripts still found lost batches, two nights stored where one was to replace the other, and batches that waited for a whole night.
+
+Rows now carry the number of their import, and a removal leaves the later ones alone. That frees the queue from protecting rows. It landed in `9eab9956`.
+
+## The design, and what was turned down
+
+**The number.** A write cannot know its own revision.
+
+| Option | Outcome |
+|---|---|
+| Read it off the record afterwards, as for a claim's version | Not tried. Every reader of a ticket would have to fill it in. |
+| The snapshot's revision plus one, with the index in the write | Chosen. It lies after every timestamp from before the request, and within the revision of any from after the answer. |
+| Compare that with a statement's timestamp | Wrong. The third import of a write has counter 3, and a statement sent after it may have counter 1 of that revision, so a DELETE would spare a confirmed import. A line is therefore the end of its timestamp's revision. |
+
+Tickets are issued one write at a time, through the key that already gives jobs their ids. So a snapshot that has a ticket has all the earlier ones, and no commit need depend on the queue. Two keys that every waiter wrote, and the meta's holding of claims until those ahead had gone, were deleted.
+
+**Claimed tickets stay in the queue.** The function then needs nothing but tickets, and a node's copy gives the same answer as a transition. The cost is one small key more in two of a batch's four writes.
+
+**Seats.** One pool would let 16 long imports, or 16 waiters, keep every batch out. So batches have a pool of their own, a removal needs no seat, and all waiters that need something else too share one. Queued batches claim side by side by writing the key of their own seat. Two that disagree about the queue pick the same key, and one tries again.
+
+**A batch that meets a rival** keeps its claim for a second before it gives that up. To leave at once would make each of two corrections of one row read its input twice. That second is a guess, and was not measured.
+
+**A build's step goes before earlier loads too.** With a place of its own it would wait for a whole backlog, at every step. It waits only for claims, so no circle comes of that. The removal of a failed build's index became such a step, which replaced a list of the loads that had outlasted the build.
+
+**A waiting DELETE's job takes its ticket over.** A new ticket was the first plan. But an import that waits for the DELETE would then go on, and skip a row that the job removes.
+
+## What went wrong
+
+- **A correction failed with 1062 on its primary key.** The earlier of two rivals now goes on, and only marks the later. That one may have read the stored rows already, and then met the new row in its own check of keys before it looked at the mark. The simulation found it at seed 2. A job that fails on what it has read now asks for such a mark first, and begins again.
+- **`skip_loaded` behind an UNDO.** The old queue made such an import fall behind. Deleting that left it free to skip a file that was about to be undone. It now waits for that removal as it would for a rival.
+- **REPLACE … SELECT counted as only adding rows,** so a later DELETE could have read beside it. It counts as a correction.
+- **Two replicas differed at the end of seed 111.** That looked like a fault of the new order. One replica had put off a small purge on purpose, and the test compared them after one round of upkeep. It now runs two.
+
+## The checks
+
+The simulation used to audit who passed whom, and needed an excuse for each exception. It now goes by outcomes, and takes the order of two requests from the revisions at which they appeared. `test/mutation` takes out each rule in turn, to show that the outcomes notice it.
+A property test draws queues at random and requires that they can empty. `test/order` sends five kinds of batch past seven kinds of long job, with three more waiting behind each.
