@@ -121,25 +121,24 @@ func TestTransactionStraddlesPublish(t *testing.T) {
 	})
 }
 
-// The rows of a copy have the version of its claim, so the key's deletion would bury one. An import's come after it.
-func TestKeyThatCameAndWentFailsOnlyAJobThatHoldsTheTable(t *testing.T) {
+// A load's rows get their version as it is published, so the key's deletion buries none.
+func TestKeyThatCameAndWentFailsNoImport(t *testing.T) {
 	f := on(t, shared.Get(t), createTable, "CREATE TABLE source LIKE t")
-	run := func(statement string) error {
+	f.exec(strings.Replace(f.importOf(100), "INTO t", "INTO source", 1))
+	for _, statement := range []string{"IMPORT INTO t FROM TABLE source", f.importOf(100)} {
+		f.exec("TRUNCATE t")
 		hook := f.Hook("before-prepare")
 		load := f.background(statement)
 		hook.Reached()
 		f.exec(rivals["unique key"])
 		f.exec("DELETE FROM t")
 		hook.Release()
-		return <-load
+		require.NoError(t, <-load, statement)
+		var rows int
+		require.NoError(t, f.DB(1).QueryRow("SELECT COUNT(code) FROM "+f.database+".t FORCE INDEX (by_code) WHERE code > ''").Scan(&rows))
+		require.Equal(t, 100, rows)
+		require.Equal(t, "OK", f.verdict("t"))
 	}
-	f.exec(strings.Replace(f.importOf(100), "INTO t", "INTO source", 1))
-	require.Equal(t, erDuplicate, testcluster.ErrorCode(run("IMPORT INTO t FROM TABLE source")))
-	require.NoError(t, run(f.importOf(100)))
-	var rows int
-	require.NoError(t, f.DB(1).QueryRow("SELECT COUNT(code) FROM "+f.database+".t FORCE INDEX (by_code) WHERE code > ''").Scan(&rows))
-	require.Equal(t, 100, rows)
-	require.Equal(t, "OK", f.verdict("t"))
 }
 
 func TestReadersSeeNoneOrAllAndNeverGoBack(t *testing.T) {
