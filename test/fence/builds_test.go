@@ -338,14 +338,18 @@ func TestATriedDeletionKeepsItsPlaceWhenItGivesWay(t *testing.T) {
 	require.Equal(t, "2", job["deleted_rows"], job["error"])
 }
 
-func TestATriedDeletionThatHasHeldItsRowsIsNotRunAgain(t *testing.T) {
+func TestATriedDeletionThatRunsAgainLeavesImportedRowsAlone(t *testing.T) {
 	b := startBuild(t, 1, addIndex, "UPDATE t SET ref = 'twice' WHERE id >= 1998")
 	b.Hook("job-is-quicker")
 	deleted := b.background("DELETE FROM t WHERE id >= 1998")
 	b.awaitJob("3", func(job map[string]string) bool { return job["waiting_for"] == b.id || hasEnded(job) })
+	b.exec(b.batch(row{id: 5000, code: "new", ref: "new", zone: 1}))
 	b.exec("PAUSE IMPORT JOB " + b.id)
 	_, err := deleted()
-	require.ErrorContains(t, err, "which is paused")
+	require.ErrorIs(t, err, sql.ErrNoRows, "a DELETE that succeeds gives no row")
+	left, err := testcluster.Query(t.Context(), b.db, "SELECT id FROM t WHERE id >= 1998")
+	require.NoError(t, err)
+	require.Equal(t, []string{"5000"}, left.Lines(",", ""))
 }
 
 func TestAnUpdateThatGivesWayLeavesImportedRowsAlone(t *testing.T) {
