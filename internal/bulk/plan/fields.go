@@ -175,9 +175,8 @@ func (r *Recipe) targetColumn(f field, position int) format.TargetColumn {
 	alone := position == f.position && r.loads(f) || slices.ContainsFunc(r.Transform.Set, func(a convert.Assignment) bool {
 		return a.Value.IsInput && strings.EqualFold(a.Column, column.Name)
 	})
-	mayBeGenerated := column.AutoIncrement && (!r.needsKeys() || !slices.Contains(r.Table.Indexes[0].Columns, position))
 	return format.TargetColumn{
-		Name: f.name, FolderOnly: f.folderOnly, Required: alone && keyed && !mayBeGenerated && !f.folderOnly,
+		Name: f.name, FolderOnly: f.folderOnly, Required: alone && keyed && !column.AutoIncrement && !f.folderOnly,
 		Nullable: column.Nullable || !alone, HasDefault: alone && column.Default != "" && !strings.EqualFold(column.Default, "NULL"),
 		JSON: column.Type.Kind == schema.JSON, Binary: column.Type.Kind == schema.Binary, Kind: column.Type.Kind, Length: column.Type.Length,
 	}

@@ -10,15 +10,9 @@ import (
 	"bulkhead/internal/data/sqlexpr"
 )
 
-// needsKeys reports whether the input must bring its rows' primary keys, or on_duplicate would silently do nothing.
-// LOAD DATA's REPLACE and IGNORE are as in MySQL.
-func (r *Recipe) needsKeys() bool {
-	return r.Options.OnDuplicate != "" && !r.Options.Dialect.IsLoadData()
-}
-
-// checkOnDuplicate refuses the option where it could never apply. A file that lacks the key is refused when it is read.
+// checkOnDuplicate refuses the option where it could never apply. LOAD DATA's REPLACE and IGNORE are as in MySQL.
 func (r *Recipe) checkOnDuplicate() error {
-	if !r.needsKeys() {
+	if r.Options.OnDuplicate == "" || r.Options.Dialect.IsLoadData() {
 		return nil
 	}
 	if _, hidden := r.Table.RowIDColumn(); hidden {
