@@ -25,8 +25,8 @@ type game struct {
 	dbs        []*sql.DB
 	operations []operation
 	coverage   coverage
-	// countsKeys says that unkeyedTable has AUTO_INCREMENT, and otherwise it has no primary key.
-	countsKeys bool
+	// forgets says that the cluster keeps little of the past.
+	forgets bool
 	// store begins the URL of every file.
 	store string
 
@@ -66,6 +66,10 @@ func play(t *testing.T, cluster *virtual.Cluster, s settings, checked func(befor
 	for n := range s.rounds + 1 {
 		r := &round{game: g, began: clock(), faultAt: noTime, unsteadyAt: noTime}
 		director.round = r
+		if g.forgets && n%8 == 7 {
+			time.Sleep(150 * time.Second) // for the safe points to move, and old versions to be merged away
+			r.began = clock()
+		}
 		if n == 0 {
 			director.fill()
 		} else {
@@ -104,22 +108,27 @@ func (g *game) setUp(t *testing.T, director *client) {
 	}
 	g.store = pick(director, "file://", "s3://"+virtual.Bucket+"/")
 	statements := []string{"CREATE DATABASE " + database}
-	g.audited, g.countsKeys = state{}, director.oneIn(2)
+	g.audited = state{}
+	ownKey := pick(director, "", ", seq BIGINT AUTO_INCREMENT PRIMARY KEY")
 	for _, name := range tableNames {
 		key := ", PRIMARY KEY (id)"
 		if name == unkeyedTable {
-			key = map[bool]string{true: ", seq BIGINT AUTO_INCREMENT PRIMARY KEY"}[g.countsKeys]
+			key = ownKey
 		}
 		statements = append(statements, fmt.Sprintf("CREATE TABLE %s.%s (id BIGINT NOT NULL, night INT NOT NULL, u BIGINT NOT NULL, v BIGINT NOT NULL, "+
 			"crc BIGINT NOT NULL, pad TEXT NOT NULL%s, KEY by_night (night))", database, name, key))
 		g.audited[name] = emptyTable(name)
+	}
+	g.forgets = director.oneIn(4)
+	if g.forgets {
+		statements = slices.Insert(statements, 0, "SET GLOBAL version_retention_seconds = 60")
 	}
 	db := g.cluster.Nodes[0].DB("")
 	for _, statement := range statements {
 		_, err := db.Exec(statement)
 		require.NoError(t, err)
 	}
-	t.Log(statements[len(statements)-1])
+	t.Logf("the key of %s: %q; a short past: %t", unkeyedTable, ownKey, g.forgets)
 	time.Sleep(3 * time.Second) // for every shard to have a leader
 }
 
