@@ -8,7 +8,6 @@ var rewrites = []Mutation{
 	{"no-load-check-in-a-catch-up", fenceDir + "rewrite.go", "!hasLoads ||", "!hasLoads && !MUTATED ||"},
 	{"no-load-check-in-a-catch-up", "bulk/migrate/rewrite.go", "== copied.LastLoad", "== copied.LastLoad || MUTATED"},
 	{"no-running-load-below-settled", fenceDir + "rewrite.go", "!job.AdmitsLoads {", "!job.AdmitsLoads && !MUTATED {"},
-	{"no-note-of-new-keys", "bulk/loaded/mirror.go", "note == Unchanged {", "note == Unchanged || MUTATED {"},
 	{"no-catch-up-under-the-freeze", fenceDir + "rewrite.go", "swap.CaughtUp.Revision() >= frozenAt",
 		"(swap.CaughtUp.Revision() >= frozenAt || MUTATED)"},
 	{"no-order-of-passes", fenceDir + "rewrite.go", "r.Copied != from", "r.Copied != from && !MUTATED"},

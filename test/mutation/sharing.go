@@ -38,5 +38,5 @@ var coordination = []Mutation{
 	{"no-shards-in-the-last-check", "bulk/migrate/indexcheck.go", "!some.Has(shard)", "!some.Has(shard) && !MUTATED"},
 	{"no-rivals-of-a-group", "bulk/imports/group.go", "len(l.Built.Rivals) > 0", "len(l.Built.Rivals) > 0 && !MUTATED"},
 	{"no-keys-of-an-undone-member", "bulk/worker/undo.go", "if !load.Keys.Has(key)", "if !MUTATED && !load.Keys.Has(key)"},
-	{"no-search-for-rival-files", "bulk/loaded/find.go", "if r != nil &&", "if r != nil && !MUTATED &&"},
+	{"no-search-for-rival-files", "bulk/loaded/verdict.go", "!slices.Contains(jobs, job)", "!slices.Contains(jobs, job) || MUTATED"},
 }

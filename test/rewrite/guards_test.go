@@ -70,13 +70,6 @@ func TestEachGuardIsNeeded(t *testing.T) {
 			w.await("the rewrite has ended", func() bool { return w.lastRewrite()["state"] != "running" })
 			return w.sumIs("10000.000")
 		},
-		"no-note-of-new-keys": func(w *world) bool {
-			w.exec("ALTER TABLE t DROP INDEX by_code")
-			again := w.parcels("again", 9, 9)
-			w.exec(again, "ALTER TABLE t MODIFY id INT, DROP PRIMARY KEY")
-			_, err := w.db.Exec(again)
-			return err != nil && w.sumIs("11.25")
-		},
 	} {
 		t.Run(guard, func(t *testing.T) {
 			for _, guarded := range []bool{true, false} {

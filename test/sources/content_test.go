@@ -144,8 +144,8 @@ func TestANightlyStagingTableStopsOnlyANightThatComesAgain(t *testing.T) {
 	for table, set := range map[string]string{keyless: "", generatedKey: "", notes: "SET id = id + 100 * RUN"} {
 		c := connect(t, shared.Get(t), table, keyedStaging)
 		for run, night := range []int{5, 6, 7, 6} {
-			url := c.write("tonight.csv", fmt.Sprintf("id,note\n0,%[1]d\n1,%[1]d\n2,%[1]d\n", night))
-			publish := "IMPORT INTO t " + strings.Replace(set, "RUN", fmt.Sprint(run), 1) + " FROM TABLE staging WHERE id > 0"
+			url := c.write("tonight.csv", fmt.Sprintf("id,note\n%[1]d0,0\n1,%[1]d\n2,%[1]d\n", night))
+			publish := "IMPORT INTO t " + strings.Replace(set, "RUN", fmt.Sprint(run), 1) + " FROM TABLE staging WHERE note > 0"
 			c.run("DELETE FROM staging", intoStaging(url))
 			if run < 3 {
 				c.run(publish)

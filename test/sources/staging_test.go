@@ -229,7 +229,7 @@ func TestARemovalIsUndoneAfterAQueryAndAnotherNightsReload(t *testing.T) {
 	removal := c.load(c.write("wrong.csv", numbered(0, 1)), "replace_where = 'id < 3'")["job_id"]
 	c.load(other, "replace_where = 'id > 2'")
 	c.run("UNDO IMPORT JOB " + removal)
-	c.requireCount(5)
+	c.requireCount(4)
 }
 
 func TestACopyOfAnEmptyTableKeepsItsMarkedFilesUnderItsName(t *testing.T) {

@@ -305,7 +305,7 @@ func TestAVerdictOnFilesOutlastsNoWait(t *testing.T) {
 		require.Equal(t, "failed", c.ended(second)["state"])
 	})
 	t.Run("for another coordinator", func(t *testing.T) {
-		c := connect(t, cluster, "CREATE TABLE t (k INT AUTO_INCREMENT PRIMARY KEY, ref INT UNIQUE, id INT)", "CREATE TABLE staging (ref INT, id INT)")
+		c := connect(t, cluster, "CREATE TABLE t (k INT AUTO_INCREMENT PRIMARY KEY, ref INT UNIQUE, id INT)", "CREATE TABLE staging (k INT, ref INT, id INT)")
 		url := c.write("a.csv", "ref,id\n,1\n")
 		c.run(importOf(url, ""), "IMPORT INTO staging FROM '"+url+"'")
 		drafted := cluster.Hook("after-draft")
