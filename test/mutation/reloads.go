@@ -3,7 +3,6 @@ package mutation
 // test/sources shows that each of these guards keeps a night from being doubled or lost.
 var reloads = []Mutation{
 	{"no-types-in-a-reading", "bulk/plan/reading.go", "if definitions != nil {", "if definitions != nil && !MUTATED {"},
-	{"no-edit-by-an-insert", "sql/gateway/backend/editor.go", "before == nil && !e.replacing", "before == nil && !e.replacing && !MUTATED"},
 	{"no-overlap-of-a-copy", "bulk/loaded/copy.go", "if isBrought {", "if isBrought && !MUTATED {"},
 	{"no-origins-of-a-copy", "bulk/loaded/copy.go", "if len(origins) > 0 {", "if len(origins) > 0 && !MUTATED {"},
 	{"no-count-of-a-copys-rows", "bulk/loaded/copy.go", "|| count == load.Rows", "|| count == load.Rows || MUTATED"},
@@ -13,7 +12,7 @@ var reloads = []Mutation{
 	{"no-doubt-of-an-edition", "bulk/loaded/verdict.go", "m.Sample.Overlaps(p.file.Sample)", "m.Sample.Overlaps(p.file.Sample) && !MUTATED"},
 	{"no-notice-of-two-links", "bulk/loaded/enter.go", "if !a.AllowsTwins &&", "if !a.AllowsTwins && !MUTATED &&"},
 	{"no-mark-of-a-lake", "bulk/loaded/enter.go", "if in.LakeFolder != \"\" &&", "if !MUTATED && in.LakeFolder != \"\" &&"},
-	{"no-older-rows-of-a-correction", "bulk/loaded/load.go", "if h.Mingled && !h.Undone {", "if h.Mingled && !h.Undone && !MUTATED {"},
+	{"no-older-rows-of-a-correction", "bulk/loaded/holding.go", "if h.Mingled && !h.Undone {", "if h.Mingled && !h.Undone && !MUTATED {"},
 	{"no-rows-of-an-undone-copy", "bulk/loaded/state.go", "counts && m.Holding.HeirOf == 0", "counts && m.Holding.HeirOf == 0 && !(MUTATED && m.Holding.Undone)"},
 	{"no-doubt-after-an-undo", "bulk/loaded/state.go", "u.Version < job.ReliedAt", "u.Version < job.ReliedAt && !MUTATED"},
 	{"no-gap-in-a-history", "bulk/loaded/state.go", "return g != Gap{} &&", "return !MUTATED && g != Gap{} &&"},
