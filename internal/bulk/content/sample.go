@@ -22,8 +22,6 @@ type Sample struct {
 	Least []uint32
 }
 
-// IsZero is as for a Sum.
-func (s Sample) IsZero() bool { return len(s.First) == 0 }
 
 // Add takes the next row. Rows that are at neither end may be left out, which only weakens Least.
 func (s *Sample) Add(row uint32) {

@@ -22,8 +22,6 @@ type Sum struct {
 	CRC32 uint32
 }
 
-// IsZero lets a record leave out an empty one, which CBOR would not do by itself for an array.
-func (s Sum) IsZero() bool { return s.Size == 0 }
 
 // Write never fails.
 func (s *Sum) Write(p []byte) (int, error) {

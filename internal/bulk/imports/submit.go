@@ -97,7 +97,7 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	spec.TimeZone, spec.LockWait, spec.KeepZeroID = i.TimeZone, i.LockWait, i.KeepZeroID
 	spec.Removes, spec.Connection, spec.Rules = i.Removes, i.Connection, job.Rules()
 	if spec.Sent = i.Sent; spec.IsLoadData {
-		spec.Original = i.Original
+		spec.Original = &i.Original
 	}
 	spec.NoteOrder(i.Table)
 	job := catalog.Job{Kind: catalog.Import, Access: i.Access, Source: url, Label: options.Label, Fingerprint: current, FormerFingerprint: former}

@@ -25,7 +25,7 @@ type Read struct {
 	// Set stands for the statement's SET, or is 0.
 	Set uint64
 	// Original, for a file that was stored in another spelling, sums the bytes that its client sent.
-	Original content.Sum
+	Original *content.Sum
 	// Number is its own among its job's: see schema.Origin.File.
 	Number uint32
 }
@@ -84,7 +84,7 @@ func (r Read) file() File {
 	if partition := partitionOf(r.Object); partition != "" {
 		f.Same = append(f.Same, byContent(held, partition))
 	}
-	if r.Original.Size > 0 && r.Original.Digest() != held {
+	if r.Original != nil && r.Original.Digest() != held {
 		f.Same = append(f.Same, byContent(r.Original.Digest(), ""))
 	}
 	// Snapshots of a slowly changing table begin alike. They are other rows if a folder or SET tells them apart.

@@ -31,7 +31,7 @@ func (l *Results) Contents() (files []FileContent) {
 }
 
 // Reads adds what else a ledger knows files by. Original is as in Spec.
-func (r *Recipe) Reads(contents []FileContent, original content.Sum) ([]loaded.Read, error) {
+func (r *Recipe) Reads(contents []FileContent, original *content.Sum) ([]loaded.Read, error) {
 	var set uint64
 	if r.Transform != nil && r.Transform.Set != nil {
 		encoded, err := wire.Marshal([]any{r.Transform.Set, r.Connection})
