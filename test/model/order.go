@@ -24,8 +24,11 @@ func (s *step) precedes(other *step) bool { return s.placed < other.sent }
 
 // notLater returns each set of the rows that a step may see, when it removes or changes rows. There are several
 // if an import was sent at about the same time, since its rows are then all later or all not.
+// So it is with any later INSERT … SELECT, whose rows have no protection, but may be published after a job has looked.
 func (s *step) notLater(rows []row) [][]row {
-	rows = where(rows, func(r row) bool { return r.importer == nil || !s.precedes(r.importer) })
+	rows = where(rows, func(r row) bool {
+		return r.importer == nil || len(r.importer.place.imports) == 0 || !s.precedes(r.importer)
+	})
 	choices := [][]row{rows}
 	var inDoubt []*step
 	for _, r := range rows {

@@ -32,7 +32,7 @@ type identity struct {
 type row struct {
 	values
 	identity identity
-	// importer is the last import that brought the row, if any.
+	// importer is the last import or INSERT … SELECT that brought the row, if any.
 	importer *step
 }
 

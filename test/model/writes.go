@@ -136,7 +136,7 @@ func insertSelect(c *client) {
 		effect: func(m moment) []result {
 			var added []row
 			for line, r := range where(m.read[source].rows, func(r row) bool { return picks.fits(r) && r.id%2 == 0 }) {
-				added = append(added, row{values: values{r.id + by, r.night, r.u + by, r.v}, identity: identity{fmt.Sprint("insert-", by), int64(line)}})
+				added = append(added, row{values{r.id + by, r.night, r.u + by, r.v}, identity{fmt.Sprint("insert-", by), int64(line)}, m.step})
 			}
 			return []result{commit(m, name, change{by: m.step, added: added}, affected(len(added)))}
 		},
