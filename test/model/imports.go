@@ -106,15 +106,19 @@ func importIntoTwo(c *client) {
 }
 
 func loadData(c *client) {
-	shape := c.anyShape()
+	shape, mode := c.anyShape(), pick(c, "", "", "REPLACE", "IGNORE")
+	shape.oldKeys = shape.oldKeys || mode != ""
 	b := c.newRows(fmt.Sprint("upload-", c.fresh()), shape)
+	for i := range b.rows {
+		b.rows[i].u = moveBy/2 + c.fresh() // no other row has it, since REPLACE and IGNORE would settle that too
+	}
 	content := c.csv(b.rows, shape.pad)
 	mysql.RegisterReaderHandler(b.name, func() io.Reader { return strings.NewReader(content) })
-	s := importOf(load{table: c.table, batch: b})
-	s.text = fmt.Sprintf("LOAD DATA LOCAL INFILE 'Reader::%s' INTO TABLE %s FIELDS TERMINATED BY ',' (%s)", b.name, c.table, columns)
+	s := importOf(load{table: c.table, batch: b, onDuplicate: map[string]string{"REPLACE": "replace", "IGNORE": "skip"}[mode]})
+	s.text = fmt.Sprintf("LOAD DATA LOCAL INFILE 'Reader::%s' %s INTO TABLE %s FIELDS TERMINATED BY ',' (%s)", b.name, mode, c.table, columns)
 	c.run(s, func(session session) error {
 		rows, err := session.exec("%s", s.text)
-		if err == nil {
+		if err == nil && mode == "" {
 			s.answer = loadAnswer(rows, 0, 0)
 		}
 		return err
