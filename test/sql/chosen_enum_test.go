@@ -12,12 +12,14 @@ var rates = []string{"CREATE TABLE t (id INT PRIMARY KEY, vat ENUM('0', '12', '2
 // MySQL takes the place, 3, in most of these, and the label's number in some of their plans.
 func TestAChosenEnumIsRefusedAsANumber(t *testing.T) {
 	c := connect(t, rates...)
+	c.do("CREATE TABLE u LIKE t")
 	for _, choice := range []string{"IF(id, vat, 0)", "CASE id WHEN 1 THEN vat END", "NULLIF(vat, '0')", "ELT(id, vat)", "IF(id, NULLIF(vat, 9), 0)"} {
 		for _, form := range []string{
 			"SELECT %s + 0 FROM t", "SELECT -%s FROM t", "SELECT SUM(%s) FROM t", "SELECT CAST(%s AS DOUBLE) FROM t", "SELECT REPEAT('a', %s) FROM t",
 			"SELECT id FROM t WHERE %s", "SELECT id FROM t WHERE NOT %s", "SELECT IF(%s, 1, 2) FROM t", "SELECT id FROM t WHERE %s IN (3, 4)",
 			"SELECT id FROM t WHERE 3 IN (SELECT %s FROM t)", "SELECT %s AS x FROM t HAVING x = 3", "SELECT (SELECT %s) * 2 FROM t",
 			"SELECT x + 0 FROM (SELECT %s AS x FROM t) d", "UPDATE t SET n = %s + 0", "DELETE FROM t WHERE %s = 3",
+			"IMPORT INTO u FROM TABLE t WHERE %s", "IMPORT INTO u FROM TABLE t WITH replace_where = \"%s = 3\"",
 			"ALTER TABLE t ADD g DOUBLE AS (%s + 0)", "ALTER TABLE t ADD KEY ((%s + 0))", "ALTER TABLE t ADD CHECK (%s < 9)",
 		} {
 			_, message := c.fails(1235, fmt.Sprintf(form, choice))

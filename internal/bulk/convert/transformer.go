@@ -213,6 +213,9 @@ func (t *transformer) isTyped(field int) bool {
 
 func (t *transformer) bindFilter(where Expression) error {
 	condition, err := t.bind(where)
+	if err == nil {
+		err = sqlexpr.EnumCheck{Context: t.session}.Condition(condition)
+	}
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // AnyValue is ANY_VALUE, which only exempts its argument from ONLY_FULL_GROUP_BY. The engine takes it for an aggregate.
@@ -16,9 +18,14 @@ func AnyValue(ctx *sql.Context, e sql.Expression) sql.Expression {
 	return anyValue{expression.NewAlias(ctx, "any_value", e)}
 }
 
-// AnyValueOf is AnyValue in a tree.
+// AnyValueOf is AnyValue in a tree. It gives an ENUM's label, but in a table's definition its place, which stored rows were made with.
 func AnyValueOf(tree ast.Expr) ast.Expr {
-	return onceBuilt(tree, func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) { return AnyValue(ctx, e), nil })
+	return onceBuilt(tree, func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+		if !sqlvalue.IsInDefinition(ctx) && ctx.Value(orderOfJSONKey{}) == nil {
+			e = EnumCheck{Context: ctx}.Label(e)
+		}
+		return AnyValue(ctx, e), nil
+	})
 }
 
 // IsAnyValue reports whether e is a call of ANY_VALUE.

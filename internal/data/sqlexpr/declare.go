@@ -143,7 +143,8 @@ func (r Declarer) arithmetic(a *arithmetic) Declared {
 	const mostPrecision, mostScale = types.DecimalTypeMaxPrecision, types.DecimalTypeMaxScale
 	left, right := r.declare(a.LeftChild), r.declare(a.RightChild)
 	left, right = left.beside(right), right.beside(left)
-	precision, scale, unsigned := 0, max(left.scale, right.scale), a.typ == types.Uint64
+	var precision int
+	scale, unsigned := max(left.scale, right.scale), a.typ == types.Uint64
 	switch a.Op {
 	case "div":
 		places := right.scale

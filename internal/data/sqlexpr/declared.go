@@ -229,11 +229,10 @@ func (d Declared) Selected() Declared {
 
 // Derived is the type of a derived table's column. With copied, MySQL keeps that in a temporary table.
 func (d Declared) Derived(copied bool) Declared {
-	switch {
-	case d.maker == byColumn:
+	if d.maker == byColumn {
 		d.viewed = !copied
 		return d
-	case d.maker == byFunction:
+	} else if d.maker == byFunction {
 		d.maker = byQuery
 	}
 	if !copied {

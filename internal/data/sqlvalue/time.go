@@ -126,7 +126,7 @@ func parseInstant(ctx *sql.Context, text string) (at time.Time, timed, ok bool) 
 
 // losesZone reports whether a time is another instant without its Z, which MySQL drops with a warning.
 func losesZone(ctx *sql.Context, text string, at time.Time) bool {
-	return strings.HasSuffix(text, "Z") && ctx.Value(definitionKey{}) == nil && !timezone.Clock(at, SessionZone(ctx)).Equal(at)
+	return strings.HasSuffix(text, "Z") && !IsInDefinition(ctx) && !timezone.Clock(at, SessionZone(ctx)).Equal(at)
 }
 
 type definitionKey struct{}
@@ -135,6 +135,9 @@ type definitionKey struct{}
 func InDefinition(ctx *sql.Context) *sql.Context {
 	return ctx.WithContext(context.WithValue(ctx.Context, definitionKey{}, true))
 }
+
+// IsInDefinition reports whether a context comes from InDefinition.
+func IsInDefinition(ctx *sql.Context) bool { return ctx.Value(definitionKey{}) != nil }
 
 // instantNumeral spells a number such as 260131 as the text of the same date.
 func instantNumeral(number *apd.Decimal) string {
