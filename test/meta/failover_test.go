@@ -14,6 +14,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 )
 
@@ -159,7 +160,7 @@ func TestLostRepliesRepeatNothing(t *testing.T) {
 	table, err = lossy.CreateTable(ctx, table)
 	require.NoError(t, err)
 	for round := range uint64(20) {
-		require.NoError(t, lossy.Migrate(ctx, fence.Alter(fence.NameOf(table), func(*schema.Table) (schema.Change, error) {
+		require.NoError(t, lossy.Migrate(ctx, fence.Alter(order.NameOf(table), func(*schema.Table) (schema.Change, error) {
 			return schema.Change{Clauses: []schema.Clause{{Op: schema.SetComment}}}, nil
 		}), nil, patience))
 		job, attached, err := lossy.Submit(ctx, catalog.Job{Kind: catalog.Import, Database: table.Database, TableName: table.Name, Coordinator: 1})

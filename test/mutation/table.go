@@ -14,7 +14,7 @@ var fence = []Mutation{
 	{"no-cancel-publish-exclusion", fenceDir + "fence.go", "if job.Ended() {", "if job.Ended() && !MUTATED {"},
 	{"no-pending-outcome", fenceDir + "fence.go", "job.Stages(version)", "job.Stages(version) && !MUTATED"},
 	{"no-submit-epoch-check", fenceDir + "history.go", "job.Epoch > 1", "job.Epoch > 1 && !MUTATED"},
-	{"no-receipts", fenceDir + "receipt.go", "return result, found", "return result, found && !MUTATED"},
+	{"no-receipts", "cluster/catalog/receipts/receipts.go", "return result, found", "return result, found && !MUTATED"},
 	{"no-load-holds-safe-point", fenceDir + "safepoint.go", "job.NeedsVersion()", "job.NeedsVersion() && !MUTATED"},
 	{"no-pin-holds-safe-point", fenceDir + "safepoint.go", "wanted.hold(pin.At, pin.Tables...)", "if !MUTATED { wanted.hold(pin.At, pin.Tables...) }"},
 }

@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -312,7 +313,7 @@ func (a *actor) migrate(m fence.Migration, deadline int) (err error) {
 	defer delete(a.waiters, id)
 	a.author = &author{request: id}
 	for {
-		var blocker *fence.Blocker
+		var blocker *order.Blocker
 		_, err = a.update("migrate", func(tx *kv.Tx) (err error) { blocker, err = fence.Migrate(tx, request, m, nil); return err })
 		if err != nil || blocker == nil {
 			break

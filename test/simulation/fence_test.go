@@ -125,7 +125,7 @@ func (a *actor) observe(revision int64) {
 
 // isStepOfRewrite reports whether the clients' two tables have at most been frozen or thawed.
 func isStepOfRewrite(was, is *fence.View) bool {
-	return !slices.ContainsFunc([]fence.Name{theName, otherName}, func(name fence.Name) bool {
+	return !slices.ContainsFunc([]order.Name{theName, otherName}, func(name order.Name) bool {
 		before, err := was.Find(name)
 		if err != nil {
 			return true

@@ -7,6 +7,8 @@ import (
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/shard"
@@ -52,7 +54,7 @@ func (c *coordinator) buildIndexes() error {
 		return err
 	}
 	for hold := c.job.Hold(); ; c.sleep(pollEvery) {
-		var blocker *fence.Blocker
+		var blocker *order.Blocker
 		_, err := c.update("queue to publish", func(tx *kv.Tx) (err error) {
 			blocker, err = fence.QueueToPublish(tx, hold, clock)
 			return err
@@ -171,7 +173,7 @@ func (a *actor) pauseBuild(id uint64) {
 	for _, step := range []func(*kv.Tx, uint64) error{pause, fence.Resume} {
 		token := a.token()
 		_, err := a.update("pause or resume", func(tx *kv.Tx) error {
-			_, err := fence.Once(tx, token, func() (uint64, error) { return 0, step(tx, id) })
+			_, err := receipts.Once(tx, token, func() (uint64, error) { return 0, step(tx, id) })
 			return err
 		})
 		a.expect(err, fault.BadInput, fault.NotFound)

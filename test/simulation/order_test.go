@@ -7,6 +7,7 @@ import (
 
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 )
 
 // This file judges the order of a table's work by what clients get, and knows none of the queue's rules:
@@ -111,7 +112,7 @@ func (m *model) checkNoneIsLater(by *author) error {
 func (a *actor) checkMigrationsInTurn(revision int64, changed bool) {
 	by := a.author
 	isQueued := func(m *author) bool {
-		return slices.ContainsFunc(a.fence.queue, func(t *fence.Ticket) bool { return t.ID == m.request })
+		return slices.ContainsFunc(a.fence.queue, func(t *order.Ticket) bool { return t.ID == m.request })
 	}
 	if by.request != "" && by.queuedAt == 0 && isQueued(by) {
 		by.queuedAt, a.queued = revision, append(a.queued, by)
@@ -126,7 +127,7 @@ func (a *actor) checkMigrationsInTurn(revision int64, changed bool) {
 // checkWait is for a job that has been refused its table at a snapshot. The manual lets a batch of new keys wait for
 // a seat, for a TRUNCATE or a RENAME, for an ALTER unless that waits for a build, and for a build's few short
 // moments, but not while a long load puts those off.
-func (c *coordinator) checkWait(blocker *fence.Blocker, snapshot int64) {
+func (c *coordinator) checkWait(blocker *order.Blocker, snapshot int64) {
 	if !c.statement.isBatch() || c.statement.metOthers {
 		return
 	}

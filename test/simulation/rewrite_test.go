@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
@@ -136,7 +137,7 @@ func (c *coordinator) awaitPass() (state fence.Rewriting, err error) {
 // turnPrefix begins the tickets that have a coordinator's lease.
 const turnPrefix = "turn-"
 
-func hasLease(t fence.Ticket) bool {
+func hasLease(t order.Ticket) bool {
 	return strings.HasPrefix(t.ID, "token-") || strings.HasPrefix(t.ID, turnPrefix)
 }
 
@@ -146,7 +147,7 @@ func (c *coordinator) freezeAndSwap(hidden *schema.Table, ranges int) error {
 	c.waiters[ticket] = true
 	defer delete(c.waiters, ticket) // its lease then ends the turn
 	for ; ; c.sleep(pollEvery) {
-		var blocker *fence.Blocker
+		var blocker *order.Blocker
 		_, err := c.update("take the last turn", func(tx *kv.Tx) (err error) {
 			blocker, err = fence.TakeLastTurn(tx, hold, swap.Turn, topology.Lease{}, clock)
 			return err

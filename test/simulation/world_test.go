@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -38,7 +39,7 @@ var addIndex = []schema.Clause{
 
 // Clients use one name, which a swap passes between two tables.
 var (
-	theName, otherName, spareName = fence.Name{Database: "db", Table: "t"}, fence.Name{Database: "db", Table: "staging"}, fence.Name{Database: "db", Table: "spare"}
+	theName, otherName, spareName = order.Name{Database: "db", Table: "t"}, order.Name{Database: "db", Table: "staging"}, order.Name{Database: "db", Table: "spare"}
 
 	swap = fence.Rename([]fence.Move{{From: theName, To: spareName}, {From: otherName, To: theName}, {From: spareName, To: otherName}})
 )

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/test/testcluster"
 )
 
@@ -268,7 +268,7 @@ func TestALostNightIsNotSkipped(t *testing.T) {
 	metas, _ := c.asMember()
 	record, err := metas.Job(t.Context(), job)
 	require.NoError(t, err)
-	require.NoError(t, metas.AcceptDispute(t.Context(), record.Table, nil, fence.LostJobs{Listed: []uint64{job}}))
+	require.NoError(t, metas.AcceptDispute(t.Context(), record.Table, nil, evidence.LostJobs{Listed: []uint64{job}}))
 
 	for range 2 {
 		require.Equal(t, "1", c.load(whole, "skip_loaded")["skipped_files"])

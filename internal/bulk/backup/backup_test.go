@@ -19,6 +19,7 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
 	"bulkhead/test/testcluster"
@@ -100,7 +101,7 @@ func TestNodesWithFoldersOfTheirOwnMakeNoBackup(t *testing.T) {
 func TestALaterFormatIsRefusedByItsNumber(t *testing.T) {
 	place, root := localPlace(t)
 	require.NoError(t, os.WriteFile(filepath.Join(root, "backup-000001-abc.json"), []byte(`{"format": 99, "contents": []}`), 0o600))
-	_, err := backup.Find(t.Context(), place, 0, fence.Name{})
+	_, err := backup.Find(t.Context(), place, 0, order.Name{})
 	require.ErrorContains(t, err, "format 99")
 }
 
@@ -151,12 +152,12 @@ func (u unconditional) Create(ctx context.Context, name string, content []byte) 
 func TestEachBackupThatSharesAnIDIsFound(t *testing.T) {
 	place, _ := localPlace(t)
 	for _, name := range []string{"a", "b"} {
-		contents := backup.Contents{Scope: fence.Name{Database: name}, Databases: []fence.Database{{Name: name}}}
+		contents := backup.Contents{Scope: order.Name{Database: name}, Databases: []fence.Database{{Name: name}}}
 		_, err := writerAt(t, place, backup.NewToken()).Commit(t.Context(), 1, contents)
 		require.NoError(t, err)
 	}
 	for _, name := range []string{"a", "b"} {
-		m, err := backup.Find(t.Context(), place, 1, fence.Name{Database: name})
+		m, err := backup.Find(t.Context(), place, 1, order.Name{Database: name})
 		require.NoError(t, err)
 		require.Equal(t, "DATABASE "+name, m.Scope)
 	}
@@ -202,7 +203,7 @@ func TestLabelsComeBackInGroupsThatTheCatalogTakes(t *testing.T) {
 
 func TestABackupAfterALossIsNotTakenUnasked(t *testing.T) {
 	place, _ := localPlace(t)
-	name, lostAt := fence.Name{Database: "d", Table: "t"}, time.Unix(1000, 0)
+	name, lostAt := order.Name{Database: "d", Table: "t"}, time.Unix(1000, 0)
 	commit := func(id uint64, takenAt, lostAt time.Time) backup.Manifest {
 		m, err := writerAt(t, place, backup.NewToken()).Commit(t.Context(), id, backup.Contents{
 			Scope: name, TakenAt: takenAt, Databases: []fence.Database{{Name: "d"}}, Tables: []backup.Entry{{Name: name, LostAt: lostAt}},
@@ -224,7 +225,7 @@ func FuzzAFileOfFramesIsReadOrCalledDamaged(f *testing.F) {
 		place, root := localPlace(t)
 		require.NoError(t, os.WriteFile(filepath.Join(root, name), content, 0o600))
 		require.True(t, backup.IsDamage(backup.File{Name: name, Size: int64(len(content)), Sum: 1}.Check(t.Context(), place)))
-		_, err := backup.Find(t.Context(), place, 0, fence.Name{})
+		_, err := backup.Find(t.Context(), place, 0, order.Name{})
 		require.True(t, fault.Is(err, fault.BadInput, fault.Unsupported), err)
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -64,7 +65,7 @@ type File struct {
 
 // Contents lists what a backup holds.
 type Contents struct {
-	Scope   fence.Name
+	Scope   order.Name
 	TakenAt time.Time
 	// Snapshot, with a table's ID and LastLoad, says which versions of its rows the backup has. Settled lies below
 	// all others. A restore needs neither, but an incremental backup starts from them.
@@ -101,7 +102,7 @@ type Checked struct {
 
 // Entry is a table among the Contents. Its counts are those of its own parts, and its Rows include deletions.
 type Entry struct {
-	Name fence.Name
+	Name order.Name
 	// ID is the table's in its cluster.
 	ID                 schema.TableID `cbor:",omitempty"`
 	Files, Rows, Bytes int64
@@ -152,7 +153,7 @@ type Part struct {
 }
 
 // ScopeOf spells what a statement backs up or restores.
-func ScopeOf(name fence.Name) string {
+func ScopeOf(name order.Name) string {
 	switch {
 	case name.Database == "":
 		return "CLUSTER"

@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 )
 
 const manifestForm = "backup-%06d-%s.json"
@@ -114,7 +115,7 @@ func List(ctx context.Context, place source.Place) ([]Manifest, error) {
 }
 
 // Find returns the backup with an id, or for 0 the latest. Damage to another's manifest does no harm.
-func Find(ctx context.Context, place source.Place, id uint64, wanted fence.Name) (Manifest, error) {
+func Find(ctx context.Context, place source.Place, id uint64, wanted order.Name) (Manifest, error) {
 	names, err := listManifests(ctx, place)
 	switch {
 	case err != nil:
@@ -132,7 +133,7 @@ func Find(ctx context.Context, place source.Place, id uint64, wanted fence.Name)
 }
 
 // withID takes, of several with the id, the latest that holds what is wanted.
-func withID(ctx context.Context, place source.Place, names []listed, id uint64, wanted fence.Name) (Manifest, error) {
+func withID(ctx context.Context, place source.Place, names []listed, id uint64, wanted order.Name) (Manifest, error) {
 	found, err := readManifests(ctx, place, slices.DeleteFunc(slices.Clone(names), func(l listed) bool { return l.id != id }), listed.read)
 	if err != nil {
 		return Manifest{}, err
@@ -149,7 +150,7 @@ func withID(ctx context.Context, place source.Place, names []listed, id uint64, 
 
 // latestSnapshot returns the backup that ended last, unless one that holds what is wanted had overtaken it. That must be
 // later by its time and by its snapshot, since nodes' clocks differ, and two clusters' snapshots have no order.
-func latestSnapshot(ctx context.Context, place source.Place, names []listed, last Manifest, wanted fence.Name) (Manifest, error) {
+func latestSnapshot(ctx context.Context, place source.Place, names []listed, last Manifest, wanted order.Name) (Manifest, error) {
 	all, err := readManifests(ctx, place, names, listed.readIfWhole)
 	if err != nil {
 		return last, err
@@ -187,7 +188,7 @@ func readRecord[T any](ctx context.Context, place source.Place, file File) (reco
 var errNotHeld = errors.New("does not hold")
 
 // Select returns what the backup holds of a table, a database or the cluster, under the names that those are to get.
-func (m Manifest) Select(ctx context.Context, place source.Place, from, to fence.Name) (Contents, error) {
+func (m Manifest) Select(ctx context.Context, place source.Place, from, to order.Name) (Contents, error) {
 	c, err := readRecord[Contents](ctx, place, m.Contents)
 	if err != nil {
 		return c, err
@@ -208,7 +209,7 @@ func (m Manifest) Select(ctx context.Context, place source.Place, from, to fence
 	}
 	c.Databases[0].Name = to.Database
 	for i, e := range c.Tables {
-		c.Tables[i].Name = fence.Name{Database: to.Database, Table: cmp.Or(to.Table, e.Name.Table)}
+		c.Tables[i].Name = order.Name{Database: to.Database, Table: cmp.Or(to.Table, e.Name.Table)}
 	}
 	return c, nil
 }
@@ -231,7 +232,7 @@ func (e Entry) Read(ctx context.Context, place source.Place) (Table, error) {
 
 // RefuseAfterLoss fails if one of the tables had lost rows, and the place still has a backup of it from before that.
 // Only the operator knows which is wanted then: the earlier one lacks all that was written since.
-func RefuseAfterLoss(ctx context.Context, place source.Place, m Manifest, wanted fence.Name) error {
+func RefuseAfterLoss(ctx context.Context, place source.Place, m Manifest, wanted order.Name) error {
 	chosen, err := m.Select(ctx, place, wanted, wanted)
 	lossy := slices.DeleteFunc(chosen.Tables, func(e Entry) bool { return e.LostAt.IsZero() })
 	if err != nil || len(lossy) == 0 {
@@ -243,7 +244,7 @@ func RefuseAfterLoss(ctx context.Context, place source.Place, m Manifest, wanted
 	}
 	for _, earlier := range slices.Backward(all) {
 		for _, e := range lossy {
-			scopes := []string{m.Scope, ScopeOf(e.Name), ScopeOf(fence.Name{Database: e.Name.Database}), ScopeOf(fence.Name{})}
+			scopes := []string{m.Scope, ScopeOf(e.Name), ScopeOf(order.Name{Database: e.Name.Database}), ScopeOf(order.Name{})}
 			if earlier.ID != m.ID && earlier.TakenAt.Before(e.LostAt) && slices.Contains(scopes, earlier.Scope) {
 				return fault.New(fault.BadInput, "backup %d was taken after table %s had lost rows, and backup %d before that: "+
 					"choose one, as in WITH backup = %[3]d", m.ID, e.Name, earlier.ID)

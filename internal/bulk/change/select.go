@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/bulk/stage"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -43,9 +44,9 @@ func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) 
 		job.Kind, job.Source, source = fence.Update, w.String(), w.Table
 		spec.Removes, spec.KeepZeroID = &w.Where, true
 	} else {
-		job.Source = fence.CopySource + fence.NameOf(source).String()
+		job.Source = fence.CopySource + order.NameOf(source).String()
 	}
-	spec.From = new(fence.NameOf(source))
+	spec.From = new(order.NameOf(source))
 	p, err := plan.Selection(spec, w.Table, 0)
 	if err == nil {
 		err = p.CopyFrom(spec, source, 0)
@@ -156,6 +157,6 @@ func (s *Service) suitsBackfill(ctx context.Context, spec plan.Spec, t *schema.T
 	if err != nil || size.Rows < leastRows {
 		return false
 	}
-	has, err := s.HasRows(ctx, fence.NameOf(t), *spec.Selects, max(leastRows, int(size.Rows/2)))
+	has, err := s.HasRows(ctx, order.NameOf(t), *spec.Selects, max(leastRows, int(size.Rows/2)))
 	return has && err == nil
 }

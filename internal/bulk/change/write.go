@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/txn"
@@ -23,7 +24,7 @@ import (
 func (s *Service) submitWrite(ctx context.Context, job catalog.Job, t *schema.Table, spec plan.Spec) (catalog.Job, error) {
 	if t.ID == 0 {
 		spec.Creates, spec.URL = t, job.Source
-		return s.SubmitUnclaimed(ctx, fence.Create, fence.NameOf(t), job.Access, spec)
+		return s.SubmitUnclaimed(ctx, fence.Create, order.NameOf(t), job.Access, spec)
 	}
 	return s.Submit(ctx, job, t, spec)
 }

@@ -4,7 +4,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/changes"
 	"bulkhead/internal/bulk/source"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/txn"
@@ -45,7 +45,7 @@ func Changing(spec Spec, t *schema.Table, origin mvcc.Timestamp) (*Plan, error) 
 	recipe.Input.Kind = ApplyChanges{File: spec.Sent[0], Snapshot: c.Snapshot}
 	p := &Plan{Format: formatVersion, Recipe: recipe, Generation: t.Generation}
 	for id, end := range c.Cuts {
-		task := Task{ID: id, Table: fence.NameOf(t).String(), Span: source.Span{Start: p.Bytes, End: end}}
+		task := Task{ID: id, Table: order.NameOf(t).String(), Span: source.Span{Start: p.Bytes, End: end}}
 		p.Tasks, p.Bytes = append(p.Tasks, task), end
 	}
 	p.boundFiles()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
@@ -54,7 +55,7 @@ func Rewrite(spec Spec, source, hidden *schema.Table) (*Plan, error) {
 	if err != nil {
 		return p, err
 	}
-	p.Tasks = shardTasks(fence.NameOf(source).String(), source.Shards)
+	p.Tasks = shardTasks(order.NameOf(source).String(), source.Shards)
 	if len(pass.Written) > 0 {
 		p.Tasks = slices.DeleteFunc(p.Tasks, func(task Task) bool { return !pass.Written.Has(task.ID) })
 	}

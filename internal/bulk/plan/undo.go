@@ -6,6 +6,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
@@ -60,7 +61,7 @@ func Undo(now, then *schema.Table, undo UndoLoad, reload bool, origin mvcc.Times
 	if !now.Continues(load.Table) && slices.Contains(now.Lineage.FormerIDs, load.Table) {
 		return nil, fault.New(fault.BadInput, "job %d cannot be undone, since ALTER TABLE has rewritten its table", load.Job)
 	} else if !now.Continues(load.Table) {
-		return nil, fault.New(fault.BadInput, "the table of job %d no longer has the name %s", load.Job, fence.NameOf(now))
+		return nil, fault.New(fault.BadInput, "the table of job %d no longer has the name %s", load.Job, order.NameOf(now))
 	}
 	if added := newConstraint(now, then); added != "" && load.Removed > 0 {
 		return nil, fault.New(fault.BadInput, "the rows that job %d removed may not meet %s, which is newer: "+

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
@@ -30,7 +31,7 @@ func (s *Service) Export(ctx context.Context, table *schema.Table, url string, s
 	if err != nil {
 		return catalog.Job{}, err
 	}
-	return s.SubmitUnclaimed(ctx, fence.Export, fence.NameOf(table), access, plan.Spec{URL: url, Export: &spec})
+	return s.SubmitUnclaimed(ctx, fence.Export, order.NameOf(table), access, plan.Spec{URL: url, Export: &spec})
 }
 
 // exportState is how far an export has come.

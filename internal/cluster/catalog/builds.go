@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 )
 
@@ -15,7 +16,7 @@ func noDeadline() time.Time { return time.Time{} }
 // BeginStep waits for an index build's turn, and returns the job with the version of its next step.
 func (c *Catalog) BeginStep(ctx context.Context, job Job, step fence.Step) (Job, error) {
 	var got fence.Claimed
-	err := c.takeTurn(ctx, noDeadline, nil, func() (*fence.Blocker, error) {
+	err := c.takeTurn(ctx, noDeadline, nil, func() (*order.Blocker, error) {
 		revision, err := c.commit(ctx, func(tx *kv.Tx) (err error) {
 			got, err = fence.BeginStep(tx, job.Hold(), job.Version, step, time.Now())
 			return err
@@ -69,8 +70,8 @@ func (c *Catalog) Checkpoint(ctx context.Context, job uint64, into any) error {
 
 // QueueToPublish waits until an index build may make its indexes readable.
 func (c *Catalog) QueueToPublish(ctx context.Context, hold Hold) error {
-	return c.takeTurn(ctx, noDeadline, nil, func() (*fence.Blocker, error) {
-		return result(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) { return fence.QueueToPublish(tx, hold, time.Now()) })
+	return c.takeTurn(ctx, noDeadline, nil, func() (*order.Blocker, error) {
+		return result(ctx, c, func(tx *kv.Tx) (*order.Blocker, error) { return fence.QueueToPublish(tx, hold, time.Now()) })
 	})
 }
 

@@ -28,6 +28,8 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
@@ -46,7 +48,7 @@ type (
 	BadRow      = fence.BadRow
 	View        = fence.View
 	Database    = fence.Database
-	Name        = fence.Name
+	Name        = order.Name
 	Access      = fence.Access
 	Privilege   = fence.Privilege
 	Settings    = fence.Settings
@@ -209,7 +211,7 @@ func commitTo(ctx context.Context, store kv.Store, transition func(*kv.Tx) error
 	return kv.Update(ctx, store, func(tx *kv.Tx) error {
 		lost++
 		pauseAfterLosses(ctx, lost)
-		if first != 0 && first < fence.Horizon(tx) {
+		if first != 0 && first < receipts.Horizon(tx) {
 			return errForgotten
 		}
 		err := transition(tx)
@@ -274,7 +276,7 @@ func resultOf[T any](ctx context.Context, update updater, transition func(*kv.Tx
 func once(transition func(*kv.Tx) error) func(*kv.Tx) error {
 	token := rand.Text()
 	return func(tx *kv.Tx) error {
-		_, err := fence.Once(tx, token, func() (uint64, error) { return 0, transition(tx) })
+		_, err := receipts.Once(tx, token, func() (uint64, error) { return 0, transition(tx) })
 		return err
 	}
 }

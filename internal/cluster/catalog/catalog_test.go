@@ -20,6 +20,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/catalogtest"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -126,13 +127,13 @@ func TestSchemaChangeWaitsForTheHolder(t *testing.T) {
 	table := createTable(t, a)
 	holder := claim(t, a, table)
 
-	err := b.Migrate(t.Context(), fence.Alter(fence.NameOf(table), func(*schema.Table) (schema.Change, error) { return comment("no"), nil }), nil, 20*time.Millisecond)
+	err := b.Migrate(t.Context(), fence.Alter(order.NameOf(table), func(*schema.Table) (schema.Change, error) { return comment("no"), nil }), nil, 20*time.Millisecond)
 	require.True(t, fault.Is(err, fault.LockWait), err)
 	require.ErrorContains(t, err, fmt.Sprint("job ", holder.ID))
 
 	altered, claimed := make(chan error), make(chan error)
 	go func() {
-		altered <- b.Migrate(t.Context(), fence.Alter(fence.NameOf(table), func(*schema.Table) (schema.Change, error) { return comment("yes"), nil }), nil, time.Hour)
+		altered <- b.Migrate(t.Context(), fence.Alter(order.NameOf(table), func(*schema.Table) (schema.Change, error) { return comment("yes"), nil }), nil, time.Hour)
 	}()
 	awaitWaiters(t, a, 1)
 	next := submit(t, a, table)
@@ -161,7 +162,7 @@ func TestWaiterOnALostNodeLeavesTheQueue(t *testing.T) {
 	require.NoError(t, err)
 	table := createTable(t, a)
 	claim(t, a, table)
-	go func() { _ = lost.Migrate(t.Context(), fence.Truncate(fence.NameOf(table)), nil, time.Hour) }()
+	go func() { _ = lost.Migrate(t.Context(), fence.Truncate(order.NameOf(table)), nil, time.Hour) }()
 	awaitWaiters(t, a, 1)
 
 	require.NoError(t, lost.Close())
@@ -200,7 +201,7 @@ func TestDroppedTableDiesOnceNoPinHoldsIt(t *testing.T) {
 	require.NoError(t, err)
 	release, err := c.Pin(t.Context(), at)
 	require.NoError(t, err)
-	require.NoError(t, c.Migrate(t.Context(), fence.DropTables([]fence.Name{fence.NameOf(table)}, fence.NoSuchTable), nil, time.Second))
+	require.NoError(t, c.Migrate(t.Context(), fence.DropTables([]order.Name{order.NameOf(table)}, fence.NoSuchTable), nil, time.Second))
 	require.NoError(t, c.Set(t.Context(), func(s *catalog.Settings) { s.Retention = time.Second }))
 	dead := func() bool {
 		oldest, err := c.Oldest(t.Context(), fence.Oldest{})

@@ -18,6 +18,8 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
 )
 
 // directStore is a meta's store, without a catalog's repeats.
@@ -60,8 +62,8 @@ func TestMigrationWhoseReceiptHasExpiredIsUndecided(t *testing.T) {
 					return reply, err
 				}
 				_, err = kv.Update(ctx, store, func(tx *kv.Tx) error {
-					for _, key := range fence.OldReceipts(tx, math.MaxInt64) {
-						fence.DropReceipt(tx, key, reply.Body.Revision+1)
+					for _, key := range receipts.Old(tx, math.MaxInt64) {
+						receipts.Drop(tx, key, reply.Body.Revision+1)
 					}
 					return nil
 				})
@@ -72,7 +74,7 @@ func TestMigrationWhoseReceiptHasExpiredIsUndecided(t *testing.T) {
 			require.NoError(t, err)
 			defer node.Close()
 
-			err = node.Migrate(t.Context(), fence.Truncate(fence.NameOf(table)), nil, time.Minute)
+			err = node.Migrate(t.Context(), fence.Truncate(order.NameOf(table)), nil, time.Minute)
 			require.ErrorContains(t, err, "may or may not have been made")
 		})
 	}

@@ -79,7 +79,7 @@ func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(
 		got.Job.FillVersion(revision)
 		return err
 	}
-	err := c.takeTurnAs(ctx, hold.Ticket(), deadline, nil, func() (_ *fence.Blocker, err error) {
+	err := c.takeTurnAs(ctx, hold.Ticket(), deadline, nil, func() (_ *order.Blocker, err error) {
 		state := c.mirror.state.Load()
 		job, _ := state.Job(hold.Job)
 		switch sure := state.SureBlocker(hold); {

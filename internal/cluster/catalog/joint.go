@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 )
 
@@ -30,7 +31,7 @@ func (c *Catalog) PublishJointly(ctx context.Context, hold Hold, p Publication, 
 		if err := check(ctx); err != nil {
 			return err
 		}
-		err := c.takeTurn(ctx, noDeadline, nil, func() (_ *fence.Blocker, err error) {
+		err := c.takeTurn(ctx, noDeadline, nil, func() (_ *order.Blocker, err error) {
 			got, err = result(ctx, c, func(tx *kv.Tx) (fence.Offered, error) { return fence.Offer(tx, hold, p, time.Now()) })
 			return got.Blocker, cmp.Or(err, got.Refusal)
 		})
@@ -43,15 +44,15 @@ func (c *Catalog) PublishJointly(ctx context.Context, hold Hold, p Publication, 
 }
 
 func (c *Catalog) awaitPartners(ctx context.Context, hold Hold) error {
-	return c.takeTurn(ctx, noDeadline, nil, func() (*fence.Blocker, error) {
-		return result(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) { return fence.Ready(tx, hold) })
+	return c.takeTurn(ctx, noDeadline, nil, func() (*order.Blocker, error) {
+		return result(ctx, c, func(tx *kv.Tx) (*order.Blocker, error) { return fence.Ready(tx, hold) })
 	})
 }
 
 // SourceTime waits for fence.SourceTime.
 func (c *Catalog) SourceTime(ctx context.Context, hold Hold) (at mvcc.Timestamp, err error) {
-	err = c.takeTurn(ctx, noDeadline, nil, func() (*fence.Blocker, error) {
-		return result(ctx, c, func(tx *kv.Tx) (blocker *fence.Blocker, err error) {
+	err = c.takeTurn(ctx, noDeadline, nil, func() (*order.Blocker, error) {
+		return result(ctx, c, func(tx *kv.Tx) (blocker *order.Blocker, err error) {
 			at, blocker, err = fence.SourceTime(tx, hold)
 			return blocker, err
 		})

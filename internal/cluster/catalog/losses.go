@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/schema"
@@ -39,7 +40,7 @@ func (c *Catalog) NoteBroken(ctx context.Context, table schema.TableID, broken [
 }
 
 // AcceptLoss has the cluster go on without data that it had confirmed: see fence.AcceptLoss.
-func (c *Catalog) AcceptLoss(ctx context.Context, shards []int, tables map[schema.TableID]fence.LostJobs) error {
+func (c *Catalog) AcceptLoss(ctx context.Context, shards []int, tables map[schema.TableID]evidence.LostJobs) error {
 	told, err := c.askMetas(ctx)
 	if err != nil {
 		return err
@@ -48,7 +49,7 @@ func (c *Catalog) AcceptLoss(ctx context.Context, shards []int, tables map[schem
 }
 
 // AcceptDispute ends a dispute that the operator has had decided: see fence.AcceptDispute.
-func (c *Catalog) AcceptDispute(ctx context.Context, table schema.TableID, shards []int, jobs fence.LostJobs) error {
+func (c *Catalog) AcceptDispute(ctx context.Context, table schema.TableID, shards []int, jobs evidence.LostJobs) error {
 	return c.change(ctx, once(func(tx *kv.Tx) error {
 		fence.AcceptDispute(tx, table, shards, jobs, time.Now())
 		return nil
@@ -57,7 +58,7 @@ func (c *Catalog) AcceptDispute(ctx context.Context, table schema.TableID, shard
 
 // TakeBack undoes GiveUp, as long as some shard has not gone on without the node.
 func (c *Catalog) TakeBack(ctx context.Context, name string) error {
-	return c.change(ctx, func(tx *kv.Tx) error { return fence.TakeBack(tx, name) })
+	return c.change(ctx, func(tx *kv.Tx) error { return evidence.TakeBack(tx, name) })
 }
 
 // Forgotten says what Jobs leaves out for its age.

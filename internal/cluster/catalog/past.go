@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -108,7 +109,7 @@ func (c *Catalog) LastName(ctx context.Context, then *schema.Table) (_ Name, dro
 		now, found = view.SuccessorOf(then.ID)
 	}
 	if found {
-		return fence.NameOf(now), false, nil
+		return order.NameOf(now), false, nil
 	}
 	name, err := result(ctx, c, func(tx *kv.Tx) (Name, error) { return fence.DroppedAs(tx, then) })
 	return name, true, err

@@ -18,6 +18,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
@@ -26,10 +27,10 @@ import (
 // waiters are the ways in which a statement waits for a table.
 var waiters = map[string]func(context.Context, *catalog.Catalog, *schema.Table) error{
 	"migration": func(ctx context.Context, c *catalog.Catalog, table *schema.Table) error {
-		return c.Migrate(ctx, fence.Truncate(fence.NameOf(table)), nil, time.Hour)
+		return c.Migrate(ctx, fence.Truncate(order.NameOf(table)), nil, time.Hour)
 	},
 	"turn": func(ctx context.Context, c *catalog.Catalog, table *schema.Table) error {
-		return c.AtTurn(ctx, order.Alter, "ALTER TABLE", []fence.Name{fence.NameOf(table)}, nil, time.Hour, func(fence.Turn) error { return nil })
+		return c.AtTurn(ctx, order.Alter, "ALTER TABLE", []order.Name{order.NameOf(table)}, nil, time.Hour, func(fence.Turn) error { return nil })
 	},
 }
 
@@ -53,7 +54,7 @@ func dropWaiters(t *testing.T, store directStore, forget bool) {
 	})
 	require.NoError(t, err)
 	_, err = kv.Update(t.Context(), store, func(tx *kv.Tx) error {
-		for _, key := range fence.OldReceipts(tx, math.MaxInt64) {
+		for _, key := range receipts.Old(tx, math.MaxInt64) {
 			if forget {
 				tx.Delete(key)
 			}
@@ -85,8 +86,8 @@ func TestDroppedTurnIsNotPassedOn(t *testing.T) {
 	t.Parallel()
 	meta := catalogtest.Start(t, catalogtest.Options{})
 	c := meta.Connect(t)
-	name := fence.NameOf(createTable(t, c))
-	require.NoError(t, c.AtTurn(t.Context(), order.Alter, "ALTER TABLE", []fence.Name{name}, nil, time.Hour, func(turn fence.Turn) error {
+	name := order.NameOf(createTable(t, c))
+	require.NoError(t, c.AtTurn(t.Context(), order.Alter, "ALTER TABLE", []order.Name{name}, nil, time.Hour, func(turn fence.Turn) error {
 		dropWaiters(t, direct(t, meta), true)
 		require.ErrorContains(t, c.Migrate(t.Context(), fence.Truncate(name).In(turn), nil, time.Hour), "lost its place")
 		_, _, err := c.Submit(t.Context(), catalog.Job{Kind: catalog.IndexBuild, Database: name.Database, TableName: name.Table, Turn: turn})

@@ -10,7 +10,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/confirmed"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
@@ -33,7 +33,7 @@ func (c *Catalog) Reached(ctx context.Context) (positions map[int]placement.Posi
 	err = untilReached(ctx, func() error {
 		return c.update(ctx, func(tx *kv.Tx) error {
 			cluster, err := topology.ReadCluster(tx)
-			positions = fence.RaiseReached(tx, c.lease(), c.confirmed.All().In(cluster))
+			positions = evidence.RaiseReached(tx, c.lease(), c.confirmed.All().In(cluster))
 			return err
 		})
 	})
@@ -53,7 +53,7 @@ func (c *Catalog) Evidence(ctx context.Context, givenUp []placement.NodeID) (pla
 		return placement.Evidence{}, err
 	}
 	return result(ctx, c, func(tx *kv.Tx) (placement.Evidence, error) {
-		evidence := fence.ReadEvidence(tx, givenUp)
+		evidence := evidence.Read(tx, givenUp)
 		evidence.Told = told
 		return evidence, nil
 	})
@@ -69,7 +69,7 @@ func (c *Catalog) RecordReached(ctx context.Context, reached func() map[int]plac
 			return nil
 		}
 		err := c.update(ctx, func(tx *kv.Tx) error {
-			fence.RecordReached(tx, c.lease(), now)
+			evidence.RecordReached(tx, c.lease(), now)
 			return nil
 		})
 		if err == nil {

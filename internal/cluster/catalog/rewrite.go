@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -49,8 +50,8 @@ func (c *Catalog) SubmitPass(
 // That also thaws the table. It must be called even after an error, and may be called again, from any goroutine.
 func (c *Catalog) TakeLastTurn(ctx context.Context, hold Hold) (turn fence.Turn, leave func(), err error) {
 	turn, lease := fence.Turn(rand.Text()), c.lease()
-	err = c.takeTurn(ctx, noDeadline, nil, func() (*fence.Blocker, error) {
-		return rehearsedResult(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) {
+	err = c.takeTurn(ctx, noDeadline, nil, func() (*order.Blocker, error) {
+		return rehearsedResult(ctx, c, func(tx *kv.Tx) (*order.Blocker, error) {
 			return fence.TakeLastTurn(tx, hold, turn, lease, time.Now())
 		})
 	})

@@ -48,7 +48,7 @@ func (c *Catalog) Contend(ctx context.Context, hold Hold, met fence.Met, limit t
 		deadline = func() time.Time { return began.Add(limit) }
 	}
 	var got fence.Outwaited
-	err = c.takeTurn(ctx, deadline, time.After(seatKeptFor), func() (_ *fence.Blocker, err error) {
+	err = c.takeTurn(ctx, deadline, time.After(seatKeptFor), func() (_ *order.Blocker, err error) {
 		overdue := time.Since(began) >= seatKeptFor
 		got, err = rehearsedResult(ctx, c, func(tx *kv.Tx) (fence.Outwaited, error) { return fence.Outwait(tx, hold, overdue) })
 		return got.Blocker, err

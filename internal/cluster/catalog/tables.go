@@ -9,6 +9,8 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/data/schema"
 )
 
@@ -28,7 +30,7 @@ func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID 
 	var id uint64
 	var created *schema.Table
 	create := func(tx *kv.Tx) (err error) {
-		id, err = fence.Once(tx, token, func() (uint64, error) {
+		id, err = receipts.Once(tx, token, func() (uint64, error) {
 			id, err := fence.CreateTable(tx, t)
 			fence.StartIDs(tx, id, firstID)
 			return uint64(id), cmp.Or(heldIn(ctx).Check(tx), err)
@@ -58,9 +60,9 @@ func (c *Catalog) Origins() schema.OriginSpace {
 func (c *Catalog) Migrate(ctx context.Context, m fence.Migration, permit fence.Permit, wait time.Duration) error {
 	request := c.request(fence.Turn(rand.Text()))
 	var tried int64 // the revision at which the last turn first sent the change, if it did
-	err := c.queue(ctx, &request, wait, func() (*fence.Blocker, error) {
+	err := c.queue(ctx, &request, wait, func() (*order.Blocker, error) {
 		tried = 0
-		return result(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) {
+		return result(ctx, c, func(tx *kv.Tx) (*order.Blocker, error) {
 			blocker, err := fence.Migrate(tx, request, m, permit)
 			if blocker == nil && err == nil {
 				tried = cmp.Or(tried, tx.Revision())
@@ -80,7 +82,7 @@ func (c *Catalog) Migrate(ctx context.Context, m fence.Migration, permit fence.P
 	// The ticket may be queued, and the write whose reply never came may have been the change itself.
 	var applied, forgotten bool
 	leave := func(tx *kv.Tx) error {
-		applied, forgotten = fence.Leave(tx, string(request.Turn)), tried != 0 && tried < fence.Horizon(tx)
+		applied, forgotten = fence.Leave(tx, string(request.Turn)), tried != 0 && tried < receipts.Horizon(tx)
 		return nil
 	}
 	if tried == 0 { // the change was never sent
@@ -110,13 +112,13 @@ func (c *Catalog) withdraw(err error, transition func(*kv.Tx) error) {
 }
 
 // queue is takeTurn for a statement. No other node takes that over, so it gives up if it cannot reach the metas.
-func (c *Catalog) queue(ctx context.Context, request *fence.Request, wait time.Duration, try func() (*fence.Blocker, error)) error {
+func (c *Catalog) queue(ctx context.Context, request *fence.Request, wait time.Duration, try func() (*order.Blocker, error)) error {
 	if err := c.awaitLease(ctx, request.Lease, min(wait, awaitPoll)); err != nil {
 		return err
 	}
 	polls := time.NewTicker(awaitPoll)
 	defer polls.Stop()
-	return c.takeTurnAs(ctx, string(request.Turn), func() time.Time { return request.Since.Add(wait) }, polls.C, func() (*fence.Blocker, error) {
+	return c.takeTurnAs(ctx, string(request.Turn), func() time.Time { return request.Since.Add(wait) }, polls.C, func() (*order.Blocker, error) {
 		// It asks all the same when news is late, to notice that the metas are gone.
 		if blocker := c.mirror.state.Load().FarBlocker(string(request.Turn)); blocker != nil && !c.Behind() {
 			return blocker, nil

@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -22,8 +23,8 @@ func (c *Catalog) AtTurn(
 ) (err error) {
 	request := c.request(fence.Turn(rand.Text()))
 	defer func() { c.LeaveQueue(request.Turn, err) }()
-	err = c.queue(ctx, &request, wait, func() (*fence.Blocker, error) {
-		return result(ctx, c, func(tx *kv.Tx) (*fence.Blocker, error) { return fence.TakeTurn(tx, request, role, what, names, permit) })
+	err = c.queue(ctx, &request, wait, func() (*order.Blocker, error) {
+		return result(ctx, c, func(tx *kv.Tx) (*order.Blocker, error) { return fence.TakeTurn(tx, request, role, what, names, permit) })
 	})
 	if err != nil {
 		return err
@@ -42,7 +43,7 @@ func (c *Catalog) TakeNumber(ctx context.Context) (mvcc.Timestamp, error) {
 	token := rand.Text()
 	var number uint64
 	err := c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) (err error) {
-		number, err = fence.Once(tx, token, func() (uint64, error) { return uint64(fence.TakeNumber(tx)), nil })
+		number, err = receipts.Once(tx, token, func() (uint64, error) { return uint64(fence.TakeNumber(tx)), nil })
 		return err
 	})
 	return mvcc.Timestamp(number), err

@@ -96,13 +96,13 @@ const restFarBack = 50 * time.Millisecond
 
 // takeTurn tries until nothing blocks, again each time that the fence changes, and at each poll.
 // The deadline is asked once a try has been blocked.
-func (c *Catalog) takeTurn(ctx context.Context, deadline func() time.Time, polls <-chan time.Time, try func() (*fence.Blocker, error)) error {
+func (c *Catalog) takeTurn(ctx context.Context, deadline func() time.Time, polls <-chan time.Time, try func() (*order.Blocker, error)) error {
 	return c.takeTurnAs(ctx, "", deadline, polls, try)
 }
 
 // takeTurnAs is takeTurn for the holder of a ticket, which sleeps for as long as it has a pacemaker: see order.Queue.
 func (c *Catalog) takeTurnAs(
-	ctx context.Context, ticket string, deadline func() time.Time, polls <-chan time.Time, try func() (*fence.Blocker, error),
+	ctx context.Context, ticket string, deadline func() time.Time, polls <-chan time.Time, try func() (*order.Blocker, error),
 ) error {
 	var expired <-chan time.Time
 	for attending := false; ; {

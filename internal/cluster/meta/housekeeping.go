@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/data/mvcc"
 )
 
@@ -17,7 +18,7 @@ const (
 	// every five minutes. There are many, so they are counted seldom.
 	keptLabels      = 110_000
 	trimLabelsEvery = time.Hour
-	// receiptAge is longer than any call is repeated, unless its process is paused: see fence.Horizon.
+	// receiptAge is longer than any call is repeated, unless its process is paused: see receipts.Horizon.
 	receiptAge = 5 * time.Minute
 	// historyAge is how long etcd keeps old revisions for transitions under way, which otherwise start again.
 	historyAge   = time.Minute
@@ -164,13 +165,13 @@ func (h *housekeeper) compact(revision int64) error {
 }
 
 func (h *housekeeper) dropReceipts(before int64) error {
-	keys, err := result(h.term, func(tx *kv.Tx) []string { return fence.OldReceipts(tx, before) })
+	keys, err := result(h.term, func(tx *kv.Tx) []string { return receipts.Old(tx, before) })
 	if err != nil || len(keys) == 0 {
 		return err
 	}
 	h.horizon.Store(max(h.horizon.Load(), before))
 	return inBatches(h.term, keys, func(tx *kv.Tx, key string) error {
-		fence.DropReceipt(tx, key, before)
+		receipts.Drop(tx, key, before)
 		return nil
 	})
 }

@@ -25,6 +25,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -235,7 +236,7 @@ func TestHousekeepingBoundsTheCatalog(t *testing.T) {
 
 	require.NoError(t, h.update(func(tx *kv.Tx) error {
 		require.Len(t, fence.Jobs(tx), fence.KeptJobs)
-		require.Empty(t, fence.OldReceipts(tx, math.MaxInt64))
+		require.Empty(t, receipts.Old(tx, math.MaxInt64))
 		return nil
 	}))
 	_, err = store.Read(t.Context(), kv.Query{Span: kv.Span{Key: "key"}, Revision: early})

@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/cluster/catalog/rowqueue"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
@@ -47,7 +48,7 @@ type term struct {
 	chart      chart
 	// addedAt is a revision by which the map had all its shards, if it has ever grown.
 	addedAt atomic.Int64
-	// horizon is the catalog's fence.Horizon, or more.
+	// horizon is the catalog's receipts.Horizon, or more.
 	horizon atomic.Int64
 
 	rows       rowqueue.Queues
@@ -87,7 +88,7 @@ func (s *session) serveTerm(ctx context.Context, newLeader <-chan struct{}) {
 	err := t.oracle.elect(ctx)
 	if err == nil {
 		err = t.update(func(tx *kv.Tx) error {
-			t.horizon.Store(fence.Horizon(tx))
+			t.horizon.Store(receipts.Horizon(tx))
 			return nil
 		})
 	}

@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/bulk/change"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
@@ -42,9 +43,9 @@ func (a *Admin) ChangesJob(changes change.Changes, result func(*sql.Context) sql
 // requireToWrite also requires CREATE for a table that has no ID yet.
 func requireToWrite(call *statement.Call, t *schema.Table, privilege sql.PrivilegeType) error {
 	if t.ID == 0 {
-		return call.Require(fence.NameOf(t), privilege, sql.PrivilegeType_Create)
+		return call.Require(order.NameOf(t), privilege, sql.PrivilegeType_Create)
 	}
-	return call.Require(fence.NameOf(t), privilege)
+	return call.Require(order.NameOf(t), privilege)
 }
 
 type turnKey struct{}

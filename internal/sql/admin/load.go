@@ -21,7 +21,7 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/upload"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
@@ -127,7 +127,7 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 	} else if file.Size == 0 && (prepared.Removes != nil || request.options["label"] != "") {
 		return none, fault.New(fault.BadInput, "%s is empty, or the client could not open it", l.file)
 	}
-	if onlyTried && l.admin.Catalog.BatchWouldWait(fence.NameOf(prepared.Table)) { // which spares it a job that is only turned away
+	if onlyTried && l.admin.Catalog.BatchWouldWait(order.NameOf(prepared.Table)) { // which spares it a job that is only turned away
 		return none, fault.New(fault.LockWait, "table %s is busy", prepared.Table.Name)
 	}
 	fits := onlyTried && !l.IsLarge()

@@ -17,7 +17,9 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/migrate"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/statement"
 	"bulkhead/internal/storage/health"
@@ -35,7 +37,7 @@ var lossRows = result[health.Loss]{
 		if l.Table == nil {
 			return nil
 		}
-		return fence.NameOf(l.Table).String()
+		return order.NameOf(l.Table).String()
 	}},
 	{"lost_shards", types.Text, func(l health.Loss) any { return numberList(l.Lost) }},
 	{"disputed_shards", types.Text, func(l health.Loss) any { return numberList(l.Disputed) }},
@@ -119,7 +121,7 @@ func (a *Admin) acceptLoss() ast.Statement {
 				continue
 			}
 			if err := a.mendTable(call, &losses[i]); err != nil && !fault.Is(err, fault.NotFound) {
-				failures = errors.Join(failures, fmt.Errorf("table %s stays out of service: %w", fence.NameOf(loss.Table), err))
+				failures = errors.Join(failures, fmt.Errorf("table %s stays out of service: %w", order.NameOf(loss.Table), err))
 			}
 		}
 		if failures != nil {
@@ -138,10 +140,10 @@ func (a *Admin) acceptLoss() ast.Statement {
 func withCosts(err error, losses []health.Loss) error {
 	for _, loss := range losses {
 		if len(loss.Dropped) > 0 {
-			err = fmt.Errorf("%w; %s has lost %s", err, fence.NameOf(loss.Table), strings.Join(loss.Dropped, ", "))
+			err = fmt.Errorf("%w; %s has lost %s", err, order.NameOf(loss.Table), strings.Join(loss.Dropped, ", "))
 		}
 		if jobs := lostJobs(loss); jobs != nil {
-			err = fmt.Errorf("%w; %s has lost jobs %v", err, fence.NameOf(loss.Table), jobs)
+			err = fmt.Errorf("%w; %s has lost jobs %v", err, order.NameOf(loss.Table), jobs)
 		}
 	}
 	return err
@@ -149,7 +151,7 @@ func withCosts(err error, losses []health.Loss) error {
 
 func (a *Admin) resumeShards(ctx context.Context, losses []health.Loss) error {
 	var shards []int
-	tables := map[schema.TableID]fence.LostJobs{}
+	tables := map[schema.TableID]evidence.LostJobs{}
 	for _, loss := range losses {
 		if len(loss.Lost) > len(shards) { // every table lies on the first so many
 			shards = loss.Lost
@@ -235,7 +237,7 @@ func (a *Admin) dropConstraints(call *statement.Call, t *schema.Table, broken []
 	if err := a.Catalog.NoteBroken(call, t.ID, all); err != nil {
 		return nil, err
 	}
-	migration := fence.Alter(fence.NameOf(t), func(now *schema.Table) (schema.Change, error) {
+	migration := fence.Alter(order.NameOf(t), func(now *schema.Table) (schema.Change, error) {
 		if now.ID != t.ID || now.Generation != t.Generation {
 			return change, fault.New(fault.Conflict, "it was changed meanwhile: try again")
 		}
@@ -244,7 +246,7 @@ func (a *Admin) dropConstraints(call *statement.Call, t *schema.Table, broken []
 	if err := a.Catalog.Migrate(call, migration, nil, resumeTime); err != nil {
 		return nil, err
 	}
-	slog.Warn("dropped the constraints that a table's remaining rows break", "table", fence.NameOf(t), "constraints", dropped)
+	slog.Warn("dropped the constraints that a table's remaining rows break", "table", order.NameOf(t), "constraints", dropped)
 	loss.Dropped = all
 	_, view, err := a.Catalog.Now(call)
 	if err != nil {

@@ -8,7 +8,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
@@ -30,7 +30,7 @@ func (a *Admin) readUndo(t *tokens) ast.Statement {
 func (a *Admin) undo(call *statement.Call, id uint64, reload bool) ([]catalog.Job, error) {
 	loads, err := a.Bulk.Changes.FindUndoable(call, id)
 	for i := 0; i < len(loads) && err == nil; i++ {
-		err = authorizeUndo(call, fence.NameOf(loads[i].Table))
+		err = authorizeUndo(call, order.NameOf(loads[i].Table))
 	}
 	if err != nil {
 		return nil, cmp.Or(a.authorizeToKnow(call, id), err)

@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/gateway/backend"
@@ -55,7 +56,7 @@ func (g *Gateway) keepPlace(ctx *sql.Context, loss error) error {
 		where = p.job.Condition(session.Of(ctx).Line())
 	}
 	p.turn = fence.Turn(rand.Text())
-	return unlessInterrupted(ctx, g.admin.Catalog.JoinQueue(ctx, p.turn, fence.NameOf(p.target.Table), where))
+	return unlessInterrupted(ctx, g.admin.Catalog.JoinQueue(ctx, p.turn, order.NameOf(p.target.Table), where))
 }
 
 // checkPlace comes before a later try. Once the place has lapsed, imports may have skipped rows that the DELETE would remove.

@@ -9,7 +9,9 @@ import (
 
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/scrub"
@@ -83,7 +85,7 @@ func (r *Report) assessTables(view *catalog.View) {
 		if !found || view.Losses.Check(table) == nil {
 			continue
 		}
-		r.StoppedTables = append(r.StoppedTables, fence.NameOf(table).String())
+		r.StoppedTables = append(r.StoppedTables, order.NameOf(table).String())
 		if shards := view.Losses.Disputed(id); len(shards) > 0 {
 			problems = append(problems, scrub.DisputeText(table, shards[0]))
 		} else {
@@ -101,7 +103,7 @@ type Loss struct {
 	Lost, Disputed []int
 	// Unchecked are the indexes that an earlier acceptance did not get to check.
 	Unchecked []schema.Index
-	Jobs      fence.LostJobs
+	Jobs      evidence.LostJobs
 	// Unlisted says that those include more than they list.
 	Unlisted bool
 	// Dropped describes the constraints that the acceptance has dropped, since the remaining rows break them.
@@ -181,8 +183,8 @@ func mayLackLoads(t *schema.Table, published []catalog.Job, isMissing func(place
 
 // lostJobs picks among the jobs that the history still has of a table. One that is whole vouches only for those that
 // were published before its claim. All that nothing vouches for count as lost.
-func lostJobs(published []catalog.Job, isMissing func(placement.Load) bool, lastJob uint64, forgotten fence.Forgotten) fence.LostJobs {
-	lost := fence.LostJobs{Through: lastJob}
+func lostJobs(published []catalog.Job, isMissing func(placement.Load) bool, lastJob uint64, forgotten fence.Forgotten) evidence.LostJobs {
+	lost := evidence.LostJobs{Through: lastJob}
 	for _, job := range published {
 		switch {
 		case isMissing(job.Load()):

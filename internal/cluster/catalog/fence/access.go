@@ -5,6 +5,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 )
 
 // Users is the SQL layer's record of accounts and grants. Version is 0 until it is first saved.
@@ -25,7 +26,7 @@ type Access struct {
 
 // Privilege is one of the SQL layer's, on a table, a database or the cluster.
 type Privilege struct {
-	On   Name
+	On   order.Name
 	Type int
 }
 

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/data/schema"
 )
 
@@ -18,7 +20,7 @@ const (
 
 // SubmitUnclaimed is Submit for a job of those kinds.
 func SubmitUnclaimed(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bool, err error) {
-	if id, repeat := receipt(tx, token); repeat {
+	if id, repeat := receipts.Find(tx, token); repeat {
 		job, err = FindJob(tx, id)
 		return job, job.Epoch > 1, err
 	}
@@ -29,7 +31,7 @@ func SubmitUnclaimed(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, at
 	job.Ticket = nextNumber(tx)
 	job.assign(tx, job.Coordinator)
 	tx.Put(activeKey(job.ID), job)
-	tx.Put(receiptPrefix+token, job.ID)
+	receipts.Put(tx, token, job.ID)
 	return job, false, job.Access.Locks.Check(tx)
 }
 
@@ -89,7 +91,7 @@ func releaseUnclaimed(tx *kv.Tx, job Job, now time.Time) {
 
 // LabelledJobs returns the jobs that a table's labels attach to, of those that were published after a revision.
 func LabelledJobs(tx *kv.Tx, table schema.TableID, since int64) (jobs []Job) {
-	losses := ReadLosses(tx)
+	losses := evidence.ReadLosses(tx)
 	for _, entry := range tx.PeekSince(tableLabels(tx, table), since) {
 		var job Job
 		tx.Decode(entry, &job)

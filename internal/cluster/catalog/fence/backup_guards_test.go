@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/test/mutation"
 )
 
@@ -28,7 +29,7 @@ func TestWhatTheGuardsOfBackupsStop(t *testing.T) {
 		"any-backup-becomes-the-base": func(w *world) bool { // the old chain goes on after a full backup
 			w.mustOnce(func(tx *kv.Tx) error { KeepBase(tx, Base{Token: "full"}, ""); return nil })
 			w.mustOnce(func(tx *kv.Tx) error { KeepBase(tx, Base{Token: "incremental"}, "old"); return nil })
-			return get(w, func(tx *kv.Tx) Base { return FindBase(tx, "", Name{}) }).Token != "full"
+			return get(w, func(tx *kv.Tx) Base { return FindBase(tx, "", order.Name{}) }).Token != "full"
 		},
 		"forget-a-renewed-entry": func(w *world) bool { // the next incremental backup misses an undo
 			undo := func(tx *kv.Tx) error { tx.Put(historyChangedKey(w.id), true); return nil }

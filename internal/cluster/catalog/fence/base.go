@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -17,7 +18,7 @@ const basePrefix = "backup-base/"
 // find every row that has been deleted since. It is only a wish: without it, the next backup is a full one.
 type Base struct {
 	Place string
-	Scope Name
+	Scope order.Name
 	// Token names the backup at its place. Only this record says that its snapshot is of this catalog's history.
 	Token   string
 	At      mvcc.Timestamp
@@ -25,7 +26,7 @@ type Base struct {
 	TakenAt time.Time
 }
 
-func baseKey(place string, scope Name) string {
+func baseKey(place string, scope order.Name) string {
 	sum := sha256.Sum256([]byte(place + "\x00" + fullName(scope)))
 	return basePrefix + hex.EncodeToString(sum[:])
 }
@@ -40,7 +41,7 @@ func KeepBase(tx *kv.Tx, base Base, follows string) {
 }
 
 // FindBase returns a base with those of its tables whose versions since then are all kept, or else the zero Base.
-func FindBase(tx *kv.Tx, place string, scope Name) (base Base) {
+func FindBase(tx *kv.Tx, place string, scope order.Name) (base Base) {
 	tx.Get(baseKey(place, scope), &base)
 	base.Tables = slices.DeleteFunc(base.Tables, func(id schema.TableID) bool { return checkKept(tx, id, base.At) != nil })
 	return base

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/placement"
@@ -110,14 +111,14 @@ func (j Job) isAtSlice(version mvcc.Timestamp) bool {
 func stepTicket(job uint64) string { return "step-" + kv.Number(job) }
 
 // newStep returns a ticket for a moment that a build needs. Its number need not be unique, since a step has no place.
-func newStep(tx *kv.Tx, id string, build Job) *Ticket {
+func newStep(tx *kv.Tx, id string, build Job) *order.Ticket {
 	ticket := build.ticket()
 	ticket.ID, ticket.Role, ticket.Number = id, order.Step, order.Number(tx.Revision(), 0)
 	return ticket
 }
 
 // step returns the ticket of a claimed build's next step.
-func (j Job) step(tx *kv.Tx) *Ticket {
+func (j Job) step(tx *kv.Tx) *order.Ticket {
 	if stored, found := getTicket(tx, stepTicket(j.ID)); found {
 		return stored
 	}
@@ -142,7 +143,7 @@ func CommitSlice(tx *kv.Tx, hold Hold, version mvcc.Timestamp, slice StagedSlice
 	}
 	b := job.Build
 	job.Build = &Build{Ranges: b.Ranges, Done: b.Step.Until, Rows: b.Rows + slice.Rows, Took: b.Took + slice.Took, Committed: version}
-	noteStaged(tx, stagedSliceKey(job.Table), job, slice.Shards)
+	evidence.NoteStagedSlice(tx, job.Load(), slice.Shards)
 	if next := b.Step.Next; next.Version != 0 {
 		job.Version, job.Build.Step = next.Version, Step{Kind: Slice, Until: next.Until}
 	}
@@ -152,7 +153,7 @@ func CommitSlice(tx *kv.Tx, hold Hold, version mvcc.Timestamp, slice StagedSlice
 
 // QueueToPublish returns what a build must wait for before it may make its indexes readable. The caller repeats it
 // until there is nothing. The build then keeps loads out until it ends.
-func QueueToPublish(tx *kv.Tx, hold Hold, now time.Time) (*Blocker, error) {
+func QueueToPublish(tx *kv.Tx, hold Hold, now time.Time) (*order.Blocker, error) {
 	job, err := held(tx, hold)
 	if err != nil || !job.AdmitsLoads {
 		return nil, err

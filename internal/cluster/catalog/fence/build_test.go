@@ -8,11 +8,12 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 )
 
 // begin returns nil once the step has begun.
-func (w *world) begin(hold Hold, step Step) *Blocker {
+func (w *world) begin(hold Hold, step Step) *order.Blocker {
 	var got Claimed
 	after := w.job(hold).Version
 	w.must(func(tx *kv.Tx) (err error) { got, err = BeginStep(tx, hold, after, step, now); return err })
@@ -41,7 +42,7 @@ func (w *world) publishIndexes(hold Hold, final *schema.Table) error {
 func TestLoadsPassABuildAndTheMigrationsThatWaitForIt(t *testing.T) {
 	w := newWorld(t)
 	build, final := w.build()
-	require.Equal(t, &Blocker{Job: build.Job}, w.migrate("alter", w.comment("x")))
+	require.Equal(t, &order.Blocker{Job: build.Job}, w.migrate("alter", w.comment("x")))
 	first := w.night()
 	require.True(t, w.job(first).Claimed)
 	require.NoError(t, w.commitSlice(w.job(build)))
@@ -49,7 +50,7 @@ func TestLoadsPassABuildAndTheMigrationsThatWaitForIt(t *testing.T) {
 	require.NoError(t, w.commitSlice(w.job(build)))
 
 	earlier := w.submit(Import)
-	require.Equal(t, &Blocker{Job: first.Job, Waiters: 1}, w.begin(build, Step{Kind: Check}))
+	require.Equal(t, &order.Blocker{Job: first.Job, Waiters: 1}, w.begin(build, Step{Kind: Check}))
 	require.Equal(t, first.Job, w.state().Blocker(build.Job).Job)
 	require.NoError(t, w.publish(first, Publication{}))
 	require.Equal(t, build.Job, w.claim(earlier).Blocker.Job, "a step goes before all loads that have no claim")
@@ -102,7 +103,7 @@ func TestAPausedBuildKeepsItsSlicesAndItsReservation(t *testing.T) {
 	w.refused(w.commitSlice(second), fault.Fenced)
 	require.Equal(t, []Outcome{Committed, Aborted}, []Outcome{w.outcome(first), w.outcome(second)})
 	require.False(t, w.job(build).NeedsVersion())
-	require.Equal(t, &Blocker{Job: build.Job}, w.migrate("alter", w.comment("x")))
+	require.Equal(t, &order.Blocker{Job: build.Job}, w.migrate("alter", w.comment("x")))
 	load := w.submit(Import)
 	require.True(t, w.claim(load).Job.Claimed)
 	w.refused(w.apply(func(tx *kv.Tx) error { return Pause(tx, load.Job, time.Time{}) }), fault.BadInput)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
@@ -54,7 +55,7 @@ func (c Claim) IsBrief() bool {
 type Claimed struct {
 	Job     Job
 	Table   *schema.Table
-	Blocker *Blocker
+	Blocker *order.Blocker
 	// Since, with a Blocker, is when the job joined the queue.
 	Since time.Time
 	// Stale says that the table has changed, or another has its name. The job keeps its place while it plans again.
@@ -122,7 +123,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 }
 
 // awaitTurn has a Blocker until the job may claim its table.
-func (j *Job) awaitTurn(tx *kv.Tx, ticket *Ticket, claim Claim, now time.Time) (Claimed, error) {
+func (j *Job) awaitTurn(tx *kv.Tx, ticket *order.Ticket, claim Claim, now time.Time) (Claimed, error) {
 	if ticket.HasBegun() {
 		return Claimed{}, nil
 	}
@@ -132,7 +133,7 @@ func (j *Job) awaitTurn(tx *kv.Tx, ticket *Ticket, claim Claim, now time.Time) (
 	if j.IsJoint() {
 		return j.admit(tx, ticket, now)
 	}
-	blocker := &Blocker{What: ticket.What}
+	blocker := &order.Blocker{What: ticket.What}
 	if !claim.Crowded || !ticket.Batch || ticket.Stage == order.Waiting {
 		blocker = blockerOf(tx, ticket, now)
 	}
@@ -267,7 +268,7 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	noteStagedLoad(tx, *job, p.Staged)
+	evidence.NoteStagedLoad(tx, job.Load(), p.Staged)
 	table.LastLoad, table.Overtaken = job.Version, mvcc.JobsOf(sharersExcept(tx, *job))
 	putTable(tx, table)
 	tx.Put(publishedKey(job.StagedVersion()), job.ID)

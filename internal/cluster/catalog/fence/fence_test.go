@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -25,7 +26,7 @@ func TestIndexAddedWhileListingRefusesTheClaim(t *testing.T) {
 	require.Equal(t, 1, got.Job.Replans)
 	require.Len(t, got.Table.Indexes, 2)
 
-	require.Equal(t, &Blocker{Job: load.Job, Waiters: 1}, w.migrate("later", w.comment("x")), "the job keeps its place while it plans again")
+	require.Equal(t, &order.Blocker{Job: load.Job, Waiters: 1}, w.migrate("later", w.comment("x")), "the job keeps its place while it plans again")
 	require.True(t, w.claim(load).Job.Claimed)
 }
 
@@ -172,12 +173,12 @@ func TestWaitersAreServedInOrder(t *testing.T) {
 	w := newWorld(t)
 	w.create("other")
 	holder, second := w.hold(), w.submit(Import)
-	require.Equal(t, &Blocker{Job: holder.Job}, w.claim(second).Blocker)
+	require.Equal(t, &order.Blocker{Job: holder.Job}, w.claim(second).Blocker)
 	require.NotNil(t, w.migrate("third", w.comment("third")))
 	fourth := w.submit(Import)
 	require.NotNil(t, w.claim(fourth).Blocker)
-	require.Equal(t, &Blocker{Job: holder.Job, Waiters: 2}, w.state().Blocker(fourth.Job))
-	require.Nil(t, w.migrate("elsewhere", Truncate(Name{Database: "db", Table: "other"})))
+	require.Equal(t, &order.Blocker{Job: holder.Job, Waiters: 2}, w.state().Blocker(fourth.Job))
+	require.Nil(t, w.migrate("elsewhere", Truncate(order.Name{Database: "db", Table: "other"})))
 
 	w.must(func(tx *kv.Tx) error { _, err := Adopt(tx, second, 2); return err })
 	second.Epoch++
@@ -238,7 +239,7 @@ func TestWaitersGoOnToATruncatedTablesSuccessor(t *testing.T) {
 func rename(names ...string) Migration {
 	var moves []Move
 	for ; len(names) > 0; names = names[2:] {
-		moves = append(moves, Move{Name{Database: "db", Table: names[0]}, Name{Database: "db", Table: names[1]}})
+		moves = append(moves, Move{order.Name{Database: "db", Table: names[0]}, order.Name{Database: "db", Table: names[1]}})
 	}
 	return Rename(moves)
 }

@@ -43,7 +43,7 @@ func giveUpClaim(tx *kv.Tx, job Job) {
 }
 
 // mayWaitFor refuses a load that has given way to a build which is now paused, since that may last for days.
-func (j Job) mayWaitFor(tx *kv.Tx, blocker *Blocker) error {
+func (j Job) mayWaitFor(tx *kv.Tx, blocker *order.Blocker) error {
 	if !j.GaveWay {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
@@ -30,7 +31,7 @@ func (m Member) Keys() schema.KeySpan { return m.Publication.Provenance.Keys }
 // OpenGroup records a group that shares the table of one of its members. It waits for nobody, since its members have
 // their turns. As in ClaimTable, its version is the revision of the commit. A repeat has the same token.
 func OpenGroup(tx *kv.Tx, token string, member Hold, coordinator placement.NodeID, now time.Time) (Job, error) {
-	if id, repeat := receipt(tx, token); repeat {
+	if id, repeat := receipts.Find(tx, token); repeat {
 		return FindJob(tx, id)
 	}
 	sharer, err := heldMember(tx, member)
@@ -49,7 +50,7 @@ func OpenGroup(tx *kv.Tx, token string, member Hold, coordinator placement.NodeI
 	putTicket(tx, ticket)
 	group.lock(tx)
 	tx.Put(activeKey(group.ID), group)
-	tx.Put(receiptPrefix+token, group.ID)
+	receipts.Put(tx, token, group.ID)
 	return group, nil
 }
 

@@ -35,7 +35,7 @@ func (j Job) deservesHeir(tx *kv.Tx) bool {
 	if j.isBackfill(tx) { // an UPDATE that has failed must never take effect
 		return false
 	}
-	return !slices.ContainsFunc(peekQueue(tx), func(t *Ticket) bool {
+	return !slices.ContainsFunc(peekQueue(tx), func(t *order.Ticket) bool {
 		return t.Stage == order.Waiting && t.NeedsBuildsEnd() && j.Name().Overlaps(t.Names...)
 	})
 }
@@ -71,11 +71,11 @@ func Displace(tx *kv.Tx, table schema.TableID, by string, now time.Time) bool {
 }
 
 // displaceHeirs makes way for a ticket that would wait for a reservation, and returns the queue as it is then.
-func displaceHeirs(tx *kv.Tx, queue order.Queue, ticket *Ticket, now time.Time) order.Queue {
+func displaceHeirs(tx *kv.Tx, queue order.Queue, ticket *order.Ticket, now time.Time) order.Queue {
 	if !ticket.NeedsBuildsEnd() {
 		return queue
 	}
-	return slices.DeleteFunc(slices.Clone(queue), func(other *Ticket) bool {
+	return slices.DeleteFunc(slices.Clone(queue), func(other *order.Ticket) bool {
 		if other.Stage != order.Reserved || !other.Names[0].Overlaps(ticket.Names...) {
 			return false
 		}

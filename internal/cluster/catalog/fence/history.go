@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/data/schema"
 )
 
@@ -22,7 +25,7 @@ const maxPhases = 100
 // that job instead, or BadInput if their fingerprints differ or the label is archived. An attached job is not the
 // caller's to coordinate: it is that earlier one, or was taken over before the caller heard that it had been recorded.
 func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bool, err error) {
-	if id, repeat := receipt(tx, token); repeat {
+	if id, repeat := receipts.Find(tx, token); repeat {
 		job, err = FindJob(tx, id)
 		return job, job.Epoch > 1, err
 	}
@@ -51,7 +54,7 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 		return Job{}, false, err
 	}
 	tx.Put(activeKey(job.ID), job)
-	tx.Put(receiptPrefix+token, job.ID)
+	receipts.Put(tx, token, job.ID)
 	return job, false, nil
 }
 
@@ -68,7 +71,7 @@ func Attach(tx *kv.Tx, job Job) (_ Job, attached bool, err error) {
 	switch {
 	case !found:
 		return Job{}, false, nil
-	case ReadLosses(tx).LostJob(table.ID, earlier.ID):
+	case evidence.ReadLosses(tx).LostJob(table.ID, earlier.ID):
 		return Job{}, false, fault.New(fault.BadInput, "job %d loaded label '%s', but its rows may have been lost since: "+
 			"load its files under another label, with reload or replace_where", earlier.ID, job.Label)
 	case earlier.State == "":
@@ -280,7 +283,7 @@ func WithoutLatest(tx *kv.Tx, jobs []Job) []Job {
 		return nil
 	}
 	type series struct {
-		Name
+		order.Name
 		Kind
 		JobState
 	}
@@ -295,7 +298,7 @@ func WithoutLatest(tx *kv.Tx, jobs []Job) []Job {
 	})
 }
 
-func exists(tx *kv.Tx, name Name) bool {
+func exists(tx *kv.Tx, name order.Name) bool {
 	if name.Table != "" {
 		return tx.Get(nameKey(name), nil)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -187,7 +188,7 @@ type Hold struct{ Job, Epoch uint64 }
 func (j Job) Hold() Hold { return Hold{Job: j.ID, Epoch: j.Epoch} }
 
 // Name is the table's name that the job was submitted for.
-func (j Job) Name() Name { return Name{Database: j.Database, Table: j.TableName} }
+func (j Job) Name() order.Name { return order.Name{Database: j.Database, Table: j.TableName} }
 
 // Lease lapses when the job's coordinator is out of touch or has restarted.
 func (j Job) Lease() topology.Lease {
@@ -257,4 +258,9 @@ type BadRow struct {
 	Redacted string `cbor:",omitempty"`
 	// Taken is set if the input's key that Cause names is also a stored row's.
 	Taken bool `cbor:",omitempty"`
+}
+
+// Load is the job's, as the shards know it.
+func (j Job) Load() placement.Load {
+	return placement.Load{Table: j.Table, Version: j.StagedVersion(), Shared: j.Shared}
 }

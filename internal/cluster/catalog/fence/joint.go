@@ -9,6 +9,8 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/data/mvcc"
 )
 
@@ -69,7 +71,7 @@ func SubmitJoint(tx *kv.Tx, token string, jobs []Job, now time.Time) ([]Job, err
 		return nil, err
 	}
 	tokenOf := func(i int) string { return fmt.Sprint(token, "-", i) }
-	_, repeat := receipt(tx, tokenOf(0))
+	_, repeat := receipts.Find(tx, tokenOf(0))
 	var stored []Job
 	var ids []uint64
 	for i, job := range jobs {
@@ -103,7 +105,7 @@ func checkJoint(jobs []Job) error {
 	if len(jobs) > maxJointTables {
 		return fault.NotSupported("an import of more than %d tables", maxJointTables)
 	}
-	var names []Name
+	var names []order.Name
 	for _, job := range jobs {
 		if job.Name().Overlaps(names...) {
 			return fault.New(fault.BadInput, "Not unique table/alias: '%s'", job.TableName).WithCode(1066)
@@ -115,7 +117,7 @@ func checkJoint(jobs []Job) error {
 
 // admit is awaitTurn for a job that has partners. The answer has a Blocker until it is the turn of all.
 // Each then claims its table by a write of its own, since the shards tell loads apart by their versions.
-func (j *Job) admit(tx *kv.Tx, own *Ticket, now time.Time) (Claimed, error) {
+func (j *Job) admit(tx *kv.Tx, own *order.Ticket, now time.Time) (Claimed, error) {
 	if !j.Joint.Planned {
 		j.Joint.Planned, own.Joint = true, true
 		tx.Put(activeKey(j.ID), *j)
@@ -124,16 +126,16 @@ func (j *Job) admit(tx *kv.Tx, own *Ticket, now time.Time) (Claimed, error) {
 	partners, answer := j.partners(tx), Claimed{Job: *j}
 	// To wait now would hold up migrations for as long as a partner lists its files.
 	if i := slices.IndexFunc(partners, func(job Job) bool { return !job.Joint.Planned }); i >= 0 {
-		answer.Blocker = &Blocker{Job: partners[i].ID}
+		answer.Blocker = &order.Blocker{Job: partners[i].ID}
 		return answer, nil
 	}
-	jobs, tickets := append(partners, *j), []*Ticket{}
+	jobs, tickets := append(partners, *j), []*order.Ticket{}
 	for _, partner := range partners {
 		ticket, _ := getTicket(tx, jobTicket(partner.ID))
 		tickets = append(tickets, ticket)
 	}
 	tickets = append(tickets, own)
-	areBatches := !slices.ContainsFunc(tickets, func(ticket *Ticket) bool { return !ticket.Batch })
+	areBatches := !slices.ContainsFunc(tickets, func(ticket *order.Ticket) bool { return !ticket.Batch })
 	var refusal error
 	for i, ticket := range tickets {
 		ticket.Batch = areBatches
@@ -155,14 +157,14 @@ func (j Job) copies() bool { return strings.HasPrefix(j.Source, CopySource) }
 
 // SourceTime returns the timestamp at which a claimed job and its partners read the tables that they copy, or a partner
 // to wait for. It is the version of the last of their claims, from which on writers keep off all that they replace.
-func SourceTime(tx *kv.Tx, hold Hold) (at mvcc.Timestamp, _ *Blocker, _ error) {
+func SourceTime(tx *kv.Tx, hold Hold) (at mvcc.Timestamp, _ *order.Blocker, _ error) {
 	job, err := held(tx, hold)
 	if err != nil {
 		return 0, nil, err
 	}
 	for _, partner := range append(job.partners(tx), job) {
 		if partner.copies() && !partner.Claimed {
-			return 0, &Blocker{Job: partner.ID}, nil
+			return 0, &order.Blocker{Job: partner.ID}, nil
 		} else if partner.copies() {
 			at = max(at, cmp.Or(partner.Draft, partner.Version))
 		}
@@ -172,7 +174,7 @@ func SourceTime(tx *kv.Tx, hold Hold) (at mvcc.Timestamp, _ *Blocker, _ error) {
 
 // Ready notes that a job could make its offer, and returns a partner that could not yet. That wait may take hours,
 // so the job looks for damage to its files only after it. The caller repeats it while there is a Blocker.
-func Ready(tx *kv.Tx, hold Hold) (*Blocker, error) {
+func Ready(tx *kv.Tx, hold Hold) (*order.Blocker, error) {
 	job, err := held(tx, hold)
 	if err != nil {
 		return nil, err
@@ -184,10 +186,10 @@ func Ready(tx *kv.Tx, hold Hold) (*Blocker, error) {
 	return job.unreadyPartner(tx), nil
 }
 
-func (j Job) unreadyPartner(tx *kv.Tx) *Blocker {
+func (j Job) unreadyPartner(tx *kv.Tx) *order.Blocker {
 	for _, partner := range j.partners(tx) {
 		if !partner.isReady() {
-			return &Blocker{Job: partner.ID}
+			return &order.Blocker{Job: partner.ID}
 		}
 	}
 	return nil
@@ -196,7 +198,7 @@ func (j Job) unreadyPartner(tx *kv.Tx) *Blocker {
 // Offered is the answer to an offer. All the partners are published unless one of its fields is set.
 type Offered struct {
 	// Blocker is a partner that is not ready.
-	Blocker *Blocker
+	Blocker *order.Blocker
 	// Refusal is the Conflict that Publish would give. It is no error, since the write must withdraw the offer.
 	Refusal error
 	// Early says that a partner has gone back to work since Ready. The offer is withdrawn, and Ready comes again.
@@ -231,7 +233,7 @@ func Offer(tx *kv.Tx, hold Hold, p Publication, now time.Time) (Offered, error) 
 	offers := make([]Publication, len(all))
 	for i, partner := range all {
 		if !partner.hasOffered() || !tx.Get(offerKey(partner.ID), &offers[i]) || partner.checkUnopposed(tx) != nil {
-			return Offered{Blocker: &Blocker{Job: partner.ID}}, nil
+			return Offered{Blocker: &order.Blocker{Job: partner.ID}}, nil
 		}
 	}
 	for i, partner := range all {
@@ -262,7 +264,7 @@ func endJoint(tx *kv.Tx, job Job, now time.Time) {
 
 // partnerBlocker returns the partner that a job waits for, or nil. That one waits for no partner itself, so a joint load
 // that is stuck has a job that counts as stalled.
-func (s *State) partnerBlocker(id uint64) *Blocker {
+func (s *State) partnerBlocker(id uint64) *order.Blocker {
 	job, found := s.Job(id)
 	if !found || !job.Joint.Planned || job.Ended() {
 		return nil
@@ -274,7 +276,7 @@ func (s *State) partnerBlocker(id uint64) *Blocker {
 		delaysAdmission := !job.Claimed && (!partner.Joint.Planned || !partner.Claimed && partner.blockerIn(s.Queue) != nil)
 		delaysCopy := job.Claimed && job.copies() && partner.copies() && !partner.Claimed
 		if delaysAdmission || delaysCopy || job.isReady() && !partner.isReady() || job.hasOffered() && !partner.hasOffered() {
-			return &Blocker{Job: partner.ID}
+			return &order.Blocker{Job: partner.ID}
 		}
 	}
 	return nil

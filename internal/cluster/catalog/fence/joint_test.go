@@ -70,7 +70,7 @@ func TestAnOfferLapsesWithItsEpochAndAtAnEarlierRival(t *testing.T) {
 			for _, i := range []int{0, 1, 0, 0} {
 				jobs[i] = w.step(jobs[i])
 			}
-			require.Equal(t, &Blocker{Job: jobs[1].ID}, w.state().Blocker(jobs[0].ID))
+			require.Equal(t, &order.Blocker{Job: jobs[1].ID}, w.state().Blocker(jobs[0].ID))
 			w.refused(w.publish(jobs[1].Hold(), Publication{}), fault.Internal)
 			interfere(w, jobs[0], earlier)
 			require.Equal(t, Running, w.step(jobs[1]).State)
@@ -108,12 +108,12 @@ var crowdTables = []string{"t", "u", "v"}
 
 func (c *crowd) arrive(t *rapid.T) {
 	var jobs []Job
-	var names []Name
+	var names []order.Name
 	for _, table := range rapid.SliceOfNDistinct(rapid.SampledFrom(crowdTables), 1, 3, rapid.ID).Draw(t, "tables") {
 		job, kind := loadOf(table), rapid.IntRange(0, 3).Draw(t, "kind of import")
 		job.Corrects, job.Replaces = kind == 2, kind == 3
 		jobs = append(jobs, job)
-		names = append(names, Name{Database: "db", Table: table})
+		names = append(names, order.Name{Database: "db", Table: table})
 	}
 	switch kind := rapid.IntRange(0, 4).Draw(t, "kind"); {
 	case kind == 4:

@@ -10,7 +10,6 @@ import (
 
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
-	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -45,17 +44,12 @@ const (
 	listingPrefix  = "listing/"
 	archivePrefix  = "archive/"
 	pinPrefix      = "pin/"
-	receiptPrefix  = "receipt/"
-	reachedPrefix  = "reached/"
 )
-
-func reachedKey(id placement.NodeID) string      { return reachedPrefix + kv.Number(id) }
-func reachedTermsKey(id placement.NodeID) string { return reachedKey(id) + "/terms" }
 
 func databaseKey(name string) string    { return databasePrefix + order.Fold(name) }
 func tableKey(id schema.TableID) string { return tablePrefix + kv.Number(id) }
 func namesOf(database string) string    { return "name/" + strconv.Quote(order.Fold(database)) }
-func nameKey(name Name) string          { return namesOf(name.Database) + order.Fold(name.Table) }
+func nameKey(name order.Name) string    { return namesOf(name.Database) + order.Fold(name.Table) }
 func claimKey(id schema.TableID) string { return "claim/" + kv.Number(id) }
 func idsKey(id schema.TableID) string   { return "ids/" + kv.Number(id) }
 

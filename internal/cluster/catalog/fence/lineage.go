@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 )
 
@@ -39,7 +40,7 @@ func (v *View) MayMoveFormerCopy(moves []Move) bool {
 }
 
 // formerSwaps is swapsOf for a copy of which only its job tells.
-func formerSwaps(table *schema.Table, name Name, jobs []Job) []Swap {
+func formerSwaps(table *schema.Table, name order.Name, jobs []Job) []Swap {
 	copied := slices.ContainsFunc(jobs, func(job Job) bool {
 		return job.State == Succeeded && job.Kind == Import && job.Table == table.FirstID() && strings.EqualFold(job.Source, CopySource+name.String())
 	})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 )
 
@@ -15,7 +16,7 @@ func TestACopyOfWhichOnlyItsJobTellsIsInDoubt(t *testing.T) {
 		byID:   map[schema.TableID]*schema.Table{1: rates, 2: fresh},
 		byName: map[[2]string]*schema.Table{{"db", "rates"}: rates, {"db", "fresh"}: fresh},
 	}
-	moves := []Move{{From: NameOf(rates), To: Name{Database: "db", Table: "old"}}, {From: NameOf(fresh), To: NameOf(rates)}}
+	moves := []Move{{From: order.NameOf(rates), To: order.Name{Database: "db", Table: "old"}}, {From: order.NameOf(fresh), To: order.NameOf(rates)}}
 	copied := Job{Kind: Import, State: Failed, Table: fresh.ID, Source: CopySource + "db.rates"}
 	require.True(t, view.MayMoveFormerCopy(moves))
 	require.Empty(t, view.Swaps(moves, nil, copied))

@@ -7,6 +7,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
@@ -73,7 +74,7 @@ func AwaitLock(tx *kv.Tx, r LockRequest, me LockHolder, now time.Time) (LockAtte
 		EndWait(tx, r)
 		return LockAttempt{Taken: true}, abortJobsUnder(tx, r.Name, me.Token, now)
 	}
-	if _, withdrawn := receipt(tx, r.Token); withdrawn || !r.Waits {
+	if _, withdrawn := receipts.Find(tx, r.Token); withdrawn || !r.Waits {
 		return LockAttempt{}, nil
 	}
 	if ahead == len(queue) && ahead < longestLockQueue && !me.lapsed(tx) {
@@ -167,7 +168,7 @@ func HolderOf(tx *kv.Tx, name string) (holder LockHolder) {
 
 // TakeLock reports whether me holds the lock, which it takes if it is free.
 func TakeLock(tx *kv.Tx, name string, me LockHolder) bool {
-	if _, released := receipt(tx, me.Token); released {
+	if _, released := receipts.Find(tx, me.Token); released {
 		return false
 	}
 	if holder := HolderOf(tx, name); holder != (LockHolder{}) {
@@ -184,5 +185,5 @@ func ReleaseLock(tx *kv.Tx, name, token string) {
 	if tx.Get(namedLockKey(name), &holder) && holder.Token == token {
 		tx.Delete(namedLockKey(name))
 	}
-	tx.Put(receiptPrefix+token, 0)
+	receipts.Put(tx, token, 0)
 }

@@ -6,12 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/schema"
 )
 
 func (w *world) acceptLoss(at time.Time) {
-	w.mustOnce(func(tx *kv.Tx) error { return AcceptLoss(tx, nil, nil, map[schema.TableID]LostJobs{w.id: {}}, at) })
+	w.mustOnce(func(tx *kv.Tx) error {
+		return AcceptLoss(tx, nil, nil, map[schema.TableID]evidence.LostJobs{w.id: {}}, at)
+	})
 }
 
 func TestNoProgressOfABuildOutlivesALoss(t *testing.T) {
@@ -23,7 +26,7 @@ func TestNoProgressOfABuildOutlivesALoss(t *testing.T) {
 				build = Hold{Job: w.failInOutage(build).Heir}
 			}
 			if disputed {
-				w.mustOnce(func(tx *kv.Tx) error { AcceptDispute(tx, w.id, nil, LostJobs{}, now); return nil })
+				w.mustOnce(func(tx *kv.Tx) error { AcceptDispute(tx, w.id, nil, evidence.LostJobs{}, now); return nil })
 			} else {
 				w.acceptLoss(now)
 			}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/data/schema"
 )
@@ -133,7 +134,7 @@ func ArchiveMark(tx *kv.Tx, mark kv.Entry) {
 // LoadsWithdrawn reports whether a load of the table may have been undone, or declared lost, since a revision.
 func LoadsWithdrawn(tx *kv.Tx, table schema.TableID, since int64) bool {
 	forgotten := safePoints(tx).Of(table).Revision() > since
-	return forgotten || HistoryChanged(tx, table, since) || tx.WrittenAt(lossesKey) > since
+	return forgotten || HistoryChanged(tx, table, since) || tx.WrittenAt(evidence.LossesKey) > since
 }
 
 // WithBytes begins the part of a Fingerprint that stands for the bytes which a client has sent.

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 )
 
@@ -108,7 +110,7 @@ func EarliestTime(tx *kv.Tx, now time.Time) time.Time {
 
 // PastView returns a view of just the table that had a name at a timestamp, if one had. Its Losses are the present
 // ones. It is TooOld if the timestamp is before the EarliestTime.
-func PastView(tx *kv.Tx, name Name, at mvcc.Timestamp) (*View, error) {
+func PastView(tx *kv.Tx, name order.Name, at mvcc.Timestamp) (*View, error) {
 	if at < earliestKept(tx) {
 		return nil, fault.New(fault.TooOld, "that time is no longer kept")
 	}
@@ -116,5 +118,5 @@ func PastView(tx *kv.Tx, name Name, at mvcc.Timestamp) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return viewOf(t, ReadLosses(tx)), nil
+	return viewOf(t, evidence.ReadLosses(tx)), nil
 }

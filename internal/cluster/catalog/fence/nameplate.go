@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 )
 
@@ -15,7 +16,7 @@ const nameplatePrefix = "s/nameplate/" // + table: a Name
 
 func nameplateKey(id schema.TableID) string { return nameplatePrefix + kv.Number(id) }
 
-func putNameplate(tx *kv.Tx, staged *schema.Table, name Name) {
+func putNameplate(tx *kv.Tx, staged *schema.Table, name order.Name) {
 	tx.Put(nameplateKey(staged.ID), name)
 	tx.Put(statesOf(staged.ID)+inverted(tx.WrittenAt(tableKey(staged.ID))), pastState{}) // no reader saw it until now
 	stampSchema(tx)
@@ -26,7 +27,7 @@ func isStaged(t *schema.Table) bool {
 	return strings.HasPrefix(t.Database, stagingPrefix) && strings.HasSuffix(t.Database, " ")
 }
 
-func underName(staged *schema.Table, name Name) *schema.Table {
+func underName(staged *schema.Table, name order.Name) *schema.Table {
 	named := staged.Clone()
 	named.Database, named.Name, named.Generation = name.Database, name.Table, staged.Generation+1
 	return named
@@ -35,7 +36,7 @@ func underName(staged *schema.Table, name Name) *schema.Table {
 // storedTable returns a table as it was before this transition, and the revision that made it so, or 0 if there is none.
 func storedTable(tx *kv.Tx, id schema.TableID) (_ *schema.Table, since int64) {
 	t := new(schema.Table)
-	var name Name
+	var name order.Name
 	if tx.GetStored(tableKey(id), t) && isStaged(t) && tx.GetStored(nameplateKey(id), &name) {
 		return underName(t, name), tx.WrittenAt(nameplateKey(id))
 	}

@@ -9,14 +9,8 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// Name is a table's full name, a database or the cluster.
-type Name = order.Name
-
-// NameOf is the name that a table has.
-func NameOf(t *schema.Table) Name { return Name{Database: t.Database, Table: t.Name} }
-
 // checkVisible refuses the name of a table that a rewrite or a restore is filling. Only that job's own parts may use it.
-func checkVisible(names ...Name) error {
+func checkVisible(names ...order.Name) error {
 	for _, name := range names {
 		if strings.HasSuffix(name.Database, " ") { // as no real database's name does
 			return NoSuchDatabase(name.Database)
@@ -26,7 +20,7 @@ func checkVisible(names ...Name) error {
 }
 
 // NoSuchTable is MySQL's error 1146.
-func NoSuchTable(name Name) error {
+func NoSuchTable(name order.Name) error {
 	return fault.New(fault.NotFound, "Table '%s' doesn't exist", name).WithCode(codeNoTable)
 }
 
@@ -36,7 +30,7 @@ func NoSuchDatabase(name string) error {
 }
 
 // resolve returns the table that has the name now, if any, or all the tables of a database.
-func resolve(tx *kv.Tx, name Name) []schema.TableID {
+func resolve(tx *kv.Tx, name order.Name) []schema.TableID {
 	if name.Table == "" {
 		return kv.List[schema.TableID](tx, namesOf(name.Database))
 	}
@@ -47,7 +41,7 @@ func resolve(tx *kv.Tx, name Name) []schema.TableID {
 	return []schema.TableID{id}
 }
 
-func tableNamed(tx *kv.Tx, name Name) (*schema.Table, error) {
+func tableNamed(tx *kv.Tx, name order.Name) (*schema.Table, error) {
 	var id schema.TableID
 	if tx.Get(nameKey(name), &id) {
 		if table, found := getTable(tx, id); found {

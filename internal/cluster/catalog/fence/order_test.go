@@ -26,9 +26,9 @@ var (
 // arrive submits a job, and asks for its table once.
 func (w *world) arrive(job Job) Job { return w.step(w.submitAlone(job)) }
 
-func (w *world) tryTurn(turn Turn, name Name) (blocker *Blocker, err error) {
+func (w *world) tryTurn(turn Turn, name order.Name) (blocker *order.Blocker, err error) {
 	err = w.apply(func(tx *kv.Tx) (err error) {
-		blocker, err = TakeTurn(tx, Request{Turn: turn}, order.Alter, "ALTER TABLE", []Name{name}, nil)
+		blocker, err = TakeTurn(tx, Request{Turn: turn}, order.Alter, "ALTER TABLE", []order.Name{name}, nil)
 		return err
 	})
 	return blocker, err
@@ -108,10 +108,10 @@ func TestWhatTheGuardsOfTheOrderStop(t *testing.T) {
 			return w.job(w.night()).Claimed
 		},
 		"no-hidden-names": func(w *world) bool {
-			hidden := NameOf(w.rewrite().hidden)
+			hidden := order.NameOf(w.rewrite().hidden)
 			token, load := w.token(), Job{Kind: Import, Database: hidden.Database, TableName: hidden.Table}
 			_, refusal := w.tryTurn("turn", hidden)
-			return refusal == nil || w.tryMigrate(DropTables([]Name{hidden}, NoSuchTable)) == nil ||
+			return refusal == nil || w.tryMigrate(DropTables([]order.Name{hidden}, NoSuchTable)) == nil ||
 				w.apply(func(tx *kv.Tx) error { _, _, err := Submit(tx, token, load, now); return err }) == nil
 		},
 	} {
@@ -258,7 +258,7 @@ func TestACancelledBuildHoldsUpNoBatchBesideTheNight(t *testing.T) {
 func TestBatchesPassAJointLoadThatWaitsElsewhere(t *testing.T) {
 	w := newWorld(t)
 	w.create("u")
-	other := Name{Database: "db", Table: "u"}
+	other := order.Name{Database: "db", Table: "u"}
 	_, err := w.tryTurn("turn", other)
 	require.NoError(t, err)
 	joint := w.submitJoint(loadOf("u"), replacement)

@@ -8,7 +8,9 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -173,13 +175,13 @@ func ForgetPast(tx *kv.Tx, entry kv.Entry) {
 }
 
 // tableNamedAt is TableAt for the table that had a name then.
-func tableNamedAt(tx *kv.Tx, name Name, at mvcc.Timestamp) (*schema.Table, error) {
+func tableNamedAt(tx *kv.Tx, name order.Name, at mvcc.Timestamp) (*schema.Table, error) {
 	named := func(id schema.TableID) (*schema.Table, error) {
 		t, err := TableAt(tx, id, at)
-		if t == nil || !NameOf(t).Overlaps(name) {
+		if t == nil || !order.NameOf(t).Overlaps(name) {
 			return nil, err
 		}
-		return t, ReadLosses(tx).checkPast(t, at)
+		return t, evidence.ReadLosses(tx).CheckPast(t, at)
 	}
 	for _, id := range resolve(tx, name) {
 		if t, err := named(id); t != nil || err != nil {
@@ -188,7 +190,7 @@ func tableNamedAt(tx *kv.Tx, name Name, at mvcc.Timestamp) (*schema.Table, error
 	}
 	// A table that has lost the name since has logged a definition with it.
 	for _, entry := range tx.Peek(definitionPrefix) {
-		if entry.Revision <= at.Revision() || !NameOf(decodeDefinition(tx, entry)).Overlaps(name) {
+		if entry.Revision <= at.Revision() || !order.NameOf(decodeDefinition(tx, entry)).Overlaps(name) {
 			continue
 		}
 		if t, err := named(tableOfEntry(tx, entry)); t != nil || err != nil {

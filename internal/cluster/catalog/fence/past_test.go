@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -75,7 +76,7 @@ func TestTheLogOfThePastAgreesWithTheCatalogsHistory(t *testing.T) {
 		case choice < 6:
 			require.NoError(t, w.tryMigrate(Truncate(theName)))
 		default:
-			require.NoError(t, w.tryMigrate(DropTables([]Name{theName}, NoSuchTable)))
+			require.NoError(t, w.tryMigrate(DropTables([]order.Name{theName}, NoSuchTable)))
 		}
 		times = append(times, w.present())
 		if random.IntN(3) == 0 {
@@ -122,7 +123,7 @@ func TestUndropIsRefusedOnceTheRowsMayBeGone(t *testing.T) {
 		"by a loss": func(w *world) { w.mustOnce(func(tx *kv.Tx) error { return AcceptLoss(tx, nil, nil, nil, now) }) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			w, before := newWorld(t), Name{Database: "db", Table: "before"}
+			w, before := newWorld(t), order.Name{Database: "db", Table: "before"}
 			require.NoError(t, w.tryMigrate(Truncate(theName)))
 			w.refused(w.tryMigrate(Undrop(theName, theName)), fault.Exists)
 			w.refused(w.tryMigrate(Undrop(before, before)), fault.NotFound)

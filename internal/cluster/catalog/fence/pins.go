@@ -5,6 +5,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -51,7 +52,7 @@ func SourcePin(job uint64, version mvcc.Timestamp, source schema.TableID) Pin {
 // AddPin is TooOld if a safe point that the pin needs has passed its snapshot. It does nothing if the pin was
 // already added or removed.
 func AddPin(tx *kv.Tx, pin Pin) error {
-	if _, removed := receipt(tx, pin.ID); removed || tx.Get(pinPrefix+pin.ID, nil) {
+	if _, removed := receipts.Find(tx, pin.ID); removed || tx.Get(pinPrefix+pin.ID, nil) {
 		return nil
 	}
 	if !safePoints(tx).allow(pin) {
@@ -67,7 +68,7 @@ var errTooOld = fault.New(fault.TooOld, "the snapshot is older than the versions
 // has already passed the snapshot is held where it is: its shards still serve the transaction unless they have
 // collected something that it needs.
 func PutTransactionPin(tx *kv.Tx, pin Pin) error {
-	if _, removed := receipt(tx, pin.ID); removed {
+	if _, removed := receipts.Find(tx, pin.ID); removed {
 		return nil
 	}
 	var stored Pin
@@ -91,5 +92,5 @@ func RemovePin(tx *kv.Tx, id string) {
 	if tx.Get(pinPrefix+id, nil) {
 		tx.Delete(pinPrefix + id)
 	}
-	tx.Put(receiptPrefix+id, 0)
+	receipts.Put(tx, id, 0)
 }

@@ -17,13 +17,6 @@ import (
 // Tickets are issued one write at a time, so a snapshot that has one has all the earlier ones that are left. A commit
 // therefore need not depend on the queue. It depends only on the keys that are written when another gets the table.
 
-type (
-	// Ticket is a place in the order.
-	Ticket = order.Ticket
-	// Blocker is what a waiter waits for.
-	Blocker = order.Blocker
-)
-
 // grantedKey is written with each turn that is given before, or without, a claim of a table's id.
 const grantedKey = "turn-granted"
 
@@ -35,12 +28,12 @@ func TicketKey(ticket string) string { return ticketPrefix + ticket }
 // Ticket is the ID of the job's ticket.
 func (h Hold) Ticket() string { return jobTicket(h.Job) }
 
-func getTicket(tx *kv.Tx, id string) (_ *Ticket, found bool) {
-	ticket := new(Ticket)
+func getTicket(tx *kv.Tx, id string) (_ *order.Ticket, found bool) {
+	ticket := new(order.Ticket)
 	return ticket, tx.Get(TicketKey(id), ticket)
 }
 
-func putTicket(tx *kv.Tx, ticket *Ticket) { tx.Put(TicketKey(ticket.ID), ticket) }
+func putTicket(tx *kv.Tx, ticket *order.Ticket) { tx.Put(TicketKey(ticket.ID), ticket) }
 
 // peekQueue returns the snapshot's tickets, which must not be modified.
 func peekQueue(tx *kv.Tx) order.Queue {
@@ -50,7 +43,7 @@ func peekQueue(tx *kv.Tx) order.Queue {
 	}
 	queue := make(order.Queue, len(entries))
 	for i, entry := range entries {
-		queue[i] = new(Ticket)
+		queue[i] = new(order.Ticket)
 		tx.Decode(entry, queue[i])
 	}
 	slices.SortFunc(queue, order.Compare)
@@ -87,8 +80,8 @@ func (j Job) sharesTables() bool {
 }
 
 // ticket is the job's, as it is without its Stage and its waits.
-func (j Job) ticket() *Ticket {
-	return &Ticket{ID: jobTicket(j.ID), Number: j.Ticket, Names: []Name{j.Name()}, Role: j.role(), Job: j.ID, What: string(j.Kind)}
+func (j Job) ticket() *order.Ticket {
+	return &order.Ticket{ID: jobTicket(j.ID), Number: j.Ticket, Names: []order.Name{j.Name()}, Role: j.role(), Job: j.ID, What: string(j.Kind)}
 }
 
 // issueTicket is part of the write that accepts a job. One with a Turn takes that ticket over.
@@ -146,7 +139,7 @@ func forTicket(condition *schema.Condition, number mvcc.Timestamp) *schema.Condi
 }
 
 // blockerOf is nil if it is the ticket's turn. The commit then fails if another gets one of its tables meanwhile.
-func blockerOf(tx *kv.Tx, ticket *Ticket, now time.Time) *Blocker {
+func blockerOf(tx *kv.Tx, ticket *order.Ticket, now time.Time) *order.Blocker {
 	if blocker := displaceHeirs(tx, peekQueue(tx), ticket, now).Blocker(ticket); blocker != nil {
 		return blocker
 	}
@@ -164,7 +157,7 @@ func blockerOf(tx *kv.Tx, ticket *Ticket, now time.Time) *Blocker {
 }
 
 // wait stores a ticket as one that has asked for its turn, and returns since when.
-func wait(tx *kv.Tx, ticket *Ticket, now time.Time) time.Time {
+func wait(tx *kv.Tx, ticket *order.Ticket, now time.Time) time.Time {
 	if ticket.Stage == order.Waiting || ticket.HasBegun() {
 		return ticket.Since
 	}
@@ -180,7 +173,7 @@ func wait(tx *kv.Tx, ticket *Ticket, now time.Time) time.Time {
 }
 
 // grant gives a ticket that has no blocker its turn, and keeps that for it.
-func grant(tx *kv.Tx, ticket *Ticket) {
+func grant(tx *kv.Tx, ticket *order.Ticket) {
 	if ticket.HasBegun() {
 		return
 	}

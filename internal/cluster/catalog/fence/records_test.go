@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -287,6 +288,6 @@ func TestATablesLatestJobOfEachOutcomeIsNeverSurplus(t *testing.T) {
 		return ids
 	}
 	require.Equal(t, []uint64{1, 2}, surplus())
-	w.migrate("drop", DropTables([]Name{theName}, nil))
+	w.migrate("drop", DropTables([]order.Name{theName}, nil))
 	require.Equal(t, []uint64{1, 2, 3}, surplus())
 }

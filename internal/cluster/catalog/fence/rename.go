@@ -18,10 +18,10 @@ import (
 const frozenPrefix = "frozen/" // + a turn: the tables that it has frozen
 
 // Move gives a table a new name.
-type Move struct{ From, To Name }
+type Move struct{ From, To order.Name }
 
 // NamesOf lists the names that the moves must wait for.
-func NamesOf(moves []Move) (names []Name) {
+func NamesOf(moves []Move) (names []order.Name) {
 	for _, move := range moves {
 		names = append(names, move.From, move.To)
 	}
@@ -31,7 +31,7 @@ func NamesOf(moves []Move) (names []Name) {
 // Swap is a copy that takes the name of one of its sources.
 type Swap struct {
 	Copy   *schema.Table
-	Name   Name
+	Name   order.Name
 	Source schema.Source
 	// Displaced is set if a table that is no source has had the name since the copy, as after TRUNCATE.
 	Displaced bool
@@ -77,7 +77,7 @@ func (v *View) MissingSources(moves []Move) (ids []schema.TableID) {
 // It needs the history of jobs if MayMoveFormerCopy.
 func (v *View) Swaps(moves []Move, dropped []*schema.Table, jobs ...Job) (swaps []Swap) {
 	moved := map[string]*schema.Table{} // nil for a name that has been given up
-	holder := func(name Name) *schema.Table {
+	holder := func(name order.Name) *schema.Table {
 		if table, found := moved[fullName(name)]; found {
 			return table
 		}
@@ -93,17 +93,17 @@ func (v *View) Swaps(moves []Move, dropped []*schema.Table, jobs ...Job) (swaps 
 		moved[fullName(move.To)] = table
 	}
 	for _, move := range moves {
-		if table := holder(move.To); table != nil && !NameOf(table).Overlaps(move.To) {
+		if table := holder(move.To); table != nil && !order.NameOf(table).Overlaps(move.To) {
 			swaps = slices.Concat(swaps, v.swapsOf(table, move.To, dropped), formerSwaps(table, move.To, jobs))
 		}
 	}
 	return swaps
 }
 
-func fullName(n Name) string { return schema.FullName(n.Database, n.Table) }
+func fullName(n order.Name) string { return schema.FullName(n.Database, n.Table) }
 
 // swapsOf returns a swap for each of the table's sources that has had the name since it was copied.
-func (v *View) swapsOf(table *schema.Table, name Name, dropped []*schema.Table) (swaps []Swap) {
+func (v *View) swapsOf(table *schema.Table, name order.Name, dropped []*schema.Table) (swaps []Swap) {
 	sources := table.Lineage.Sources
 	for _, source := range sources {
 		swap := Swap{Copy: table, Name: name, Source: source}
@@ -121,7 +121,7 @@ func (v *View) swapsOf(table *schema.Table, name Name, dropped []*schema.Table) 
 			since, hadName = swap.UndoneAt, false
 		}
 		for _, other := range others {
-			if other == table || !NameOf(other).Overlaps(name) && other.Lineage.GaveUp(fullName(name)) < since {
+			if other == table || !order.NameOf(other).Overlaps(name) && other.Lineage.GaveUp(fullName(name)) < since {
 				continue
 			}
 			hadName = hadName || other.ID == source.ID || other.Identity() == source.Identity || slices.Contains(other.Lineage.FormerIDs, source.ID)

@@ -7,6 +7,8 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/schema"
 )
@@ -14,9 +16,9 @@ import (
 // A restore stages each table in a database that does not exist, where no statement looks for it. There an
 // import of its own, a part of the restore, fills it. NameRestored then gives all of them their names in one write.
 
-func stagingName(restore uint64, target Name) Name {
+func stagingName(restore uint64, target order.Name) order.Name {
 	target.Database = strings.NewReplacer(`\`, `\\`, ".", `\.`).Replace(target.Database) // so that one dot parts the two
-	return Name{Database: stagingDatabase(restore), Table: target.String()}
+	return order.Name{Database: stagingDatabase(restore), Table: target.String()}
 }
 
 const stagingPrefix = "restore "
@@ -29,7 +31,7 @@ func StageTable(tx *kv.Tx, hold Hold, definition *schema.Table, nextID uint64) (
 	if _, err := held(tx, hold); err != nil {
 		return nil, err
 	}
-	name := stagingName(hold.Job, NameOf(definition))
+	name := stagingName(hold.Job, order.NameOf(definition))
 	if staged, err := tableNamed(tx, name); err == nil {
 		return staged, nil
 	}
@@ -46,7 +48,7 @@ func StageTable(tx *kv.Tx, hold Hold, definition *schema.Table, nextID uint64) (
 }
 
 // StageLabels gives a staged table the labels of some jobs. Those get new ids, since theirs are another cluster's.
-func StageLabels(tx *kv.Tx, hold Hold, table schema.TableID, target Name, jobs []Job) error {
+func StageLabels(tx *kv.Tx, hold Hold, table schema.TableID, target order.Name, jobs []Job) error {
 	if _, err := held(tx, hold); err != nil {
 		return err
 	}
@@ -65,7 +67,7 @@ func StageLabels(tx *kv.Tx, hold Hold, table schema.TableID, target Name, jobs [
 // SubmitPart records the import that fills a staged table, or attaches to the one that is at it.
 // If the table is filled already, it returns a job that has Succeeded and has no ID.
 func SubmitPart(tx *kv.Tx, hold Hold, token string, part Job, now time.Time) (_ Job, attached bool, err error) {
-	if _, repeat := receipt(tx, token); repeat {
+	if _, repeat := receipts.Find(tx, token); repeat {
 		return Submit(tx, token, part, now)
 	}
 	if _, err := held(tx, hold); err != nil {
@@ -98,11 +100,11 @@ func runningParts(tx *kv.Tx, restore uint64) (parts []Job) {
 type Restored struct {
 	// Databases are created unless they exist.
 	Databases []Database
-	Tables    []Name
+	Tables    []order.Name
 	// ByNameplate is for tables whose NamingSize is over MaxNaming. It needs cluster version 6.
 	ByNameplate bool
 	// LostAt is when each had last lost rows before its backup, or zero.
-	LostAt map[Name]time.Time
+	LostAt map[order.Name]time.Time
 	// Accounts, unless nil, returns the record of accounts that replaces the given one. It must do no I/O.
 	Accounts func(current []byte) ([]byte, error)
 	Settings *Settings
@@ -128,7 +130,7 @@ func NameRestored(tx *kv.Tx, restore uint64, r Restored) error {
 			return fault.New(fault.Internal, "job %d cannot publish: table %s has not been restored", restore, target)
 		}
 		named := underName(staged, target)
-		tx.Delete(nameKey(NameOf(staged)))
+		tx.Delete(nameKey(order.NameOf(staged)))
 		if err := takeName(tx, named); err != nil {
 			return err
 		} else if r.ByNameplate {
@@ -163,5 +165,5 @@ func dropStaged(tx *kv.Tx, restore Job, now time.Time) {
 	for _, part := range runningParts(tx, restore.ID) {
 		finish(tx, part, Cancelled, restore.Error, now)
 	}
-	discardTables(tx, resolve(tx, Name{Database: stagingDatabase(restore.ID)}))
+	discardTables(tx, resolve(tx, order.Name{Database: stagingDatabase(restore.ID)}))
 }

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -109,7 +111,7 @@ func (w *world) restoreAsBack(t *testing.T, r Restored, filled func()) schema.Ta
 		_, err := StageTable(tx, restore, definition, 0)
 		return err
 	})
-	name := NameOf(definition)
+	name := order.NameOf(definition)
 	staged := stagingName(restore.Job, name)
 	w.must(func(tx *kv.Tx) (err error) {
 		part, _, err = SubmitPart(tx, restore, "part", Job{Kind: Import, Database: staged.Database, TableName: staged.Table}, time.Time{})
@@ -121,7 +123,7 @@ func (w *world) restoreAsBack(t *testing.T, r Restored, filled func()) schema.Ta
 	})
 	require.NoError(t, w.publish(part.Hold(), Publication{}))
 	filled()
-	r.Tables = []Name{name}
+	r.Tables = []order.Name{name}
 	w.must(func(tx *kv.Tx) error {
 		return Succeed(tx, restore, Progress{}, time.Time{}, func(tx *kv.Tx) error { return NameRestored(tx, restore.Job, r) })
 	})
@@ -131,19 +133,19 @@ func (w *world) restoreAsBack(t *testing.T, r Restored, filled func()) schema.Ta
 func TestARestoredTableKeepsTheLossOfItsBackup(t *testing.T) {
 	w := newWorld(t)
 	lostAt := time.Unix(1000, 0)
-	id := w.restoreAsBack(t, Restored{LostAt: map[Name]time.Time{{Database: w.table().Database, Table: "back"}: lostAt}}, func() {})
-	losses := get(w, ReadLosses)
+	id := w.restoreAsBack(t, Restored{LostAt: map[order.Name]time.Time{{Database: w.table().Database, Table: "back"}: lostAt}}, func() {})
+	losses := get(w, evidence.ReadLosses)
 	require.True(t, lostAt.Equal(losses.RowsLostAt(id)))
 	require.Empty(t, losses.Tables, "this cluster has lost nothing")
 	w.mustOnce(func(tx *kv.Tx) error { inheritLoss(tx, id, w.id); return nil })
-	require.True(t, lostAt.Equal(get(w, ReadLosses).RowsLostAt(w.id)), "a rewrite passes it on")
+	require.True(t, lostAt.Equal(get(w, evidence.ReadLosses).RowsLostAt(w.id)), "a rewrite passes it on")
 }
 
 func TestEveryViewHasATableUnderItsNameplate(t *testing.T) {
 	w := newWorld(t)
 	views := []*View{{}}
 	// Each earlier view is brought up to date, as on a node that has missed what came between.
-	requireIn := func(name Name, generation uint64) {
+	requireIn := func(name order.Name, generation uint64) {
 		for _, known := range views {
 			view, err := ReadView(t.Context(), w.store, 0, known)
 			require.NoError(t, err)
@@ -154,7 +156,7 @@ func TestEveryViewHasATableUnderItsNameplate(t *testing.T) {
 			views = append(views, view)
 		}
 	}
-	name := Name{Database: w.table().Database, Table: "back"}
+	name := order.Name{Database: w.table().Database, Table: "back"}
 	var hidden mvcc.Timestamp
 	id := w.restoreAsBack(t, Restored{ByNameplate: true}, func() { requireIn(name, 0); hidden = w.present() })
 	named := w.present()

@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -86,7 +89,7 @@ func BeginRewrite(tx *kv.Tx, hold Hold, target RewriteTarget) (*schema.Table, er
 		hidden = hidden.WithShards(target.Table.Shards)
 	}
 	hidden.Database = fmt.Sprintf("rewrite %d ", job.ID) // no real database's name ends in a space
-	tx.Put(nameKey(NameOf(hidden)), hidden.ID)
+	tx.Put(nameKey(order.NameOf(hidden)), hidden.ID)
 	putTable(tx, hidden)
 	tx.Put(rewritingKey(job.Table), Rewriting{Into: hidden.ID, Backfill: target.Backfill})
 	tx.Put(rewritePin(job.Table, job.Version))
@@ -123,7 +126,7 @@ func SettledAt(tx *kv.Tx, table schema.TableID, at mvcc.Timestamp) mvcc.Timestam
 func SubmitPass(
 	tx *kv.Tx, hold Hold, token string, pass Job, from, to Extent, now time.Time,
 ) (_ Job, attached bool, _ error) {
-	if _, repeat := receipt(tx, token); repeat {
+	if _, repeat := receipts.Find(tx, token); repeat {
 		return Submit(tx, token, pass, now)
 	}
 	job, r, err := heldRewrite(tx, hold)
@@ -233,12 +236,12 @@ func releaseRewriting(tx *kv.Tx, job Job) {
 
 // TakeLastTurn is TakeTurn for a rewrite that is ready to swap. The turn has a lease, so that the table is not left
 // frozen by a coordinator that is lost.
-func TakeLastTurn(tx *kv.Tx, hold Hold, turn Turn, lease topology.Lease, now time.Time) (*Blocker, error) {
+func TakeLastTurn(tx *kv.Tx, hold Hold, turn Turn, lease topology.Lease, now time.Time) (*order.Blocker, error) {
 	job, err := held(tx, hold)
 	if err != nil {
 		return nil, err
 	}
-	if _, left := receipt(tx, string(turn)); left {
+	if _, left := receipts.Find(tx, string(turn)); left {
 		return nil, errTurnIsOver
 	}
 	ticket, found := getTicket(tx, string(turn))
@@ -309,7 +312,7 @@ func SwapRewritten(tx *kv.Tx, hold Hold, swap RewriteSwap) error {
 	}
 	named := hidden.Untraced()
 	named.Database = old.Database
-	tx.Delete(nameKey(NameOf(hidden)))
+	tx.Delete(nameKey(order.NameOf(hidden)))
 	retireTable(tx, old, dropped{Rewritten: true})
 	Leave(tx, string(swap.Turn))
 	StartIDs(tx, hidden.ID, swap.NextID)
@@ -333,13 +336,13 @@ func (j Job) isBackfill(tx *kv.Tx) bool {
 
 // inheritLoss keeps the labels and files whose rows may have been lost from counting as whole after a rewrite.
 func inheritLoss(tx *kv.Tx, from, to schema.TableID) {
-	losses := ReadLosses(tx)
+	losses := evidence.ReadLosses(tx)
 	if loss, found := losses.Tables[from]; found {
 		losses.Tables[to] = loss
-		losses.store(tx)
+		storeLosses(tx, losses)
 	}
 	if at, found := losses.Inherited[from]; found {
 		losses.Inherited[to] = at
-		losses.store(tx)
+		storeLosses(tx, losses)
 	}
 }

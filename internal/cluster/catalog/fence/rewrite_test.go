@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -145,7 +146,7 @@ func TestLabelsOutlastTheOldTableAndGoWithTheNewOne(t *testing.T) {
 		return get(w, func(tx *kv.Tx) []kv.Entry { return tx.Peek(labelPrefix) })
 	}
 	require.Len(t, labelsOnceThePastIsGone(), 1)
-	require.Nil(t, w.migrate("drop", DropTables([]Name{theName}, nil)))
+	require.Nil(t, w.migrate("drop", DropTables([]order.Name{theName}, nil)))
 	require.Empty(t, labelsOnceThePastIsGone())
 }
 

@@ -47,7 +47,7 @@ func Contend(tx *kv.Tx, hold Hold, met Met) (again bool, _ error) {
 	return again || len(own.Rivals) > 0, nil
 }
 
-func addRival(tx *kv.Tx, ticket *Ticket, rival mvcc.Timestamp) {
+func addRival(tx *kv.Tx, ticket *order.Ticket, rival mvcc.Timestamp) {
 	if !slices.Contains(ticket.Rivals, rival) {
 		ticket.Rivals = append(ticket.Rivals, rival)
 		putTicket(tx, ticket)
@@ -56,7 +56,7 @@ func addRival(tx *kv.Tx, ticket *Ticket, rival mvcc.Timestamp) {
 
 // Outwaited is the answer to Outwait. The job may go on unless one of its fields is set.
 type Outwaited struct {
-	Blocker *Blocker
+	Blocker *order.Blocker
 	// BeginsAgain says that the job's epoch is over, as after Restart.
 	BeginsAgain bool
 }

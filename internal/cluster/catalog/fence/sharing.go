@@ -80,7 +80,7 @@ func sharersExcept(tx *kv.Tx, job Job) []uint64 {
 
 // takeTable is lock for a job's claim. That of a queued batch writes nothing on which another's depends: each takes the
 // seat that is its due, and only two that disagree about those fail each other.
-func (j *Job) takeTable(tx *kv.Tx, ticket *Ticket, table *schema.Table) {
+func (j *Job) takeTable(tx *kv.Tx, ticket *order.Ticket, table *schema.Table) {
 	var seating order.Seating
 	isQueued := ticket.Batch && ticket.Stage == order.Waiting && tx.Get(sharersKey(table.ID), nil)
 	if isQueued {

@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 )
 
@@ -47,7 +48,7 @@ func NamingSize(t *schema.Table) int {
 }
 
 // NameplateSize is NamingSize for a table that gets a nameplate.
-func NameplateSize(name Name) int {
+func NameplateSize(name order.Name) int {
 	const keys, copies = 192, 4
 	return keys + copies*len(name.String())
 }

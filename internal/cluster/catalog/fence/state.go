@@ -142,13 +142,13 @@ func (s *State) applyFence(prefix, name string, entry kv.Entry) (err error) {
 
 func (s *State) applyTicket(id string, entry kv.Entry, wasQueued bool) error {
 	if wasQueued {
-		i := slices.IndexFunc(s.Queue, func(t *Ticket) bool { return t.ID == id })
+		i := slices.IndexFunc(s.Queue, func(t *order.Ticket) bool { return t.ID == id })
 		s.Queue = slices.Delete(s.Queue, i, i+1)
 	}
 	if entry.Value == nil {
 		return nil
 	}
-	ticket := new(Ticket)
+	ticket := new(order.Ticket)
 	err := kv.Decode(entry, ticket)
 	ticket.ID = id
 	i, _ := slices.BinarySearchFunc(s.Queue, ticket, order.Compare)
@@ -232,8 +232,8 @@ func (s *State) Published(staged mvcc.Timestamp) (_ Ending, known bool) {
 }
 
 // FarBlocker returns what a waiter waits for, if it is order.FarBack.
-func (s *State) FarBlocker(ticket string) *Blocker {
-	i := slices.IndexFunc(s.Queue, func(t *Ticket) bool { return t.ID == ticket })
+func (s *State) FarBlocker(ticket string) *order.Blocker {
+	i := slices.IndexFunc(s.Queue, func(t *order.Ticket) bool { return t.ID == ticket })
 	if i < order.FarBack {
 		return nil
 	}
@@ -245,7 +245,7 @@ func (s *State) FarBlocker(ticket string) *Blocker {
 }
 
 // Blocker returns what a job waits for, in the queue, as a sharer or as a partner, or nil if it is not waiting.
-func (s *State) Blocker(id uint64) *Blocker {
+func (s *State) Blocker(id uint64) *order.Blocker {
 	job, _ := s.Job(id)
 	return cmp.Or(job.blockerIn(s.Queue), s.partnerBlocker(id))
 }
@@ -273,18 +273,18 @@ func (s *State) SureBlocker(hold Hold) Claimed {
 }
 
 // ticketIn returns an empty ticket if the queue lacks the job's.
-func (j Job) ticketIn(queue order.Queue) *Ticket {
-	if i, found := slices.BinarySearchFunc(queue, &Ticket{ID: jobTicket(j.ID), Number: j.Ticket}, order.Compare); found {
+func (j Job) ticketIn(queue order.Queue) *order.Ticket {
+	if i, found := slices.BinarySearchFunc(queue, &order.Ticket{ID: jobTicket(j.ID), Number: j.Ticket}, order.Compare); found {
 		return queue[i]
 	}
-	return new(Ticket)
+	return new(order.Ticket)
 }
 
 // blockerIn is nil for a job that has yet to ask for its table, so that a listing which hangs counts as stalled.
-func (j Job) blockerIn(queue order.Queue) *Blocker {
+func (j Job) blockerIn(queue order.Queue) *order.Blocker {
 	ticket := j.ticketIn(queue)
 	if ticket.Stage == order.Reserved {
-		if i := slices.IndexFunc(queue, func(t *Ticket) bool { return t.Job == j.ID && t.Role == order.Step }); i >= 0 {
+		if i := slices.IndexFunc(queue, func(t *order.Ticket) bool { return t.Job == j.ID && t.Role == order.Step }); i >= 0 {
 			ticket = queue[i]
 		}
 	}

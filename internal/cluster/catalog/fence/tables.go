@@ -102,8 +102,8 @@ func FirstGeneration(t *schema.Table, id schema.TableID) *schema.Table {
 
 // Alter changes the table that has the name at its turn, as read says of that table.
 // It is SchemaChanged if the change needs a job. Read may be called more than once.
-func Alter(name Name, read func(*schema.Table) (schema.Change, error)) Migration {
-	return Migration{what: "ALTER TABLE", role: order.Alter, names: []Name{name}, apply: func(tx *kv.Tx) error {
+func Alter(name order.Name, read func(*schema.Table) (schema.Change, error)) Migration {
+	return Migration{what: "ALTER TABLE", role: order.Alter, names: []order.Name{name}, apply: func(tx *kv.Tx) error {
 		old, err := tableNamed(tx, name)
 		if err != nil {
 			return err
@@ -125,8 +125,8 @@ func Alter(name Name, read func(*schema.Table) (schema.Change, error)) Migration
 }
 
 // Truncate replaces a table with an empty one under a new id.
-func Truncate(name Name) Migration {
-	return Migration{what: "TRUNCATE TABLE", role: order.Drop, names: []Name{name}, apply: func(tx *kv.Tx) error {
+func Truncate(name order.Name) Migration {
+	return Migration{what: "TRUNCATE TABLE", role: order.Drop, names: []order.Name{name}, apply: func(tx *kv.Tx) error {
 		old, err := tableNamed(tx, name)
 		if err != nil {
 			return err
@@ -140,7 +140,7 @@ func Truncate(name Name) Migration {
 
 // DropTables drops all of the tables, or none. For a name that has no table at its turn
 // it asks absent, perhaps more than once, and goes on if that returns nil.
-func DropTables(names []Name, absent func(Name) error) Migration {
+func DropTables(names []order.Name, absent func(order.Name) error) Migration {
 	return Migration{what: "DROP TABLE", role: order.Drop, names: names, apply: func(tx *kv.Tx) error {
 		var ids []schema.TableID
 		for _, name := range names {
@@ -157,8 +157,8 @@ func DropTables(names []Name, absent func(Name) error) Migration {
 
 // DropDatabase drops a database with the tables that it has at its turn.
 func DropDatabase(database string) Migration {
-	name := Name{Database: database}
-	return Migration{what: "DROP DATABASE", role: order.Drop, names: []Name{name}, apply: func(tx *kv.Tx) error {
+	name := order.Name{Database: database}
+	return Migration{what: "DROP DATABASE", role: order.Drop, names: []order.Name{name}, apply: func(tx *kv.Tx) error {
 		if !tx.Get(databaseKey(database), nil) {
 			return fault.New(fault.NotFound, "can't drop database '%s'; database doesn't exist", database).WithCode(codeCannotDrop)
 		}
@@ -175,7 +175,7 @@ func getTable(tx *kv.Tx, id schema.TableID) (*schema.Table, bool) {
 	if found && t.Shards == 0 {
 		t.Shards = topology.FirstShards(tx)
 	}
-	var name Name
+	var name order.Name
 	if isStaged(t) && tx.Get(nameplateKey(id), &name) {
 		t = underName(t, name)
 	}
@@ -205,9 +205,9 @@ func takeName(tx *kv.Tx, t *schema.Table) error {
 	if !tx.Get(databaseKey(t.Database), nil) {
 		return NoSuchDatabase(t.Database)
 	}
-	if tx.Get(nameKey(NameOf(t)), nil) {
+	if tx.Get(nameKey(order.NameOf(t)), nil) {
 		return fault.New(fault.Exists, "table '%s' already exists", t.Name).WithCode(codeTableExists)
 	}
-	tx.Put(nameKey(NameOf(t)), t.ID)
+	tx.Put(nameKey(order.NameOf(t)), t.ID)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -30,23 +31,23 @@ type Request struct {
 var ErrLostPlace = fault.New(fault.Unavailable, "the statement lost its place in the queue while its node was out of touch, and has changed nothing: try again")
 
 // ticket returns the request's stored ticket, or else one that comes last.
-func (r Request) ticket(tx *kv.Tx, role order.Role, what string, names []Name) (*Ticket, error) {
+func (r Request) ticket(tx *kv.Tx, role order.Role, what string, names []order.Name) (*order.Ticket, error) {
 	if stored, found := getTicket(tx, string(r.Turn)); found {
 		return stored, nil
 	}
-	if _, left := receipt(tx, string(r.Turn)); left || r.Queued { // a receipt expires
+	if _, left := receipts.Find(tx, string(r.Turn)); left || r.Queued { // a receipt expires
 		return nil, ErrLostPlace
 	}
 	if err := checkUpgraded(); err != nil {
 		return nil, err
 	}
-	ticket := &Ticket{ID: string(r.Turn), Number: order.Last, Names: names, Role: role, Lease: r.Lease, What: what, Since: r.Since}
+	ticket := &order.Ticket{ID: string(r.Turn), Number: order.Last, Names: names, Role: role, Lease: r.Lease, What: what, Since: r.Since}
 	return ticket, checkVisible(names...)
 }
 
 // TakeTurn has the tables to itself for a statement that must read them before it can decide what to do. It returns what
 // that waits for. The caller repeats it until there is no blocker, and later calls Leave.
-func TakeTurn(tx *kv.Tx, r Request, role order.Role, what string, names []Name, permit Permit) (*Blocker, error) {
+func TakeTurn(tx *kv.Tx, r Request, role order.Role, what string, names []order.Name, permit Permit) (*order.Blocker, error) {
 	ticket, err := r.ticket(tx, role, what, names)
 	if err != nil {
 		return nil, err
@@ -57,7 +58,7 @@ func TakeTurn(tx *kv.Tx, r Request, role order.Role, what string, names []Name, 
 	return nil, permit.check(tx)
 }
 
-func takeTurn(tx *kv.Tx, ticket *Ticket, now time.Time) *Blocker {
+func takeTurn(tx *kv.Tx, ticket *order.Ticket, now time.Time) *order.Blocker {
 	blocker := blockerOf(tx, ticket, now)
 	if blocker != nil {
 		wait(tx, ticket, now)
@@ -68,7 +69,7 @@ func takeTurn(tx *kv.Tx, ticket *Ticket, now time.Time) *Blocker {
 }
 
 // pass takes the turn's ticket out of the queue, and returns it.
-func (t Turn) pass(tx *kv.Tx) (*Ticket, error) {
+func (t Turn) pass(tx *kv.Tx) (*order.Ticket, error) {
 	ticket, found := getTicket(tx, string(t))
 	if !found {
 		return nil, ErrLostPlace
@@ -82,7 +83,7 @@ func (t Turn) pass(tx *kv.Tx) (*Ticket, error) {
 type Migration struct {
 	what  string
 	role  order.Role
-	names []Name
+	names []order.Name
 	apply func(*kv.Tx) error
 	turn  Turn
 }
@@ -96,8 +97,8 @@ func (m Migration) In(turn Turn) Migration {
 // Migrate applies m if it is the request's turn and the permit still holds. Before its turn it queues the request, and
 // returns what that waits for. The caller repeats it until there is no blocker; a repeat after m was applied does
 // nothing. After an error, or to give up, it calls Leave.
-func Migrate(tx *kv.Tx, r Request, m Migration, permit Permit) (*Blocker, error) {
-	if applied, _ := receipt(tx, string(r.Turn)); applied != 0 {
+func Migrate(tx *kv.Tx, r Request, m Migration, permit Permit) (*order.Blocker, error) {
+	if applied, _ := receipts.Find(tx, string(r.Turn)); applied != 0 {
 		return nil, nil
 	}
 	ticket, err := r.ticket(tx, m.role, m.what, m.names)
@@ -119,17 +120,17 @@ func Migrate(tx *kv.Tx, r Request, m Migration, permit Permit) (*Blocker, error)
 		return nil, err
 	}
 	tx.Delete(TicketKey(ticket.ID))
-	tx.Put(receiptPrefix+ticket.ID, 1)
+	receipts.Put(tx, ticket.ID, 1)
 	return nil, nil
 }
 
 // Join gives a ticket to a DELETE that waits for a job's rows as a transaction, until Leave. Later imports then know its
 // condition, and don't skip a row that is about to go. It never asks for that ticket's turn, unless it becomes a job.
-func Join(tx *kv.Tx, r Request, name Name, condition *schema.Condition) error {
+func Join(tx *kv.Tx, r Request, name order.Name, condition *schema.Condition) error {
 	if checkUpgraded() != nil { // writes go on during an upgrade, and no import can come
 		return nil
 	}
-	ticket, err := r.ticket(tx, order.Remove, string(Delete), []Name{name})
+	ticket, err := r.ticket(tx, order.Remove, string(Delete), []order.Name{name})
 	if err == nil && ticket.Number == order.Last {
 		ticket.Number = nextNumber(tx)
 		ticket.Removes = forTicket(condition, ticket.Number)
@@ -159,10 +160,10 @@ func CheckPlace(tx *kv.Tx, turn Turn) error {
 // never will be: the receipt stops a Migrate that is still on its way. A repeat gives the same answer.
 func Leave(tx *kv.Tx, ticket string) (applied bool) {
 	thaw(tx, Turn(ticket))
-	result, found := receipt(tx, ticket)
+	result, found := receipts.Find(tx, ticket)
 	if !found {
 		tx.Delete(TicketKey(ticket))
-		tx.Put(receiptPrefix+ticket, 0)
+		receipts.Put(tx, ticket, 0)
 	}
 	return result != 0
 }

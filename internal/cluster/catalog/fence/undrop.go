@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
@@ -14,9 +15,9 @@ import (
 // catalog its labels and its counter, until the table's safe point has passed the write of this record.
 type dropped struct {
 	ID         schema.TableID
-	Name       Name
+	Name       order.Name
 	Generation uint64
-	Loss       *TableLoss `cbor:",omitempty"`
+	Loss       *evidence.TableLoss `cbor:",omitempty"`
 	// FirstID is as in schema.Table.
 	FirstID schema.TableID `cbor:",omitempty"`
 	// Rewritten marks a table that lives on under another id. It is kept only for readers of the past.
@@ -35,7 +36,7 @@ func dropTables(tx *kv.Tx, ids []schema.TableID) {
 
 func dropTable(tx *kv.Tx, t *schema.Table) {
 	record := dropped{FirstID: t.FirstID()}
-	if loss, found := ReadLosses(tx).Tables[t.ID]; found {
+	if loss, found := evidence.ReadLosses(tx).Tables[t.ID]; found {
 		record.Loss = &loss
 	}
 	retireTable(tx, t, record)
@@ -43,7 +44,7 @@ func dropTable(tx *kv.Tx, t *schema.Table) {
 
 func retireTable(tx *kv.Tx, t *schema.Table, record dropped) {
 	tx.UseReserve()
-	record.ID, record.Name, record.Generation = t.ID, NameOf(t), t.Generation
+	record.ID, record.Name, record.Generation = t.ID, order.NameOf(t), t.Generation
 	logChange(tx, t.ID, 0)
 	tx.Put(droppedKey(t.ID), record)
 	removeTable(tx, t)
@@ -61,8 +62,8 @@ func discardTables(tx *kv.Tx, ids []schema.TableID) {
 
 func removeTable(tx *kv.Tx, t *schema.Table) {
 	tx.Delete(tableKey(t.ID))
-	tx.Delete(nameKey(NameOf(t)))
-	tx.DeletePrefix(stagedKey(t.ID))
+	tx.Delete(nameKey(order.NameOf(t)))
+	evidence.ForgetStaged(tx, t.ID)
 	stampSchema(tx)
 }
 
@@ -84,8 +85,8 @@ func droppedAt(tx *kv.Tx) map[schema.TableID]int64 {
 
 // Undrop brings back, under a name that is free, the last table that was dropped or truncated under another or the
 // same. It keeps its id, so no row moves. It is TooOld if the table's rows may be gone, and NotFound if none is known.
-func Undrop(from, to Name) Migration {
-	return Migration{what: "UNDROP TABLE", role: order.Drop, names: []Name{from, to}, apply: func(tx *kv.Tx) error {
+func Undrop(from, to order.Name) Migration {
+	return Migration{what: "UNDROP TABLE", role: order.Drop, names: []order.Name{from, to}, apply: func(tx *kv.Tx) error {
 		record, revision := lastDropped(tx, from)
 		if revision == 0 {
 			return fault.New(fault.NotFound, "no dropped table '%s' is kept", from).WithCode(codeNoTable)
@@ -104,9 +105,9 @@ func Undrop(from, to Name) Migration {
 		}
 		tx.Delete(droppedKey(t.ID))
 		if record.Loss != nil {
-			losses := ReadLosses(tx)
+			losses := evidence.ReadLosses(tx)
 			losses.Tables[t.ID] = *record.Loss
-			tx.Put(lossesKey, losses)
+			losses.Put(tx)
 		}
 		return nil
 	}}
@@ -126,7 +127,7 @@ func Dropped(tx *kv.Tx, ids []schema.TableID) (tables []*schema.Table) {
 	return tables
 }
 
-func lastDropped(tx *kv.Tx, name Name) (last dropped, revision int64) {
+func lastDropped(tx *kv.Tx, name order.Name) (last dropped, revision int64) {
 	for _, entry := range tx.Scan(droppedPrefix) {
 		var record dropped
 		tx.Decode(entry, &record)
@@ -139,11 +140,11 @@ func lastDropped(tx *kv.Tx, name Name) (last dropped, revision int64) {
 
 // DroppedAs returns the name under which a table, or what rewrites made of it, was dropped or truncated.
 // It is NotFound if no such table is kept.
-func DroppedAs(tx *kv.Tx, t *schema.Table) (Name, error) {
+func DroppedAs(tx *kv.Tx, t *schema.Table) (order.Name, error) {
 	for _, record := range kv.List[dropped](tx, droppedPrefix) {
 		if !record.Rewritten && cmp.Or(record.FirstID, record.ID) == t.FirstID() {
 			return record.Name, nil
 		}
 	}
-	return Name{}, NoSuchTable(NameOf(t))
+	return order.Name{}, NoSuchTable(order.NameOf(t))
 }

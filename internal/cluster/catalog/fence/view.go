@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
@@ -24,7 +25,7 @@ type View struct {
 	Defined int64
 	// UsersVersion is the Version of the Users.
 	UsersVersion uint64
-	Losses       Losses
+	Losses       evidence.Losses
 
 	databases map[string]Database
 	tables    map[string]*schema.Table // by key
@@ -33,7 +34,7 @@ type View struct {
 	byName    map[[2]string]*schema.Table
 	lastTable schema.TableID
 
-	nameplates map[string]Name // by the table's key
+	nameplates map[string]order.Name // by the table's key
 }
 
 // ReadView reads the view at a revision. It fetches only the tables that have
@@ -66,7 +67,7 @@ func NextView(ctx context.Context, store kv.Store, entries []kv.Entry, known *Vi
 			v.lastTable, err = changed(entry, known.lastTable)
 		case entry.Key == usersVersionKey:
 			v.UsersVersion, err = changed(entry, known.UsersVersion)
-		case entry.Key == lossesKey:
+		case entry.Key == evidence.LossesKey:
 			v.Losses, err = changed(entry, known.Losses)
 		case strings.HasPrefix(entry.Key, databasePrefix):
 			v.databases[entry.Key], err = changed(entry, known.databases[entry.Key])
@@ -95,7 +96,7 @@ func NextView(ctx context.Context, store kv.Store, entries []kv.Entry, known *Vi
 }
 
 func (v *View) applyNameplates(entries []kv.Entry, known *View) (err error) {
-	v.nameplates = map[string]Name{}
+	v.nameplates = map[string]order.Name{}
 	for _, entry := range entries {
 		key := tablePrefix + strings.TrimPrefix(entry.Key, nameplatePrefix)
 		if v.nameplates[key], err = changed(entry, known.nameplates[key]); err != nil {
@@ -115,7 +116,7 @@ func (v *View) definesAlike(other *View) bool {
 }
 
 // viewOf returns a view of one table, or of none.
-func viewOf(t *schema.Table, losses Losses) *View {
+func viewOf(t *schema.Table, losses evidence.Losses) *View {
 	v := &View{Losses: losses}
 	if t != nil {
 		v.byID = map[schema.TableID]*schema.Table{t.ID: t}
@@ -161,7 +162,7 @@ func (v *View) Table(database, name string) (*schema.Table, bool) {
 }
 
 // Resolve returns the table that has the name, if any, or all the tables of a database.
-func (v *View) Resolve(name Name) []*schema.Table {
+func (v *View) Resolve(name order.Name) []*schema.Table {
 	if name.Table == "" {
 		return v.Tables(name.Database)
 	}
@@ -172,7 +173,7 @@ func (v *View) Resolve(name Name) []*schema.Table {
 }
 
 // Find is Table, with MySQL's error for a name that has none.
-func (v *View) Find(name Name) (*schema.Table, error) {
+func (v *View) Find(name order.Name) (*schema.Table, error) {
 	t, found := v.Table(name.Database, name.Table)
 	if !found {
 		return nil, NoSuchTable(name)

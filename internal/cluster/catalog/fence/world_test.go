@@ -11,12 +11,14 @@ import (
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/data/schema"
 )
 
 func init() { compat.Reach(compat.Newest) }
 
-var theName = Name{Database: "db", Table: "t"}
+var theName = order.Name{Database: "db", Table: "t"}
 
 var now = time.Unix(0, 0).UTC()
 
@@ -64,7 +66,7 @@ func (w *world) must(transition func(*kv.Tx) error) { require.NoError(w, w.apply
 func (w *world) mustOnce(transition func(*kv.Tx) error) {
 	token := w.token()
 	w.must(func(tx *kv.Tx) error {
-		_, err := Once(tx, token, func() (uint64, error) { return 0, transition(tx) })
+		_, err := receipts.Once(tx, token, func() (uint64, error) { return 0, transition(tx) })
 		return err
 	})
 }
@@ -128,7 +130,7 @@ func (w *world) hold() Hold {
 	return job.Hold()
 }
 
-func (w *world) ticket(hold Hold) *Ticket { return w.job(hold).ticketIn(w.state().Queue) }
+func (w *world) ticket(hold Hold) *order.Ticket { return w.job(hold).ticketIn(w.state().Queue) }
 
 func (w *world) job(hold Hold) (job Job) {
 	w.must(func(tx *kv.Tx) (err error) { job, err = FindJob(tx, hold.Job); return err })
@@ -178,7 +180,7 @@ func (w *world) outcome(job Job) Outcome {
 }
 
 // migrate returns nil once the migration has been applied.
-func (w *world) migrate(ticket string, m Migration) (blocker *Blocker) {
+func (w *world) migrate(ticket string, m Migration) (blocker *order.Blocker) {
 	w.must(func(tx *kv.Tx) (err error) {
 		blocker, err = Migrate(tx, Request{Turn: Turn(ticket)}, m, nil)
 		return err

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"bulkhead/internal/data/schema"
 )
 
 // Name is a table's full name, which matches whatever its case. With no Table it is
@@ -21,3 +23,6 @@ func (n Name) Overlaps(names ...Name) bool {
 
 // Fold returns the spelling by which names of databases and tables are compared.
 func Fold(name string) string { return strings.ToLower(name) }
+
+// NameOf is the name that a table has.
+func NameOf(t *schema.Table) Name { return Name{Database: t.Database, Table: t.Name} }

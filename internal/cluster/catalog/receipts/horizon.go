@@ -1,4 +1,4 @@
-package fence
+package receipts
 
 import "bulkhead/internal/cluster/catalog/kv"
 
@@ -10,8 +10,8 @@ func Horizon(tx *kv.Tx) (revision int64) {
 	return revision
 }
 
-// DropReceipt deletes one of the OldReceipts from before a revision.
-func DropReceipt(tx *kv.Tx, key string, before int64) {
+// Drop deletes one of the Old receipts from before a revision.
+func Drop(tx *kv.Tx, key string, before int64) {
 	tx.Delete(key)
 	if Horizon(tx) < before {
 		tx.Put(horizonKey, before)

@@ -1,4 +1,6 @@
-package fence
+// Package evidence has what the catalog knows of the data that the shards must hold: how far each node had reached,
+// which shards have each table's last loads, and what is lost or in dispute. It does no I/O of its own.
+package evidence
 
 import (
 	"strings"
@@ -8,6 +10,12 @@ import (
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
+
+const reachedPrefix = "reached/"
+
+func reachedKey(id placement.NodeID) string { return reachedPrefix + kv.Number(id) }
+
+func reachedTermsKey(id placement.NodeID) string { return reachedKey(id) + "/terms" }
 
 // Reached returns, by shard, how far a node last said that it held the committed log. The first records had no terms.
 func Reached(tx *kv.Tx, node placement.NodeID) map[int]placement.Position {
@@ -49,8 +57,8 @@ func RaiseReached(tx *kv.Tx, lease topology.Lease, found map[int]placement.Posit
 	return positions
 }
 
-// furthestReached returns, by shard, a position that covers all that any node has recorded, or told a meta.
-func furthestReached(tx *kv.Tx, told placement.Positions) placement.Positions {
+// FurthestReached returns, by shard, a position that covers all that any node has recorded, or told a meta.
+func FurthestReached(tx *kv.Tx, told placement.Positions) placement.Positions {
 	furthest := placement.Positions{}
 	furthest.RaiseAll(told)
 	// The commit does not depend on these keys, or the other shards' records would keep it from ever succeeding.
@@ -76,19 +84,27 @@ const stagedPrefix = "staged/"
 
 func stagedKey(id schema.TableID) string { return stagedPrefix + kv.Number(id) }
 
-// stagedSliceKey has the same for the last slice that an index build has committed.
-func stagedSliceKey(id schema.TableID) string { return stagedKey(id) + "/slice" }
+// Staged returns those records, of all tables.
+func Staged(tx *kv.Tx) []placement.StagedLoad { return kv.List[placement.StagedLoad](tx, stagedPrefix) }
 
-// noteStagedLoad keeps the records of the loads that were published beside a sharer, since a shard may have logged
+// ForgetStaged deletes those of a table.
+func ForgetStaged(tx *kv.Tx, id schema.TableID) { tx.DeletePrefix(stagedKey(id)) }
+
+// NoteStagedSlice records the last slice that an index build has committed.
+func NoteStagedSlice(tx *kv.Tx, slice placement.Load, shards placement.ShardSet) {
+	noteStaged(tx, stagedKey(slice.Table)+"/slice", slice, shards)
+}
+
+// NoteStagedLoad keeps the records of the loads that were published beside a sharer, since a shard may have logged
 // those after it.
-func noteStagedLoad(tx *kv.Tx, job Job, shards placement.ShardSet) {
+func NoteStagedLoad(tx *kv.Tx, load placement.Load, shards placement.ShardSet) {
 	if len(shards) == 0 {
 		return
 	}
-	prefix := stagedKey(job.Table) + "/load/"
+	prefix := stagedKey(load.Table) + "/load/"
 	kept := map[string]bool{}
 	for _, earlier := range tx.Peek(prefix) {
-		if kept[earlier.Key] = earlier.Revision >= job.StagedVersion().Revision(); !kept[earlier.Key] {
+		if kept[earlier.Key] = earlier.Revision >= load.Version.Revision(); !kept[earlier.Key] {
 			tx.Delete(earlier.Key)
 		}
 	}
@@ -97,26 +113,21 @@ func noteStagedLoad(tx *kv.Tx, job Job, shards placement.ShardSet) {
 	for kept[prefix+kv.Number(slot)] {
 		slot++
 	}
-	tx.Delete(stagedKey(job.Table)) // as 0.5.0 wrote it
-	noteStaged(tx, prefix+kv.Number(slot), job, shards)
-}
-
-// Load is the job's, as the shards know it.
-func (j Job) Load() placement.Load {
-	return placement.Load{Table: j.Table, Version: j.StagedVersion(), Shared: j.Shared}
+	tx.Delete(stagedKey(load.Table)) // as 0.5.0 wrote it
+	noteStaged(tx, prefix+kv.Number(slot), load, shards)
 }
 
 // noteStaged is part of a publication, and of a slice's commit.
-func noteStaged(tx *kv.Tx, key string, job Job, shards placement.ShardSet) {
+func noteStaged(tx *kv.Tx, key string, load placement.Load, shards placement.ShardSet) {
 	if len(shards) > 0 {
-		tx.Put(key, placement.StagedLoad{Load: job.Load(), Shards: shards})
+		tx.Put(key, placement.StagedLoad{Load: load, Shards: shards})
 	}
 }
 
-// ReadEvidence returns the evidence, with the positions of the given nodes.
-func ReadEvidence(tx *kv.Tx, givenUp []placement.NodeID) placement.Evidence {
+// Read returns the evidence, with the positions of the given nodes.
+func Read(tx *kv.Tx, givenUp []placement.NodeID) placement.Evidence {
 	e := placement.Evidence{
-		Published: kv.List[placement.StagedLoad](tx, stagedPrefix), Accepted: ReadLosses(tx).Shards,
+		Published: Staged(tx), Accepted: ReadLosses(tx).Shards,
 		GivenUp: map[placement.NodeID]placement.NodeRecord{},
 	}
 	for _, node := range givenUp {
