@@ -22,7 +22,6 @@ type Sample struct {
 	Least []uint32
 }
 
-
 // Add takes the next row. Rows that are at neither end may be left out, which only weakens Least.
 func (s *Sample) Add(row uint32) {
 	if len(s.First) < EndRows {

@@ -22,7 +22,6 @@ type Sum struct {
 	CRC32 uint32
 }
 
-
 // Write never fails.
 func (s *Sum) Write(p []byte) (int, error) {
 	s.Size += int64(len(p))

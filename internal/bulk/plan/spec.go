@@ -56,7 +56,7 @@ type Spec struct {
 	// Sent has the files of those URLs if the client has sent them, so that there is nothing to list.
 	Sent []source.Object `cbor:",omitempty"`
 	// Original sums the file of a LOAD DATA as its client has it. Originals and OriginalHead did so under 0.7.0.
-	Original *content.Sum `cbor:",omitempty" since:"7"`
+	Original     *content.Sum    `cbor:",omitempty" since:"7"`
 	Originals    []source.Object `cbor:",omitempty" since:"6"`
 	OriginalHead uint64          `cbor:",omitempty" since:"6"`
 	// IsLoadData gives a broken CHECK the code that it has in a transaction.
