@@ -193,9 +193,14 @@ func oldFilesGoWithACopy(t *testing.T, db *sql.DB) {
 		query(t, db, "IMPORT INTO "+table+" FROM TABLE "+source)
 		_, err := db.Exec("IMPORT INTO " + table + " FROM 's3://nights/1.csv'")
 		assert.ErrorContains(t, err, "reload")
-		assert.Equal(t, "0", query(t, db, "IMPORT INTO "+table+" FROM 's3://nights/1.csv' WITH skip_loaded").Records("")[0]["rows"])
+		// All old rows have one origin, so nothing says whether the source had deleted this file's.
+		_, err = db.Exec("IMPORT INTO " + table + " FROM 's3://nights/1.csv' WITH skip_loaded")
+		assert.ErrorContains(t, err, "never copied")
 		source = table
 	}
+	query(t, db, "RENAME TABLE keyless TO aside, second_copy TO keyless")
+	assert.Equal(t, "0", query(t, db, "IMPORT INTO keyless FROM 's3://nights/1.csv' WITH skip_loaded").Records("")[0]["rows"])
+	query(t, db, "RENAME TABLE keyless TO second_copy, aside TO keyless")
 	assert.Equal(t, fmt.Sprint(rowsPerNight), query(t, db, "IMPORT INTO second_copy FROM 's3://nights/3.csv' WITH skip_loaded").Records("")[0]["rows"])
 	query(t, db, "DROP TABLE first_copy, second_copy")
 }

@@ -63,7 +63,8 @@ func (v Verdict) explain(d Doubt, t *schema.Table) string {
 		return fmt.Sprintf("job %d already loaded the table at %s into %s, and its rows could be stored twice: "+
 			"load it with replace_where, or add the option reload if its rows are new or are wanted twice", d.Job, d.What, t.Name)
 	case lookalike:
-		return fmt.Sprintf("job %d already loaded the bytes of %s into %s, or a file with the same size and beginning: %s", d.Job, d.What, into, remedies)
+		return fmt.Sprintf("job %d already loaded the bytes of %s into %s, or a file with the same size and beginning: "+
+			"add the option skip_loaded if that had the same name, or else %s", d.Job, d.What, into, remedies)
 	case otherEdition:
 		return fmt.Sprintf("job %d already loaded some rows of %s into %s, from a file that has since grown or changed: "+
 			"load it with replace_where in place of those rows, or with reload beside them, or with mark_loaded to leave it out", d.Job, d.What, into)

@@ -197,12 +197,12 @@ func (j *judge) causeOf(p probe, m mark) cause {
 		return sameLake
 	case p.likeness == sameName || p.likeness == sameBeginning:
 		return otherEdition
-	case p.likeness == formerContent:
-		return lookalike
 	case m.Holding.Partial || m.Holding.Undone:
 		return incomplete
 	case !m.Holding.covers(j.Filters):
 		return otherWhere
+	case p.likeness == formerContent:
+		return lookalike
 	case p.likeness == sameVersion || m.Name == p.file.nameHash():
 		return loadedBefore
 	}
