@@ -45,7 +45,7 @@ var scripted = []Mutation{
 	{"no-draining-of-sharers", fenceDir + "fence.go", "wait(tx, drain, job.Finished)", "if !MUTATED { wait(tx, drain, job.Finished) }"},
 	// This takes out no guard. An import that holds its table has older versions than the writes which it should keep off.
 	{"no-sharing", fenceDir + "queue.go", "return j.Parent == 0 &&", "return !MUTATED && j.Parent == 0 &&"},
-	{"no-hidden-names", fenceDir + "names.go", "if strings.HasSuffix(", "if !MUTATED && strings.HasSuffix("},
+	{"no-hidden-names", "cluster/catalog/tables/names.go", "if strings.HasSuffix(", "if !MUTATED && strings.HasSuffix("},
 	{"tally-of-overlapping-heads", "storage/shard/tally.go", "if overlaps ||", "if overlaps && !MUTATED ||"},
 	{"tally-of-unseen-heads", "storage/shard/tally.go", "Sees(run.Version())", "Sees(run.Version()) && !MUTATED"},
 	{"no-tally-between-runs", "storage/shard/tally.go", "c.spans = append(", "if MUTATED { uncounted = nil }; c.spans = append("},

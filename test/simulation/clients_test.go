@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -116,7 +117,7 @@ func (a *actor) validate(tx *txn.Txn, at mvcc.Timestamp, tables txn.Tables) erro
 // stamp is a timestamp, and the tables as of then.
 type stamp struct {
 	at   mvcc.Timestamp
-	view *fence.View
+	view *tables.View
 }
 
 func (a *actor) change(rows table.Table, t *transaction) error {

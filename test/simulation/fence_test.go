@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -28,7 +29,7 @@ type author struct {
 // fenceState is the catalog after one write. It is replaced, never modified.
 type fenceState struct {
 	revision int64
-	view     *fence.View
+	view     *tables.View
 	// jobs has also those that the catalog has forgotten.
 	jobs map[uint64]fence.Job
 	// unsettled leaves out the passes of rewrites, which have tables of their own.
@@ -37,7 +38,7 @@ type fenceState struct {
 	safePoint         fence.SafePoints
 }
 
-func tableIn(view *fence.View) *schema.Table {
+func tableIn(view *tables.View) *schema.Table {
 	t, _ := view.Table("db", "t")
 	return t
 }
@@ -56,7 +57,7 @@ func (a *actor) readFence(revision int64) fenceState {
 		}
 	}
 	a.past[revision] = f.unsettled
-	f.view, err = fence.ReadView(a.ctx, a.catalog, revision, a.fence.view)
+	f.view, err = tables.ReadView(a.ctx, a.catalog, revision, a.fence.view)
 	a.must(err)
 	_, err = kv.Update(a.ctx, a.catalog, func(tx *kv.Tx) error {
 		for _, job := range fence.Jobs(tx) {
@@ -124,7 +125,7 @@ func (a *actor) observe(revision int64) {
 }
 
 // isStepOfRewrite reports whether the clients' two tables have at most been frozen or thawed.
-func isStepOfRewrite(was, is *fence.View) bool {
+func isStepOfRewrite(was, is *tables.View) bool {
 	return !slices.ContainsFunc([]order.Name{theName, otherName}, func(name order.Name) bool {
 		before, err := was.Find(name)
 		if err != nil {
@@ -138,7 +139,7 @@ func isStepOfRewrite(was, is *fence.View) bool {
 }
 
 // swapped also requires that the table without the clients' name changes in no other way.
-func (a *actor) swapped(was, is *fence.View) bool {
+func (a *actor) swapped(was, is *tables.View) bool {
 	before, err := was.Find(otherName)
 	if err != nil {
 		return false

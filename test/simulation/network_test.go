@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 )
 
@@ -85,7 +85,7 @@ func (a *actor) apply(what string, transition func(*kv.Tx)) {
 }
 
 // timestamp plays the elected meta's oracle.
-func (a *actor) timestamp(what string) (mvcc.Timestamp, *fence.View) {
+func (a *actor) timestamp(what string) (mvcc.Timestamp, *tables.View) {
 	a.step(what)
 	a.lastStamp = max(a.lastStamp, mvcc.At(a.fence.revision, 0)) + 1
 	at, view := a.lastStamp, a.fence.view

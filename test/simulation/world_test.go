@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -41,7 +42,7 @@ var addIndex = []schema.Clause{
 var (
 	theName, otherName, spareName = order.Name{Database: "db", Table: "t"}, order.Name{Database: "db", Table: "staging"}, order.Name{Database: "db", Table: "spare"}
 
-	swap = fence.Rename([]fence.Move{{From: theName, To: spareName}, {From: otherName, To: theName}, {From: spareName, To: otherName}})
+	swap = fence.Rename([]tables.Move{{From: theName, To: spareName}, {From: otherName, To: theName}, {From: spareName, To: otherName}})
 )
 
 // world is one schedule: a catalog, two nodes, two tables, and their clients.
@@ -84,7 +85,7 @@ func simulate(ctx context.Context, seed uint64, dir string) *world {
 		keys:      keys{clash: pick(r, 0.03, 0.15, 0.4), hot: pick(r, 3, 8)},
 		weather:   someWeather(r, seed),
 		ctx:       ctx, dir: dir, fileSize: pick[int64](r, 1, 1<<20), counts: map[string]int{},
-		catalog: new(kv.Memory), fence: fenceState{view: new(fence.View), jobs: map[uint64]fence.Job{}},
+		catalog: new(kv.Memory), fence: fenceState{view: new(tables.View), jobs: map[uint64]fence.Job{}},
 		past:     map[int64][]fence.Job{},
 		prepares: map[loadPart][]shard.LoadFile{}, merged: map[indexVersion]bool{},
 		statements: map[string]*statement{}, drivers: map[uint64]int{}, epochs: map[fence.Hold]bool{}, waiters: map[string]bool{}, dropped: map[string]bool{},
@@ -122,9 +123,9 @@ func (a *actor) setUp() {
 	}
 	a.apply("create", func(tx *kv.Tx) {
 		topology.CreateShards(tx, make([][]placement.NodeID, shards))
-		a.must(fence.CreateDatabase(tx, fence.Database{Name: "db"}))
+		a.must(tables.CreateDatabase(tx, tables.Database{Name: "db"}))
 		for _, t.Name = range []string{theName.Table, otherName.Table} {
-			_, err := fence.CreateTable(tx, t)
+			_, err := tables.Create(tx, t)
 			a.must(err)
 		}
 	})

@@ -20,6 +20,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
 	"bulkhead/test/testcluster"
@@ -152,7 +153,7 @@ func (u unconditional) Create(ctx context.Context, name string, content []byte) 
 func TestEachBackupThatSharesAnIDIsFound(t *testing.T) {
 	place, _ := localPlace(t)
 	for _, name := range []string{"a", "b"} {
-		contents := backup.Contents{Scope: order.Name{Database: name}, Databases: []fence.Database{{Name: name}}}
+		contents := backup.Contents{Scope: order.Name{Database: name}, Databases: []tables.Database{{Name: name}}}
 		_, err := writerAt(t, place, backup.NewToken()).Commit(t.Context(), 1, contents)
 		require.NoError(t, err)
 	}
@@ -206,7 +207,7 @@ func TestABackupAfterALossIsNotTakenUnasked(t *testing.T) {
 	name, lostAt := order.Name{Database: "d", Table: "t"}, time.Unix(1000, 0)
 	commit := func(id uint64, takenAt, lostAt time.Time) backup.Manifest {
 		m, err := writerAt(t, place, backup.NewToken()).Commit(t.Context(), id, backup.Contents{
-			Scope: name, TakenAt: takenAt, Databases: []fence.Database{{Name: "d"}}, Tables: []backup.Entry{{Name: name, LostAt: lostAt}},
+			Scope: name, TakenAt: takenAt, Databases: []tables.Database{{Name: "d"}}, Tables: []backup.Entry{{Name: name, LostAt: lostAt}},
 		})
 		require.NoError(t, err)
 		return m

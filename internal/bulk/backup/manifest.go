@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -73,7 +74,7 @@ type Contents struct {
 	Settled  mvcc.Timestamp `cbor:",omitempty"`
 	// Chain is the zero value in a full backup.
 	Chain     Chain `cbor:",omitzero"`
-	Databases []fence.Database
+	Databases []tables.Database
 	Tables    []Entry
 	// Accounts and Settings are set only in the backup of a whole cluster.
 	Accounts []byte          `cbor:",omitempty"`

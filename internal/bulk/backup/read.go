@@ -15,8 +15,8 @@ import (
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/source"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 )
 
 const manifestForm = "backup-%06d-%s.json"
@@ -200,7 +200,7 @@ func (m Manifest) Select(ctx context.Context, place source.Place, from, to order
 		return c, nil
 	}
 	c.Accounts, c.Settings, c.Replicas, c.Shards = nil, nil, 0, 0
-	c.Databases = slices.DeleteFunc(c.Databases, func(d fence.Database) bool { return !sameName(d.Name, from.Database) })
+	c.Databases = slices.DeleteFunc(c.Databases, func(d tables.Database) bool { return !sameName(d.Name, from.Database) })
 	c.Tables = slices.DeleteFunc(c.Tables, func(e Entry) bool {
 		return !sameName(e.Name.Database, from.Database) || from.Table != "" && !sameName(e.Name.Table, from.Table)
 	})

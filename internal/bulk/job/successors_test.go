@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
@@ -79,8 +80,8 @@ func TestAJobThatSlowsEachCoordinatorDownComesToRest(t *testing.T) {
 			nodes = append(nodes, placement.Node{Name: fmt.Sprint(id)})
 		}
 		topology.Join(tx, nodes)
-		require.NoError(t, fence.CreateDatabase(tx, fence.Database{Name: "db"}))
-		_, err = fence.CreateTable(tx, &schema.Table{Database: "db", Name: "t"})
+		require.NoError(t, tables.CreateDatabase(tx, tables.Database{Name: "db"}))
+		_, err = tables.Create(tx, &schema.Table{Database: "db", Name: "t"})
 		require.NoError(t, err)
 		r.job, _, err = fence.Submit(tx, "token", catalog.Job{Database: "db", TableName: "t", Coordinator: 1}, time.Now())
 		return err

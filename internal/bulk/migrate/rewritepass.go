@@ -11,7 +11,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/stage"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
@@ -31,7 +31,7 @@ func (c *migrating) runRewritePass(ctx context.Context) error {
 		return err
 	}
 	// The reservation keeps its definition as it was, so every coordinator makes the same plan.
-	source = fence.FirstGeneration(source, source.ID).AsIn(pass.To.Snapshot)
+	source = tables.FirstGeneration(source, source.ID).AsIn(pass.To.Snapshot)
 	p, err := plan.Rewrite(c.Spec, source, hidden)
 	if err != nil {
 		return err

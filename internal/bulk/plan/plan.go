@@ -10,7 +10,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/lake"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -156,7 +156,7 @@ func (r *Recipe) Encoding() uint64 {
 		read.Correction.Kind = nil
 	}
 	// What has happened to the table does not matter, and an import fills an index whether or not it is readable yet.
-	read.Table = fence.FirstGeneration(r.Table, r.Table.ID)
+	read.Table = tables.FirstGeneration(r.Table, r.Table.ID)
 	for i := range read.Table.Indexes {
 		read.Table.Indexes[i].WriteOnly = false
 	}

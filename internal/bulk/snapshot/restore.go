@@ -20,6 +20,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -77,7 +78,7 @@ func (s *Service) checkRestore(ctx context.Context, r Restore, chosen backup.Con
 		return err
 	}
 	if _, found := view.Database(r.To.Database); !found && !r.MayCreateDatabase {
-		return fence.NoSuchDatabase(r.To.Database)
+		return tables.NoSuchDatabase(r.To.Database)
 	}
 	for _, entry := range chosen.Tables {
 		if len(view.Resolve(entry.Name)) > 0 {

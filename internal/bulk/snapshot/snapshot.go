@@ -10,8 +10,8 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -19,26 +19,26 @@ import (
 // This file has what backups, restores and exports share. They claim no table: see fence.SubmitUnclaimed.
 
 // resolve returns the databases and the tables that a name stands for.
-func resolve(view *catalog.View, name catalog.Name) (databases []catalog.Database, tables []*schema.Table, _ error) {
+func resolve(view *catalog.View, name catalog.Name) (databases []catalog.Database, list []*schema.Table, _ error) {
 	if name.Database == "" {
 		databases = view.Databases()
 	} else if database, found := view.Database(name.Database); found {
 		databases = []catalog.Database{database}
 	} else {
-		return nil, nil, fence.NoSuchDatabase(name.Database)
+		return nil, nil, tables.NoSuchDatabase(name.Database)
 	}
 	for _, database := range databases {
-		tables = append(tables, view.Resolve(catalog.Name{Database: database.Name, Table: name.Table})...)
+		list = append(list, view.Resolve(catalog.Name{Database: database.Name, Table: name.Table})...)
 	}
-	if name.Table != "" && len(tables) == 0 {
-		return nil, nil, fence.NoSuchTable(name)
+	if name.Table != "" && len(list) == 0 {
+		return nil, nil, tables.NoSuchTable(name)
 	}
-	for _, table := range tables {
+	for _, table := range list {
 		if err := view.Losses.Check(table); err != nil {
 			return nil, nil, err
 		}
 	}
-	return databases, tables, nil
+	return databases, list, nil
 }
 
 // permitAt checks the job's privileges again at its snapshot, where its name may stand for other tables than at its statement.

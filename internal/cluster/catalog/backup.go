@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -94,7 +95,7 @@ func (c *Catalog) NextIDAfter(ctx context.Context, at mvcc.Timestamp, t *schema.
 		return next, nil
 	}
 	// The table has been dropped since, or has no values left. The end of its last block will do.
-	err = kv.ReadAt(ctx, c.metas, at.Revision(), func(tx *kv.Tx) { next = min(fence.HighestID(tx, t.ID), math.MaxUint64-1) + 1 })
+	err = kv.ReadAt(ctx, c.metas, at.Revision(), func(tx *kv.Tx) { next = min(tables.HighestID(tx, t.ID), math.MaxUint64-1) + 1 })
 	return next, err
 }
 

@@ -30,6 +30,7 @@ import (
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
@@ -46,8 +47,8 @@ type (
 	Publication = fence.Publication
 	Outcome     = fence.Outcome
 	BadRow      = fence.BadRow
-	View        = fence.View
-	Database    = fence.Database
+	View        = tables.View
+	Database    = tables.Database
 	Name        = order.Name
 	Access      = fence.Access
 	Privilege   = fence.Privilege

@@ -21,6 +21,7 @@ import (
 	"bulkhead/internal/cluster/catalog/catalogtest"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -201,7 +202,7 @@ func TestDroppedTableDiesOnceNoPinHoldsIt(t *testing.T) {
 	require.NoError(t, err)
 	release, err := c.Pin(t.Context(), at)
 	require.NoError(t, err)
-	require.NoError(t, c.Migrate(t.Context(), fence.DropTables([]order.Name{order.NameOf(table)}, fence.NoSuchTable), nil, time.Second))
+	require.NoError(t, c.Migrate(t.Context(), fence.DropTables([]order.Name{order.NameOf(table)}, tables.NoSuchTable), nil, time.Second))
 	require.NoError(t, c.Set(t.Context(), func(s *catalog.Settings) { s.Retention = time.Second }))
 	dead := func() bool {
 		oldest, err := c.Oldest(t.Context(), fence.Oldest{})

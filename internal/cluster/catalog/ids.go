@@ -3,8 +3,8 @@ package catalog
 import (
 	"context"
 
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
@@ -31,7 +31,7 @@ func (c *Catalog) RaiseAutoIncrement(ctx context.Context, t *schema.Table, first
 // fault.Conflict, and nothing is reserved. A viewStamp of 0 asks for no such check.
 func (c *Catalog) ReserveAutoIncrementIn(ctx context.Context, viewStamp int64, t *schema.Table, count, above uint64,
 ) (first uint64, err error) {
-	request := fence.IDRequest{Table: t.ID, LastLoad: t.LastLoad, Count: count, Above: above, View: viewStamp}
+	request := tables.IDRequest{Table: t.ID, LastLoad: t.LastLoad, Count: count, Above: above, View: viewStamp}
 	first, err = call(ctx, c.metas, metarpc.TakeIDs, request, hedgeAfter)
 	if err == nil {
 		c.counters[t.ID%keptCounters].Store(&counter{t, first})

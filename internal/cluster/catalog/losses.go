@@ -7,34 +7,35 @@ import (
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
-// NoteDispute stops a table's statements and jobs: see fence.NoteDispute.
+// NoteDispute stops a table's statements and jobs: see tables.NoteDispute.
 func (c *Catalog) NoteDispute(ctx context.Context, table schema.TableID, shard int, mostEntries int64) error {
 	return c.update(ctx, func(tx *kv.Tx) error {
-		fence.NoteDispute(tx, table, shard, mostEntries)
+		tables.NoteDispute(tx, table, shard, mostEntries)
 		return nil
 	})
 }
 
-// EndDispute lets them run again: see fence.EndDispute.
+// EndDispute lets them run again: see tables.EndDispute.
 func (c *Catalog) EndDispute(ctx context.Context, table schema.TableID, shard int, entries int64) (ended bool, _ error) {
-	return result(ctx, c, func(tx *kv.Tx) (bool, error) { return fence.EndDispute(tx, table, shard, entries), nil })
+	return result(ctx, c, func(tx *kv.Tx) (bool, error) { return tables.EndDispute(tx, table, shard, entries), nil })
 }
 
 // NoteChecked records that indexes match their table's rows after a loss.
 func (c *Catalog) NoteChecked(ctx context.Context, table schema.TableID, acceptedAt time.Time, indexes []schema.IndexID) error {
 	return c.update(ctx, func(tx *kv.Tx) error {
-		fence.NoteChecked(tx, table, acceptedAt, indexes)
+		tables.NoteChecked(tx, table, acceptedAt, indexes)
 		return nil
 	})
 }
 
-// NoteBroken records the constraints that an acceptance has yet to list: see fence.NoteBroken.
+// NoteBroken records the constraints that an acceptance has yet to list: see tables.NoteBroken.
 func (c *Catalog) NoteBroken(ctx context.Context, table schema.TableID, broken []string) error {
 	return c.update(ctx, func(tx *kv.Tx) error {
-		fence.NoteBroken(tx, table, broken)
+		tables.NoteBroken(tx, table, broken)
 		return nil
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -111,6 +112,6 @@ func (c *Catalog) LastName(ctx context.Context, then *schema.Table) (_ Name, dro
 	if found {
 		return order.NameOf(now), false, nil
 	}
-	name, err := result(ctx, c, func(tx *kv.Tx) (Name, error) { return fence.DroppedAs(tx, then) })
+	name, err := result(ctx, c, func(tx *kv.Tx) (Name, error) { return tables.DroppedAs(tx, then) })
 	return name, true, err
 }

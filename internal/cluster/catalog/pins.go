@@ -7,6 +7,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -24,7 +25,7 @@ func (c *Catalog) Oldest(ctx context.Context, known fence.Oldest) (fence.Oldest,
 
 // ViewAt returns the tables as of a timestamp that the Floor has not passed.
 func (c *Catalog) ViewAt(ctx context.Context, at mvcc.Timestamp) (*View, error) {
-	return fence.ReadView(ctx, c.metas, at.Revision(), new(View))
+	return tables.ReadView(ctx, c.metas, at.Revision(), new(View))
 }
 
 // TableAt is fence.TableAt. It reaches back to the table's safe point.

@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/cluster/catalog/catalogtest"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
@@ -21,7 +22,7 @@ func TestADurablePinOutlivesTheCatalogsHistory(t *testing.T) {
 	at, _, err := c.Now(ctx)
 	require.NoError(t, err)
 	require.NoError(t, c.PinDurably(ctx, "backup", at, []schema.TableID{table.ID}))
-	require.NoError(t, c.Migrate(ctx, fence.DropTables([]order.Name{order.NameOf(table)}, fence.NoSuchTable), nil, time.Second))
+	require.NoError(t, c.Migrate(ctx, fence.DropTables([]order.Name{order.NameOf(table)}, tables.NoSuchTable), nil, time.Second))
 	require.NoError(t, c.Set(ctx, func(s *catalog.Settings) { s.Retention = time.Second }))
 
 	compacted := func() bool {

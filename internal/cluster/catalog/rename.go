@@ -5,11 +5,12 @@ import (
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
 // Freeze refuses every commit to the sources of the swaps until the turn ends.
-func (c *Catalog) Freeze(ctx context.Context, turn fence.Turn, swaps []fence.Swap) error {
+func (c *Catalog) Freeze(ctx context.Context, turn fence.Turn, swaps []tables.Swap) error {
 	return c.update(ctx, func(tx *kv.Tx) error { return fence.Freeze(tx, turn, swaps) })
 }
 
@@ -18,5 +19,5 @@ func (c *Catalog) Dropped(ctx context.Context, ids []schema.TableID) ([]*schema.
 	if len(ids) == 0 {
 		return nil, nil
 	}
-	return result(ctx, c, func(tx *kv.Tx) ([]*schema.Table, error) { return fence.Dropped(tx, ids), nil })
+	return result(ctx, c, func(tx *kv.Tx) ([]*schema.Table, error) { return tables.Dropped(tx, ids), nil })
 }

@@ -11,12 +11,13 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
 // CreateDatabase is fault.Exists if the name is taken.
 func (c *Catalog) CreateDatabase(ctx context.Context, db Database) error {
-	return c.change(ctx, onceHeld(ctx, func(tx *kv.Tx) error { return fence.CreateDatabase(tx, db) }))
+	return c.change(ctx, onceHeld(ctx, func(tx *kv.Tx) error { return tables.CreateDatabase(tx, db) }))
 }
 
 // CreateTable returns t as stored, with its id. It is fault.Exists if the name is taken.
@@ -31,11 +32,11 @@ func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID 
 	var created *schema.Table
 	create := func(tx *kv.Tx) (err error) {
 		id, err = receipts.Once(tx, token, func() (uint64, error) {
-			id, err := fence.CreateTable(tx, t)
-			fence.StartIDs(tx, id, firstID)
+			id, err := tables.Create(tx, t)
+			tables.StartIDs(tx, id, firstID)
 			return uint64(id), cmp.Or(heldIn(ctx).Check(tx), err)
 		})
-		created = fence.Created(tx, t, schema.TableID(id))
+		created = tables.Created(tx, t, schema.TableID(id))
 		return err
 	}
 	err := c.decide(ctx, func(ctx context.Context) error {

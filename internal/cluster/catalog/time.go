@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -71,7 +72,7 @@ func (c *Catalog) fetchStamps(requests []stampRequest) ([]stamp, error) {
 	}
 	c.changes.note(got.Changed, got.First+mvcc.Timestamp(len(requests)-1), c.Era())
 	if view.Stamp != got.Schema {
-		if view, err = fence.NextView(c.life, c.metas, got.Schemas, view); err != nil {
+		if view, err = tables.NextView(c.life, c.metas, got.Schemas, view); err != nil {
 			return nil, err
 		}
 		if err := c.coverShards(view); err != nil {

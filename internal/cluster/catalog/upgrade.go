@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/tables"
 )
 
 // Permit is compat.Permit for what another node has sent, which may have heard of a later version.
@@ -57,7 +58,7 @@ func (c *Catalog) FinishUpgrade(ctx context.Context) error {
 		return err
 	}
 	compat.Reach(c.mirror.state.Load().Map.Version)
-	return c.repeat(ctx, func(tx *kv.Tx) (bool, error) { return fence.ConvertTables(tx), nil })
+	return c.repeat(ctx, func(tx *kv.Tx) (bool, error) { return tables.Convert(tx), nil })
 }
 
 // repeat makes a change for as long as it finds more to do.

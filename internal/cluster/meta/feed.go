@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 )
 
@@ -27,7 +28,7 @@ type feed struct {
 	// urgent is changed for those that are not fence.IsNews, and urgentAt is the last revision that wrote one.
 	urgent   *notify.Notifier
 	urgentAt atomic.Int64
-	// schemaAt is the last revision that wrote fence.SchemaStamp, or a later one. It is set before the log has that.
+	// schemaAt is the last revision that wrote tables.SchemaStamp, or a later one. It is set before the log has that.
 	schemaAt atomic.Int64
 
 	mu  sync.Mutex
@@ -94,7 +95,7 @@ func (f *feed) record(events []*clientv3.Event) {
 	for _, event := range events {
 		if key := string(event.Kv.Key); strings.HasPrefix(key, fence.Watched) {
 			watched = append(watched, kv.Entry{Key: key, Value: event.Kv.Value, Revision: event.Kv.ModRevision})
-		} else if key == fence.SchemaStamp {
+		} else if key == tables.SchemaStamp {
 			f.schemaAt.Store(event.Kv.ModRevision)
 		}
 	}

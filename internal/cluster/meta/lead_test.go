@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/tables"
 )
 
 func TestALeadNeedsAMajorityOfItsOwnEra(t *testing.T) {
@@ -76,7 +76,7 @@ func TestAnOracleReadsAgainOnceAMarkHasPassedIt(t *testing.T) {
 		return stamps[0]
 	}
 	first := stamp()
-	changed, err := store.touch(t.Context(), fence.SchemaStamp)
+	changed, err := store.touch(t.Context(), tables.SchemaStamp)
 	require.NoError(t, err)
 	require.Equal(t, first.First+1, stamp().First, "nobody has heard of the change")
 	marked++

@@ -10,10 +10,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/precedence"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 )
 
@@ -89,7 +89,7 @@ func (o *oracle) current(ctx context.Context) (reading, error) {
 }
 
 func (o *oracle) read(ctx context.Context, options ...clientv3.OpOption) (reading, error) {
-	keys := []clientv3.Op{clientv3.OpGet(electedKey, options...), clientv3.OpGet(fence.SchemaStamp, options...)}
+	keys := []clientv3.Op{clientv3.OpGet(electedKey, options...), clientv3.OpGet(tables.SchemaStamp, options...)}
 	got, err := o.store.Txn(ctx).Then(keys...).Commit()
 	if err != nil {
 		return reading{}, classify(err)

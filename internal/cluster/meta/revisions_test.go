@@ -15,6 +15,7 @@ import (
 	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/test/mutation"
@@ -88,7 +89,7 @@ func changeLacksItsTime(t *testing.T) bool {
 	elected.cluster.Eras = []topology.Era{{ID: "first"}}
 	require.NoError(t, elected.feed.load(t.Context()))
 	go elected.feed.follow(t.Context())
-	revision := write(t, store, []byte{1}, fence.SchemaStamp)
+	revision := write(t, store, []byte{1}, tables.SchemaStamp)
 	_, err := elected.serveMarkings([]int64{revision})
 	require.Error(t, err, "this meta takes no mark, so nothing may be shown yet")
 	record, _ := elected.oracle.moments.unsaved(false)

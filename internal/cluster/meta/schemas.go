@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"bulkhead/internal/base/wait"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/tables"
 )
 
 // schemas has the entries of the latest view, which are read once for all nodes.
@@ -22,7 +22,7 @@ func (s *schemas) since(ctx context.Context, store kv.Reader, known int64, stamp
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.stamp != stamps.Schema {
-		all := kv.Span{Key: fence.Schemas, Prefix: true}
+		all := kv.Span{Key: tables.Schemas, Prefix: true}
 		result, err := store.Read(ctx, kv.Query{Span: all, Revision: stamps.First.Revision()})
 		if err != nil {
 			return nil, err

@@ -26,6 +26,7 @@ import (
 	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -216,8 +217,8 @@ func TestHousekeepingBoundsTheCatalog(t *testing.T) {
 	h := &housekeeper{term: &term{session: &session{etcd: store.verifier.etcd, store: store}, ctx: t.Context()}}
 
 	require.NoError(t, h.update(func(tx *kv.Tx) error {
-		err := fence.CreateDatabase(tx, fence.Database{Name: "db"})
-		table, _ := fence.CreateTable(tx, &schema.Table{Database: "db", Name: "t"})
+		err := tables.CreateDatabase(tx, tables.Database{Name: "db"})
+		table, _ := tables.Create(tx, &schema.Table{Database: "db", Name: "t"})
 		for i := range fence.KeptJobs + 5 {
 			job, _, _ := fence.Submit(tx, fmt.Sprint(i), fence.Job{Table: table, Database: "db", TableName: "t"}, time.Time{})
 			err = errors.Join(err, fence.Cancel(tx, job.ID, time.Time{}))
@@ -242,7 +243,7 @@ func TestHousekeepingBoundsTheCatalog(t *testing.T) {
 	_, err = store.Read(t.Context(), kv.Query{Span: kv.Span{Key: "key"}, Revision: early})
 	require.True(t, fault.Is(err, fault.TooOld), err)
 	require.NotContains(t, err.Error(), "etcd")
-	_, err = fence.ReadView(t.Context(), store, state.SafePoints.Floor.Revision(), &fence.View{})
+	_, err = tables.ReadView(t.Context(), store, state.SafePoints.Floor.Revision(), &tables.View{})
 	require.NoError(t, err)
 }
 

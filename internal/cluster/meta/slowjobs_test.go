@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
@@ -37,8 +38,8 @@ func TestAJobIsNotBlamedForItsCoordinatorsOwnFaults(t *testing.T) {
 			}
 			require.NoError(t, watch.update(func(tx *kv.Tx) (err error) {
 				topology.Join(tx, []placement.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}})
-				require.NoError(t, fence.CreateDatabase(tx, fence.Database{Name: "db"}))
-				_, err = fence.CreateTable(tx, &schema.Table{Database: "db", Name: "t"})
+				require.NoError(t, tables.CreateDatabase(tx, tables.Database{Name: "db"}))
+				_, err = tables.Create(tx, &schema.Table{Database: "db", Name: "t"})
 				require.NoError(t, err)
 				job, _, err = fence.Submit(tx, "token", job, time.Now())
 				return err

@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
@@ -19,8 +20,8 @@ func TestAStallIsCountedAcrossElections(t *testing.T) {
 	store := newStore(t)
 	job := fence.Job{Database: "db", TableName: "t"}
 	require.NoError(t, electTerm(t, store).update(func(tx *kv.Tx) (err error) {
-		require.NoError(t, fence.CreateDatabase(tx, fence.Database{Name: "db"}))
-		_, err = fence.CreateTable(tx, &schema.Table{Database: "db", Name: "t"})
+		require.NoError(t, tables.CreateDatabase(tx, tables.Database{Name: "db"}))
+		_, err = tables.Create(tx, &schema.Table{Database: "db", Name: "t"})
 		require.NoError(t, err)
 		job, _, err = fence.Submit(tx, "token", job, time.Now())
 		return err

@@ -13,11 +13,11 @@ import (
 	"bulkhead/internal/base/batch"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/cluster/catalog/rowqueue"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
@@ -56,7 +56,7 @@ type term struct {
 	rightOfWay rightOfWay
 
 	idsMu sync.Mutex
-	ids   map[schema.TableID]*fence.IDBlock
+	ids   map[schema.TableID]*tables.IDBlock
 }
 
 // serveTerm returns when another meta leads, or may.
@@ -77,7 +77,7 @@ func (s *session) serveTerm(ctx context.Context, newLeader <-chan struct{}) {
 		}
 	})
 
-	t := &term{session: s, ctx: ctx, oracle: oracle{store: s.store, deposed: end}, ids: map[schema.TableID]*fence.IDBlock{}}
+	t := &term{session: s, ctx: ctx, oracle: oracle{store: s.store, deposed: end}, ids: map[schema.TableID]*tables.IDBlock{}}
 	t.stamps.Serve = func(requests []metarpc.StampRequest) ([]metarpc.Stamps, error) { return t.oracle.serve(ctx, requests) }
 	t.oracle.confirm, t.oracle.applied = s.newLeadCheck().confirm, s.etcd.AppliedIndex
 	t.chart.nodes = s.ExpectNodes
@@ -183,7 +183,7 @@ func (t *term) sync(ctx context.Context, poll metarpc.Poll) (metarpc.Changes, er
 }
 
 // takeIDs serves AUTO_INCREMENT values from memory, and writes the catalog once per block.
-func (t *term) takeIDs(ctx context.Context, request fence.IDRequest) (uint64, error) {
+func (t *term) takeIDs(ctx context.Context, request tables.IDRequest) (uint64, error) {
 	// The oracle proves that no successor, whose values are higher, had been elected when the call came.
 	now, err := t.timestamps(ctx, metarpc.StampRequest{})
 	if err != nil {
@@ -195,14 +195,14 @@ func (t *term) takeIDs(ctx context.Context, request fence.IDRequest) (uint64, er
 	defer t.idsMu.Unlock()
 	block := t.ids[request.Table]
 	if block == nil {
-		block = new(fence.IDBlock)
+		block = new(tables.IDBlock)
 	}
 	if first, ok := block.Take(request); ok {
 		return first, nil
 	}
-	var next fence.IDBlock
+	var next tables.IDBlock
 	err = t.update(func(tx *kv.Tx) (err error) {
-		next, err = fence.ExtendIDs(tx, *block, request)
+		next, err = tables.ExtendIDs(tx, *block, request)
 		return err
 	})
 	if err != nil {

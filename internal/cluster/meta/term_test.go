@@ -11,13 +11,14 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
 func electTerm(t *testing.T, store etcdStore) *term {
 	elected := &term{
 		session: &session{etcd: store.verifier.etcd, store: store}, ctx: t.Context(),
-		oracle: oracle{store: store, deposed: func() {}}, ids: map[schema.TableID]*fence.IDBlock{},
+		oracle: oracle{store: store, deposed: func() {}}, ids: map[schema.TableID]*tables.IDBlock{},
 	}
 	elected.stamps.Serve = func(requests []metarpc.StampRequest) ([]metarpc.Stamps, error) {
 		return elected.oracle.serve(t.Context(), requests)
@@ -29,10 +30,10 @@ func electTerm(t *testing.T, store etcdStore) *term {
 func TestDeposedMetaHandsOutNoIDs(t *testing.T) {
 	t.Parallel()
 	store := newStore(t)
-	old, request := electTerm(t, store), fence.IDRequest{Count: 1}
+	old, request := electTerm(t, store), tables.IDRequest{Count: 1}
 	require.NoError(t, old.update(func(tx *kv.Tx) (err error) {
-		require.NoError(t, fence.CreateDatabase(tx, fence.Database{Name: "db"}))
-		request.Table, err = fence.CreateTable(tx, &schema.Table{Database: "db", Name: "t"})
+		require.NoError(t, tables.CreateDatabase(tx, tables.Database{Name: "db"}))
+		request.Table, err = tables.Create(tx, &schema.Table{Database: "db", Name: "t"})
 		return err
 	}))
 	_, err := old.takeIDs(t.Context(), request)

@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
@@ -38,7 +39,7 @@ func (r *Runner) rename(call *statement.Call, stmt *ast.DDL) error {
 	}
 	wait := session.LockWait(call.Context)
 	testhook.Wait(call, "before-migration")
-	return r.Catalog.AtTurn(call, order.Drop, "RENAME TABLE", fence.NamesOf(moves), call.Permit(), wait, func(turn fence.Turn) error {
+	return r.Catalog.AtTurn(call, order.Drop, "RENAME TABLE", tables.NamesOf(moves), call.Permit(), wait, func(turn fence.Turn) error {
 		swaps, err := r.swapsIn(call, moves)
 		if err != nil {
 			return err
@@ -53,8 +54,8 @@ func (r *Runner) rename(call *statement.Call, stmt *ast.DDL) error {
 	})
 }
 
-func readMoves(call *statement.Call, stmt *ast.DDL) ([]fence.Move, error) {
-	moves := make([]fence.Move, len(stmt.FromTables))
+func readMoves(call *statement.Call, stmt *ast.DDL) ([]tables.Move, error) {
+	moves := make([]tables.Move, len(stmt.FromTables))
 	for i := range moves {
 		from, err := call.Authorize(stmt.FromTables[i], sql.PrivilegeType_Alter, sql.PrivilegeType_Drop)
 		if err != nil {
@@ -67,13 +68,13 @@ func readMoves(call *statement.Call, stmt *ast.DDL) ([]fence.Move, error) {
 		if err := schema.CheckName(to.Table); err != nil {
 			return nil, err
 		}
-		moves[i] = fence.Move{From: from, To: to}
+		moves[i] = tables.Move{From: from, To: to}
 	}
 	return moves, nil
 }
 
 // swapsIn returns those that the moves would make now.
-func (r *Runner) swapsIn(ctx context.Context, moves []fence.Move) (swaps []fence.Swap, err error) {
+func (r *Runner) swapsIn(ctx context.Context, moves []tables.Move) (swaps []tables.Swap, err error) {
 	_, view, err := r.Catalog.Now(ctx)
 	if err != nil {
 		return nil, err
@@ -88,7 +89,7 @@ func (r *Runner) swapsIn(ctx context.Context, moves []fence.Move) (swaps []fence
 			return nil, err
 		}
 	}
-	for _, swap := range view.Swaps(moves, dropped, jobs...) {
+	for _, swap := range view.Swaps(moves, dropped, fence.CopiedBy(jobs...)) {
 		if swap.UndoneAt != 0 {
 			reused, err := r.Bulk.ChangedSince(ctx, swap.Copy.ID, mvcc.Snapshot{At: swap.UndoneAt, LastLoad: swap.UndoneAt})
 			if err != nil {
@@ -104,7 +105,7 @@ func (r *Runner) swapsIn(ctx context.Context, moves []fence.Move) (swaps []fence
 }
 
 // freezeUnchanged stops the commits to the sources of the swaps, and fails unless their copies have seen the last one.
-func (r *Runner) freezeUnchanged(ctx context.Context, turn fence.Turn, swaps []fence.Swap) error {
+func (r *Runner) freezeUnchanged(ctx context.Context, turn fence.Turn, swaps []tables.Swap) error {
 	// Asking first keeps a swap that is bound to fail from disturbing any writer.
 	if err := r.refuseStale(ctx, swaps); err != nil {
 		return err
@@ -120,7 +121,7 @@ func (r *Runner) freezeUnchanged(ctx context.Context, turn fence.Turn, swaps []f
 	return nil
 }
 
-func (r *Runner) refuseStale(ctx context.Context, swaps []fence.Swap) error {
+func (r *Runner) refuseStale(ctx context.Context, swaps []tables.Swap) error {
 	for _, swap := range swaps {
 		changed, err := r.Bulk.ChangedSince(ctx, swap.Source.ID, swap.Source.Snapshot)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 )
 
 // Users is the SQL layer's record of accounts and grants. Version is 0 until it is first saved.
@@ -64,7 +65,6 @@ func SaveUsers(tx *kv.Tx, edited Users) error {
 	}
 	edited.Version++
 	tx.Put(usersKey, edited)
-	tx.Put(usersVersionKey, edited.Version)
-	stampSchema(tx)
+	tables.NoteUsers(tx, edited.Version)
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
@@ -102,7 +103,7 @@ func LabelledJobs(tx *kv.Tx, table schema.TableID, since int64) (jobs []Job) {
 	return jobs
 }
 
-const historyChangedPrefix = pastPrefix + "history/"
+const historyChangedPrefix = tables.LogPrefix + "history/"
 
 // historyChangedKey is written by a publication that does more to a table's labels and loaded files than to add its own
 // under its own claim. An undo takes some away, and a job that began again may have marked its files long before.
@@ -113,11 +114,4 @@ func historyChangedKey(table schema.TableID) string {
 // HistoryChanged reports whether there has been such a publication since a revision that the safe point has not passed.
 func HistoryChanged(tx *kv.Tx, table schema.TableID, since int64) bool {
 	return tx.WrittenAt(historyChangedKey(table)) > since
-}
-
-// HighestID is no less than any AUTO_INCREMENT value that a table has given out.
-func HighestID(tx *kv.Tx, table schema.TableID) uint64 {
-	var record ids
-	tx.Get(idsKey(table), &record)
-	return max(record.Reserved, record.Loaded)
 }

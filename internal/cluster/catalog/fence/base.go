@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -27,7 +28,7 @@ type Base struct {
 }
 
 func baseKey(place string, scope order.Name) string {
-	sum := sha256.Sum256([]byte(place + "\x00" + fullName(scope)))
+	sum := sha256.Sum256([]byte(place + "\x00" + schema.FullName(scope.Database, scope.Table)))
 	return basePrefix + hex.EncodeToString(sum[:])
 }
 
@@ -62,7 +63,7 @@ func holdBases(tx *kv.Tx, wanted *SafePoints) {
 	if len(bases) == 0 {
 		return
 	}
-	dropped := droppedAt(tx)
+	dropped := tables.DroppedAt(tx)
 	for _, base := range bases {
 		for _, id := range base.Tables {
 			if dropped[id] == 0 {

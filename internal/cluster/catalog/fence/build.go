@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 )
@@ -83,7 +84,7 @@ func BeginStep(tx *kv.Tx, hold Hold, after mvcc.Timestamp, step Step, now time.T
 		if err != nil {
 			return Claimed{}, err
 		}
-		job.Generation = nextGeneration(tx, table, table).Generation
+		job.Generation = tables.NextGeneration(tx, table, table).Generation
 	}
 	job.Build = cmp.Or(job.Build, &Build{Ranges: 1}) // a build that 0.5.0 began reads its table again
 	job.Build.Step, job.Version = step, 0

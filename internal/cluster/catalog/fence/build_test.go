@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
@@ -150,7 +151,7 @@ func TestALoadIsNotPublishedAfterALaterOne(t *testing.T) {
 	load := w.submit(Import)
 	table := w.table().Clone()
 	table.LastLoad = 2 * w.claim(load).Job.Version
-	w.mustOnce(func(tx *kv.Tx) error { putTable(tx, table); return nil })
+	w.mustOnce(func(tx *kv.Tx) error { tables.Put(tx, table); return nil })
 	require.ErrorContains(t, w.publish(load, Publication{}), "has published a later load")
 	require.Equal(t, table.LastLoad, w.table().LastLoad)
 }

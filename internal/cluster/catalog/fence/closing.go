@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 )
 
 // SetClosing has a job's table refuse the commits that have locked its rows, or take them again. The job's end undoes it.
@@ -16,7 +17,7 @@ func SetClosing(tx *kv.Tx, hold Hold, closing bool) error {
 }
 
 func (j Job) setClosing(tx *kv.Tx, closing bool) {
-	table, found := getTable(tx, j.Table)
+	table, found := tables.Get(tx, j.Table)
 	if !found || closing == slices.Contains(table.Closing, j.ID) {
 		return
 	}
@@ -24,5 +25,5 @@ func (j Job) setClosing(tx *kv.Tx, closing bool) {
 	if closing {
 		table.Closing = append(table.Closing, j.ID)
 	}
-	putTable(tx, table)
+	tables.Put(tx, table)
 }

@@ -2,6 +2,7 @@ package fence
 
 import (
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -21,12 +22,14 @@ func (j Job) End() (End, bool) {
 	return End{j.Table, j.ID, j.Finished.UnixMicro()}, j.State == Succeeded
 }
 
-func (e End) key() string { return pastPrefix + "ended/" + kv.Number(e.Table) + "/" + kv.Number(e.Job) }
+func (e End) key() string {
+	return tables.LogPrefix + "ended/" + kv.Number(e.Table) + "/" + kv.Number(e.Job)
+}
 
 func logEnd(tx *kv.Tx, job Job) {
 	if end, ok := job.End(); ok && (job.Claimed || job.Kind == Restore || job.Kind == Create) {
 		tx.Put(end.key(), true)
-		stampSchema(tx) // only such a write is sure of a Moment
+		tables.StampSchema(tx) // only such a write is sure of a Moment
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -77,7 +78,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 		return Claimed{}, err
 	}
 	if job.Claimed {
-		table, err := tableNamed(tx, job.Name())
+		table, err := tables.Named(tx, job.Name())
 		return Claimed{Job: job, Table: table}, err
 	}
 	ticket, _ := getTicket(tx, hold.Ticket())
@@ -87,7 +88,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 	if err := claim.Permit.check(tx); err != nil {
 		return Claimed{}, err
 	}
-	table, err := tableNamed(tx, job.Name())
+	table, err := tables.Named(tx, job.Name())
 	if err != nil {
 		return Claimed{}, err
 	}
@@ -109,13 +110,13 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 
 	job.Claimed, job.Table, job.Generation = true, table.ID, claim.Generation
 	if claim.During != nil {
-		table = nextGeneration(tx, table, claim.During)
+		table = tables.NextGeneration(tx, table, claim.During)
 		job.Generation = table.Generation
 		job.Build = &Build{Ranges: max(claim.Ranges, 1), Step: Step{Kind: Slice, Until: 1}}
 	}
 	if claim.Removes != nil {
 		table.Removing = &schema.Removal{Job: job.ID, Condition: *claim.Removes}
-		putTable(tx, table)
+		tables.Put(tx, table)
 	}
 	job.takeTable(tx, ticket, table)
 	tx.Put(activeKey(job.ID), job)
@@ -216,7 +217,7 @@ func succeed(tx *kv.Tx, job Job, p Publication, now time.Time) {
 
 // claimedTable returns the job's table, unless it is not as the job claimed it.
 func (j Job) claimedTable(tx *kv.Tx) (*schema.Table, error) {
-	table, err := tableNamed(tx, j.Name())
+	table, err := tables.Named(tx, j.Name())
 	switch {
 	case err != nil:
 		return nil, err
@@ -239,7 +240,7 @@ func commitIndexes(tx *kv.Tx, job *Job, final *schema.Table, now time.Time) erro
 	case blockerOf(tx, job.step(tx), now) != nil:
 		return fault.New(fault.Internal, "job %d cannot publish: it is not its turn", job.ID)
 	}
-	job.Generation = nextGeneration(tx, table, final).Generation
+	job.Generation = tables.NextGeneration(tx, table, final).Generation
 	return checkJob(tx, *job, table)
 }
 
@@ -270,7 +271,7 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication, now time.Time) error {
 	}
 	evidence.NoteStagedLoad(tx, job.Load(), p.Staged)
 	table.LastLoad, table.Overtaken = job.Version, mvcc.JobsOf(sharersExcept(tx, *job))
-	putTable(tx, table)
+	tables.Put(tx, table)
 	tx.Put(publishedKey(job.StagedVersion()), job.ID)
 	return nil
 }
@@ -279,7 +280,7 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication, now time.Time) error {
 func recordLoad(tx *kv.Tx, job *Job, table *schema.Table, p Publication) error {
 	p.Provenance.addTo(table, job)
 	undoLineage(tx, table, p.Undoes)
-	raiseIDs(tx, job.Table, p.MaxID)
+	tables.RaiseIDs(tx, job.Table, p.MaxID)
 	return logLoad(tx, *job, p)
 }
 
@@ -350,9 +351,9 @@ func (j Job) isRemovingFrom(table *schema.Table) bool {
 
 // endRemoval lets writers back to the rows that the job was removing.
 func endRemoval(tx *kv.Tx, job Job) {
-	if table, found := getTable(tx, job.Table); found && job.isRemovingFrom(table) {
+	if table, found := tables.Get(tx, job.Table); found && job.isRemovingFrom(table) {
 		table.Removing = nil
-		putTable(tx, table)
+		tables.Put(tx, table)
 	}
 }
 
@@ -361,13 +362,13 @@ func endRemoval(tx *kv.Tx, job Job) {
 func release(tx *kv.Tx, job Job) {
 	job.unlock(tx)
 	job.setClosing(tx, false)
-	table, found := getTable(tx, job.Table)
+	table, found := tables.Get(tx, job.Table)
 	if !found {
 		return
 	}
 	loading := tx.Get(claimKey(table.ID), nil) || tx.Get(sharersKey(table.ID), nil)
 	if table.IsUnfinished() && !loading && !tx.Get(reservationKey(table.ID), nil) {
-		nextGeneration(tx, table, schema.Abandon(table))
+		tables.NextGeneration(tx, table, schema.Abandon(table))
 		tx.Delete(TicketKey(drainTicket(table.ID)))
 	} else if table.IsUnfinished() && job.AdmitsLoads && job.CheckCurrent() == nil {
 		drain := newStep(tx, drainTicket(table.ID), job)

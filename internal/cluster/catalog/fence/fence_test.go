@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -149,7 +150,7 @@ func TestPublishComparesAgain(t *testing.T) {
 	w.refused(w.publish(hold, Publication{}), fault.Internal)
 	w.claim(hold)
 	table := w.table()
-	w.mustOnce(func(tx *kv.Tx) error { nextGeneration(tx, table, table); return nil })
+	w.mustOnce(func(tx *kv.Tx) error { tables.NextGeneration(tx, table, table); return nil })
 	w.refused(w.publish(hold, Publication{}), fault.SchemaChanged)
 }
 
@@ -237,9 +238,9 @@ func TestWaitersGoOnToATruncatedTablesSuccessor(t *testing.T) {
 
 // rename takes the tables' names in pairs.
 func rename(names ...string) Migration {
-	var moves []Move
+	var moves []tables.Move
 	for ; len(names) > 0; names = names[2:] {
-		moves = append(moves, Move{order.Name{Database: "db", Table: names[0]}, order.Name{Database: "db", Table: names[1]}})
+		moves = append(moves, tables.Move{order.Name{Database: "db", Table: names[0]}, order.Name{Database: "db", Table: names[1]}})
 	}
 	return Rename(moves)
 }

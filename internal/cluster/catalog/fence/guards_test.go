@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/test/mutation"
 )
 
@@ -84,7 +85,7 @@ func TestWhatTheScriptedGuardsStop(t *testing.T) {
 		"no-publication-order": func(w *world) bool { // a confirmed load is hidden again
 			load, table := w.submit(Import), w.table().Clone()
 			table.LastLoad = 2 * w.claim(load).Job.Version
-			w.mustOnce(func(tx *kv.Tx) error { putTable(tx, table); return nil })
+			w.mustOnce(func(tx *kv.Tx) error { tables.Put(tx, table); return nil })
 			_ = w.publish(load, Publication{})
 			return w.table().LastLoad < table.LastLoad
 		},

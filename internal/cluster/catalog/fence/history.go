@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
@@ -29,11 +30,11 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 		job, err = FindJob(tx, id)
 		return job, job.Epoch > 1, err
 	}
-	table, err := tableNamed(tx, job.Name())
+	table, err := tables.Named(tx, job.Name())
 	if err := cmp.Or(job.Access.Locks.Check(tx), err); err != nil {
 		return Job{}, false, err
 	}
-	if err := checkVisible(job.Name()); err != nil && job.Parent == 0 {
+	if err := tables.CheckVisible(job.Name()); err != nil && job.Parent == 0 {
 		return Job{}, false, err
 	}
 	job.State, job.Epoch, job.Created, job.Shared = Running, 1, now, job.sharesTables()
@@ -60,7 +61,7 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 
 // Attach returns the import that holds the job's label, if one does. It changes nothing.
 func Attach(tx *kv.Tx, job Job) (_ Job, attached bool, err error) {
-	table, err := tableNamed(tx, job.Name())
+	table, err := tables.Named(tx, job.Name())
 	if err != nil {
 		return Job{}, false, err
 	}
@@ -294,15 +295,8 @@ func WithoutLatest(tx *kv.Tx, jobs []Job) []Job {
 		}
 	}
 	return slices.DeleteFunc(jobs, func(job Job) bool {
-		return latest[series{job.Name(), job.Kind, job.State}].ID == job.ID && exists(tx, job.Name())
+		return latest[series{job.Name(), job.Kind, job.State}].ID == job.ID && tables.Exists(tx, job.Name())
 	})
-}
-
-func exists(tx *kv.Tx, name order.Name) bool {
-	if name.Table != "" {
-		return tx.Get(nameKey(name), nil)
-	}
-	return name.Database == "" || tx.Get(databaseKey(name.Database), nil)
 }
 
 // Forget drops a settled job from the history. Its label and its listing stay with the table.

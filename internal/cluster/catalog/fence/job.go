@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
@@ -263,4 +264,15 @@ type BadRow struct {
 // Load is the job's, as the shards know it.
 func (j Job) Load() placement.Load {
 	return placement.Load{Table: j.Table, Version: j.StagedVersion(), Shared: j.Shared}
+}
+
+// KeepFirstID records where a job's values start, unless it has a start already, and returns the job.
+// So every coordinator of a job gives its rows the same ids. A first of 0 only asks. It is Fenced once the hold is over.
+func KeepFirstID(tx *kv.Tx, hold Hold, first uint64) (Job, error) {
+	job, err := held(tx, hold)
+	if err == nil && job.FirstID == 0 && first != 0 {
+		job.FirstID = first
+		tx.Put(activeKey(job.ID), job)
+	}
+	return job, err
 }

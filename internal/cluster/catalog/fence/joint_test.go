@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
@@ -119,9 +120,9 @@ func (c *crowd) arrive(t *rapid.T) {
 	case kind == 4:
 		c.migrations = append(c.migrations, Migration{what: c.token(), role: order.Alter, names: names, apply: func(tx *kv.Tx) error {
 			for _, name := range names {
-				table, _ := tableNamed(tx, name)
+				table, _ := tables.Named(tx, name)
 				require.Empty(t, holdersOf(tx, table.ID))
-				nextGeneration(tx, table, table.Clone())
+				tables.NextGeneration(tx, table, table.Clone())
 			}
 			return nil
 		}})

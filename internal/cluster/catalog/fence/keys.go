@@ -6,10 +6,7 @@
 package fence
 
 import (
-	"strconv"
-
 	"bulkhead/internal/cluster/catalog/kv"
-	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -24,16 +21,6 @@ const (
 	safePointKey = "w/safe-point"
 )
 
-// The keys under Schemas make up a View. Whatever writes one of them also writes SchemaStamp.
-const (
-	Schemas         = "s/"
-	SchemaStamp     = "s/stamp"
-	databasePrefix  = "s/database/"
-	tablePrefix     = "s/table/"
-	lastTableKey    = "s/last-table"
-	usersVersionKey = "s/users-version"
-)
-
 // The other keys are read when they are needed.
 const (
 	lastJobKey     = "last-job"
@@ -46,12 +33,7 @@ const (
 	pinPrefix      = "pin/"
 )
 
-func databaseKey(name string) string    { return databasePrefix + order.Fold(name) }
-func tableKey(id schema.TableID) string { return tablePrefix + kv.Number(id) }
-func namesOf(database string) string    { return "name/" + strconv.Quote(order.Fold(database)) }
-func nameKey(name order.Name) string    { return namesOf(name.Database) + order.Fold(name.Table) }
 func claimKey(id schema.TableID) string { return "claim/" + kv.Number(id) }
-func idsKey(id schema.TableID) string   { return "ids/" + kv.Number(id) }
 
 func reservationKey(id schema.TableID) string { return "reservation/" + kv.Number(id) }
 

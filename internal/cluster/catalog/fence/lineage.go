@@ -1,17 +1,14 @@
 package fence
 
 import (
-	"math/rand/v2"
 	"slices"
 	"strings"
 
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
-
-// NewIdentity is above all ids, and exact as a JSON number. The simulation replaces it, since its seeds must repeat.
-var NewIdentity = func(schema.TableID) int64 { return 1<<52 + rand.Int64N(1<<52) }
 
 // restoreLineage lets a restored table stay the one that others have copied, and a copy of its own sources.
 func restoreLineage(tx *kv.Tx, hold Hold, staged, backedUp *schema.Table) {
@@ -31,22 +28,11 @@ func undoLineage(tx *kv.Tx, table *schema.Table, undone *PastLoad) {
 	}
 }
 
-// MayMoveFormerCopy reports whether one of the moved tables may have been filled by a release that kept no lineage.
-func (v *View) MayMoveFormerCopy(moves []Move) bool {
-	return slices.ContainsFunc(moves, func(move Move) bool {
-		table, found := v.Table(move.From.Database, move.From.Table)
-		return found && table.LastLoad != 0 && table.Lineage.Identity == 0
-	})
-}
-
-// formerSwaps is swapsOf for a copy of which only its job tells.
-func formerSwaps(table *schema.Table, name order.Name, jobs []Job) []Swap {
-	copied := slices.ContainsFunc(jobs, func(job Job) bool {
-		return job.State == Succeeded && job.Kind == Import && job.Table == table.FirstID() && strings.EqualFold(job.Source, CopySource+name.String())
-	})
-	recorded := slices.ContainsFunc(table.Lineage.Sources, func(s schema.Source) bool { return s.Name == fullName(name) })
-	if !copied || recorded || table.Lineage.GaveUp(fullName(name)) != 0 {
-		return nil
+// CopiedBy answers from the history of jobs.
+func CopiedBy(jobs ...Job) tables.Copied {
+	return func(table *schema.Table, name order.Name) bool {
+		return slices.ContainsFunc(jobs, func(job Job) bool {
+			return job.State == Succeeded && job.Kind == Import && job.Table == table.FirstID() && strings.EqualFold(job.Source, CopySource+name.String())
+		})
 	}
-	return []Swap{{Copy: table, Name: name, Unknown: true}}
 }

@@ -1,42 +1,17 @@
 package fence
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
-
-// inheritLosses adds to the Inherited.
-func inheritLosses(tx *kv.Tx, lostAt map[schema.TableID]time.Time) {
-	if len(lostAt) == 0 {
-		return
-	}
-	l := evidence.ReadLosses(tx)
-	maps.Copy(lostAt, l.Inherited)
-	l.Inherited = lostAt
-	storeLosses(tx, l)
-}
-
-// storeLosses leaves out the tables that are gone, with their past.
-func storeLosses(tx *kv.Tx, l evidence.Losses) {
-	exists := map[string]bool{}
-	for _, entry := range tx.Scan(tablePrefix) {
-		exists[entry.Key] = true
-	}
-	kept := droppedAt(tx)
-	gone := func(id schema.TableID) bool { return !exists[tableKey(id)] && kept[id] == 0 }
-	maps.DeleteFunc(l.Tables, func(id schema.TableID, _ evidence.TableLoss) bool { return gone(id) })
-	maps.DeleteFunc(l.Inherited, func(id schema.TableID, _ time.Time) bool { return gone(id) })
-	l.Put(tx)
-	stampSchema(tx)
-}
 
 // checkJob is Check for a job. It lets an index build past the unchecked indexes, which that may be replacing.
 func checkJob(tx *kv.Tx, job Job, t *schema.Table) error {
@@ -46,60 +21,8 @@ func checkJob(tx *kv.Tx, job Job, t *schema.Table) error {
 	return evidence.ReadLosses(tx).Check(t)
 }
 
-// NoteDispute stops a table's statements and jobs, since the replicas of one of its shards differ.
-func NoteDispute(tx *kv.Tx, table schema.TableID, shard int, mostEntries int64) {
-	l := evidence.ReadLosses(tx)
-	loss := l.Tables[table]
-	if known, disputed := loss.Disputes[shard]; disputed && known >= mostEntries {
-		return
-	}
-	if loss.Disputes == nil {
-		loss.Disputes = map[int]int64{}
-	}
-	loss.Disputes[shard] = mostEntries
-	l.Tables[table] = loss
-	storeLosses(tx, l)
-}
-
-// EndDispute records that all the replicas that still serve hold the same, which is so many entries. If one had
-// more, they agree only because that one is gone, and the dispute stands.
-func EndDispute(tx *kv.Tx, table schema.TableID, shard int, entries int64) (ended bool) {
-	l := evidence.ReadLosses(tx)
-	most, disputed := l.Tables[table].Disputes[shard]
-	if disputed && entries >= most {
-		delete(l.Tables[table].Disputes, shard)
-		storeLosses(tx, l)
-	}
-	return entries >= most
-}
-
-// NoteChecked records that some of a table's indexes were found to match its rows, unless it has lost more since.
-func NoteChecked(tx *kv.Tx, table schema.TableID, acceptedAt time.Time, indexes []schema.IndexID) {
-	l := evidence.ReadLosses(tx)
-	loss := l.Tables[table]
-	before := len(loss.Unchecked)
-	loss.Unchecked = slices.DeleteFunc(loss.Unchecked, func(id schema.IndexID) bool { return slices.Contains(indexes, id) })
-	if len(loss.Unchecked) < before && loss.AcceptedAt.Equal(acceptedAt) {
-		if len(loss.Broken) > 0 {
-			loss.MendedAt = tx.Revision()
-		}
-		l.Tables[table] = loss
-		storeLosses(tx, l)
-	}
-}
-
-// NoteBroken replaces a table's list of Broken constraints.
-func NoteBroken(tx *kv.Tx, table schema.TableID, broken []string) {
-	l := evidence.ReadLosses(tx)
-	if loss, found := l.Tables[table]; found {
-		loss.Broken = broken
-		l.Tables[table] = loss
-		storeLosses(tx, l)
-	}
-}
-
 // AcceptLoss lets lost shards go on with what is left, and records what that costs the tables. Run it under Once.
-func AcceptLoss(tx *kv.Tx, shards []int, told placement.Positions, tables map[schema.TableID]evidence.LostJobs, now time.Time) error {
+func AcceptLoss(tx *kv.Tx, shards []int, told placement.Positions, list map[schema.TableID]evidence.LostJobs, now time.Time) error {
 	l := evidence.ReadLosses(tx)
 	cutPast(tx)
 	reached := evidence.FurthestReached(tx, told)
@@ -111,18 +34,18 @@ func AcceptLoss(tx *kv.Tx, shards []int, told placement.Positions, tables map[sc
 		l.Shards[shard] = placement.Acceptance{At: mvcc.At(tx.Revision()+1, 0), Reached: reached[shard], ConfIndex: place.ConfIndex}
 	}
 	failForLoss(tx, func(Job) bool { return true }, now)
-	for _, t := range kv.List[schema.Table](tx, tablePrefix) {
-		if jobs, affected := tables[t.ID]; affected {
+	for _, t := range tables.List(tx) {
+		if jobs, affected := list[t.ID]; affected {
 			l.Tables[t.ID] = l.Tables[t.ID].Accept(&t, jobs, now)
 		}
 	}
-	storeLosses(tx, l)
+	tables.StoreLosses(tx, l)
 	return nil
 }
 
 // AcceptDispute ends a table's dispute on shards of which one replica has been chosen. Run it under Once.
 func AcceptDispute(tx *kv.Tx, table schema.TableID, shards []int, jobs evidence.LostJobs, now time.Time) {
-	t, found := getTable(tx, table)
+	t, found := tables.Get(tx, table)
 	if !found {
 		return
 	}
@@ -133,7 +56,7 @@ func AcceptDispute(tx *kv.Tx, table schema.TableID, shards []int, jobs evidence.
 	for _, shard := range shards {
 		delete(l.Tables[table].Disputes, shard)
 	}
-	storeLosses(tx, l)
+	tables.StoreLosses(tx, l)
 }
 
 // failForLoss ends running jobs, which may have staged files on a lost disk. None leaves an heir, since what it has

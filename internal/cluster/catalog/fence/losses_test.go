@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
@@ -48,7 +49,7 @@ func TestACheckCountsOnlyForTheLossThatItFollowed(t *testing.T) {
 	for _, at := range []time.Time{now, later} {
 		require.Error(t, w.view().Losses.Check(w.table()))
 		w.must(func(tx *kv.Tx) error {
-			NoteChecked(tx, w.id, at, []schema.IndexID{schema.PrimaryID, final.Indexes[1].ID})
+			tables.NoteChecked(tx, w.id, at, []schema.IndexID{schema.PrimaryID, final.Indexes[1].ID})
 			return nil
 		})
 	}

@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
@@ -23,7 +24,7 @@ type bucket = map[string]uint64
 
 // tableLabels is labelsOf for a table that may have been rewritten. Its labels stay under its first id.
 func tableLabels(tx *kv.Tx, id schema.TableID) string {
-	if table, found := getTable(tx, id); found {
+	if table, found := tables.Get(tx, id); found {
 		id = table.FirstID()
 	}
 	return labelsOf(id)

@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 )
 
@@ -30,7 +31,7 @@ type Moments struct {
 
 // AddMoments stores a record. Each moment is stored as its distance from the last, which takes a few bytes.
 func AddMoments(tx *kv.Tx, m Moments) {
-	key, steps := momentsPrefix+inverted(m.List[0].Time), make([]Moment, len(m.List))
+	key, steps := momentsPrefix+kv.Inverted(m.List[0].Time), make([]Moment, len(m.List))
 	var last Moment
 	for i, moment := range m.List {
 		steps[i], last = Moment{Time: moment.Time - last.Time, At: moment.At - last.At}, moment
@@ -49,7 +50,7 @@ func decodeMoments(tx *kv.Tx, entry kv.Entry) (m Moments) {
 
 // MomentsBy returns the last record that had begun by a time. Its List is empty if there is none.
 func MomentsBy(tx *kv.Tx, micros int64) Moments {
-	entry, found := tx.Seek(momentsPrefix, inverted(max(micros, 0)))
+	entry, found := tx.Seek(momentsPrefix, kv.Inverted(max(micros, 0)))
 	if !found {
 		return Moments{}
 	}
@@ -110,7 +111,7 @@ func EarliestTime(tx *kv.Tx, now time.Time) time.Time {
 
 // PastView returns a view of just the table that had a name at a timestamp, if one had. Its Losses are the present
 // ones. It is TooOld if the timestamp is before the EarliestTime.
-func PastView(tx *kv.Tx, name order.Name, at mvcc.Timestamp) (*View, error) {
+func PastView(tx *kv.Tx, name order.Name, at mvcc.Timestamp) (*tables.View, error) {
 	if at < earliestKept(tx) {
 		return nil, fault.New(fault.TooOld, "that time is no longer kept")
 	}
@@ -118,5 +119,5 @@ func PastView(tx *kv.Tx, name order.Name, at mvcc.Timestamp) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return viewOf(t, evidence.ReadLosses(tx)), nil
+	return tables.ViewOf(t, evidence.ReadLosses(tx)), nil
 }

@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/test/mutation"
@@ -111,7 +112,7 @@ func TestWhatTheGuardsOfTheOrderStop(t *testing.T) {
 			hidden := order.NameOf(w.rewrite().hidden)
 			token, load := w.token(), Job{Kind: Import, Database: hidden.Database, TableName: hidden.Table}
 			_, refusal := w.tryTurn("turn", hidden)
-			return refusal == nil || w.tryMigrate(DropTables([]order.Name{hidden}, NoSuchTable)) == nil ||
+			return refusal == nil || w.tryMigrate(DropTables([]order.Name{hidden}, tables.NoSuchTable)) == nil ||
 				w.apply(func(tx *kv.Tx) error { _, _, err := Submit(tx, token, load, now); return err }) == nil
 		},
 	} {

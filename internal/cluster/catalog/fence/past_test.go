@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -30,7 +31,7 @@ func (w *world) expire(limit mvcc.Timestamp) {
 
 // oldestIsNow is the catalog's Oldest as if nothing held any safe point back.
 func (w *world) oldestIsNow() Oldest {
-	return Oldest{SafePoints: SafePoints{Default: w.present()}, present: w.view(), dropped: get(w, droppedAt), logsAllDrops: true}
+	return Oldest{SafePoints: SafePoints{Default: w.present()}, present: w.view(), dropped: get(w, tables.DroppedAt), logsAllDrops: true}
 }
 
 func (w *world) tryMigrate(m Migration) error {
@@ -51,8 +52,8 @@ func TestTheLogOfThePastAgreesWithTheCatalogsHistory(t *testing.T) {
 		dead      = map[schema.TableID]bool{}
 		undropped int
 	)
-	viewAt := func(at mvcc.Timestamp) *View {
-		view, err := ReadView(t.Context(), w.store, max(at.Revision(), 1), new(View))
+	viewAt := func(at mvcc.Timestamp) *tables.View {
+		view, err := tables.ReadView(t.Context(), w.store, max(at.Revision(), 1), new(tables.View))
 		require.NoError(t, err)
 		return view
 	}
@@ -76,7 +77,7 @@ func TestTheLogOfThePastAgreesWithTheCatalogsHistory(t *testing.T) {
 		case choice < 6:
 			require.NoError(t, w.tryMigrate(Truncate(theName)))
 		default:
-			require.NoError(t, w.tryMigrate(DropTables([]order.Name{theName}, NoSuchTable)))
+			require.NoError(t, w.tryMigrate(DropTables([]order.Name{theName}, tables.NoSuchTable)))
 		}
 		times = append(times, w.present())
 		if random.IntN(3) == 0 {
@@ -86,7 +87,7 @@ func TestTheLogOfThePastAgreesWithTheCatalogsHistory(t *testing.T) {
 		var err error
 		oldest, err = ReadOldest(t.Context(), w.store, oldest)
 		require.NoError(t, err)
-		for id := max(w.view().lastTable, 3) - 2; id <= w.view().lastTable+1; id++ {
+		for id := max(w.view().LastID(), 3) - 2; id <= w.view().lastTable+1; id++ {
 			readable := false
 			for _, at := range times[max(len(times)-12, 0):] {
 				want, _ := viewAt(at).TableByID(id)
@@ -114,7 +115,7 @@ func TestTheLogOfThePastAgreesWithTheCatalogsHistory(t *testing.T) {
 	require.Greater(t, undropped, 5)
 	require.True(t, dead[w.id])
 	w.expire(w.present())
-	require.Empty(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Peek(pastPrefix) }))
+	require.Empty(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Peek(tables.LogPrefix) }))
 }
 
 func TestUndropIsRefusedOnceTheRowsMayBeGone(t *testing.T) {

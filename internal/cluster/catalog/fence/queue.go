@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -145,7 +146,7 @@ func blockerOf(tx *kv.Tx, ticket *order.Ticket, now time.Time) *order.Blocker {
 	}
 	tx.Get(grantedKey, nil)
 	for _, name := range ticket.Names {
-		for _, table := range resolve(tx, name) {
+		for _, table := range tables.Resolve(tx, name) {
 			tx.Get(claimKey(table), nil)
 			tx.Get(reservationKey(table), nil)
 			if !ticket.Role.IsLoad() {

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -163,13 +164,13 @@ func TestSafePointPassesNoLoadAndNoPin(t *testing.T) {
 	require.Equal(t, far, w.state().SafePoints.Floor)
 }
 
-func (w *world) take(block *IDBlock, r IDRequest) (uint64, error) {
+func (w *world) take(block *tables.IDBlock, r tables.IDRequest) (uint64, error) {
 	r.Table, r.LastLoad = w.id, w.table().LastLoad
 	if first, ok := block.Take(r); ok {
 		return first, nil
 	}
 	old := *block
-	if _, err := kv.Update(w.Context(), w.store, func(tx *kv.Tx) (err error) { *block, err = ExtendIDs(tx, old, r); return err }); err != nil {
+	if _, err := kv.Update(w.Context(), w.store, func(tx *kv.Tx) (err error) { *block, err = tables.ExtendIDs(tx, old, r); return err }); err != nil {
 		return 0, err
 	}
 	first, ok := block.Take(r)
@@ -179,15 +180,15 @@ func (w *world) take(block *IDBlock, r IDRequest) (uint64, error) {
 
 func TestIDsHaveNoGapUnderOneMeta(t *testing.T) {
 	w := newWorld(t)
-	var block IDBlock
+	var block tables.IDBlock
 	for _, step := range []struct{ count, above, want uint64 }{
 		{0, 0, 1}, {3, 0, 1}, {1, 0, 4}, {0, 100, 101}, {50_000, 7, 101}, {1, 0, 50_101}, {1, math.MaxUint64 - 1, math.MaxUint64},
 	} {
-		first, err := w.take(&block, IDRequest{Count: step.count, Above: step.above})
+		first, err := w.take(&block, tables.IDRequest{Count: step.count, Above: step.above})
 		require.NoError(t, err)
 		require.Equal(t, step.want, first)
 	}
-	_, err := w.take(&block, IDRequest{Count: 1})
+	_, err := w.take(&block, tables.IDRequest{Count: 1})
 	w.refused(err, fault.BadInput)
 }
 
@@ -195,7 +196,7 @@ func TestIDsHaveNoGapUnderOneMeta(t *testing.T) {
 func TestIDsAreUniqueAndAbovePublishedOnes(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		w := newWorld(t)
-		var blocks [2]IDBlock
+		var blocks [2]tables.IDBlock
 		var given [][2]uint64
 		var loaded uint64
 		for range 12 {
@@ -205,7 +206,7 @@ func TestIDsAreUniqueAndAbovePublishedOnes(t *testing.T) {
 				require.NoError(r, w.publish(hold, Publication{MaxID: maxID}))
 				loaded = max(loaded, maxID)
 			}
-			request := IDRequest{Count: rapid.Uint64Range(1, 12_000).Draw(r, "count"), Above: rapid.Uint64Range(0, 60_000).Draw(r, "above")}
+			request := tables.IDRequest{Count: rapid.Uint64Range(1, 12_000).Draw(r, "count"), Above: rapid.Uint64Range(0, 60_000).Draw(r, "above")}
 			first, err := w.take(&blocks[rapid.IntRange(0, 1).Draw(r, "meta")], request)
 			require.NoError(r, err)
 			require.Greater(r, first, max(loaded, request.Above))

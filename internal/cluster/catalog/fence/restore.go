@@ -1,7 +1,6 @@
 package fence
 
 import (
-	"fmt"
 	"strings"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/schema"
 )
@@ -18,13 +18,8 @@ import (
 
 func stagingName(restore uint64, target order.Name) order.Name {
 	target.Database = strings.NewReplacer(`\`, `\\`, ".", `\.`).Replace(target.Database) // so that one dot parts the two
-	return order.Name{Database: stagingDatabase(restore), Table: target.String()}
+	return order.Name{Database: tables.StagingDatabase(restore), Table: target.String()}
 }
-
-const stagingPrefix = "restore "
-
-// stagingDatabase ends in a space, which no real database's name may.
-func stagingDatabase(restore uint64) string { return fmt.Sprintf("%s%d ", stagingPrefix, restore) }
 
 // StageTable makes an empty table for a restore, unless it has done so. The definition has the name that the table is to get.
 func StageTable(tx *kv.Tx, hold Hold, definition *schema.Table, nextID uint64) (*schema.Table, error) {
@@ -32,18 +27,17 @@ func StageTable(tx *kv.Tx, hold Hold, definition *schema.Table, nextID uint64) (
 		return nil, err
 	}
 	name := stagingName(hold.Job, order.NameOf(definition))
-	if staged, err := tableNamed(tx, name); err == nil {
+	if staged, err := tables.Named(tx, name); err == nil {
 		return staged, nil
 	}
-	t, err := newTable(tx, definition)
+	t, err := tables.New(tx, definition)
 	if err != nil {
 		return nil, err
 	}
 	t.Database, t.Name = name.Database, name.Table
 	restoreLineage(tx, hold, t, definition)
-	tx.Put(nameKey(name), t.ID)
-	putTable(tx, t)
-	StartIDs(tx, t.ID, nextID)
+	tables.PutHidden(tx, t)
+	tables.StartIDs(tx, t.ID, nextID)
 	return t, nil
 }
 
@@ -73,7 +67,7 @@ func SubmitPart(tx *kv.Tx, hold Hold, token string, part Job, now time.Time) (_ 
 	if _, err := held(tx, hold); err != nil {
 		return Job{}, false, err
 	}
-	table, err := tableNamed(tx, part.Name())
+	table, err := tables.Named(tx, part.Name())
 	if err != nil || table.LastLoad != 0 {
 		return Job{State: Succeeded}, true, err
 	}
@@ -99,7 +93,7 @@ func runningParts(tx *kv.Tx, restore uint64) (parts []Job) {
 // Restored is what a restore brings into the cluster.
 type Restored struct {
 	// Databases are created unless they exist.
-	Databases []Database
+	Databases []tables.Database
 	Tables    []order.Name
 	// ByNameplate is for tables whose NamingSize is over MaxNaming. It needs cluster version 6.
 	ByNameplate bool
@@ -119,30 +113,30 @@ func NameRestored(tx *kv.Tx, restore uint64, r Restored) error {
 		return err
 	}
 	for _, database := range r.Databases {
-		if err := CreateDatabase(tx, database); err != nil && !fault.Is(err, fault.Exists) {
+		if err := tables.CreateDatabase(tx, database); err != nil && !fault.Is(err, fault.Exists) {
 			return err
 		}
 	}
 	lostAt := map[schema.TableID]time.Time{}
 	for _, target := range r.Tables {
-		staged, err := tableNamed(tx, stagingName(restore, target))
+		staged, err := tables.Named(tx, stagingName(restore, target))
 		if err != nil || staged.LastLoad == 0 {
 			return fault.New(fault.Internal, "job %d cannot publish: table %s has not been restored", restore, target)
 		}
-		named := underName(staged, target)
-		tx.Delete(nameKey(order.NameOf(staged)))
-		if err := takeName(tx, named); err != nil {
+		named := tables.UnderName(staged, target)
+		tables.FreeName(tx, order.NameOf(staged))
+		if err := tables.TakeName(tx, named); err != nil {
 			return err
 		} else if r.ByNameplate {
-			putNameplate(tx, staged, target)
+			tables.PutNameplate(tx, staged, target)
 		} else {
-			nextGeneration(tx, staged, named)
+			tables.NextGeneration(tx, staged, named)
 		}
 		if at := r.LostAt[target]; !at.IsZero() {
 			lostAt[staged.ID] = at
 		}
 	}
-	inheritLosses(tx, lostAt)
+	tables.InheritLosses(tx, lostAt)
 	if r.Settings != nil {
 		tx.Put(settingsKey, r.Settings)
 	}
@@ -165,5 +159,5 @@ func dropStaged(tx *kv.Tx, restore Job, now time.Time) {
 	for _, part := range runningParts(tx, restore.ID) {
 		finish(tx, part, Cancelled, restore.Error, now)
 	}
-	discardTables(tx, resolve(tx, order.Name{Database: stagingDatabase(restore.ID)}))
+	discardTables(tx, tables.Resolve(tx, order.Name{Database: tables.StagingDatabase(restore.ID)}))
 }

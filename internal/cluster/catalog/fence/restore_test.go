@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -70,7 +71,7 @@ func TestAStagedTableIsFilledOnceAndGoesWithItsRestore(t *testing.T) {
 
 	require.NoError(t, w.abort(restore))
 	w.refused(w.publish(second.Hold(), Publication{}), fault.Fenced)
-	require.Len(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Scan(tablePrefix) }), 1)
+	require.Len(t, get(w, tables.List), 1)
 	require.Empty(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Scan("claim/") }))
 }
 
@@ -137,17 +138,17 @@ func TestARestoredTableKeepsTheLossOfItsBackup(t *testing.T) {
 	losses := get(w, evidence.ReadLosses)
 	require.True(t, lostAt.Equal(losses.RowsLostAt(id)))
 	require.Empty(t, losses.Tables, "this cluster has lost nothing")
-	w.mustOnce(func(tx *kv.Tx) error { inheritLoss(tx, id, w.id); return nil })
+	w.mustOnce(func(tx *kv.Tx) error { tables.CarryLoss(tx, id, w.id); return nil })
 	require.True(t, lostAt.Equal(get(w, evidence.ReadLosses).RowsLostAt(w.id)), "a rewrite passes it on")
 }
 
 func TestEveryViewHasATableUnderItsNameplate(t *testing.T) {
 	w := newWorld(t)
-	views := []*View{{}}
+	views := []*tables.View{{}}
 	// Each earlier view is brought up to date, as on a node that has missed what came between.
 	requireIn := func(name order.Name, generation uint64) {
 		for _, known := range views {
-			view, err := ReadView(t.Context(), w.store, 0, known)
+			view, err := tables.ReadView(t.Context(), w.store, 0, known)
 			require.NoError(t, err)
 			table, found := view.Table(name.Database, name.Table)
 			if require.Equal(t, generation > 0, found); found {
@@ -169,11 +170,11 @@ func TestEveryViewHasATableUnderItsNameplate(t *testing.T) {
 	requireIn(name, 2)
 	requirePast()
 	w.mustOnce(func(tx *kv.Tx) error {
-		table, _ := getTable(tx, id)
-		nextGeneration(tx, table, table)
+		table, _ := tables.Get(tx, id)
+		tables.NextGeneration(tx, table, table)
 		return nil
 	})
 	requireIn(name, 3)
 	requirePast()
-	require.Empty(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Scan(nameplatePrefix) }))
+	require.Empty(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Scan(tables.NameplatePrefix) }))
 }

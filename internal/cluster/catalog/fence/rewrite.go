@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -78,10 +78,10 @@ func BeginRewrite(tx *kv.Tx, hold Hold, target RewriteTarget) (*schema.Table, er
 	if err != nil {
 		return nil, err
 	}
-	if hidden, found := getTable(tx, r.Into); found {
+	if hidden, found := tables.Get(tx, r.Into); found {
 		return hidden, nil
 	}
-	hidden, err := newTable(tx, target.Table)
+	hidden, err := tables.New(tx, target.Table)
 	if err != nil {
 		return nil, err
 	}
@@ -89,8 +89,7 @@ func BeginRewrite(tx *kv.Tx, hold Hold, target RewriteTarget) (*schema.Table, er
 		hidden = hidden.WithShards(target.Table.Shards)
 	}
 	hidden.Database = fmt.Sprintf("rewrite %d ", job.ID) // no real database's name ends in a space
-	tx.Put(nameKey(order.NameOf(hidden)), hidden.ID)
-	putTable(tx, hidden)
+	tables.PutHidden(tx, hidden)
 	tx.Put(rewritingKey(job.Table), Rewriting{Into: hidden.ID, Backfill: target.Backfill})
 	tx.Put(rewritePin(job.Table, job.Version))
 	job.Build = &Build{Ranges: target.Ranges}
@@ -268,7 +267,7 @@ func FreezeRewritten(tx *kv.Tx, hold Hold, turn Turn) error {
 	if !tx.Get(TicketKey(string(turn)), nil) || table.FrozenBy != "" && table.FrozenBy != string(turn) {
 		return errTurnIsOver
 	}
-	return Freeze(tx, turn, []Swap{{Source: schema.Source{ID: job.Table}}})
+	return Freeze(tx, turn, []tables.Swap{{Source: schema.Source{ID: job.Table}}})
 }
 
 // RewriteSwap is what the coordinator has found out about a frozen table.
@@ -294,7 +293,7 @@ func SwapRewritten(tx *kv.Tx, hold Hold, swap RewriteSwap) error {
 	frozenAt := tx.WrittenAt(frozenPrefix + string(swap.Turn))
 	hasCommits := old.FrozenBy == string(swap.Turn) && swap.CaughtUp.Revision() >= frozenAt
 	hasLoads := old.LastLoad == r.Copied.Snapshot.LastLoad && len(holdersOf(tx, old.ID)) == 1
-	hidden, found := getTable(tx, r.Into)
+	hidden, found := tables.Get(tx, r.Into)
 	hasRanges := found && job.Build != nil && r.Copied.Ranges >= job.Build.Ranges
 	if !hasCommits || !hasLoads || !hasRanges || r.Pass != 0 {
 		return errTurnIsOver
@@ -312,12 +311,12 @@ func SwapRewritten(tx *kv.Tx, hold Hold, swap RewriteSwap) error {
 	}
 	named := hidden.Untraced()
 	named.Database = old.Database
-	tx.Delete(nameKey(order.NameOf(hidden)))
-	retireTable(tx, old, dropped{Rewritten: true})
+	tables.FreeName(tx, order.NameOf(hidden))
+	tables.Retire(tx, old, tables.DroppedTable{Rewritten: true})
 	Leave(tx, string(swap.Turn))
-	StartIDs(tx, hidden.ID, swap.NextID)
-	inheritLoss(tx, old.ID, hidden.ID)
-	return takeName(tx, nextGeneration(tx, hidden, named))
+	tables.StartIDs(tx, hidden.ID, swap.NextID)
+	tables.CarryLoss(tx, old.ID, hidden.ID)
+	return tables.TakeName(tx, tables.NextGeneration(tx, hidden, named))
 }
 
 // logBackfill is logLoad for one. Both tables are complete by the revision before the swap.
@@ -332,17 +331,4 @@ func (r Rewriting) logBackfill(tx *kv.Tx, job Job) {
 func (j Job) isBackfill(tx *kv.Tx) bool {
 	var r Rewriting
 	return j.Kind == Rewrite && tx.Get(rewritingKey(j.Table), &r) && r.Backfill
-}
-
-// inheritLoss keeps the labels and files whose rows may have been lost from counting as whole after a rewrite.
-func inheritLoss(tx *kv.Tx, from, to schema.TableID) {
-	losses := evidence.ReadLosses(tx)
-	if loss, found := losses.Tables[from]; found {
-		losses.Tables[to] = loss
-		storeLosses(tx, losses)
-	}
-	if at, found := losses.Inherited[from]; found {
-		losses.Inherited[to] = at
-		storeLosses(tx, losses)
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -142,7 +143,7 @@ func TestLabelsOutlastTheOldTableAndGoWithTheNewOne(t *testing.T) {
 		for _, entry := range get(w, ExpiredPast) {
 			w.mustOnce(func(tx *kv.Tx) error { ForgetPast(tx, entry); return nil })
 		}
-		require.Empty(t, get(w, droppedAt))
+		require.Empty(t, get(w, tables.DroppedAt))
 		return get(w, func(tx *kv.Tx) []kv.Entry { return tx.Peek(labelPrefix) })
 	}
 	require.Len(t, labelsOnceThePastIsGone(), 1)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -115,7 +116,7 @@ func AdvanceSafePoint(tx *kv.Tx, limits Limits, members *placement.Map) mvcc.Tim
 	for _, job := range jobs {
 		wanted.Floor = min(wanted.Floor, job.Version-1)
 		// A load that cannot be linked is given up once the safe point has passed the drop of its table.
-		if !job.Ended() || !tx.Get(droppedKey(job.Table), nil) {
+		if !job.Ended() || !tables.IsDropped(tx, job.Table) {
 			wanted.hold(job.Version-1, job.Table)
 		}
 		sourceKnown := slices.ContainsFunc(pins, func(pin Pin) bool { return pin.isSourceOf(job) })

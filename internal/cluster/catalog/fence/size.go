@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
@@ -43,7 +44,7 @@ const MaxNaming = kv.MaxReservedWrite - kv.MaxWrite
 // NamingSize is at least what NameRestored writes for a table: its definition, a compressed copy, and some names.
 func NamingSize(t *schema.Table) int {
 	const keysAndNames = 512
-	encoded, _ := wire.Marshal(FirstGeneration(t, t.ID)) // it has just been decoded
+	encoded, _ := wire.Marshal(tables.FirstGeneration(t, t.ID)) // it has just been decoded
 	return len(encoded) + len(s2.EncodeBetter(nil, encoded)) + keysAndNames
 }
 

@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -42,7 +43,7 @@ func (r Request) ticket(tx *kv.Tx, role order.Role, what string, names []order.N
 		return nil, err
 	}
 	ticket := &order.Ticket{ID: string(r.Turn), Number: order.Last, Names: names, Role: role, Lease: r.Lease, What: what, Since: r.Since}
-	return ticket, checkVisible(names...)
+	return ticket, tables.CheckVisible(names...)
 }
 
 // TakeTurn has the tables to itself for a statement that must read them before it can decide what to do. It returns what

@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
@@ -33,7 +34,7 @@ type world struct {
 
 func newWorld(t *testing.T) *world {
 	w := &world{T: t, store: new(kv.Memory)}
-	w.mustOnce(func(tx *kv.Tx) error { return CreateDatabase(tx, Database{Name: "db"}) })
+	w.mustOnce(func(tx *kv.Tx) error { return tables.CreateDatabase(tx, tables.Database{Name: "db"}) })
 	w.id = w.create("t")
 	return w
 }
@@ -85,12 +86,12 @@ func (w *world) create(name string) (id schema.TableID) {
 	number := schema.Type{Kind: schema.Int, Bits: 64}
 	table, err := schema.New("db", name, []schema.Column{{Name: "id", Type: number}, {Name: "code", Type: number}}, []string{"id"})
 	require.NoError(w, err)
-	w.mustOnce(func(tx *kv.Tx) (err error) { id, err = CreateTable(tx, table); return err })
+	w.mustOnce(func(tx *kv.Tx) (err error) { id, err = tables.Create(tx, table); return err })
 	return id
 }
 
-func (w *world) view() *View {
-	view, err := ReadView(context.Background(), w.store, 0, &View{})
+func (w *world) view() *tables.View {
+	view, err := tables.ReadView(context.Background(), w.store, 0, &tables.View{})
 	require.NoError(w, err)
 	return view
 }

@@ -11,9 +11,9 @@ import (
 	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/confirmed"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/locklog"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -53,7 +53,7 @@ var (
 	Sync       = Method[Poll, Changes]{"meta.sync"}
 	Join       = Method[placement.Node, placement.NodeID]{"meta.join"}
 	MarkBorn   = Method[[]int, struct{}]{"meta.born"}
-	TakeIDs    = Method[fence.IDRequest, uint64]{"meta.ids"}
+	TakeIDs    = Method[tables.IDRequest, uint64]{"meta.ids"}
 	// HaveNoted has a revision noted, for a node that cannot reach enough others.
 	HaveNoted = Method[int64, struct{}]{"meta.have-noted"}
 	// GatherConfirmed returns what most metas, and any other that answers, have been told by TellConfirmed.
@@ -131,7 +131,7 @@ const Reserved = ^mvcc.Timestamp(0)
 type Stamps struct {
 	First  mvcc.Timestamp
 	Schema int64
-	// Schemas is for fence.NextView, if the caller has another view. Each load changes it, for every node.
+	// Schemas is for tables.NextView, if the caller has another view. Each load changes it, for every node.
 	Schemas []kv.Entry `cbor:",omitempty"`
 	// LastLocked has, for each of the request's Locks, a timestamp after which none of its Written was Locked.
 	LastLocked []mvcc.Timestamp

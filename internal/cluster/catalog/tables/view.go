@@ -1,8 +1,9 @@
-package fence
+package tables
 
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"reflect"
 	"slices"
@@ -59,7 +60,7 @@ func NextView(ctx context.Context, store kv.Store, entries []kv.Entry, known *Vi
 	var nameplates []kv.Entry
 	for _, entry := range entries {
 		switch {
-		case strings.HasPrefix(entry.Key, nameplatePrefix):
+		case strings.HasPrefix(entry.Key, NameplatePrefix):
 			nameplates = append(nameplates, entry)
 		case entry.Key == SchemaStamp:
 			v.Stamp = entry.Revision
@@ -98,12 +99,12 @@ func NextView(ctx context.Context, store kv.Store, entries []kv.Entry, known *Vi
 func (v *View) applyNameplates(entries []kv.Entry, known *View) (err error) {
 	v.nameplates = map[string]order.Name{}
 	for _, entry := range entries {
-		key := tablePrefix + strings.TrimPrefix(entry.Key, nameplatePrefix)
+		key := tablePrefix + strings.TrimPrefix(entry.Key, NameplatePrefix)
 		if v.nameplates[key], err = changed(entry, known.nameplates[key]); err != nil {
 			return err
 		}
 		if v.writtenAt[key] = entry.Revision; isStaged(v.tables[key]) { // or else the known view has applied it
-			v.tables[key] = underName(v.tables[key], v.nameplates[key])
+			v.tables[key] = UnderName(v.tables[key], v.nameplates[key])
 		}
 	}
 	return nil
@@ -115,8 +116,8 @@ func (v *View) definesAlike(other *View) bool {
 		maps.EqualFunc(v.tables, other.tables, (*schema.Table).SameButForLoads)
 }
 
-// viewOf returns a view of one table, or of none.
-func viewOf(t *schema.Table, losses evidence.Losses) *View {
+// ViewOf returns a view of one table, or of none.
+func ViewOf(t *schema.Table, losses evidence.Losses) *View {
 	v := &View{Losses: losses}
 	if t != nil {
 		v.byID = map[schema.TableID]*schema.Table{t.ID: t}
@@ -215,4 +216,19 @@ func (v *View) AllTables() (tables []*schema.Table) {
 		tables = append(tables, v.Tables(database.Name)...)
 	}
 	return tables
+}
+
+// IDs yields the ids of all tables, hidden ones too.
+func (v *View) IDs() iter.Seq[schema.TableID] { return maps.Keys(v.byID) }
+
+// LastID is the highest id that a table has had.
+func (v *View) LastID() schema.TableID { return v.lastTable }
+
+// WrittenAt is the revision at which a table last changed.
+func (v *View) WrittenAt(id schema.TableID) int64 { return v.writtenAt[tableKey(id)] }
+
+// NoteUsers puts the version of the accounts into the view.
+func NoteUsers(tx *kv.Tx, version uint64) {
+	tx.Put(usersVersionKey, version)
+	StampSchema(tx)
 }

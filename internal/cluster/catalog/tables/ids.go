@@ -1,4 +1,4 @@
-package fence
+package tables
 
 import (
 	"math"
@@ -47,7 +47,7 @@ func (b *IDBlock) Take(r IDRequest) (first uint64, ok bool) {
 // ExtendIDs returns a block that can serve the request. It carries on from the
 // old block without a gap, unless another meta has reserved one since.
 func ExtendIDs(tx *kv.Tx, old IDBlock, r IDRequest) (IDBlock, error) {
-	table, found := getTable(tx, r.Table)
+	table, found := Get(tx, r.Table)
 	if !found {
 		return IDBlock{}, fault.New(fault.Conflict, "the table was dropped or truncated after this transaction began")
 	}
@@ -71,13 +71,14 @@ const codeIDsUsedUp = 1467
 // The greatest number also stands for a counter that is used up, and so starts one.
 func StartIDs(tx *kv.Tx, table schema.TableID, first uint64) {
 	if first == math.MaxUint64 {
-		raiseIDs(tx, table, first)
+		RaiseIDs(tx, table, first)
 	} else {
-		raiseIDs(tx, table, max(first, 1)-1)
+		RaiseIDs(tx, table, max(first, 1)-1)
 	}
 }
 
-func raiseIDs(tx *kv.Tx, table schema.TableID, loaded uint64) {
+// RaiseIDs keeps later AUTO_INCREMENT values above one that has been loaded.
+func RaiseIDs(tx *kv.Tx, table schema.TableID, loaded uint64) {
 	var record ids
 	if loaded > 0 && (!tx.Get(idsKey(table), &record) || loaded > record.Loaded) {
 		record.Loaded = loaded
@@ -85,13 +86,12 @@ func raiseIDs(tx *kv.Tx, table schema.TableID, loaded uint64) {
 	}
 }
 
-// KeepFirstID records where a job's values start, unless it has a start already, and returns the job.
-// So every coordinator of a job gives its rows the same ids. A first of 0 only asks. It is Fenced once the hold is over.
-func KeepFirstID(tx *kv.Tx, hold Hold, first uint64) (Job, error) {
-	job, err := held(tx, hold)
-	if err == nil && job.FirstID == 0 && first != 0 {
-		job.FirstID = first
-		tx.Put(activeKey(job.ID), job)
-	}
-	return job, err
+// ForgetIDs deletes the counter of a table that is gone for good.
+func ForgetIDs(tx *kv.Tx, table schema.TableID) { tx.Delete(idsKey(table)) }
+
+// HighestID is no less than any AUTO_INCREMENT value that a table has given out.
+func HighestID(tx *kv.Tx, table schema.TableID) uint64 {
+	var record ids
+	tx.Get(idsKey(table), &record)
+	return max(record.Reserved, record.Loaded)
 }

@@ -1,4 +1,4 @@
-package fence
+package tables
 
 import (
 	"math"
@@ -33,28 +33,28 @@ func CreateDatabase(tx *kv.Tx, db Database) error {
 		return fault.New(fault.Exists, "can't create database '%s'; database exists", db.Name).WithCode(codeDatabaseExists)
 	}
 	tx.Put(databaseKey(db.Name), db)
-	stampSchema(tx)
+	StampSchema(tx)
 	return nil
 }
 
-// CreateTable stores t under an id that was never used, at generation 1. It is Exists if the name is
+// Create stores t under an id that was never used, at generation 1. It is Exists if the name is
 // taken, and NotFound without the database. It does not queue, since no job can hold it. Run it under Once.
-func CreateTable(tx *kv.Tx, t *schema.Table) (schema.TableID, error) {
-	t, err := newTable(tx, t)
+func Create(tx *kv.Tx, t *schema.Table) (schema.TableID, error) {
+	t, err := New(tx, t)
 	if err == nil {
 		t.OldRows = 0
-		err = takeName(tx, t)
+		err = TakeName(tx, t)
 	}
 	if err != nil {
 		return 0, err
 	}
-	putTable(tx, t)
+	Put(tx, t)
 	return t.ID, nil
 }
 
-// Created returns the table that CreateTable has made of a definition, unless it has been dropped again.
+// Created returns the table that Create has made of a definition, unless it has been dropped again.
 func Created(tx *kv.Tx, definition *schema.Table, id schema.TableID) *schema.Table {
-	if t, found := getTable(tx, id); found {
+	if t, found := Get(tx, id); found {
 		return t
 	}
 	return FirstGeneration(definition, id).WithShards(ShardsOfNewTable(tx))
@@ -70,8 +70,8 @@ func withProvenance(tx *kv.Tx, t *schema.Table) *schema.Table {
 	return t.WithProvenance()
 }
 
-// newTable returns t's first generation under the next id.
-func newTable(tx *kv.Tx, t *schema.Table) (*schema.Table, error) {
+// New returns t's first generation under the next id.
+func New(tx *kv.Tx, t *schema.Table) (*schema.Table, error) {
 	var last schema.TableID
 	tx.Get(lastTableKey, &last)
 	if last == math.MaxUint32 {
@@ -100,76 +100,8 @@ func FirstGeneration(t *schema.Table, id schema.TableID) *schema.Table {
 	return t
 }
 
-// Alter changes the table that has the name at its turn, as read says of that table.
-// It is SchemaChanged if the change needs a job. Read may be called more than once.
-func Alter(name order.Name, read func(*schema.Table) (schema.Change, error)) Migration {
-	return Migration{what: "ALTER TABLE", role: order.Alter, names: []order.Name{name}, apply: func(tx *kv.Tx) error {
-		old, err := tableNamed(tx, name)
-		if err != nil {
-			return err
-		}
-		change, err := read(old)
-		if err != nil {
-			return err
-		}
-		final, err := change.Apply(old)
-		if err != nil {
-			return err
-		}
-		if _, needsBuild := change.Building(old, final); needsBuild || change.Rewrites(old, final) {
-			return fault.New(fault.SchemaChanged, "this change to table %s needs a job", old.Name)
-		}
-		nextGeneration(tx, old, final)
-		return nil
-	}}
-}
-
-// Truncate replaces a table with an empty one under a new id.
-func Truncate(name order.Name) Migration {
-	return Migration{what: "TRUNCATE TABLE", role: order.Drop, names: []order.Name{name}, apply: func(tx *kv.Tx) error {
-		old, err := tableNamed(tx, name)
-		if err != nil {
-			return err
-		}
-		dropTable(tx, old)
-		old.RestoredAt = 0
-		_, err = CreateTable(tx, old)
-		return err
-	}}
-}
-
-// DropTables drops all of the tables, or none. For a name that has no table at its turn
-// it asks absent, perhaps more than once, and goes on if that returns nil.
-func DropTables(names []order.Name, absent func(order.Name) error) Migration {
-	return Migration{what: "DROP TABLE", role: order.Drop, names: names, apply: func(tx *kv.Tx) error {
-		var ids []schema.TableID
-		for _, name := range names {
-			if _, err := tableNamed(tx, name); err == nil {
-				ids = append(ids, resolve(tx, name)...)
-			} else if err := absent(name); err != nil {
-				return err
-			}
-		}
-		dropTables(tx, ids)
-		return nil
-	}}
-}
-
-// DropDatabase drops a database with the tables that it has at its turn.
-func DropDatabase(database string) Migration {
-	name := order.Name{Database: database}
-	return Migration{what: "DROP DATABASE", role: order.Drop, names: []order.Name{name}, apply: func(tx *kv.Tx) error {
-		if !tx.Get(databaseKey(database), nil) {
-			return fault.New(fault.NotFound, "can't drop database '%s'; database doesn't exist", database).WithCode(codeCannotDrop)
-		}
-		tx.Delete(databaseKey(database))
-		stampSchema(tx)
-		dropTables(tx, resolve(tx, name))
-		return nil
-	}}
-}
-
-func getTable(tx *kv.Tx, id schema.TableID) (*schema.Table, bool) {
+// Get finds a table by id.
+func Get(tx *kv.Tx, id schema.TableID) (*schema.Table, bool) {
 	t := new(schema.Table)
 	found := tx.Get(tableKey(id), t)
 	if found && t.Shards == 0 {
@@ -177,31 +109,33 @@ func getTable(tx *kv.Tx, id schema.TableID) (*schema.Table, bool) {
 	}
 	var name order.Name
 	if isStaged(t) && tx.Get(nameplateKey(id), &name) {
-		t = underName(t, name)
+		t = UnderName(t, name)
 	}
 	return t, found
 }
 
-func putTable(tx *kv.Tx, t *schema.Table) {
+// Put stores a table's record, and logs the state that this ends.
+func Put(tx *kv.Tx, t *schema.Table) {
 	logChange(tx, t.ID, t.Generation)
 	tx.Put(tableKey(t.ID), t)
-	stampSchema(tx)
+	StampSchema(tx)
 }
 
-func stampSchema(tx *kv.Tx) { tx.Put(SchemaStamp, true) }
+func StampSchema(tx *kv.Tx) { tx.Put(SchemaStamp, true) }
 
-// nextGeneration stores next as the generation after old.
-func nextGeneration(tx *kv.Tx, old, next *schema.Table) *schema.Table {
+// NextGeneration stores next as the generation after old.
+func NextGeneration(tx *kv.Tx, old, next *schema.Table) *schema.Table {
 	next = next.WithShards(old.Shards)
 	next.ID, next.Generation, next.LastLoad, next.Removing = old.ID, old.Generation+1, old.LastLoad, old.Removing
 	next.LastImport, next.LastImportKeys, next.EarlierImports = old.LastImport, old.LastImportKeys, old.EarlierImports
 	next.Overtaken = old.Overtaken
 	next.FrozenBy, next.Lineage, next.Closing = old.FrozenBy, old.Lineage, old.Closing
-	putTable(tx, next)
+	Put(tx, next)
 	return next
 }
 
-func takeName(tx *kv.Tx, t *schema.Table) error {
+// TakeName gives a table the name in its record. It is Exists if that is taken, and NotFound without the database.
+func TakeName(tx *kv.Tx, t *schema.Table) error {
 	if !tx.Get(databaseKey(t.Database), nil) {
 		return NoSuchDatabase(t.Database)
 	}
@@ -211,3 +145,26 @@ func takeName(tx *kv.Tx, t *schema.Table) error {
 	tx.Put(nameKey(order.NameOf(t)), t.ID)
 	return nil
 }
+
+// DropDatabase drops a database with its tables.
+func DropDatabase(tx *kv.Tx, database string) error {
+	if !tx.Get(databaseKey(database), nil) {
+		return fault.New(fault.NotFound, "can't drop database '%s'; database doesn't exist", database).WithCode(codeCannotDrop)
+	}
+	tx.Delete(databaseKey(database))
+	StampSchema(tx)
+	DropAll(tx, Resolve(tx, order.Name{Database: database}))
+	return nil
+}
+
+// FreeName takes a name from the table that has it.
+func FreeName(tx *kv.Tx, name order.Name) { tx.Delete(nameKey(name)) }
+
+// PutHidden stores a new table that a job fills under a name of its own, in a database that does not exist.
+func PutHidden(tx *kv.Tx, t *schema.Table) {
+	tx.Put(nameKey(order.NameOf(t)), t.ID)
+	Put(tx, t)
+}
+
+// List returns the stored records of all tables.
+func List(tx *kv.Tx) []schema.Table { return kv.List[schema.Table](tx, tablePrefix) }

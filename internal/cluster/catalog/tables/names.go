@@ -1,4 +1,4 @@
-package fence
+package tables
 
 import (
 	"strings"
@@ -9,8 +9,8 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// checkVisible refuses the name of a table that a rewrite or a restore is filling. Only that job's own parts may use it.
-func checkVisible(names ...order.Name) error {
+// CheckVisible refuses the name of a table that a rewrite or a restore is filling. Only that job's own parts may use it.
+func CheckVisible(names ...order.Name) error {
 	for _, name := range names {
 		if strings.HasSuffix(name.Database, " ") { // as no real database's name does
 			return NoSuchDatabase(name.Database)
@@ -29,8 +29,8 @@ func NoSuchDatabase(name string) error {
 	return fault.New(fault.NotFound, "unknown database '%s'", name).WithCode(codeNoDatabase)
 }
 
-// resolve returns the table that has the name now, if any, or all the tables of a database.
-func resolve(tx *kv.Tx, name order.Name) []schema.TableID {
+// Resolve returns the table that has the name now, if any, or all the tables of a database.
+func Resolve(tx *kv.Tx, name order.Name) []schema.TableID {
 	if name.Table == "" {
 		return kv.List[schema.TableID](tx, namesOf(name.Database))
 	}
@@ -41,12 +41,21 @@ func resolve(tx *kv.Tx, name order.Name) []schema.TableID {
 	return []schema.TableID{id}
 }
 
-func tableNamed(tx *kv.Tx, name order.Name) (*schema.Table, error) {
+// Named finds a table by name, with MySQL's error if there is none.
+func Named(tx *kv.Tx, name order.Name) (*schema.Table, error) {
 	var id schema.TableID
 	if tx.Get(nameKey(name), &id) {
-		if table, found := getTable(tx, id); found {
+		if table, found := Get(tx, id); found {
 			return table, nil
 		}
 	}
 	return nil, NoSuchTable(name)
+}
+
+// Exists reports whether a table or a database has the name. The cluster always exists.
+func Exists(tx *kv.Tx, name order.Name) bool {
+	if name.Table != "" {
+		return tx.Get(nameKey(name), nil)
+	}
+	return name.Database == "" || tx.Get(databaseKey(name.Database), nil)
 }
