@@ -22,7 +22,7 @@ func checkJob(tx *kv.Tx, job Job, t *schema.Table) error {
 }
 
 // AcceptLoss lets lost shards go on with what is left, and records what that costs the tables. Run it under Once.
-func AcceptLoss(tx *kv.Tx, shards []int, told placement.Positions, list map[schema.TableID]evidence.LostJobs, now time.Time) error {
+func AcceptLoss(tx *kv.Tx, shards []int, told placement.Positions, lost map[schema.TableID]evidence.LostJobs, now time.Time) error {
 	l := evidence.ReadLosses(tx)
 	cutPast(tx)
 	reached := evidence.FurthestReached(tx, told)
@@ -35,7 +35,7 @@ func AcceptLoss(tx *kv.Tx, shards []int, told placement.Positions, list map[sche
 	}
 	failForLoss(tx, func(Job) bool { return true }, now)
 	for _, t := range tables.List(tx) {
-		if jobs, affected := list[t.ID]; affected {
+		if jobs, affected := lost[t.ID]; affected {
 			l.Tables[t.ID] = l.Tables[t.ID].Accept(&t, jobs, now)
 		}
 	}

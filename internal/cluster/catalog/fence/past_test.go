@@ -87,7 +87,7 @@ func TestTheLogOfThePastAgreesWithTheCatalogsHistory(t *testing.T) {
 		var err error
 		oldest, err = ReadOldest(t.Context(), w.store, oldest)
 		require.NoError(t, err)
-		for id := max(w.view().LastID(), 3) - 2; id <= w.view().lastTable+1; id++ {
+		for id := max(w.view().LastID(), 3) - 2; id <= w.view().LastID()+1; id++ {
 			readable := false
 			for _, at := range times[max(len(times)-12, 0):] {
 				want, _ := viewAt(at).TableByID(id)

@@ -176,5 +176,5 @@ func TestEveryViewHasATableUnderItsNameplate(t *testing.T) {
 	})
 	requireIn(name, 3)
 	requirePast()
-	require.Empty(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Scan(tables.NameplatePrefix) }))
+	require.Empty(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Scan("s/nameplate/") }))
 }

@@ -13,9 +13,9 @@ import (
 // definitions leaves the staged records as they are, and gives each a nameplate: a small record with only its name.
 // The two together are the table's next generation. The next write of the record takes the nameplate in.
 
-const NameplatePrefix = "s/nameplate/" // + table: a Name
+const nameplatePrefix = "s/nameplate/" // + table: a Name
 
-func nameplateKey(id schema.TableID) string { return NameplatePrefix + kv.Number(id) }
+func nameplateKey(id schema.TableID) string { return nameplatePrefix + kv.Number(id) }
 
 // PutNameplate gives a staged table its name, without a write of its record.
 func PutNameplate(tx *kv.Tx, staged *schema.Table, name order.Name) {

@@ -60,7 +60,7 @@ func NextView(ctx context.Context, store kv.Store, entries []kv.Entry, known *Vi
 	var nameplates []kv.Entry
 	for _, entry := range entries {
 		switch {
-		case strings.HasPrefix(entry.Key, NameplatePrefix):
+		case strings.HasPrefix(entry.Key, nameplatePrefix):
 			nameplates = append(nameplates, entry)
 		case entry.Key == SchemaStamp:
 			v.Stamp = entry.Revision
@@ -99,7 +99,7 @@ func NextView(ctx context.Context, store kv.Store, entries []kv.Entry, known *Vi
 func (v *View) applyNameplates(entries []kv.Entry, known *View) (err error) {
 	v.nameplates = map[string]order.Name{}
 	for _, entry := range entries {
-		key := tablePrefix + strings.TrimPrefix(entry.Key, NameplatePrefix)
+		key := tablePrefix + strings.TrimPrefix(entry.Key, nameplatePrefix)
 		if v.nameplates[key], err = changed(entry, known.nameplates[key]); err != nil {
 			return err
 		}
