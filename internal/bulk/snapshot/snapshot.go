@@ -19,7 +19,7 @@ import (
 // This file has what backups, restores and exports share. They claim no table: see fence.SubmitUnclaimed.
 
 // resolve returns the databases and the tables that a name stands for.
-func resolve(view *catalog.View, name catalog.Name) (databases []catalog.Database, found []*schema.Table, _ error) {
+func resolve(view *catalog.View, name catalog.Name) (databases []catalog.Database, named []*schema.Table, _ error) {
 	if name.Database == "" {
 		databases = view.Databases()
 	} else if database, found := view.Database(name.Database); found {
@@ -28,17 +28,17 @@ func resolve(view *catalog.View, name catalog.Name) (databases []catalog.Databas
 		return nil, nil, tables.NoSuchDatabase(name.Database)
 	}
 	for _, database := range databases {
-		found = append(found, view.Resolve(catalog.Name{Database: database.Name, Table: name.Table})...)
+		named = append(named, view.Resolve(catalog.Name{Database: database.Name, Table: name.Table})...)
 	}
-	if name.Table != "" && len(found) == 0 {
+	if name.Table != "" && len(named) == 0 {
 		return nil, nil, tables.NoSuchTable(name)
 	}
-	for _, table := range found {
+	for _, table := range named {
 		if err := view.Losses.Check(table); err != nil {
 			return nil, nil, err
 		}
 	}
-	return databases, found, nil
+	return databases, named, nil
 }
 
 // permitAt checks the job's privileges again at its snapshot, where its name may stand for other tables than at its statement.

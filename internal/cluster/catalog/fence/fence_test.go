@@ -240,7 +240,7 @@ func TestWaitersGoOnToATruncatedTablesSuccessor(t *testing.T) {
 func rename(names ...string) Migration {
 	var moves []tables.Move
 	for ; len(names) > 0; names = names[2:] {
-		moves = append(moves, tables.Move{order.Name{Database: "db", Table: names[0]}, order.Name{Database: "db", Table: names[1]}})
+		moves = append(moves, tables.Move{From: order.Name{Database: "db", Table: names[0]}, To: order.Name{Database: "db", Table: names[1]}})
 	}
 	return Rename(moves)
 }
