@@ -3,8 +3,8 @@ package mutation
 // A scripted test beside each shows what it stops.
 var backups = []Mutation{
 	{"no-committing", fenceDir + "fence.go", "if job.Committing {", "if job.Committing && !MUTATED {"},
-	{"any-backup-becomes-the-base", fenceDir + "base.go", "follows == other.Token", "follows == other.Token || MUTATED"},
-	{"forget-a-renewed-entry", fenceDir + "past.go", "!= entry.Revision {", "!= entry.Revision && !MUTATED {"},
+	{"any-backup-becomes-the-base", "cluster/catalog/past/base.go", "follows == other.Token", "follows == other.Token || MUTATED"},
+	{"forget-a-renewed-entry", fenceDir + "undrop.go", "!= entry.Revision {", "!= entry.Revision && !MUTATED {"},
 	{"no-check-of-a-chain", "bulk/backup/inventory.go", "listing == c.Listing", "listing == c.Listing || MUTATED"},
 	{"no-missing-file-of-an-export", "bulk/source/exports.go", "if listed == nil {", "if listed == nil || MUTATED {"},
 	{"no-invalid-value-in-an-export", "bulk/export/values.go", "== invalid", "== invalid && !MUTATED"},

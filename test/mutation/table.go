@@ -16,7 +16,7 @@ var fence = []Mutation{
 	{"no-submit-epoch-check", fenceDir + "history.go", "job.Epoch > 1", "job.Epoch > 1 && !MUTATED"},
 	{"no-receipts", "cluster/catalog/receipts/receipts.go", "return result, found", "return result, found && !MUTATED"},
 	{"no-load-holds-safe-point", fenceDir + "safepoint.go", "job.NeedsVersion()", "job.NeedsVersion() && !MUTATED"},
-	{"no-pin-holds-safe-point", fenceDir + "safepoint.go", "wanted.hold(pin.At, pin.Tables...)", "if !MUTATED { wanted.hold(pin.At, pin.Tables...) }"},
+	{"no-pin-holds-safe-point", "cluster/catalog/past/safepoint.go", "wanted.hold(pin.At, pin.Tables...)", "if !MUTATED { wanted.hold(pin.At, pin.Tables...) }"},
 }
 
 // And for each of these rules of the order, though it looks only at what clients get.

@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
@@ -229,13 +230,13 @@ func (a *actor) proposeAll(proposals []remote.Proposal) error {
 func (a *actor) read(pinned bool) {
 	at, view := a.timestamp("begin to read")
 	if pinned {
-		pin := fence.Pin{ID: a.token(), At: at, Tables: []schema.TableID{tableIn(view).ID}}
-		if _, err := a.update("pin", func(tx *kv.Tx) error { return fence.AddPin(tx, pin) }); err != nil {
+		pin := past.Pin{ID: a.token(), At: at, Tables: []schema.TableID{tableIn(view).ID}}
+		if _, err := a.update("pin", func(tx *kv.Tx) error { return past.AddPin(tx, pin) }); err != nil {
 			a.expect(err, fault.TooOld)
 		} else {
 			a.must(a.readAt(at, tableIn(view)))
 		}
-		a.apply("unpin", func(tx *kv.Tx) { fence.RemovePin(tx, pin.ID) })
+		a.apply("unpin", func(tx *kv.Tx) { past.RemovePin(tx, pin.ID) })
 		return
 	}
 	a.expect(a.readAt(at, tableIn(view)), fault.TooOld)

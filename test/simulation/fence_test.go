@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -35,7 +36,7 @@ type fenceState struct {
 	// unsettled leaves out the passes of rewrites, which have tables of their own.
 	unsettled, passes []fence.Job
 	queue             order.Queue
-	safePoint         fence.SafePoints
+	safePoint         past.SafePoints
 }
 
 func tableIn(view *tables.View) *schema.Table {

@@ -17,7 +17,7 @@ import (
 const patience = 3000
 
 // simulated are the packages whose mutations the simulation must notice.
-var simulated = []string{"cluster/catalog/fence", "cluster/catalog/order", "cluster/catalog/tables", "cluster/catalog/receipts", "data/mvcc", "storage/shard", "storage/store/resolver", "storage/txn"}
+var simulated = []string{"cluster/catalog/fence", "cluster/catalog/order", "cluster/catalog/past", "cluster/catalog/tables", "cluster/catalog/receipts", "data/mvcc", "storage/shard", "storage/store/resolver", "storage/txn"}
 
 // ofRewrites need the schedules that have those.
 var ofRewrites = []string{

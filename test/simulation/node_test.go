@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/replica"
@@ -152,7 +152,7 @@ func (a *actor) rewriteRuns(n *node, oneIn uint64) {
 // their version, and count once: a crash may have left both. All else is as stored. Each key's newest value is listed
 // once more, since replicas with the same entries could still rank them differently.
 func (a *actor) contentOf(n *node, id int) (content []string) {
-	garbage, err := n.machine.Garbage(id, fence.SafePoints{})
+	garbage, err := n.machine.Garbage(id, past.SafePoints{})
 	a.must(err)
 	rest := a.snapshotOf(n, id)[1:]
 	field := func() []byte {

@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -250,7 +251,7 @@ func (s server) upkeep(id int) error {
 			return err
 		}
 	}
-	safe, err := fence.ReadOldest(s.ctx, s.catalog, fence.Oldest{})
+	safe, err := past.ReadOldest(s.ctx, s.catalog, past.Oldest{})
 	s.must(err)
 	if _, err := s.replica(id).Collect(s.ctx, safe); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
@@ -177,7 +178,7 @@ func (a *actor) storm() {
 func (a *actor) keepHouse(revisions, retention int64) {
 	a.apply("rewriteRuns", func(tx *kv.Tx) { tx.Put("tidied", true) })
 	before := func(revisions int64) mvcc.Timestamp { return mvcc.At(max(a.fence.revision-revisions, 0), 0) }
-	limits := fence.Limits{Floor: before(revisions), Tables: before(revisions + retention)}
+	limits := past.Limits{Floor: before(revisions), Tables: before(revisions + retention)}
 	a.apply("advance the safe point", func(tx *kv.Tx) { fence.AdvanceSafePoint(tx, limits, new(placement.Map)) })
 	a.apply("forget jobs", func(tx *kv.Tx) {
 		for _, job := range fence.Surplus(tx, 0) {

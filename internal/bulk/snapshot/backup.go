@@ -17,6 +17,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
@@ -195,12 +196,12 @@ func (b *backingUp) pinBase(ctx context.Context) (base pinnedBase, _ error) {
 
 // pinKept pins those of the base's tables whose versions are still kept. A base does not hold a dropped table, so one
 // may expire between the lookup and the pin. The next lookup leaves it out.
-func (b *backingUp) pinKept(ctx context.Context) (fence.Base, error) {
+func (b *backingUp) pinKept(ctx context.Context) (past.Base, error) {
 	var refused []schema.TableID
 	for {
 		kept, err := b.Catalog.Base(ctx, b.place.URL(""), b.Name)
 		if err != nil || len(kept.Tables) == 0 || slices.Equal(kept.Tables, refused) {
-			return fence.Base{}, err
+			return past.Base{}, err
 		}
 		testhook.Wait(ctx, "before-base-pinned")
 		if err := b.Catalog.PinDurably(ctx, b.Hold.BasePin(), kept.At, kept.Tables); !fault.Is(err, fault.TooOld) {
@@ -371,7 +372,7 @@ func (b *backingUp) commit(ctx context.Context) error {
 		},
 		withdraw: func(ctx context.Context) error { return b.writer.Withdraw(ctx, b.state.ID) },
 		change: func(tx *kv.Tx) error {
-			fence.KeepBase(tx, fence.Base{
+			past.KeepBase(tx, past.Base{
 				Place: b.place.URL(""), Scope: b.Name, Token: string(b.state.Token),
 				At: contents.Snapshot, Tables: b.state.Tables, TakenAt: contents.TakenAt,
 			}, string(contents.Chain.Base))

@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -99,9 +100,9 @@ func (c *Catalog) NextIDAfter(ctx context.Context, at mvcc.Timestamp, t *schema.
 	return next, err
 }
 
-// Base is fence.FindBase.
-func (c *Catalog) Base(ctx context.Context, place string, scope Name) (fence.Base, error) {
-	return result(ctx, c, func(tx *kv.Tx) (fence.Base, error) { return fence.FindBase(tx, place, scope), nil })
+// Base is past.FindBase.
+func (c *Catalog) Base(ctx context.Context, place string, scope Name) (past.Base, error) {
+	return result(ctx, c, func(tx *kv.Tx) (past.Base, error) { return past.FindBase(tx, place, scope), nil })
 }
 
 // BeginCommit is fence.BeginCommit.

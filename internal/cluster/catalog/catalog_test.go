@@ -21,6 +21,7 @@ import (
 	"bulkhead/internal/cluster/catalog/catalogtest"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -205,7 +206,7 @@ func TestDroppedTableDiesOnceNoPinHoldsIt(t *testing.T) {
 	require.NoError(t, c.Migrate(t.Context(), fence.DropTables([]order.Name{order.NameOf(table)}, tables.NoSuchTable), nil, time.Second))
 	require.NoError(t, c.Set(t.Context(), func(s *catalog.Settings) { s.Retention = time.Second }))
 	dead := func() bool {
-		oldest, err := c.Oldest(t.Context(), fence.Oldest{})
+		oldest, err := c.Oldest(t.Context(), past.Oldest{})
 		return err == nil && oldest.Dead(table.ID, schema.PrimaryID)
 	}
 

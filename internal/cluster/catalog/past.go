@@ -9,12 +9,13 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
-// PastView returns the timestamp that goes with a time, and fence.PastView at it. A time that cannot be read is
+// PastView returns the timestamp that goes with a time, and past.View at it. A time that cannot be read is
 // fault.BadInput, and the error names others, in the same zone, that can.
 func (c *Catalog) PastView(ctx context.Context, name Name, then time.Time) (mvcc.Timestamp, *View, error) {
 	moment, err := call(ctx, c.metas, metarpc.MomentAt, then.UnixMicro(), hedgeAfter)
@@ -30,7 +31,7 @@ func (c *Catalog) PastView(ctx context.Context, name Name, then time.Time) (mvcc
 			"came too fast or a meta was lost: the nearest times that can be read are %s and %s",
 			spell(then), spell(time.UnixMicro(moment.UnknownAfter)), spell(time.UnixMicro(moment.UnknownUntil)))
 	}
-	view, err := result(ctx, c, func(tx *kv.Tx) (*View, error) { return fence.PastView(tx, name, moment.At) })
+	view, err := result(ctx, c, func(tx *kv.Tx) (*View, error) { return past.View(tx, name, moment.At) })
 	if !fault.Is(err, fault.TooOld) {
 		return moment.At, view, err
 	}
@@ -63,19 +64,19 @@ func (c *Catalog) TimeEnds(ctx context.Context, jobs []Job) {
 	}
 }
 
-// EarliestTime is fence.EarliestTime.
+// EarliestTime is past.EarliestTime.
 func (c *Catalog) EarliestTime(ctx context.Context) (time.Time, error) {
-	return result(ctx, c, func(tx *kv.Tx) (time.Time, error) { return fence.EarliestTime(tx, time.Now()), nil })
+	return result(ctx, c, func(tx *kv.Tx) (time.Time, error) { return past.EarliestTime(tx, time.Now()), nil })
 }
 
 // NoteShortDisk has the old versions and dropped tables collected that no transaction or job needs.
 func (c *Catalog) NoteShortDisk(ctx context.Context) error {
 	var seen int64
 	return c.update(ctx, func(tx *kv.Tx) error {
-		if last := fence.LastShortDisk(tx); seen == 0 {
+		if last := past.LastShortDisk(tx); seen == 0 {
 			seen = max(last, 1)
 		}
-		fence.NoteShortDisk(tx, seen)
+		past.NoteShortDisk(tx, seen)
 		return nil
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/data/mvcc"
 )
@@ -33,7 +34,7 @@ const (
 type housekeeper struct {
 	*term
 	// ticks is the stored clock, and began is its Elapsed time at the start of this term. The first round reads them.
-	ticks fence.Clock
+	ticks past.Clock
 	began time.Duration
 	// labelsTrimmedAt is an Elapsed time.
 	labelsTrimmedAt time.Duration
@@ -62,7 +63,7 @@ func (h *housekeeper) collectGarbage(state *fence.State) error {
 	if short {
 		reach = lag
 	}
-	limits := fence.Limits{Floor: mvcc.At(ago(lag), 0), Tables: mvcc.At(ago(reach), 0)}
+	limits := past.Limits{Floor: mvcc.At(ago(lag), 0), Tables: mvcc.At(ago(reach), 0)}
 	floor, err := result(h.term, func(tx *kv.Tx) mvcc.Timestamp { return fence.AdvanceSafePoint(tx, limits, state.Map) })
 	if err != nil {
 		return err
@@ -78,12 +79,12 @@ func (h *housekeeper) collectGarbage(state *fence.State) error {
 func (h *housekeeper) giveUpBases(since int64) (short bool, _ error) {
 	full := h.etcd.Backend().SizeInUse() > quota()/2
 	short, err := result(h.term, func(tx *kv.Tx) bool {
-		short := full || fence.LastShortDisk(tx) > since
+		short := full || past.LastShortDisk(tx) > since
 		life := baseLife
 		if short {
 			life = shortFor // full backups every five minutes would not help
 		}
-		fence.ExpireBases(tx, time.Now().Add(-life))
+		past.ExpireBases(tx, time.Now().Add(-life))
 		return short
 	})
 	if short && !h.wasShort {
@@ -100,11 +101,11 @@ func (h *housekeeper) trimPast(now, reach time.Duration) error {
 		return nil
 	}
 	h.pastTrimmedAt = now
-	expired, err := result(h.term, fence.ExpiredPast)
+	expired, err := result(h.term, past.Expired)
 	if err != nil {
 		return err
 	}
-	moments, err := result(h.term, fence.ExpiredMoments)
+	moments, err := result(h.term, past.ExpiredMoments)
 	if err != nil {
 		return err
 	}
@@ -116,7 +117,7 @@ func (h *housekeeper) trimPast(now, reach time.Duration) error {
 
 // resumeClock goes on from where the previous term left the clock.
 func (h *housekeeper) resumeClock(interval time.Duration) error {
-	ticks, err := result(h.term, fence.ReadClock)
+	ticks, err := result(h.term, past.ReadClock)
 	if err != nil || len(ticks) == 0 {
 		return err
 	}
@@ -138,18 +139,18 @@ func (h *housekeeper) tick(interval, reach time.Duration) error {
 		return err
 	}
 	noted := h.oracle.moments.note(mvcc.At(revision, 0), false)
-	tick := fence.Tick{Elapsed: h.elapsed(), Time: noted.UnixMilli(), Revision: revision}
+	tick := past.Tick{Elapsed: h.elapsed(), Time: noted.UnixMilli(), Revision: revision}
 	err = h.update(func(tx *kv.Tx) error {
-		fence.AddTick(tx, tick)
+		past.AddTick(tx, tick)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	var dropped []fence.Tick
+	var dropped []past.Tick
 	h.ticks, dropped = append(h.ticks, tick).Trim(tick.Elapsed - reach)
-	return inBatches(h.term, dropped, func(tx *kv.Tx, old fence.Tick) error {
-		fence.DropTick(tx, old)
+	return inBatches(h.term, dropped, func(tx *kv.Tx, old past.Tick) error {
+		past.DropTick(tx, old)
 		return nil
 	})
 }

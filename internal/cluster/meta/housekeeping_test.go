@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/past"
 )
 
 func TestThePastReachesBackADayUnlessADiskIsShort(t *testing.T) {
@@ -20,7 +21,7 @@ func TestThePastReachesBackADayUnlessADiskIsShort(t *testing.T) {
 			h.clock.elapsed.Add(int64(wait / 3))
 			require.NoError(t, h.collectGarbage(fence.NewState()))
 		}
-		oldest, err := fence.ReadOldest(t.Context(), store, fence.Oldest{})
+		oldest, err := past.ReadOldest(t.Context(), store, past.Oldest{})
 		require.NoError(t, err)
 		return oldest.Highest().Revision()
 	}
@@ -31,7 +32,7 @@ func TestThePastReachesBackADayUnlessADiskIsShort(t *testing.T) {
 	second := write(t, store, []byte{2}, "key")
 	require.Less(t, safePointAfter(time.Hour), second)
 	require.NoError(t, h.update(func(tx *kv.Tx) error {
-		fence.NoteShortDisk(tx, 0)
+		past.NoteShortDisk(tx, 0)
 		return nil
 	}))
 	require.Greater(t, safePointAfter(time.Minute), second)

@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/data/mvcc"
 )
 
@@ -29,7 +30,7 @@ const (
 type moments struct {
 	mu sync.Mutex
 	// list begins with the last moment that was saved, or else with the term's first.
-	list []fence.Moment
+	list []past.Moment
 	// paidUntil is when the moments so far would have come at their steady rate.
 	paidUntil int64
 	// sealed keeps the newest moment from being moved, once somebody may have read it.
@@ -69,7 +70,7 @@ func (m *moments) note(at mvcc.Timestamp, changes bool) time.Time {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := time.Now()
-	next := fence.Moment{Time: now.UnixMicro(), At: at}
+	next := past.Moment{Time: now.UnixMicro(), At: at}
 	if n := len(m.list); n > 0 {
 		last := m.list[n-1]
 		if at <= last.At {
@@ -94,8 +95,8 @@ func (m *moments) note(at mvcc.Timestamp, changes bool) time.Time {
 	return now
 }
 
-// merge puts a moment in place of the newest. The times between the two can no longer be read: see fence.Moments.Gap.
-func (m *moments) merge(next fence.Moment) {
+// merge puts a moment in place of the newest. The times between the two can no longer be read: see past.Moments.Gap.
+func (m *moments) merge(next past.Moment) {
 	m.busy, m.changedAt = true, next.Time
 	n := len(m.list)
 	if n > 2 && m.list[n-2].At == m.list[n-3].At {
@@ -114,10 +115,10 @@ func (m *moments) wakeLocked() chan struct{} {
 }
 
 // unsaved returns the moments in memory, and with take also ends the busy time that they cover.
-func (m *moments) unsaved(take bool) (record fence.Moments, woken <-chan struct{}) {
+func (m *moments) unsaved(take bool) (record past.Moments, woken <-chan struct{}) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	record = fence.Moments{List: slices.Clone(m.list), Busy: m.busy}
+	record = past.Moments{List: slices.Clone(m.list), Busy: m.busy}
 	record.Through = max(time.Now().UnixMicro(), m.list[len(m.list)-1].Time)
 	m.sealed, m.busy = true, m.busy && !take
 	if take && !record.Busy { // it is about to say that nothing follows
@@ -127,7 +128,7 @@ func (m *moments) unsaved(take bool) (record fence.Moments, woken <-chan struct{
 }
 
 // saved leaves the last moment of a record in memory, as the first of the next.
-func (m *moments) saved(record fence.Moments) {
+func (m *moments) saved(record past.Moments) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.coveredUntil = m.list[len(record.List)-1].Time; record.Busy {
@@ -165,23 +166,23 @@ func (t *term) saveMoments() {
 	}
 }
 
-func (t *term) addMoments(ctx context.Context, record fence.Moments, first bool) error {
+func (t *term) addMoments(ctx context.Context, record past.Moments, first bool) error {
 	elected := t.oracle.elected.Load()
 	_, err := kv.Update(ctx, t.store, func(tx *kv.Tx) error {
 		if tx.WrittenAt(electedKey) != elected {
 			return errNotElected
 		}
 		if first {
-			record.List[0].Time = termBegan(fence.MomentsBy(tx, record.List[0].Time-1), record.List[0].Time)
+			record.List[0].Time = termBegan(past.MomentsBy(tx, record.List[0].Time-1), record.List[0].Time)
 		}
-		fence.AddMoments(tx, record)
+		past.AddMoments(tx, record)
 		return nil
 	})
 	return err
 }
 
 // termBegan moves the start of a term back to when the last must have ended. Nothing was committed in between.
-func termBegan(previous fence.Moments, elected int64) int64 {
+func termBegan(previous past.Moments, elected int64) int64 {
 	if !previous.Busy {
 		return elected
 	}
@@ -203,7 +204,7 @@ func (t *term) momentAt(ctx context.Context, micros int64) (metarpc.Moment, erro
 		return momentIn(recent, micros), nil
 	}
 	return result(t, func(tx *kv.Tx) metarpc.Moment {
-		record := fence.MomentsBy(tx, micros)
+		record := past.MomentsBy(tx, micros)
 		if !record.Busy || micros <= record.Through {
 			return momentIn(record, micros)
 		}
@@ -222,14 +223,14 @@ func (t *term) timeEnds(ctx context.Context, ends []fence.End) ([]int64, error) 
 		for i, end := range ends {
 			times[i] = end.Finished
 			if at := end.SeenFrom(tx); at != 0 {
-				times[i] = fence.FirstSeeing(tx, recent, at, end.Finished)
+				times[i] = past.FirstSeeing(tx, recent, at, end.Finished)
 			}
 		}
 		return times
 	})
 }
 
-func momentIn(record fence.Moments, micros int64) metarpc.Moment {
+func momentIn(record past.Moments, micros int64) metarpc.Moment {
 	if after, until := record.Gap(micros); until != 0 {
 		return metarpc.Moment{UnknownAfter: after, UnknownUntil: until}
 	}

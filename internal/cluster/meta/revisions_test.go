@@ -15,6 +15,7 @@ import (
 	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/mvcc"
@@ -101,7 +102,7 @@ func TestAPollIsAnsweredWithoutAskingEtcd(t *testing.T) {
 	require.EqualValues(t, 7, new(term).revisionIn(metarpc.Changes{Revision: 7}))
 }
 
-func mergedMoments() (fence.Moments, []int64) {
+func mergedMoments() (past.Moments, []int64) {
 	m := moments{paidUntil: time.Now().Add(time.Hour).UnixMicro()}
 	m.note(1, false)
 	var times []int64

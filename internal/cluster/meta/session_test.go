@@ -25,6 +25,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
@@ -231,7 +232,7 @@ func TestHousekeepingBoundsTheCatalog(t *testing.T) {
 	for range receiptAge/collectEvery + 2 {
 		require.NoError(t, h.collectGarbage(state))
 		h.clock.elapsed.Add(int64(collectEvery))
-		state.SafePoints.Floor, err = result(h.term, func(tx *kv.Tx) mvcc.Timestamp { return fence.AdvanceSafePoint(tx, fence.Limits{}, state.Map) })
+		state.SafePoints.Floor, err = result(h.term, func(tx *kv.Tx) mvcc.Timestamp { return fence.AdvanceSafePoint(tx, past.Limits{}, state.Map) })
 		require.NoError(t, err)
 	}
 

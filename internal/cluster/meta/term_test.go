@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
@@ -59,7 +59,7 @@ func TestLateCommitDoesNotOutliveItsReceipt(t *testing.T) {
 	require.False(t, lands(old), "a meta that was paused cannot know which receipts are gone")
 
 	require.NoError(t, current.update(func(tx *kv.Tx) error {
-		fence.RemovePin(tx, "pin")
+		past.RemovePin(tx, "pin")
 		return nil
 	}))
 	require.NoError(t, (&housekeeper{term: current}).dropReceipts(write(t, store, []byte{1}, "later")))

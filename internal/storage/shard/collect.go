@@ -11,7 +11,7 @@ import (
 
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/wire"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
@@ -44,7 +44,7 @@ type Garbage struct {
 }
 
 // Garbage looks for work for a Collect at the given safe points.
-func (m *Machine) Garbage(shard int, points fence.SafePoints) (g Garbage, err error) {
+func (m *Machine) Garbage(shard int, points past.SafePoints) (g Garbage, err error) {
 	s := m.shard(shard)
 	s.mu.RLock()
 	runs := s.runs

@@ -9,13 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/data/mvcc"
 )
 
 func (r *rig) collectAll(safe mvcc.Timestamp) {
 	for {
-		garbage, err := r.Garbage(testShard, fence.SafePoints{Floor: safe})
+		garbage, err := r.Garbage(testShard, past.SafePoints{Floor: safe})
 		require.NoError(r.t, err)
 		command := &Collect{Safe: safe}
 		for _, load := range garbage.Deletions {
@@ -92,7 +92,7 @@ func TestSpaceComesBack(t *testing.T) {
 	const rows = 20000
 	for name, remove := range map[string]func(*rig){
 		"dropped index": func(r *rig) {
-			garbage, err := r.Garbage(testShard, fence.SafePoints{Floor: r.now()})
+			garbage, err := r.Garbage(testShard, past.SafePoints{Floor: r.now()})
 			require.NoError(t, err)
 			require.Zero(t, r.count(kindSpan(testShard, kindGarbage)), "imported rows are no work for the collector")
 			require.Equal(t, []Index{{testTable, unique}}, garbage.Indexes)

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/replica"
 	"bulkhead/test/knownbug"
@@ -77,7 +77,7 @@ func TestAnIndexWhoseFirstBlockIsDamagedCanBeDropped(t *testing.T) {
 	r.write(put("last", "in a second file"))
 	require.NoError(t, r.db.Flush())
 	r.flipAt(0)
-	garbage, err := r.Garbage(testShard, fence.SafePoints{})
+	garbage, err := r.Garbage(testShard, past.SafePoints{})
 	require.NoError(t, err)
 	require.Positive(t, r.damage.Load())
 	require.Equal(t, []Index{indexOf(key("00000"))}, garbage.Indexes)
@@ -92,7 +92,7 @@ func TestAnIndexThatLiesInOneDamagedBlockCanBeDropped(t *testing.T) {
 	r.write(rows...)
 	require.NoError(t, r.db.Flush())
 	r.flipAt(0.3)
-	garbage, err := r.Garbage(testShard, fence.SafePoints{})
+	garbage, err := r.Garbage(testShard, past.SafePoints{})
 	require.NoError(t, err)
 	require.Positive(t, r.damage.Load())
 	knownbug.Open(t, "dropping-a-table-whose-first-block-is-damaged-mends-nothing", func() error {

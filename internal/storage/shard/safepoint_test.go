@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -22,7 +22,7 @@ func putIn(table schema.TableID, value string) Mutation {
 }
 
 // collectTables collects as the resolver does, but forgets no transaction.
-func (r *rig) collectTables(points fence.SafePoints) {
+func (r *rig) collectTables(points past.SafePoints) {
 	for {
 		garbage, err := r.Garbage(testShard, points)
 		require.NoError(r.t, err)
@@ -41,7 +41,7 @@ func TestEachTableIsCollectedUpToItsOwnSafePoint(t *testing.T) {
 		}
 		old := r.snapshot()
 		r.write(del("k", ""), putIn(heldTable, "new"))
-		points := fence.SafePoints{Floor: old.At, Default: r.now(), Held: map[schema.TableID]mvcc.Timestamp{heldTable: old.At}}
+		points := past.SafePoints{Floor: old.At, Default: r.now(), Held: map[schema.TableID]mvcc.Timestamp{heldTable: old.At}}
 		if durable {
 			points.Floor = points.Default
 		}
@@ -59,7 +59,7 @@ func TestEachTableIsCollectedUpToItsOwnSafePoint(t *testing.T) {
 				require.Equal(t, "old", string(value))
 			}
 		}
-		r.collectTables(fence.SafePoints{Floor: r.now()})
+		r.collectTables(past.SafePoints{Floor: r.now()})
 		require.Equal(t, 2, r.count(dataSpan(testShard)))
 		require.Zero(t, r.count(kindSpan(testShard, kindSafePoint))+r.count(kindSpan(testShard, kindGarbage)))
 	}
@@ -91,7 +91,7 @@ func TestTheSharedQueueOfEarlierReleasesIsCollected(t *testing.T) {
 		return true, r.db.Set(mvcc.Bare(shared), nil, pebble.Sync)
 	}))
 	r.crash()
-	r.collectTables(fence.SafePoints{Floor: r.now()})
+	r.collectTables(past.SafePoints{Floor: r.now()})
 
 	require.Equal(t, 2, r.count(dataSpan(testShard)))
 	require.Zero(t, r.count(kindSpan(testShard, kindSharedGarbage)))

@@ -4,15 +4,15 @@ import (
 	"context"
 	"time"
 
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/past"
 )
 
 // collector follows the cluster's safe points.
 type collector struct {
 	*Store
-	safe fence.Oldest
+	safe past.Oldest
 	// seen is this node's copy of the safe points when safe was read.
-	seen fence.SafePoints
+	seen past.SafePoints
 	// done has the shards that were found clean at those safe points.
 	done map[int]bool
 	// notedShort is when the catalog was last told that the disk is short.

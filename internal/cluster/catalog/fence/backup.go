@@ -7,6 +7,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
@@ -82,8 +83,8 @@ func releaseUnclaimed(tx *kv.Tx, job Job, now time.Time) {
 	case job.Kind == Backup || job.Kind == Export || job.Kind == Undo:
 		for epoch := range job.Epoch {
 			hold := Hold{Job: job.ID, Epoch: epoch + 1}
-			RemovePin(tx, hold.SnapshotPin())
-			RemovePin(tx, hold.BasePin())
+			past.RemovePin(tx, hold.SnapshotPin())
+			past.RemovePin(tx, hold.BasePin())
 		}
 	case (job.Kind == Restore || job.Kind == Create) && job.State != Succeeded:
 		dropStaged(tx, job, now)

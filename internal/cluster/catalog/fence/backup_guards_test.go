@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/test/mutation"
 )
 
@@ -27,16 +28,16 @@ func TestWhatTheGuardsOfBackupsStop(t *testing.T) {
 			return w.apply(func(tx *kv.Tx) error { return Cancel(tx, hold.Job, now) }) == nil
 		},
 		"any-backup-becomes-the-base": func(w *world) bool { // the old chain goes on after a full backup
-			w.mustOnce(func(tx *kv.Tx) error { KeepBase(tx, Base{Token: "full"}, ""); return nil })
-			w.mustOnce(func(tx *kv.Tx) error { KeepBase(tx, Base{Token: "incremental"}, "old"); return nil })
-			return get(w, func(tx *kv.Tx) Base { return FindBase(tx, "", order.Name{}) }).Token != "full"
+			w.mustOnce(func(tx *kv.Tx) error { past.KeepBase(tx, past.Base{Token: "full"}, ""); return nil })
+			w.mustOnce(func(tx *kv.Tx) error { past.KeepBase(tx, past.Base{Token: "incremental"}, "old"); return nil })
+			return get(w, func(tx *kv.Tx) past.Base { return past.FindBase(tx, "", order.Name{}) }).Token != "full"
 		},
 		"forget-a-renewed-entry": func(w *world) bool { // the next incremental backup misses an undo
 			undo := func(tx *kv.Tx) error { tx.Put(historyChangedKey(w.id), true); return nil }
 			w.mustOnce(undo)
 			base := w.present()
 			w.advanceTo(base)
-			expired := get(w, ExpiredPast)
+			expired := get(w, past.Expired)
 			w.mustOnce(undo)
 			for _, entry := range expired {
 				w.mustOnce(func(tx *kv.Tx) error { ForgetPast(tx, entry); return nil })

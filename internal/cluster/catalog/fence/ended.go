@@ -35,28 +35,3 @@ func logEnd(tx *kv.Tx, job Job) {
 
 // SeenFrom returns the first timestamp that sees what the job did, or 0 if it changed no table or that time is not kept.
 func (e End) SeenFrom(tx *kv.Tx) mvcc.Timestamp { return mvcc.At(tx.WrittenAt(e.key()), 0) }
-
-// FirstSeeing returns the first time, from a given one on, whose timestamp is at least at. Recent are the moments that
-// may not have been saved yet, the last of which must be late enough.
-func FirstSeeing(tx *kv.Tx, recent Moments, at mvcc.Timestamp, from int64) int64 {
-	recordBy := func(micros int64) Moments {
-		if recent.At(micros) != 0 {
-			return recent
-		}
-		return MomentsBy(tx, micros)
-	}
-	// Records can be sought only backwards, so this overshoots first.
-	last, until := recent.List[len(recent.List)-1].Time, from
-	for step := int64(100_000); until < last && recordBy(until).At(until) < at; step *= 2 {
-		until += step
-	}
-	for {
-		record, before := recordBy(until-1), until
-		for n := record.countBy(until - 1); n > 0 && record.List[n-1].At >= at; n-- {
-			until = record.List[n-1].Time
-		}
-		if until <= from || until == before {
-			return max(until, from)
-		}
-	}
-}

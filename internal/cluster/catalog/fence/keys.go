@@ -18,7 +18,6 @@ const (
 	ticketPrefix = "w/order/"
 	settingsKey  = "w/settings"
 	usersKey     = "w/users"
-	safePointKey = "w/safe-point"
 )
 
 // The other keys are read when they are needed.
@@ -30,7 +29,6 @@ const (
 	labelPrefix    = "label/"
 	listingPrefix  = "listing/"
 	archivePrefix  = "archive/"
-	pinPrefix      = "pin/"
 )
 
 func claimKey(id schema.TableID) string { return "claim/" + kv.Number(id) }

@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -24,7 +25,7 @@ func checkJob(tx *kv.Tx, job Job, t *schema.Table) error {
 // AcceptLoss lets lost shards go on with what is left, and records what that costs the tables. Run it under Once.
 func AcceptLoss(tx *kv.Tx, shards []int, told placement.Positions, lost map[schema.TableID]evidence.LostJobs, now time.Time) error {
 	l := evidence.ReadLosses(tx)
-	cutPast(tx)
+	past.Cut(tx)
 	reached := evidence.FurthestReached(tx, told)
 	for _, shard := range shards {
 		place, err := evidence.FindHeir(tx, shard)
@@ -52,7 +53,7 @@ func AcceptDispute(tx *kv.Tx, table schema.TableID, shards []int, jobs evidence.
 	l := evidence.ReadLosses(tx)
 	l.Tables[table] = l.Tables[table].Accept(t, jobs, now)
 	failForLoss(tx, func(job Job) bool { return job.Table == table }, now)
-	cutPast(tx)
+	past.Cut(tx)
 	for _, shard := range shards {
 		delete(l.Tables[table].Disputes, shard)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
@@ -134,7 +135,7 @@ func ArchiveMark(tx *kv.Tx, mark kv.Entry) {
 
 // LoadsWithdrawn reports whether a load of the table may have been undone, or declared lost, since a revision.
 func LoadsWithdrawn(tx *kv.Tx, table schema.TableID, since int64) bool {
-	forgotten := safePoints(tx).Of(table).Revision() > since
+	forgotten := past.ReadSafePoints(tx).Of(table).Revision() > since
 	return forgotten || HistoryChanged(tx, table, since) || tx.WrittenAt(evidence.LossesKey) > since
 }
 

@@ -10,7 +10,9 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -22,16 +24,22 @@ func (w *world) present() mvcc.Timestamp { return mvcc.At(w.state().Revision, 1)
 func (w *world) expire(limit mvcc.Timestamp) {
 	w.advanceTo(limit)
 	w.must(func(tx *kv.Tx) error {
-		for _, entry := range ExpiredPast(tx) {
+		for _, entry := range past.Expired(tx) {
 			ForgetPast(tx, entry)
 		}
 		return nil
 	})
 }
 
-// oldestIsNow is the catalog's Oldest as if nothing held any safe point back.
-func (w *world) oldestIsNow() Oldest {
-	return Oldest{SafePoints: SafePoints{Default: w.present()}, present: w.view(), dropped: get(w, tables.DroppedAt), logsAllDrops: true}
+// oldestIsNow raises the safe points to the present, as if no job held them, and returns the catalog's Oldest.
+func (w *world) oldestIsNow() past.Oldest {
+	for range 2 { // the first begins the log
+		limits := past.Limits{Floor: w.present(), Tables: w.present()}
+		w.must(func(tx *kv.Tx) error { past.Advance(tx, limits, new(placement.Map), nil); return nil })
+	}
+	oldest, err := past.ReadOldest(w.Context(), w.store, past.Oldest{})
+	require.NoError(w, err)
+	return oldest
 }
 
 func (w *world) tryMigrate(m Migration) error {
@@ -47,7 +55,7 @@ func TestTheLogOfThePastAgreesWithTheCatalogsHistory(t *testing.T) {
 	w, random := newWorld(t), rand.New(rand.NewPCG(39, 1))
 	w.advanceTo(0)
 	var (
-		oldest    Oldest
+		oldest    past.Oldest
 		times     []mvcc.Timestamp
 		dead      = map[schema.TableID]bool{}
 		undropped int
@@ -85,14 +93,14 @@ func TestTheLogOfThePastAgreesWithTheCatalogsHistory(t *testing.T) {
 		}
 
 		var err error
-		oldest, err = ReadOldest(t.Context(), w.store, oldest)
+		oldest, err = past.ReadOldest(t.Context(), w.store, oldest)
 		require.NoError(t, err)
 		for id := max(w.view().LastID(), 3) - 2; id <= w.view().LastID()+1; id++ {
 			readable := false
 			for _, at := range times[max(len(times)-12, 0):] {
 				want, _ := viewAt(at).TableByID(id)
 				var got *schema.Table
-				err := w.apply(func(tx *kv.Tx) (err error) { got, err = TableAt(tx, id, at); return err })
+				err := w.apply(func(tx *kv.Tx) (err error) { got, err = past.TableAt(tx, id, at); return err })
 				if at < oldest.Of(id) {
 					w.refused(err, fault.TooOld)
 					continue

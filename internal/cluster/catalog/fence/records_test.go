@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
@@ -129,7 +130,9 @@ func TestSafePointPassesNoLoadAndNoPin(t *testing.T) {
 	members := &placement.Map{Nodes: map[placement.NodeID]placement.Node{1: {Live: true, Incarnation: 5}}}
 	far := mvcc.At(1000, 0)
 	advance := func() mvcc.Timestamp {
-		return get(w, func(tx *kv.Tx) mvcc.Timestamp { return AdvanceSafePoint(tx, Limits{far, far}, members) })
+		return get(w, func(tx *kv.Tx) mvcc.Timestamp {
+			return AdvanceSafePoint(tx, past.Limits{Floor: far, Tables: far}, members)
+		})
 	}
 	hold := w.submit(Import)
 	version := w.claim(hold).Job.Version
@@ -140,7 +143,7 @@ func TestSafePointPassesNoLoadAndNoPin(t *testing.T) {
 
 	pin := func(id string, at mvcc.Timestamp) error {
 		return w.apply(func(tx *kv.Tx) error {
-			return AddPin(tx, Pin{ID: id, At: at, Lease: topology.Lease{Node: 1, Incarnation: 5}, Tables: []schema.TableID{w.id}})
+			return past.AddPin(tx, past.Pin{ID: id, At: at, Lease: topology.Lease{Node: 1, Incarnation: 5}, Tables: []schema.TableID{w.id}})
 		})
 	}
 	w.refused(pin("late", version-2), fault.TooOld)
@@ -149,7 +152,7 @@ func TestSafePointPassesNoLoadAndNoPin(t *testing.T) {
 	w.settle(hold)
 	require.Equal(t, version+1, advance())
 
-	w.must(func(tx *kv.Tx) error { RemovePin(tx, "a"); return nil })
+	w.must(func(tx *kv.Tx) error { past.RemovePin(tx, "a"); return nil })
 	require.NoError(t, pin("a", version+1), "a late copy of the call")
 	require.Equal(t, version+2, advance())
 

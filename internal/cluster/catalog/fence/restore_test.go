@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -78,9 +79,9 @@ func TestAStagedTableIsFilledOnceAndGoesWithItsRestore(t *testing.T) {
 func TestABackupsEndRemovesThePinsOfAllItsCoordinators(t *testing.T) {
 	w := newWorld(t)
 	pin := func(hold Hold) {
-		w.must(func(tx *kv.Tx) error { return AddPin(tx, Pin{ID: hold.SnapshotPin(), At: 1, Durable: true}) })
+		w.must(func(tx *kv.Tx) error { return past.AddPin(tx, past.Pin{ID: hold.SnapshotPin(), At: 1, Durable: true}) })
 	}
-	pins := func(tx *kv.Tx) []kv.Entry { return tx.Scan(pinPrefix) }
+	pins := func(tx *kv.Tx) []kv.Entry { return tx.Scan("pin/") }
 	first := w.submitUnclaimed(Backup)
 	pin(first)
 	require.Len(t, get(w, pins), 1)
@@ -163,7 +164,7 @@ func TestEveryViewHasATableUnderItsNameplate(t *testing.T) {
 	named := w.present()
 	requirePast := func() {
 		for at, exists := range map[mvcc.Timestamp]bool{hidden: false, named: true} {
-			require.Equal(t, exists, get(w, func(tx *kv.Tx) bool { table, _ := tableNamedAt(tx, name, at); return table != nil }))
+			require.Equal(t, exists, get(w, func(tx *kv.Tx) bool { table, _ := past.TableNamedAt(tx, name, at); return table != nil }))
 		}
 	}
 	requireIn(name, 2)

@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
@@ -58,9 +59,8 @@ type Rewriting struct {
 func rewritingKey(id schema.TableID) string { return "rewrite/" + kv.Number(id) }
 
 // rewritePin keeps the versions by which the next pass finds what has changed.
-func rewritePin(table schema.TableID, at mvcc.Timestamp) (key string, pin Pin) {
-	pin = Pin{ID: "rewrite-" + kv.Number(table), At: at, Tables: []schema.TableID{table}, Durable: true}
-	return pinPrefix + pin.ID, pin
+func rewritePin(table schema.TableID, at mvcc.Timestamp) past.Pin {
+	return past.Pin{ID: "rewrite-" + kv.Number(table), At: at, Tables: []schema.TableID{table}, Durable: true}
 }
 
 // RewriteTarget is what a rewrite is to make.
@@ -91,7 +91,7 @@ func BeginRewrite(tx *kv.Tx, hold Hold, target RewriteTarget) (*schema.Table, er
 	hidden.Database = fmt.Sprintf("rewrite %d ", job.ID) // no real database's name ends in a space
 	tables.PutHidden(tx, hidden)
 	tx.Put(rewritingKey(job.Table), Rewriting{Into: hidden.ID, Backfill: target.Backfill})
-	tx.Put(rewritePin(job.Table, job.Version))
+	past.PutPin(tx, rewritePin(job.Table, job.Version))
 	job.Build = &Build{Ranges: target.Ranges}
 	tx.Put(activeKey(job.ID), job)
 	return hidden, nil
@@ -155,7 +155,7 @@ func (r Rewriting) source(tx *kv.Tx, job Job) (*schema.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	if job.Version.Revision() < tx.WrittenAt(pastCutKey) { // rows that are lost leave no deletions
+	if job.Version.Revision() < past.CutAt(tx) { // rows that are lost leave no deletions
 		return nil, fault.New(fault.Corrupt, "a loss of data was accepted while table %s was being rewritten", table.Name)
 	}
 	return table, checkJob(tx, job, table)
@@ -193,7 +193,7 @@ func finishPass(tx *kv.Tx, pass Job) {
 	case Succeeded:
 		r.Copied = r.Next
 		r.Passes++
-		tx.Put(rewritePin(job.Table, r.Copied.Snapshot.At))
+		past.PutPin(tx, rewritePin(job.Table, r.Copied.Snapshot.At))
 		r.Rows += pass.Progress.Rows - pass.Progress.DeletedRows
 		r.Converted += pass.Progress.Rows + pass.Progress.DeletedRows
 		r.Picked += pass.Progress.ReplacedRows
@@ -228,8 +228,7 @@ func releaseRewriting(tx *kv.Tx, job Job) {
 	case job.State != Succeeded:
 		discardTables(tx, []schema.TableID{r.Into})
 	}
-	pinKey, _ := rewritePin(job.Table, 0)
-	tx.Delete(pinKey)
+	past.DeletePin(tx, rewritePin(job.Table, 0).ID)
 	tx.Delete(rewritingKey(job.Table))
 }
 

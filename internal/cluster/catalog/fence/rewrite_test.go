@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
@@ -76,9 +77,9 @@ func (w *world) safePointNow() mvcc.Timestamp {
 			w.settle(job.Hold())
 		}
 	}
-	limits := Limits{w.present(), w.present()}
+	limits := past.Limits{w.present(), w.present()}
 	get(w, func(tx *kv.Tx) mvcc.Timestamp { return AdvanceSafePoint(tx, limits, new(placement.Map)) })
-	return get(w, safePoints).Of(w.id)
+	return get(w, past.ReadSafePoints).Of(w.id)
 }
 
 // Each script reports whether the harm was done.
@@ -100,7 +101,7 @@ func TestWhatTheGuardsOfARewriteStop(t *testing.T) {
 			return err == nil
 		},
 		"no-loss-check-in-a-rewrite": func(r rewrite, _ Extent) bool {
-			r.mustOnce(func(tx *kv.Tx) error { cutPast(tx); return nil })
+			r.mustOnce(func(tx *kv.Tx) error { past.Cut(tx); return nil })
 			return r.swaps(r.freeze(), r.present())
 		},
 		"no-pin-for-a-rewrite": func(r rewrite, copied Extent) bool { // a deleted row would come back
@@ -123,8 +124,8 @@ func TestARewriteThatEndsEarlyLeavesNothingBehind(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, r.abort(r.hold))
 	require.Equal(t, Cancelled, r.job(pass.Hold()).State)
-	require.True(t, r.oldestIsNow().Dead(r.hidden.ID, schema.PrimaryID))
 	require.Greater(t, r.safePointNow(), to.Snapshot.At)
+	require.True(t, r.oldestIsNow().Dead(r.hidden.ID, schema.PrimaryID))
 	require.Nil(t, r.migrate("later", r.comment("x")))
 }
 
@@ -140,7 +141,7 @@ func TestLabelsOutlastTheOldTableAndGoWithTheNewOne(t *testing.T) {
 
 	labelsOnceThePastIsGone := func() []kv.Entry {
 		w.safePointNow()
-		for _, entry := range get(w, ExpiredPast) {
+		for _, entry := range get(w, past.Expired) {
 			w.mustOnce(func(tx *kv.Tx) error { ForgetPast(tx, entry); return nil })
 		}
 		require.Empty(t, get(w, tables.DroppedAt))

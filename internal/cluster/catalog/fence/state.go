@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -26,7 +27,7 @@ type State struct {
 	FenceRevision int64
 	Settings      Settings
 	Users         Users
-	SafePoints    SafePoints
+	SafePoints    past.SafePoints
 	Metas         topology.Roster
 
 	// stored has the entries of Jobs and Queue, by key, and claimed those of the Jobs that are.
@@ -83,13 +84,8 @@ func (s *State) apply(entry kv.Entry) error {
 	case entry.Key == usersKey:
 		s.Users = Users{}
 		return kv.Decode(entry, &s.Users)
-	case entry.Key == safePointKey:
-		return kv.Decode(entry, &s.SafePoints.Floor)
-	case entry.Key == tableSafePointsKey:
-		s.SafePoints = SafePoints{Floor: s.SafePoints.Floor}
-		return kv.Decode(entry, &s.SafePoints)
 	}
-	return nil
+	return s.SafePoints.Apply(entry)
 }
 
 // ownMap copies the map, once per delta, before it is written.

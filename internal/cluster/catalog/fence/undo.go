@@ -6,6 +6,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -99,7 +100,7 @@ func markUndone(tx *kv.Tx, load PastLoad, by Job) error {
 // CheckUndoable is BadInput if the load has been undone, and TooOld if the table is no longer kept as it was before.
 func CheckUndoable(tx *kv.Tx, load PastLoad) error {
 	for _, table := range load.Tables() {
-		if err := checkKept(tx, table, load.Before()); err != nil {
+		if err := past.CheckKept(tx, table, load.Before()); err != nil {
 			return err
 		}
 	}
@@ -126,7 +127,7 @@ func FindLoad(tx *kv.Tx, id uint64) (load PastLoad, _ error) {
 	case err != nil && (id == 0 || id > last):
 		return load, err
 	case err != nil:
-		return load, errTooOld
+		return load, past.ErrTooOld
 	case len(found) > 1 || job.Parent != 0:
 		return load, fault.New(fault.BadInput, "job %d is part of a larger job, which cannot be undone", id)
 	case !slices.Contains([]Kind{Import, Delete, Update, Insert}, job.Kind):
@@ -134,7 +135,7 @@ func FindLoad(tx *kv.Tx, id uint64) (load PastLoad, _ error) {
 	case job.State != Succeeded:
 		return load, fault.New(fault.BadInput, "job %d has changed no rows: its state is %s", id, job.Status())
 	}
-	return load, errTooOld
+	return load, past.ErrTooOld
 }
 
 // StandingLoads returns, by version, the loads of some tables that came after one and have not been undone.

@@ -2,9 +2,11 @@ package fence
 
 import (
 	"cmp"
+	"strings"
 
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -36,9 +38,20 @@ func Undrop(from, to order.Name) Migration {
 			return err
 		}
 		// Reading the safe points here orders this write with the one that lets the shards drop the rows.
-		if err := checkKept(tx, record.ID, mvcc.Before(revision)); err != nil {
+		if err := past.CheckKept(tx, record.ID, mvcc.Before(revision)); err != nil {
 			return err
 		}
 		return tables.Undrop(tx, record, from, to)
 	}}
+}
+
+// ForgetPast deletes an entry that has expired. A dropped table takes its labels and its counter with it.
+func ForgetPast(tx *kv.Tx, entry kv.Entry) {
+	if strings.HasPrefix(entry.Key, historyChangedPrefix) && tx.WrittenAt(entry.Key) != entry.Revision {
+		return // it has been written again since it was listed
+	}
+	tx.Delete(entry.Key)
+	if table, is := tables.DecodeDropped(tx, entry); is {
+		forgetTable(tx, table)
+	}
 }

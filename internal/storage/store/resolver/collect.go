@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
@@ -17,7 +17,7 @@ const mostListed = 4096
 
 // Collect removes what the shard holds below the safe points, and the indexes that were dead by then.
 // It is not done if a lock or a load has held the shard back.
-func (r Replica) Collect(ctx context.Context, safe fence.Oldest) (done bool, err error) {
+func (r Replica) Collect(ctx context.Context, safe past.Oldest) (done bool, err error) {
 	if err := r.dropDeadLoads(ctx, safe); err != nil {
 		return false, err
 	}
@@ -50,7 +50,7 @@ func (r Replica) Collect(ctx context.Context, safe fence.Oldest) (done bool, err
 
 // dropDeadLoads ends those of tables that are gone for good. One whose files are damaged could never be linked,
 // and its job would hold the floor back for ever.
-func (r Replica) dropDeadLoads(ctx context.Context, safe fence.Oldest) error {
+func (r Replica) dropDeadLoads(ctx context.Context, safe past.Oldest) error {
 	for _, load := range r.Machine.Prepared(r.Shard) {
 		if safe.Dead(load.Table, schema.PrimaryID) {
 			if err := r.log(ctx, shard.Command{End: &shard.End{Load: load.ID(), DeadBy: safe.Of(load.Table)}}); err != nil {
@@ -61,7 +61,7 @@ func (r Replica) dropDeadLoads(ctx context.Context, safe fence.Oldest) error {
 	return nil
 }
 
-func commandFor(v fence.Oldest, garbage shard.Garbage) shard.Collect {
+func commandFor(v past.Oldest, garbage shard.Garbage) shard.Collect {
 	command := shard.Collect{Safe: garbage.Floor, Tables: map[schema.TableID]mvcc.Timestamp{}}
 	if lowest := v.Lowest(); lowest < command.Safe {
 		command.Kept = max(lowest, 1) // 0 would mean that nothing is kept

@@ -1,4 +1,4 @@
-package fence
+package past
 
 import (
 	"context"
@@ -28,7 +28,7 @@ func ReadOldest(ctx context.Context, store kv.Store, known Oldest) (o Oldest, er
 		known.present = new(tables.View)
 	}
 	readErr := kv.ReadAt(ctx, store, 0, func(tx *kv.Tx) {
-		o = Oldest{SafePoints: safePoints(tx), changed: map[schema.TableID]tables.Earlier{}, dropped: tables.DroppedAt(tx)}
+		o = Oldest{SafePoints: ReadSafePoints(tx), changed: map[schema.TableID]tables.Earlier{}, dropped: tables.DroppedAt(tx)}
 		o.logsAllDrops = tx.Get(logBeganKey, nil) && tx.WrittenAt(logBeganKey) <= o.Floor.Revision()
 		if o.present, err = tables.ReadView(ctx, store, tx.Revision(), known.present); err != nil {
 			return

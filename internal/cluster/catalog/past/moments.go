@@ -1,4 +1,4 @@
-package fence
+package past
 
 import (
 	"sort"
@@ -82,7 +82,7 @@ func (m Moments) Gap(micros int64) (after, until int64) {
 
 // ExpiredMoments lists the records that lie wholly before the tables' safe point.
 func ExpiredMoments(tx *kv.Tx) (expired []kv.Entry) {
-	safe, covered := safePoints(tx).Highest(), false
+	safe, covered := ReadSafePoints(tx).Highest(), false
 	for _, entry := range tx.Peek(momentsPrefix) { // newest first
 		if covered {
 			expired = append(expired, entry)
@@ -95,7 +95,7 @@ func ExpiredMoments(tx *kv.Tx) (expired []kv.Entry) {
 
 // earliestKept is the first timestamp at which every table can be read.
 func earliestKept(tx *kv.Tx) mvcc.Timestamp {
-	return max(safePoints(tx).Highest(), mvcc.At(tx.WrittenAt(pastCutKey), 0))
+	return max(ReadSafePoints(tx).Highest(), mvcc.At(CutAt(tx), 0))
 }
 
 // EarliestTime returns a time from which on every table can be read. It is a tick's, so it may be some seconds late.
@@ -109,15 +109,40 @@ func EarliestTime(tx *kv.Tx, now time.Time) time.Time {
 	return now
 }
 
-// PastView returns a view of just the table that had a name at a timestamp, if one had. Its Losses are the present
+// View returns a view of just the table that had a name at a timestamp, if one had. Its Losses are the present
 // ones. It is TooOld if the timestamp is before the EarliestTime.
-func PastView(tx *kv.Tx, name order.Name, at mvcc.Timestamp) (*tables.View, error) {
+func View(tx *kv.Tx, name order.Name, at mvcc.Timestamp) (*tables.View, error) {
 	if at < earliestKept(tx) {
 		return nil, fault.New(fault.TooOld, "that time is no longer kept")
 	}
-	t, err := tableNamedAt(tx, name, at)
+	t, err := TableNamedAt(tx, name, at)
 	if err != nil {
 		return nil, err
 	}
 	return tables.ViewOf(t, evidence.ReadLosses(tx)), nil
+}
+
+// FirstSeeing returns the first time, from a given one on, whose timestamp is at least at. Recent are the moments that
+// may not have been saved yet, the last of which must be late enough.
+func FirstSeeing(tx *kv.Tx, recent Moments, at mvcc.Timestamp, from int64) int64 {
+	recordBy := func(micros int64) Moments {
+		if recent.At(micros) != 0 {
+			return recent
+		}
+		return MomentsBy(tx, micros)
+	}
+	// Records can be sought only backwards, so this overshoots first.
+	last, until := recent.List[len(recent.List)-1].Time, from
+	for step := int64(100_000); until < last && recordBy(until).At(until) < at; step *= 2 {
+		until += step
+	}
+	for {
+		record, before := recordBy(until-1), until
+		for n := record.countBy(until - 1); n > 0 && record.List[n-1].At >= at; n-- {
+			until = record.List[n-1].Time
+		}
+		if until <= from || until == before {
+			return max(until, from)
+		}
+	}
 }

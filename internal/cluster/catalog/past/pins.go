@@ -1,4 +1,4 @@
-package fence
+package past
 
 import (
 	"slices"
@@ -11,6 +11,8 @@ import (
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
+
+const pinPrefix = "pin/"
 
 // Pin keeps a snapshot of some tables readable. It lasts until RemovePin or, unless it is Durable, until its
 // process or its job has gone.
@@ -29,7 +31,7 @@ type Pin struct {
 
 // abandoned reports whether nobody can read under the pin any more. A process that is out of touch for a moment
 // reads on.
-func (p Pin) abandoned(members *placement.Map, jobs []Job) bool {
+func (p Pin) abandoned(members *placement.Map, jobs []JobVersion) bool {
 	switch {
 	case p.Durable:
 		return false
@@ -40,7 +42,7 @@ func (p Pin) abandoned(members *placement.Map, jobs []Job) bool {
 	return p.Lease.LapsedFor(node) && (node.Incarnation != p.Lease.Incarnation || node.Away || node.GivenUp)
 }
 
-func (p Pin) isSourceOf(job Job) bool {
+func (p Pin) isSourceOf(job JobVersion) bool {
 	return p.Job == job.ID && (p.At == job.Version || p.At == job.Draft)
 }
 
@@ -55,14 +57,15 @@ func AddPin(tx *kv.Tx, pin Pin) error {
 	if _, removed := receipts.Find(tx, pin.ID); removed || tx.Get(pinPrefix+pin.ID, nil) {
 		return nil
 	}
-	if !safePoints(tx).allow(pin) {
-		return errTooOld
+	if !ReadSafePoints(tx).allow(pin) {
+		return ErrTooOld
 	}
-	tx.Put(pinPrefix+pin.ID, pin)
+	PutPin(tx, pin)
 	return nil
 }
 
-var errTooOld = fault.New(fault.TooOld, "the snapshot is older than the versions that are kept")
+// ErrTooOld refuses a snapshot that a safe point has passed.
+var ErrTooOld = fault.New(fault.TooOld, "the snapshot is older than the versions that are kept")
 
 // PutTransactionPin is AddPin for a transaction, which names more tables as it meets them. A table whose safe point
 // has already passed the snapshot is held where it is: its shards still serve the transaction unless they have
@@ -75,10 +78,10 @@ func PutTransactionPin(tx *kv.Tx, pin Pin) error {
 	if tx.Get(pinPrefix+pin.ID, &stored) && stored.covers(pin.Tables) {
 		return nil
 	}
-	if pin.At < safePoints(tx).Floor {
-		return errTooOld
+	if pin.At < ReadSafePoints(tx).Floor {
+		return ErrTooOld
 	}
-	tx.Put(pinPrefix+pin.ID, pin)
+	PutPin(tx, pin)
 	return nil
 }
 
@@ -90,7 +93,13 @@ func (p Pin) covers(tables []schema.TableID) bool {
 // RemovePin lets the safe points pass a snapshot. It also stops an AddPin that is still on its way.
 func RemovePin(tx *kv.Tx, id string) {
 	if tx.Get(pinPrefix+id, nil) {
-		tx.Delete(pinPrefix + id)
+		DeletePin(tx, id)
 	}
 	receipts.Put(tx, id, 0)
 }
+
+// PutPin stores a pin, or moves it, with no check. The caller must be holding its snapshot already.
+func PutPin(tx *kv.Tx, pin Pin) { tx.Put(pinPrefix+pin.ID, pin) }
+
+// DeletePin is RemovePin for one that PutPin has stored. Its ID can be used again.
+func DeletePin(tx *kv.Tx, id string) { tx.Delete(pinPrefix + id) }

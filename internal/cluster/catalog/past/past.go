@@ -1,8 +1,8 @@
-package fence
+// Package past says how far back the tables can be read, and as what: it maps times to timestamps, holds snapshots by
+// pins and the bases of backups, and raises the safe points. It reads and writes only the store that it is given.
+package past
 
 import (
-	"strings"
-
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -27,7 +27,7 @@ const (
 // TableAt returns a table as a reader needs it at a timestamp, or nil if it did not exist then. Only its definition
 // and its LastLoad are as of that time. It is TooOld if the table's rows are no longer kept as they were then.
 func TableAt(tx *kv.Tx, id schema.TableID, at mvcc.Timestamp) (*schema.Table, error) {
-	if err := checkKept(tx, id, at); err != nil {
+	if err := CheckKept(tx, id, at); err != nil {
 		return nil, err
 	}
 	if _, since := tables.Stored(tx, id); since != 0 && since <= at.Revision() {
@@ -37,21 +37,26 @@ func TableAt(tx *kv.Tx, id schema.TableID, at mvcc.Timestamp) (*schema.Table, er
 	return tables.Logged(tx, id, at.Revision()).Table, nil
 }
 
-func checkKept(tx *kv.Tx, id schema.TableID, at mvcc.Timestamp) error {
-	if at.Revision() < tx.WrittenAt(pastCutKey) {
+// CheckKept is TooOld if a table's rows are no longer kept as they were at a timestamp.
+func CheckKept(tx *kv.Tx, id schema.TableID, at mvcc.Timestamp) error {
+	if at.Revision() < CutAt(tx) {
 		return fault.New(fault.TooOld, "a loss of data has been accepted since then")
 	}
-	if at < safePoints(tx).Of(id) {
-		return errTooOld
+	if at < ReadSafePoints(tx).Of(id) {
+		return ErrTooOld
 	}
 	return nil
 }
 
-func cutPast(tx *kv.Tx) { tx.Put(pastCutKey, true) }
+// Cut refuses every earlier snapshot from now on, since a loss has been accepted.
+func Cut(tx *kv.Tx) { tx.Put(pastCutKey, true) }
 
-// ExpiredPast lists the entries of the log that ended before their tables' safe points.
-func ExpiredPast(tx *kv.Tx) (expired []kv.Entry) {
-	points := safePoints(tx)
+// CutAt returns the revision of the last Cut, or 0.
+func CutAt(tx *kv.Tx) int64 { return tx.WrittenAt(pastCutKey) }
+
+// Expired lists the entries of the log that ended before their tables' safe points.
+func Expired(tx *kv.Tx) (expired []kv.Entry) {
+	points := ReadSafePoints(tx)
 	for _, entry := range tx.Peek(tables.LogPrefix) {
 		if entry.Revision <= points.Of(tables.OfEntry(tx, entry)).Revision() {
 			expired = append(expired, entry)
@@ -60,19 +65,8 @@ func ExpiredPast(tx *kv.Tx) (expired []kv.Entry) {
 	return expired
 }
 
-// ForgetPast deletes an entry that has expired. A dropped table takes its labels and its counter with it.
-func ForgetPast(tx *kv.Tx, entry kv.Entry) {
-	if strings.HasPrefix(entry.Key, historyChangedPrefix) && tx.WrittenAt(entry.Key) != entry.Revision {
-		return // it has been written again since it was listed
-	}
-	tx.Delete(entry.Key)
-	if table, is := tables.DecodeDropped(tx, entry); is {
-		forgetTable(tx, table)
-	}
-}
-
-// tableNamedAt is TableAt for the table that had a name then.
-func tableNamedAt(tx *kv.Tx, name order.Name, at mvcc.Timestamp) (*schema.Table, error) {
+// TableNamedAt is TableAt for the table that had a name then.
+func TableNamedAt(tx *kv.Tx, name order.Name, at mvcc.Timestamp) (*schema.Table, error) {
 	named := func(id schema.TableID) (*schema.Table, error) {
 		t, err := TableAt(tx, id, at)
 		if t == nil || !order.NameOf(t).Overlaps(name) {

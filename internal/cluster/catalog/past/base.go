@@ -1,4 +1,4 @@
-package fence
+package past
 
 import (
 	"crypto/sha256"
@@ -44,7 +44,7 @@ func KeepBase(tx *kv.Tx, base Base, follows string) {
 // FindBase returns a base with those of its tables whose versions since then are all kept, or else the zero Base.
 func FindBase(tx *kv.Tx, place string, scope order.Name) (base Base) {
 	tx.Get(baseKey(place, scope), &base)
-	base.Tables = slices.DeleteFunc(base.Tables, func(id schema.TableID) bool { return checkKept(tx, id, base.At) != nil })
+	base.Tables = slices.DeleteFunc(base.Tables, func(id schema.TableID) bool { return CheckKept(tx, id, base.At) != nil })
 	return base
 }
 
