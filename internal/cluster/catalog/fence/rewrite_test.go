@@ -77,7 +77,7 @@ func (w *world) safePointNow() mvcc.Timestamp {
 			w.settle(job.Hold())
 		}
 	}
-	limits := past.Limits{w.present(), w.present()}
+	limits := past.Limits{Floor: w.present(), Tables: w.present()}
 	get(w, func(tx *kv.Tx) mvcc.Timestamp { return AdvanceSafePoint(tx, limits, new(placement.Map)) })
 	return get(w, past.ReadSafePoints).Of(w.id)
 }
