@@ -143,7 +143,7 @@ func (load Load) copied(filter uint64, whole bool) Load {
 func (load Load) inherited(filter uint64, from *schema.Table) Load {
 	h := &load.Holding
 	if h.Filter = copiedInPart(h.Filter, filter); h.HeirOf == 0 {
-		h.HeirOf = from.Identity()
+		h.HeirOf = schema.Source{ID: from.ID, Identity: from.Lineage.Identity}.TableIdentity()
 	}
 	return load
 }

@@ -34,7 +34,7 @@ type Holding struct {
 	Partial bool
 	// Undone is set if the job has been taken back. A later copy may have brought the same origins again.
 	Undone bool
-	// HeirOf, unless 0, is the Identity of the table whose name this one must take for the Holding to count.
+	// HeirOf, unless 0, is the TableIdentity of the table whose name this one must take for the Holding to count.
 	HeirOf int64
 	// Lo and Hi, if set, span the rows' first keys. All that earlier releases loaded has one origin, and only this tells it apart.
 	Lo, Hi string

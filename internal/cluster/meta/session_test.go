@@ -25,7 +25,9 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -216,8 +218,8 @@ func TestHousekeepingBoundsTheCatalog(t *testing.T) {
 	h := &housekeeper{term: &term{session: &session{etcd: store.verifier.etcd, store: store}, ctx: t.Context()}}
 
 	require.NoError(t, h.update(func(tx *kv.Tx) error {
-		err := fence.CreateDatabase(tx, fence.Database{Name: "db"})
-		table, _ := fence.CreateTable(tx, &schema.Table{Database: "db", Name: "t"})
+		err := tables.CreateDatabase(tx, tables.Database{Name: "db"})
+		table, _ := tables.Create(tx, &schema.Table{Database: "db", Name: "t"})
 		for i := range fence.KeptJobs + 5 {
 			job, _, _ := fence.Submit(tx, fmt.Sprint(i), fence.Job{Table: table, Database: "db", TableName: "t"}, time.Time{})
 			err = errors.Join(err, fence.Cancel(tx, job.ID, time.Time{}))
@@ -230,7 +232,7 @@ func TestHousekeepingBoundsTheCatalog(t *testing.T) {
 	for range receiptAge/collectEvery + 2 {
 		require.NoError(t, h.collectGarbage(state))
 		h.clock.elapsed.Add(int64(collectEvery))
-		state.SafePoints.Floor, err = result(h.term, func(tx *kv.Tx) mvcc.Timestamp { return fence.AdvanceSafePoint(tx, fence.Limits{}, state.Map) })
+		state.SafePoints.Floor, err = result(h.term, func(tx *kv.Tx) mvcc.Timestamp { return fence.AdvanceSafePoint(tx, past.Limits{}, state.Map) })
 		require.NoError(t, err)
 	}
 
@@ -242,7 +244,7 @@ func TestHousekeepingBoundsTheCatalog(t *testing.T) {
 	_, err = store.Read(t.Context(), kv.Query{Span: kv.Span{Key: "key"}, Revision: early})
 	require.True(t, fault.Is(err, fault.TooOld), err)
 	require.NotContains(t, err.Error(), "etcd")
-	_, err = fence.ReadView(t.Context(), store, state.SafePoints.Floor.Revision(), &fence.View{})
+	_, err = tables.ReadView(t.Context(), store, state.SafePoints.Floor.Revision(), &tables.View{})
 	require.NoError(t, err)
 }
 

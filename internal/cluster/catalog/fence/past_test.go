@@ -10,6 +10,9 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
+	"bulkhead/internal/cluster/catalog/tables"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -21,16 +24,22 @@ func (w *world) present() mvcc.Timestamp { return mvcc.At(w.state().Revision, 1)
 func (w *world) expire(limit mvcc.Timestamp) {
 	w.advanceTo(limit)
 	w.must(func(tx *kv.Tx) error {
-		for _, entry := range ExpiredPast(tx) {
+		for _, entry := range past.Expired(tx) {
 			ForgetPast(tx, entry)
 		}
 		return nil
 	})
 }
 
-// oldestIsNow is the catalog's Oldest as if nothing held any safe point back.
-func (w *world) oldestIsNow() Oldest {
-	return Oldest{SafePoints: SafePoints{Default: w.present()}, present: w.view(), dropped: get(w, droppedAt), logsAllDrops: true}
+// oldestIsNow raises the safe points to the present, as if no job held them, and returns the catalog's Oldest.
+func (w *world) oldestIsNow() past.Oldest {
+	for range 2 { // the first begins the log
+		limits := past.Limits{Floor: w.present(), Tables: w.present()}
+		w.must(func(tx *kv.Tx) error { past.Advance(tx, limits, new(placement.Map), nil); return nil })
+	}
+	oldest, err := past.ReadOldest(w.Context(), w.store, past.Oldest{})
+	require.NoError(w, err)
+	return oldest
 }
 
 func (w *world) tryMigrate(m Migration) error {
@@ -46,13 +55,13 @@ func TestTheLogOfThePastAgreesWithTheCatalogsHistory(t *testing.T) {
 	w, random := newWorld(t), rand.New(rand.NewPCG(39, 1))
 	w.advanceTo(0)
 	var (
-		oldest    Oldest
+		oldest    past.Oldest
 		times     []mvcc.Timestamp
 		dead      = map[schema.TableID]bool{}
 		undropped int
 	)
-	viewAt := func(at mvcc.Timestamp) *View {
-		view, err := ReadView(t.Context(), w.store, max(at.Revision(), 1), new(View))
+	viewAt := func(at mvcc.Timestamp) *tables.View {
+		view, err := tables.ReadView(t.Context(), w.store, max(at.Revision(), 1), new(tables.View))
 		require.NoError(t, err)
 		return view
 	}
@@ -76,7 +85,7 @@ func TestTheLogOfThePastAgreesWithTheCatalogsHistory(t *testing.T) {
 		case choice < 6:
 			require.NoError(t, w.tryMigrate(Truncate(theName)))
 		default:
-			require.NoError(t, w.tryMigrate(DropTables([]order.Name{theName}, NoSuchTable)))
+			require.NoError(t, w.tryMigrate(DropTables([]order.Name{theName}, tables.NoSuchTable)))
 		}
 		times = append(times, w.present())
 		if random.IntN(3) == 0 {
@@ -84,14 +93,14 @@ func TestTheLogOfThePastAgreesWithTheCatalogsHistory(t *testing.T) {
 		}
 
 		var err error
-		oldest, err = ReadOldest(t.Context(), w.store, oldest)
+		oldest, err = past.ReadOldest(t.Context(), w.store, oldest)
 		require.NoError(t, err)
-		for id := max(w.view().lastTable, 3) - 2; id <= w.view().lastTable+1; id++ {
+		for id := max(w.view().LastID(), 3) - 2; id <= w.view().LastID()+1; id++ {
 			readable := false
 			for _, at := range times[max(len(times)-12, 0):] {
 				want, _ := viewAt(at).TableByID(id)
 				var got *schema.Table
-				err := w.apply(func(tx *kv.Tx) (err error) { got, err = TableAt(tx, id, at); return err })
+				err := w.apply(func(tx *kv.Tx) (err error) { got, err = past.TableAt(tx, id, at); return err })
 				if at < oldest.Of(id) {
 					w.refused(err, fault.TooOld)
 					continue
@@ -114,7 +123,7 @@ func TestTheLogOfThePastAgreesWithTheCatalogsHistory(t *testing.T) {
 	require.Greater(t, undropped, 5)
 	require.True(t, dead[w.id])
 	w.expire(w.present())
-	require.Empty(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Peek(pastPrefix) }))
+	require.Empty(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Peek(tables.LogPrefix) }))
 }
 
 func TestUndropIsRefusedOnceTheRowsMayBeGone(t *testing.T) {
