@@ -9,7 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/bulk/verify"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
@@ -77,8 +77,8 @@ type Contents struct {
 	Databases []tables.Database
 	Tables    []Entry
 	// Accounts and Settings are set only in the backup of a whole cluster.
-	Accounts []byte          `cbor:",omitempty"`
-	Settings *fence.Settings `cbor:",omitempty"`
+	Accounts []byte           `cbor:",omitempty"`
+	Settings *access.Settings `cbor:",omitempty"`
 	// Replicas and Shards are those two settings, where the operator had set them.
 	Replicas, Shards int `cbor:",omitempty"`
 }

@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/stage"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
@@ -155,7 +156,7 @@ func (c *changing) runCreate(ctx context.Context) error {
 	c.Progress.Update(func(p *catalog.Progress) { p.Rows = rows })
 	c.Progress.Enter(job.PhasePublish)
 	testhook.Wait(ctx, "before-naming")
-	created := fence.Restored{Tables: []catalog.Name{c.Name}, Permit: fence.Granted(c.Permit)}
+	created := fence.Restored{Tables: []catalog.Name{c.Name}, Permit: access.Granted(c.Permit)}
 	return c.Succeed(ctx, func(tx *kv.Tx) error { return fence.NameRestored(tx, c.Hold.Job, created) })
 }
 

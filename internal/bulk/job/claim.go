@@ -11,7 +11,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -29,7 +29,7 @@ func (c *Coordinator) Claim(ctx context.Context, p *plan.Plan, replan func(*sche
 		if err != nil {
 			return err
 		}
-		claim := catalog.Claim{Table: p.Table.ID, Generation: p.Generation, Removes: p.Removes, Permit: fence.Granted(c.Permit), Wait: c.LockWait()}
+		claim := catalog.Claim{Table: p.Table.ID, Generation: p.Generation, Removes: p.Removes, Permit: access.Granted(c.Permit), Wait: c.LockWait()}
 		claim.Bytes, claim.Throttled = p.Bytes, c.isThrottled(p)
 		if !p.WritesRows() {
 			claim.During, claim.Ranges = p.Table, p.Ranges()

@@ -12,7 +12,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -77,7 +77,7 @@ func (s *Service) probation(job catalog.Job) time.Duration {
 
 // StallLimit is how long a job may make no progress before it is aborted.
 func (s *Service) StallLimit() time.Duration {
-	return cmp.Or(s.Catalog.Settings().StallLimit, fence.DefaultStallLimit)
+	return cmp.Or(s.Catalog.Settings().StallLimit, access.DefaultStallLimit)
 }
 
 // Update records work.

@@ -18,6 +18,7 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/tables"
@@ -161,7 +162,7 @@ func (c *unclaimed) runRestore(ctx context.Context) error {
 	}
 
 	c.Progress.Enter(phaseRestore)
-	restored := fence.Restored{Settings: chosen.Settings, Replicas: chosen.Replicas, Permit: fence.Granted(c.Permit)}
+	restored := fence.Restored{Settings: chosen.Settings, Replicas: chosen.Replicas, Permit: access.Granted(c.Permit)}
 	restored.LostAt, restored.ByNameplate = map[catalog.Name]time.Time{}, byNameplate
 	filling, fillCtx := goroutines.NewGroup(ctx)
 	filling.SetLimit(tablesAtOnce)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/past"
@@ -83,7 +84,7 @@ func (c *Catalog) HistoryChanged(ctx context.Context, table schema.TableID, sinc
 
 // UsersAt returns the record of accounts at a pinned timestamp.
 func (c *Catalog) UsersAt(ctx context.Context, at mvcc.Timestamp) (data []byte, err error) {
-	err = kv.ReadAt(ctx, c.metas, at.Revision(), func(tx *kv.Tx) { data = fence.ReadUsers(tx).Data })
+	err = kv.ReadAt(ctx, c.metas, at.Revision(), func(tx *kv.Tx) { data = access.ReadUsers(tx).Data })
 	return data, err
 }
 

@@ -24,6 +24,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/confirmed"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -50,10 +51,10 @@ type (
 	View        = tables.View
 	Database    = tables.Database
 	Name        = order.Name
-	Access      = fence.Access
-	Privilege   = fence.Privilege
-	Settings    = fence.Settings
-	Users       = fence.Users
+	Access      = access.Access
+	Privilege   = access.Privilege
+	Settings    = access.Settings
+	Users       = access.Users
 	MetaStatus  = metarpc.Status
 )
 

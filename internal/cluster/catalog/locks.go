@@ -6,18 +6,19 @@ import (
 	"time"
 
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 )
 
 // LockHolder is the connection that holds a named lock, or the zero value.
-type LockHolder = fence.LockHolder
+type LockHolder = access.LockHolder
 
 // LockRequest is one GET_LOCK.
-type LockRequest = fence.LockRequest
+type LockRequest = access.LockRequest
 
 // HeldLocks are the named locks of one connection.
-type HeldLocks = fence.HeldLocks
+type HeldLocks = access.HeldLocks
 
 type heldKey struct{}
 
@@ -45,14 +46,14 @@ func (c *Catalog) TakeLock(ctx context.Context, r LockRequest, connection uint32
 	me := LockHolder{Lease: c.lease(), Connection: connection, Token: r.Token}
 	r.Waits = seconds != 0
 	withdraw := func(tx *kv.Tx) error {
-		fence.EndWait(tx, r)
+		access.EndWait(tx, r)
 		return releaseLock(r.Name, r.Token)(tx) // after an error, only the reply may have been lost
 	}
-	var last fence.LockAttempt
+	var last access.LockAttempt
 	// A write that has lost may still arrive again, and then win.
 	wrote := r.Waits && len(r.Holding) > 0
 	for started, moved := time.Now(), time.Now(); ; {
-		turn, err := result(ctx, c, func(tx *kv.Tx) (fence.LockAttempt, error) {
+		turn, err := result(ctx, c, func(tx *kv.Tx) (access.LockAttempt, error) {
 			attempt, err := fence.AwaitLock(tx, r, me, time.Now())
 			wrote = wrote || attempt.Taken || attempt.Queued
 			return attempt, err
@@ -89,7 +90,7 @@ func (c *Catalog) soon(transition func(*kv.Tx) error) {
 
 func releaseLock(name, token string) func(*kv.Tx) error {
 	return func(tx *kv.Tx) error {
-		fence.ReleaseLock(tx, name, token)
+		access.ReleaseLock(tx, name, token)
 		return nil
 	}
 }
@@ -101,5 +102,5 @@ func (c *Catalog) CheckLocks(ctx context.Context, locks HeldLocks) error {
 
 // HolderOf returns who holds a named lock.
 func (c *Catalog) HolderOf(ctx context.Context, name string) (LockHolder, error) {
-	return result(ctx, c, func(tx *kv.Tx) (LockHolder, error) { return fence.HolderOf(tx, name), nil })
+	return result(ctx, c, func(tx *kv.Tx) (LockHolder, error) { return access.HolderOf(tx, name), nil })
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
@@ -58,7 +59,7 @@ func (c *Catalog) Origins() schema.OriginSpace {
 
 // Migrate makes a schema change at its turn at the fence, if the permit still holds then. It waits for at
 // most wait, and is then fault.LockWait. An error means that nothing was changed, unless it is fault.Undecided.
-func (c *Catalog) Migrate(ctx context.Context, m fence.Migration, permit fence.Permit, wait time.Duration) error {
+func (c *Catalog) Migrate(ctx context.Context, m fence.Migration, permit access.Permit, wait time.Duration) error {
 	request := c.request(fence.Turn(rand.Text()))
 	var tried int64 // the revision at which the last turn first sent the change, if it did
 	err := c.queue(ctx, &request, wait, func() (*order.Blocker, error) {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"time"
 
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
@@ -19,7 +20,7 @@ func (c *Catalog) request(turn fence.Turn) fence.Request {
 
 // AtTurn waits for some names as Migrate does, and then keeps all others back until use returns or has passed the turn on.
 func (c *Catalog) AtTurn(
-	ctx context.Context, role order.Role, what string, names []Name, permit fence.Permit, wait time.Duration, use func(fence.Turn) error,
+	ctx context.Context, role order.Role, what string, names []Name, permit access.Permit, wait time.Duration, use func(fence.Turn) error,
 ) (err error) {
 	request := c.request(fence.Turn(rand.Text()))
 	defer func() { c.LeaveQueue(request.Turn, err) }()

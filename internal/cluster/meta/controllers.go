@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/topology"
@@ -59,7 +60,7 @@ func (t *term) judgeNodes(state *fence.State) error {
 	verdicts := t.chart.examine(examination{
 		nodes: nodes, size: max(t.ExpectNodes, len(nodes)),
 		now: t.clock.now(), jobRuns: state.JobRuns(), ignoresLags: testhook.On("no-slow-verdict"),
-		rebuildAfter: cmp.Or(state.Settings.RebuildAfter, fence.DefaultRebuildAfter),
+		rebuildAfter: cmp.Or(state.Settings.RebuildAfter, access.DefaultRebuildAfter),
 	})
 	judge := func(node *placement.Node) {
 		unaware := !node.Live && t.chart.lastPollOf(*node).After != 0 && !t.knowsAllShards(*node)
@@ -106,7 +107,7 @@ type stallWatch struct {
 }
 
 func (w *stallWatch) abortStalled(state *fence.State) error {
-	now, limit := w.clock.now(), cmp.Or(state.Settings.StallLimit, fence.DefaultStallLimit)
+	now, limit := w.clock.now(), cmp.Or(state.Settings.StallLimit, access.DefaultStallLimit)
 	if len(state.Jobs) == 0 || now < w.looked+min(deadline.Look, limit/30) {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/tables"
@@ -29,7 +30,7 @@ func TestAStallIsCountedAcrossElections(t *testing.T) {
 	// serve is a term of two thirds of the stall limit, by its own clock.
 	serve := func() *term {
 		watch, state := &stallWatch{term: electTerm(t, store)}, fence.NewState()
-		for state.Jobs = []*fence.Job{&job}; watch.clock.now() < 2*fence.DefaultStallLimit/3; watch.clock.advance(tickEvery) {
+		for state.Jobs = []*fence.Job{&job}; watch.clock.now() < 2*access.DefaultStallLimit/3; watch.clock.advance(tickEvery) {
 			require.NoError(t, watch.abortStalled(state))
 		}
 		require.NoError(t, watch.update(func(tx *kv.Tx) (err error) {

@@ -6,7 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/sql/account"
 	"bulkhead/internal/sql/session"
 )
@@ -35,9 +35,9 @@ func (c *Call) Access() catalog.Access {
 }
 
 // Permit has the fence check the statement's Access again when its turn comes.
-func (c *Call) Permit() fence.Permit {
-	access := c.Access()
-	return fence.Granted(func(users catalog.Users) error { return Recheck(access, users) }).Under(access.Locks)
+func (c *Call) Permit() access.Permit {
+	needs := c.Access()
+	return access.Granted(func(users catalog.Users) error { return Recheck(needs, users) }).Under(needs.Locks)
 }
 
 // UnderLocks is the context for a write to the catalog that passes no fence, and so has no Access.

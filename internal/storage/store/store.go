@@ -24,7 +24,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
@@ -116,7 +116,7 @@ func Open(c Config) (*Store, error) {
 			return usable, err
 		},
 		Now:        time.Now,
-		EraseAfter: func() time.Duration { return cmp.Or(c.Catalog.Settings().EraseAfter, fence.DefaultEraseAfter) },
+		EraseAfter: func() time.Duration { return cmp.Or(c.Catalog.Settings().EraseAfter, access.DefaultEraseAfter) },
 		SweepLogs:  func(patience time.Duration) { s.host.SweepLogsSoon(patience) },
 		Repair: func(id int, files []replica.File) error {
 			select {

@@ -44,7 +44,7 @@ var nextRelease = []struct{ file, old, new string }{
 			println("next release: a new command")
 		}
 		if err := s.catalog.Permit(`},
-	{"cluster/catalog/fence/settings.go", "type Settings struct {", "type Settings struct {\nNext bool " + nextTag},
+	{"cluster/catalog/access/settings.go", "type Settings struct {", "type Settings struct {\nNext bool " + nextTag},
 	{"cluster/catalog/settings.go", "import (", importCompat},
 	{"cluster/catalog/settings.go", "fence.ChangeSettings(tx, edit)", `
 		fence.ChangeSettings(tx, func(s *Settings) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
@@ -36,7 +37,7 @@ type Claim struct {
 	Ranges int
 	// Removes picks the rows that the job will remove. Writers keep off them until it ends.
 	Removes *schema.Condition
-	Permit  Permit
+	Permit  access.Permit
 	// Bytes is the size of a load's input. Throttled says that a rate limit will draw it out.
 	Bytes     int64
 	Throttled bool
@@ -85,7 +86,7 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 	if waiting, err := job.awaitTurn(tx, ticket, claim, now); waiting.Blocker != nil {
 		return waiting, err
 	}
-	if err := claim.Permit.check(tx); err != nil {
+	if err := claim.Permit.Check(tx); err != nil {
 		return Claimed{}, err
 	}
 	table, err := tables.Named(tx, job.Name())

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
@@ -124,7 +125,7 @@ func takenIDs(tx *kv.Tx) (stored, last uint64) {
 
 // summary is what a label keeps of its job, beyond the history.
 func (j Job) summary() Job {
-	j.Spec, j.Access, j.Timeline, j.Confirms, j.Staged = nil, Access{}, nil, nil, nil
+	j.Spec, j.Access, j.Timeline, j.Confirms, j.Staged = nil, access.Access{}, nil, nil, nil
 	return j
 }
 
@@ -250,7 +251,7 @@ func Jobs(tx *kv.Tx) []Job {
 
 func archive(tx *kv.Tx, job Job) {
 	tx.UseReserve()
-	job.Spec, job.Access, job.Former, job.Confirms, job.Staged = nil, Access{}, nil, nil, nil
+	job.Spec, job.Access, job.Former, job.Confirms, job.Staged = nil, access.Access{}, nil, nil, nil
 	tx.Delete(activeKey(job.ID))
 	tx.Put(historyKey(job.ID), job)
 }

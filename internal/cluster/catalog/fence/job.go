@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
@@ -54,7 +55,7 @@ type Job struct {
 	Parent uint64 `cbor:",omitempty"`
 	Joint  Joint  `cbor:",omitzero"`
 	// Access is checked again at the claim. It goes when the job is settled.
-	Access Access
+	Access access.Access
 	// Fingerprint sums up the source and options. A label's later submissions must match it.
 	Fingerprint string
 	// FormerFingerprint, for Submit, is the one that earlier releases gave the same statement. It is not stored.

@@ -16,8 +16,6 @@ const (
 	Watched      = "w/"
 	activePrefix = "w/job/" // running, or ended and not yet settled
 	ticketPrefix = "w/order/"
-	settingsKey  = "w/settings"
-	usersKey     = "w/users"
 )
 
 // The other keys are read when they are needed.
@@ -37,9 +35,6 @@ func reservationKey(id schema.TableID) string { return "reservation/" + kv.Numbe
 
 func labelsOf(id schema.TableID) string   { return labelPrefix + kv.Number(id) + "/" }
 func listingsOf(id schema.TableID) string { return listingPrefix + kv.Number(id) + "/" }
-
-func namedLockKey(name string) string { return "lock/" + name }
-func lockQueueKey(name string) string { return "lock-queue/" + name }
 
 // JobKey is the key that changes whenever an unsettled job does.
 func JobKey(job uint64) string { return activeKey(job) }

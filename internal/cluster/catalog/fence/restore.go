@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/receipts"
@@ -101,15 +102,15 @@ type Restored struct {
 	LostAt map[order.Name]time.Time
 	// Accounts, unless nil, returns the record of accounts that replaces the given one. It must do no I/O.
 	Accounts func(current []byte) ([]byte, error)
-	Settings *Settings
+	Settings *access.Settings
 	// Replicas, unless 0, is set if the cluster has that many nodes.
 	Replicas int
-	Permit   Permit
+	Permit   access.Permit
 }
 
 // NameRestored is the change with which a restore Succeeds. It is Exists if one of the names has been taken meanwhile.
 func NameRestored(tx *kv.Tx, restore uint64, r Restored) error {
-	if err := r.Permit.check(tx); err != nil {
+	if err := r.Permit.Check(tx); err != nil {
 		return err
 	}
 	for _, database := range r.Databases {
@@ -138,7 +139,7 @@ func NameRestored(tx *kv.Tx, restore uint64, r Restored) error {
 	}
 	tables.InheritLosses(tx, lostAt)
 	if r.Settings != nil {
-		tx.Put(settingsKey, r.Settings)
+		access.PutSettings(tx, *r.Settings)
 	}
 	if r.Replicas != 0 {
 		_ = topology.SetCopies(tx, r.Replicas) // the statement has warned if the nodes are too few
@@ -146,12 +147,12 @@ func NameRestored(tx *kv.Tx, restore uint64, r Restored) error {
 	if r.Accounts == nil {
 		return nil
 	}
-	users := ReadUsers(tx)
+	users := access.ReadUsers(tx)
 	data, err := r.Accounts(users.Data)
 	if err != nil {
 		return err
 	}
-	return SaveUsers(tx, Users{Data: data, Version: users.Version})
+	return access.SaveUsers(tx, access.Users{Data: data, Version: users.Version})
 }
 
 // dropStaged ends the parts of a restore that has not succeeded, and drops its tables.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/past"
@@ -25,8 +26,8 @@ type State struct {
 	Queue order.Queue
 	// FenceRevision is when Jobs or Queue last changed.
 	FenceRevision int64
-	Settings      Settings
-	Users         Users
+	Settings      access.Settings
+	Users         access.Users
 	SafePoints    past.SafePoints
 	Metas         topology.Roster
 
@@ -78,11 +79,11 @@ func (s *State) apply(entry kv.Entry) error {
 		return kv.Decode(entry, &s.Metas)
 	case entry.Key == topology.VersionKey:
 		return kv.Decode(entry, &s.ownMap().Version)
-	case entry.Key == settingsKey:
-		s.Settings = Settings{}
+	case entry.Key == access.SettingsKey:
+		s.Settings = access.Settings{}
 		return kv.Decode(entry, &s.Settings)
-	case entry.Key == usersKey:
-		s.Users = Users{}
+	case entry.Key == access.UsersKey:
+		s.Users = access.Users{}
 		return kv.Decode(entry, &s.Users)
 	}
 	return s.SafePoints.Apply(entry)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/receipts"
@@ -48,7 +49,7 @@ func (r Request) ticket(tx *kv.Tx, role order.Role, what string, names []order.N
 
 // TakeTurn has the tables to itself for a statement that must read them before it can decide what to do. It returns what
 // that waits for. The caller repeats it until there is no blocker, and later calls Leave.
-func TakeTurn(tx *kv.Tx, r Request, role order.Role, what string, names []order.Name, permit Permit) (*order.Blocker, error) {
+func TakeTurn(tx *kv.Tx, r Request, role order.Role, what string, names []order.Name, permit access.Permit) (*order.Blocker, error) {
 	ticket, err := r.ticket(tx, role, what, names)
 	if err != nil {
 		return nil, err
@@ -56,7 +57,7 @@ func TakeTurn(tx *kv.Tx, r Request, role order.Role, what string, names []order.
 	if blocker := takeTurn(tx, ticket, r.Since); blocker != nil {
 		return blocker, nil
 	}
-	return nil, permit.check(tx)
+	return nil, permit.Check(tx)
 }
 
 func takeTurn(tx *kv.Tx, ticket *order.Ticket, now time.Time) *order.Blocker {
@@ -98,7 +99,7 @@ func (m Migration) In(turn Turn) Migration {
 // Migrate applies m if it is the request's turn and the permit still holds. Before its turn it queues the request, and
 // returns what that waits for. The caller repeats it until there is no blocker; a repeat after m was applied does
 // nothing. After an error, or to give up, it calls Leave.
-func Migrate(tx *kv.Tx, r Request, m Migration, permit Permit) (*order.Blocker, error) {
+func Migrate(tx *kv.Tx, r Request, m Migration, permit access.Permit) (*order.Blocker, error) {
 	if applied, _ := receipts.Find(tx, string(r.Turn)); applied != 0 {
 		return nil, nil
 	}
@@ -114,7 +115,7 @@ func Migrate(tx *kv.Tx, r Request, m Migration, permit Permit) (*order.Blocker, 
 		wait(tx, ticket, r.Since)
 		return blocker, nil
 	}
-	if err := permit.check(tx); err != nil {
+	if err := permit.Check(tx); err != nil {
 		return nil, err
 	}
 	if err := m.apply(tx); err != nil {

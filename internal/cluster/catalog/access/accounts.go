@@ -1,4 +1,4 @@
-package fence
+package access
 
 import (
 	"cmp"
@@ -42,10 +42,11 @@ func Granted(check func(Users) error) Permit {
 
 // Under returns a permit that also needs the locks.
 func (p Permit) Under(locks HeldLocks) Permit {
-	return func(tx *kv.Tx) error { return cmp.Or(locks.Check(tx), p.check(tx)) }
+	return func(tx *kv.Tx) error { return cmp.Or(locks.Check(tx), p.Check(tx)) }
 }
 
-func (p Permit) check(tx *kv.Tx) error {
+// Check asks the permit, if there is one.
+func (p Permit) Check(tx *kv.Tx) error {
 	if p == nil {
 		return nil
 	}
@@ -54,7 +55,7 @@ func (p Permit) check(tx *kv.Tx) error {
 
 // ReadUsers reads the accounts.
 func ReadUsers(tx *kv.Tx) (u Users) {
-	tx.Get(usersKey, &u)
+	tx.Get(UsersKey, &u)
 	return u
 }
 
@@ -64,7 +65,7 @@ func SaveUsers(tx *kv.Tx, edited Users) error {
 		return fault.New(fault.Conflict, "another session changed users or grants at the same time")
 	}
 	edited.Version++
-	tx.Put(usersKey, edited)
+	tx.Put(UsersKey, edited)
 	tables.NoteUsers(tx, edited.Version)
 	return nil
 }

@@ -1,4 +1,4 @@
-package fence
+package access
 
 import (
 	"cmp"
@@ -61,7 +61,10 @@ func (s Settings) HasOpaqueETags(bucket string) bool {
 // ChangeSettings edits the stored settings.
 func ChangeSettings(tx *kv.Tx, edit func(*Settings)) {
 	var s Settings
-	tx.Get(settingsKey, &s)
+	tx.Get(SettingsKey, &s)
 	edit(&s)
-	tx.Put(settingsKey, s)
+	PutSettings(tx, s)
 }
+
+// PutSettings replaces them.
+func PutSettings(tx *kv.Tx, s Settings) { tx.Put(SettingsKey, s) }

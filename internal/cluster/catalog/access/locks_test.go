@@ -1,18 +1,16 @@
-package fence_test
+package access
 
 import (
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 )
 
 func TestTakingOnItsWayLosesToTheRelease(t *testing.T) {
-	store, me := new(kv.Memory), fence.LockHolder{Connection: 7, Token: "abandoned"}
+	store, me := new(kv.Memory), LockHolder{Connection: 7, Token: "abandoned"}
 	apply := func(transition func(*kv.Tx)) {
 		_, err := kv.Update(t.Context(), store, func(tx *kv.Tx) error {
 			transition(tx)
@@ -21,11 +19,11 @@ func TestTakingOnItsWayLosesToTheRelease(t *testing.T) {
 		require.NoError(t, err)
 	}
 	apply(func(tx *kv.Tx) {
-		fence.TakeLock(tx, "migrations", me)
+		TakeLock(tx, "migrations", me)
 		// Its caller gives up before this commits.
-		apply(func(tx *kv.Tx) { fence.ReleaseLock(tx, "migrations", me.Token) })
+		apply(func(tx *kv.Tx) { ReleaseLock(tx, "migrations", me.Token) })
 	})
-	apply(func(tx *kv.Tx) { require.Zero(t, fence.HolderOf(tx, "migrations")) })
+	apply(func(tx *kv.Tx) { require.Zero(t, HolderOf(tx, "migrations")) })
 }
 
 func TestACrowdOfWaitersHardlyWrites(t *testing.T) {
@@ -37,15 +35,15 @@ func TestACrowdOfWaitersHardlyWrites(t *testing.T) {
 	}
 	revisions := map[int64]bool{}
 	for n := range 600 {
-		r := fence.LockRequest{Name: "cron", Token: strconv.Itoa(n), Waits: true}
+		r := LockRequest{Name: "cron", Token: strconv.Itoa(n), Waits: true}
 		revisions[apply(func(tx *kv.Tx) error {
-			_, err := fence.AwaitLock(tx, r, fence.LockHolder{Token: r.Token}, time.Time{})
+			_, err := RequestLock(tx, r, LockHolder{Token: r.Token})
 			return err
 		})] = true
 	}
 	for n := range 600 {
 		revisions[apply(func(tx *kv.Tx) error {
-			fence.EndWait(tx, fence.LockRequest{Name: "cron", Token: strconv.Itoa(599 - n)})
+			EndWait(tx, LockRequest{Name: "cron", Token: strconv.Itoa(599 - n)})
 			return nil
 		})] = true
 	}
