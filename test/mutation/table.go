@@ -25,7 +25,6 @@ var order = []Mutation{
 	{"no-wait-for-sharers", waits, "case !t.Role.IsLoad():", "case !t.Role.IsLoad() && other.Role.IsLoad() && MUTATED:\nreturn false\ncase !t.Role.IsLoad():"},
 	{"no-reservation", waits, "return other.HasBegun() ||", "if other.Stage == Reserved && MUTATED { return false }\nreturn other.HasBegun() ||"},
 	{"no-queue-order", waits, "earlier && other.Stage != Listing", "earlier && other.Stage != Listing && !MUTATED"},
-	{"no-wait-for-a-truncate", waits, "waiter.Role == Drop ||", "waiter.Role == Drop && !MUTATED ||"},
 	{"no-passing-of-migrations", waits, "&& q.awaitsBuild(waiter)", "&& q.awaitsBuild(waiter) && !MUTATED"},
 	{"no-passing-for-batches", waits, "&& q.isHeldUp(waiter)", "&& q.isHeldUp(waiter) && !MUTATED"},
 	{"no-wait-for-earlier-imports", waits, "return r == Replace ||", "return r == Replace && (earlier != Append || !MUTATED) ||"},

@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -34,6 +35,7 @@ type statement struct {
 	// rewrites marks a rewrite, which has bounds too, and pass one of its passes.
 	rewrites bool
 	pass     *pass
+	isPart   bool
 	// twins are the rows from which this import and some others have each taken a few.
 	twins []row
 	// ticket is its job's. The other revisions are those at which that was accepted, last claimed the table, and ended.
@@ -84,6 +86,10 @@ func (a *actor) submit(s *statement) uint64 {
 	}
 	if s.isDelete() {
 		asked.Kind = fence.Delete
+	}
+	// Some hold the table alone, at the version of their claim, as the parts of a restore do on a hidden one.
+	if s.isPart = asked.Kind == fence.Import && s.removes == nil && s.onDuplicate == "" && a.chance(0.15); s.isPart {
+		asked.Parent = math.MaxUint32
 	}
 	asked.Corrects, asked.Replaces = s.onDuplicate != "", s.removes != nil && !s.isDelete()
 	var job fence.Job

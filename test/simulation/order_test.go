@@ -89,7 +89,7 @@ func (m *model) checkAgainstRemovals(s *statement, r row, revision int64) error 
 		case removal.removes == nil:
 		case isPending && exists && m.picks(removal, stored):
 			return fmt.Errorf("lost import: %v gave way to, or replaced, %v, which an earlier removal is yet to take", r, stored)
-		case hasRun && !removal.isDelete() && removal.removes.has(r):
+		case hasRun && !removal.isDelete() && !s.isPart && removal.removes.has(r):
 			return fmt.Errorf("two nights: %v was published after the replace_where that was sent to replace it", r)
 		case isPending && s.isBatch():
 			m.count("batch published before an earlier removal")

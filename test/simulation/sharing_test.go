@@ -149,5 +149,5 @@ func (s *statement) bytes() int64 { return mostPassing - 2 + int64(len(s.rows)) 
 
 // isBatch reports whether the manual counts the statement as one.
 func (s *statement) isBatch() bool {
-	return s.change == nil && !s.rewrites && s.pass == nil && s.removes == nil && s.bytes() <= mostPassing
+	return s.change == nil && !s.rewrites && s.pass == nil && !s.isPart && s.removes == nil && s.bytes() <= mostPassing
 }

@@ -89,6 +89,11 @@ func TestWhatTheGuardsOfTheOrderStop(t *testing.T) {
 			w.step(load)
 			return w.begin(build, Step{Kind: Check}) != nil
 		},
+		"no-wait-for-a-truncate": func(w *world) bool { // which would remove a batch that was sent after it
+			w.build()
+			require.NotNil(w, w.migrate("truncate", Truncate(theName)))
+			return w.arrive(batch).Claimed
+		},
 		"no-end-of-passing": func(w *world) bool { // batches would keep a build waiting for good
 			first := w.share()
 			w.claim(w.submit(IndexBuild))
