@@ -87,8 +87,10 @@ func (a *actor) submit(s *statement) uint64 {
 	if s.isDelete() {
 		asked.Kind = fence.Delete
 	}
-	// Some hold the table alone, at the version of their claim, as the parts of a restore do on a hidden one.
-	if s.isPart = asked.Kind == fence.Import && s.removes == nil && s.onDuplicate == "" && a.chance(0.15); s.isPart {
+	// Some hold the table alone, at the version of their claim, as the parts of a restore or a rewrite do with a hidden one.
+	onlyAdds := asked.Kind == fence.Import && s.removes == nil && s.onDuplicate == ""
+	s.isPart = (onlyAdds || s.isDelete()) && a.chance(0.15)
+	if s.isPart {
 		asked.Parent = math.MaxUint32
 	}
 	asked.Corrects, asked.Replaces = s.onDuplicate != "", s.removes != nil && !s.isDelete()

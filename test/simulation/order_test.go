@@ -86,7 +86,7 @@ func (m *model) checkAgainstRemovals(s *statement, r row, revision int64) error 
 		isPending := removal.acceptedAt < s.acceptedAt && (removal.endedAt == 0 || removal.endedAt > revision)
 		hasRun := removal.acceptedAt > s.acceptedAt && removal.endedAt < revision && removal.publishedIn == m.table.ID
 		switch {
-		case removal.removes == nil:
+		case removal.removes == nil || removal.isPart:
 		case isPending && exists && m.picks(removal, stored):
 			return fmt.Errorf("lost import: %v gave way to, or replaced, %v, which an earlier removal is yet to take", r, stored)
 		case hasRun && !removal.isDelete() && !s.isPart && removal.removes.has(r):

@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/test/mutation"
 )
 
@@ -45,6 +46,15 @@ func TestWhatTheGuardsOfSharersStop(t *testing.T) {
 			correction, load := w.share(), w.share()
 			w.publishAround(load, func() { w.restamp(correction) })
 			return w.table().LastLoad <= w.job(correction).Version
+		},
+		"no-running-load-below-settled": func(w *world) bool { // a rewrite's next pass would skip the load's rows as old
+			load := w.share()
+			var settled mvcc.Timestamp
+			w.publishAround(load, func() {
+				w.create("other")
+				settled = get(w, func(tx *kv.Tx) mvcc.Timestamp { return SettledAt(tx, w.id, mvcc.At(w.state().Revision, 1)) })
+			})
+			return w.table().LastLoad <= settled
 		},
 		"no-conflict-with-a-slice": func(w *world) bool { // a slice's entries outlast a later deletion
 			build, _ := w.build()
