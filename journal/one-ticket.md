@@ -38,4 +38,6 @@ Tickets are issued one write at a time, through the key that already gives jobs 
 ## The checks
 
 The simulation used to audit who passed whom, and needed an excuse for each exception. It now goes by outcomes, and takes the order of two requests from the revisions at which they appeared. `test/mutation` takes out each rule in turn, to show that the outcomes notice it.
+With every load sharing, two guards of the storage were noticed only after 2,064 and 2,702 schedules: they matter when a load's version is older than its publication. So some of the simulation's loads hold their table, as the parts of a restore do. That brought the first to 13. The second took 1,516, and got a script. So did two guards of a rewrite, which needed a load that holds the visible table.
+
 A property test draws queues at random and requires that they can empty. `test/order` sends five kinds of batch past seven kinds of long job, with three more waiting behind each.

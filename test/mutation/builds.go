@@ -41,6 +41,7 @@ var scripted = []Mutation{
 	{"no-leaving-for-a-waiter", fenceDir + "rivals.go", "queue.MustLeave(ticket) ||", "queue.MustLeave(ticket) && !MUTATED ||"},
 	{"no-restart-after-a-rival", fenceDir + "rivals.go", "if job.HasReadRows()", "if !MUTATED && job.HasReadRows()"},
 	{"no-wait-for-a-truncate", waits, "waiter.Role == Drop ||", "waiter.Role == Drop && !MUTATED ||"},
+	{"no-wait-for-publication", "cluster/catalog/past/oldest.go", "version <= t.LastLoad", "(version <= t.LastLoad || MUTATED)"},
 	{"no-end-of-passing", waits, "&& !hasPassed", "&& (!hasPassed || MUTATED)"},
 	{"no-bound-on-passing", fenceDir + "fence.go", "c.Bytes <= briefBytes", "(c.Bytes <= briefBytes || MUTATED)"},
 	{"no-draining-of-sharers", fenceDir + "fence.go", "wait(tx, drain, job.Finished)", "if !MUTATED { wait(tx, drain, job.Finished) }"},

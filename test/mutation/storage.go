@@ -28,7 +28,6 @@ var storage = []Mutation{
 	{"no-commit-generation-check", "storage/txn/protocol.go", "is.Generation != was.Generation", "is.Generation != was.Generation && !MUTATED"},
 	{"no-commit-removal-check", "storage/txn/protocol.go", "is.Removing != nil &&", "!MUTATED && is.Removing != nil &&"},
 	{"no-draft-kept", "storage/shard/load.go", "winner.Load.follow(&first.Load)", "if winner.Load.follow(&first.Load); MUTATED { winner.Load.Drafted = nil }"},
-	{"no-wait-for-publication", "cluster/catalog/past/oldest.go", "version <= t.LastLoad", "(version <= t.LastLoad || MUTATED)"},
 }
 
 var visibility = []Mutation{

@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/test/mutation"
 )
@@ -55,6 +56,12 @@ func TestWhatTheGuardsOfSharersStop(t *testing.T) {
 				settled = get(w, func(tx *kv.Tx) mvcc.Timestamp { return SettledAt(tx, w.id, mvcc.At(w.state().Revision, 1)) })
 			})
 			return w.table().LastLoad <= settled
+		},
+		"no-wait-for-publication": func(w *world) bool { // a replica would purge rows that the oldest reader still sees
+			load := w.share()
+			var oldest past.Oldest
+			w.publishAround(load, func() { w.create("other"); oldest = w.oldestIsNow() })
+			return oldest.SeenByAll(w.id, w.table().LastLoad)
 		},
 		"no-conflict-with-a-slice": func(w *world) bool { // a slice's entries outlast a later deletion
 			build, _ := w.build()
