@@ -115,8 +115,9 @@ func (g *reloadGuard) skipLoaded(ctx context.Context) error {
 	if p.SkippedFiles > 0 && p.Withdrawals != s.state.Withdrawals() {
 		return g.listAgain(ctx)
 	}
+	s.listing = p.Listing
 	find := s.byVersion
-	if s.listing = p.Listing; g.Job.Epoch > 1 { // a rival may have loaded a file that has no version
+	if g.Job.Epoch > 1 { // a rival may have loaded a file that has no version
 		find = s.byContent
 	}
 	skipped, err := find(ctx, p.Objects())
