@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/bulk/job"
 	"bulkhead/test/testcluster"
 )
 
@@ -258,4 +259,29 @@ func TestALoadThatRunsAsATransactionIsAnImport(t *testing.T) {
 	f.Hook("delete-as-job")
 	require.EqualValues(t, 2, f.exec("DELETE FROM t WHERE night = 1"))
 	f.holds("4,2,c4,later", "5,2,c5,earlier", "102,3,c102,later")
+}
+
+func TestALoadThatRunsAsATransactionWaitsAsAnImportWould(t *testing.T) {
+	t.Parallel()
+	c := withHooks(t)
+	for earlier, how := range map[string]string{"TRUNCATE t": "", "DELETE FROM t": "", "DELETE FROM t WHERE id >= 0": "IGNORE"} {
+		for _, mayStartJobs := range []bool{true, false} {
+			f := fixtureOn(t, c, parcels)
+			loader := *f
+			if !mayStartJobs {
+				f.exec("CREATE USER " + f.database + " IDENTIFIED BY 'secret'")
+				f.exec("GRANT INSERT ON " + f.database + ".t TO " + f.database)
+				loader.db = f.as(f.database + ":secret")
+			}
+			finishCorrection := behindACorrection(f)
+			removed := f.through(3).begin(earlier)
+			f.awaitRow("SHOW IMPORT QUEUE")
+			loaded := loader.begin(f.loading(how, "1,1,c1,later", "100,1,c100,later"))
+			time.Sleep(2 * job.TriedWait)
+			finishCorrection()
+			require.NoError(t, <-removed)
+			require.NoError(t, <-loaded, earlier)
+			f.holds("1,1,c1,later", "100,1,c100,later")
+		}
+	}
 }

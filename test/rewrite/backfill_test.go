@@ -36,9 +36,10 @@ func TestABackfillLetsWritesGoOnAndTakesEffectAtItsEnd(t *testing.T) {
 			before := w.lines(fmt.Sprintf(all, "t"))
 			require.NoError(t, finish())
 
-			picked := w.lines("SELECT COUNT(*) FROM model WHERE amount < 5 AND id % 7")[0]
-			same := w.lines("SELECT COUNT(*) FROM model WHERE amount < 5 AND id % 7 AND id % 3 = 0")[0]
-			other.exec("UPDATE model" + set)
+			const notLater = " AND id < 3000" // as the batch's rows are
+			picked := w.lines("SELECT COUNT(*) FROM model WHERE amount < 5 AND id % 7" + notLater)[0]
+			same := w.lines("SELECT COUNT(*) FROM model WHERE amount < 5 AND id % 7 AND id % 3 = 0" + notLater)[0]
+			other.exec("UPDATE model" + set + notLater)
 			w.want(fmt.Sprintf(all, "t"), w.lines(fmt.Sprintf(all, "model"))...)
 			job := w.lastRewrite()
 			require.Equal(t, []string{picked, same}, []string{job["rows"], job["duplicate_rows"]})

@@ -40,7 +40,7 @@ type Load struct {
 	*LoadData
 	received *source.Object
 	original source.Original
-	// ticket is taken by its first try as a transaction of its own.
+	// ticket is that of its tried job, or else from TakePlace.
 	ticket mvcc.Timestamp
 }
 
@@ -152,6 +152,7 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 		return none, err
 	}
 	ended := submitted[0]
+	l.ticket = ended.Ticket
 	// A job settles only the primary key, and before cluster version 6 has no code for a broken CHECK.
 	unsettled := onlyTried && fault.Is(err, fault.Duplicate) && (l.ignores || l.replaces)
 	if ended.State == catalog.Failed && (unsettled || fits && fault.Is(err, fault.BadInput) && len(prepared.Table.Checks) > 0) {

@@ -15,6 +15,7 @@ import (
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
@@ -34,15 +35,34 @@ func (l *Load) AsInserts() ast.Statement {
 	})
 }
 
-func (l *Load) insert(call *statement.Call) (none types.OkResult, _ error) {
-	if l.hasOptions {
-		return none, fault.NotSupported("LOAD DATA with a WITH clause inside a transaction (turn autocommit on)")
-	}
+// TakePlace comes before AsInserts in autocommit. The load is an import all the same, so its rows need a ticket,
+// and must not come before an earlier statement that would take them with their table.
+func (l *Load) TakePlace() ast.Statement {
+	return statement.Exec("LOAD DATA", func(call *statement.Call) error {
+		name, err := l.authorizeInserts(call)
+		if err == nil && l.ticket == 0 {
+			l.ticket, err = l.admin.Catalog.TakeNumber(call)
+		}
+		if err != nil {
+			return err
+		}
+		return l.admin.Catalog.AwaitDrops(call, name, l.ticket, session.LockWait(call.Context))
+	})
+}
+
+func (l *Load) authorizeInserts(call *statement.Call) (statement.Name, error) {
 	needs := []sql.PrivilegeType{sql.PrivilegeType_Insert}
 	if l.replaces {
 		needs = append(needs, sql.PrivilegeType_Delete)
 	}
-	name, err := call.Authorize(l.request.table, needs...)
+	return call.Authorize(l.request.table, needs...)
+}
+
+func (l *Load) insert(call *statement.Call) (none types.OkResult, _ error) {
+	if l.hasOptions {
+		return none, fault.NotSupported("LOAD DATA with a WITH clause inside a transaction (turn autocommit on)")
+	}
+	name, err := l.authorizeInserts(call)
 	if err != nil {
 		return none, err
 	}
@@ -54,12 +74,13 @@ func (l *Load) insert(call *statement.Call) (none types.OkResult, _ error) {
 	if err != nil {
 		return none, err
 	}
-	if session.Autocommit(call.Context) && l.ticket == 0 {
-		if l.ticket, err = l.admin.Catalog.TakeNumber(call); err != nil {
+	if l.ticket != 0 {
+		removals, err := l.admin.Catalog.RemovalsAhead(call, catalog.Job{Database: name.Database, TableName: name.Table, Ticket: l.ticket})
+		if err != nil {
 			return none, err
 		}
+		inserter.AsImport(call, l.ticket, removals)
 	}
-	inserter.AsImport(l.ticket)
 	recipe, err := l.recipe(call.Context, inserter.Stored())
 	if err != nil {
 		return none, err

@@ -137,6 +137,9 @@ func (g *Gateway) load(ctx *sql.Context, stmt Statement, target *admin.LoadData)
 	if !wasTurnedAway(ctx, err) {
 		return heading, rows, err
 	}
+	if _, _, err := g.runAsJob(ctx, stmt, load.TakePlace()); err != nil {
+		return nil, nil, err
+	}
 	return g.afterTriedJob(ctx, asInserts, err, neverGiveUp, load.IsLarge, patiently)
 }
 

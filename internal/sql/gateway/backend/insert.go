@@ -11,6 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -30,8 +32,9 @@ type insertion struct {
 	// passing has the Passage of those assignments. Their subqueries keep the statement's.
 	passing *sql.Context
 	selects bool
-	// ticket is 0 unless the statement is an import.
+	// ticket and takers are set if the statement is an import.
 	ticket mvcc.Timestamp
+	takers *encode.Takers
 	batch  []newRow
 	// unread counts the rows of VALUES that have yet to join a batch.
 	unread int
@@ -252,6 +255,8 @@ func (i *insertion) add(ctx *sql.Context, row newRow) error {
 			return err
 		case i.onDuplicate != nil:
 			return i.updateInstead(ctx, duplicate.Existing, row)
+		case !i.plan.IsReplace && i.takers != nil && i.takers.Of(i.codec.AppendRow(nil, nil, duplicate.Existing)) != 0:
+			return fault.New(fault.Conflict, "an earlier statement %s %s", table.BeingRemoved, i.stored.Name)
 		case !i.plan.IsReplace:
 			return i.refuseDuplicate(ctx, duplicate)
 		case duplicate.Index == 0 && i.codec.IsLater(duplicate.Existing, i.ticket): // it counts as replaced by that row

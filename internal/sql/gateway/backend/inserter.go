@@ -1,12 +1,14 @@
 package backend
 
 import (
-	"cmp"
+	"context"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/encode"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -38,9 +40,11 @@ func NewInserter(ctx *sql.Context, table sql.Table, ignore, replace bool) (_ *In
 	return &Inserter{insertion: i}, i.enforce(ctx, false)
 }
 
-// AsImport gives the rows an import's ticket, unless that is 0. They then replace no row of a later import.
-func (n *Inserter) AsImport(ticket mvcc.Timestamp) {
-	n.insertion.ticket, n.insertion.line = ticket, cmp.Or(ticket, n.insertion.line)
+// AsImport gives the rows an import's ticket. They then replace no row of a later import, and wait for those of the
+// earlier removals that may take a row which is in their way.
+func (n *Inserter) AsImport(ctx context.Context, ticket mvcc.Timestamp, removals []order.Removal) {
+	i := &n.insertion
+	i.ticket, i.line, i.takers = ticket, ticket, encode.NewTakers(ctx, i.codec, removals)
 }
 
 // Stored is the table, whose Columns index a row's values.
