@@ -9,8 +9,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/bulk/verify"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -73,11 +74,11 @@ type Contents struct {
 	Settled  mvcc.Timestamp `cbor:",omitempty"`
 	// Chain is the zero value in a full backup.
 	Chain     Chain `cbor:",omitzero"`
-	Databases []fence.Database
+	Databases []tables.Database
 	Tables    []Entry
 	// Accounts and Settings are set only in the backup of a whole cluster.
-	Accounts []byte          `cbor:",omitempty"`
-	Settings *fence.Settings `cbor:",omitempty"`
+	Accounts []byte           `cbor:",omitempty"`
+	Settings *access.Settings `cbor:",omitempty"`
 	// Replicas and Shards are those two settings, where the operator had set them.
 	Replicas, Shards int `cbor:",omitempty"`
 }

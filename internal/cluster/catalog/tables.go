@@ -7,16 +7,18 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
 // CreateDatabase is fault.Exists if the name is taken.
 func (c *Catalog) CreateDatabase(ctx context.Context, db Database) error {
-	return c.change(ctx, onceHeld(ctx, func(tx *kv.Tx) error { return fence.CreateDatabase(tx, db) }))
+	return c.change(ctx, onceHeld(ctx, func(tx *kv.Tx) error { return tables.CreateDatabase(tx, db) }))
 }
 
 // CreateTable returns t as stored, with its id. It is fault.Exists if the name is taken.
@@ -31,11 +33,11 @@ func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID 
 	var created *schema.Table
 	create := func(tx *kv.Tx) (err error) {
 		id, err = receipts.Once(tx, token, func() (uint64, error) {
-			id, err := fence.CreateTable(tx, t)
-			fence.StartIDs(tx, id, firstID)
+			id, err := tables.Create(tx, t)
+			tables.StartIDs(tx, id, firstID)
 			return uint64(id), cmp.Or(heldIn(ctx).Check(tx), err)
 		})
-		created = fence.Created(tx, t, schema.TableID(id))
+		created = tables.Created(tx, t, schema.TableID(id))
 		return err
 	}
 	err := c.decide(ctx, func(ctx context.Context) error {
@@ -57,7 +59,7 @@ func (c *Catalog) Origins() schema.OriginSpace {
 
 // Migrate makes a schema change at its turn at the fence, if the permit still holds then. It waits for at
 // most wait, and is then fault.LockWait. An error means that nothing was changed, unless it is fault.Undecided.
-func (c *Catalog) Migrate(ctx context.Context, m fence.Migration, permit fence.Permit, wait time.Duration) error {
+func (c *Catalog) Migrate(ctx context.Context, m fence.Migration, permit access.Permit, wait time.Duration) error {
 	request := c.request(fence.Turn(rand.Text()))
 	var tried int64 // the revision at which the last turn first sent the change, if it did
 	err := c.queue(ctx, &request, wait, func() (*order.Blocker, error) {

@@ -8,8 +8,10 @@ import (
 
 	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
@@ -19,8 +21,8 @@ func TestAStallIsCountedAcrossElections(t *testing.T) {
 	store := newStore(t)
 	job := fence.Job{Database: "db", TableName: "t"}
 	require.NoError(t, electTerm(t, store).update(func(tx *kv.Tx) (err error) {
-		require.NoError(t, fence.CreateDatabase(tx, fence.Database{Name: "db"}))
-		_, err = fence.CreateTable(tx, &schema.Table{Database: "db", Name: "t"})
+		require.NoError(t, tables.CreateDatabase(tx, tables.Database{Name: "db"}))
+		_, err = tables.Create(tx, &schema.Table{Database: "db", Name: "t"})
 		require.NoError(t, err)
 		job, _, err = fence.Submit(tx, "token", job, time.Now())
 		return err
@@ -28,7 +30,7 @@ func TestAStallIsCountedAcrossElections(t *testing.T) {
 	// serve is a term of two thirds of the stall limit, by its own clock.
 	serve := func() *term {
 		watch, state := &stallWatch{term: electTerm(t, store)}, fence.NewState()
-		for state.Jobs = []*fence.Job{&job}; watch.clock.now() < 2*fence.DefaultStallLimit/3; watch.clock.advance(tickEvery) {
+		for state.Jobs = []*fence.Job{&job}; watch.clock.now() < 2*access.DefaultStallLimit/3; watch.clock.advance(tickEvery) {
 			require.NoError(t, watch.abortStalled(state))
 		}
 		require.NoError(t, watch.update(func(tx *kv.Tx) (err error) {

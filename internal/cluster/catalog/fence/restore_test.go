@@ -11,6 +11,8 @@ import (
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -70,16 +72,16 @@ func TestAStagedTableIsFilledOnceAndGoesWithItsRestore(t *testing.T) {
 
 	require.NoError(t, w.abort(restore))
 	w.refused(w.publish(second.Hold(), Publication{}), fault.Fenced)
-	require.Len(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Scan(tablePrefix) }), 1)
+	require.Len(t, get(w, tables.List), 1)
 	require.Empty(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Scan("claim/") }))
 }
 
 func TestABackupsEndRemovesThePinsOfAllItsCoordinators(t *testing.T) {
 	w := newWorld(t)
 	pin := func(hold Hold) {
-		w.must(func(tx *kv.Tx) error { return AddPin(tx, Pin{ID: hold.SnapshotPin(), At: 1, Durable: true}) })
+		w.must(func(tx *kv.Tx) error { return past.AddPin(tx, past.Pin{ID: hold.SnapshotPin(), At: 1, Durable: true}) })
 	}
-	pins := func(tx *kv.Tx) []kv.Entry { return tx.Scan(pinPrefix) }
+	pins := func(tx *kv.Tx) []kv.Entry { return tx.Scan("pin/") }
 	first := w.submitUnclaimed(Backup)
 	pin(first)
 	require.Len(t, get(w, pins), 1)
@@ -137,17 +139,17 @@ func TestARestoredTableKeepsTheLossOfItsBackup(t *testing.T) {
 	losses := get(w, evidence.ReadLosses)
 	require.True(t, lostAt.Equal(losses.RowsLostAt(id)))
 	require.Empty(t, losses.Tables, "this cluster has lost nothing")
-	w.mustOnce(func(tx *kv.Tx) error { inheritLoss(tx, id, w.id); return nil })
+	w.mustOnce(func(tx *kv.Tx) error { tables.CarryLoss(tx, id, w.id); return nil })
 	require.True(t, lostAt.Equal(get(w, evidence.ReadLosses).RowsLostAt(w.id)), "a rewrite passes it on")
 }
 
 func TestEveryViewHasATableUnderItsNameplate(t *testing.T) {
 	w := newWorld(t)
-	views := []*View{{}}
+	views := []*tables.View{{}}
 	// Each earlier view is brought up to date, as on a node that has missed what came between.
 	requireIn := func(name order.Name, generation uint64) {
 		for _, known := range views {
-			view, err := ReadView(t.Context(), w.store, 0, known)
+			view, err := tables.ReadView(t.Context(), w.store, 0, known)
 			require.NoError(t, err)
 			table, found := view.Table(name.Database, name.Table)
 			if require.Equal(t, generation > 0, found); found {
@@ -162,18 +164,18 @@ func TestEveryViewHasATableUnderItsNameplate(t *testing.T) {
 	named := w.present()
 	requirePast := func() {
 		for at, exists := range map[mvcc.Timestamp]bool{hidden: false, named: true} {
-			require.Equal(t, exists, get(w, func(tx *kv.Tx) bool { table, _ := tableNamedAt(tx, name, at); return table != nil }))
+			require.Equal(t, exists, get(w, func(tx *kv.Tx) bool { table, _ := past.TableNamedAt(tx, name, at); return table != nil }))
 		}
 	}
 	requireIn(name, 2)
 	requireIn(name, 2)
 	requirePast()
 	w.mustOnce(func(tx *kv.Tx) error {
-		table, _ := getTable(tx, id)
-		nextGeneration(tx, table, table)
+		table, _ := tables.Get(tx, id)
+		tables.NextGeneration(tx, table, table)
 		return nil
 	})
 	requireIn(name, 3)
 	requirePast()
-	require.Empty(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Scan(nameplatePrefix) }))
+	require.Empty(t, get(w, func(tx *kv.Tx) []kv.Entry { return tx.Scan("s/nameplate/") }))
 }
