@@ -40,7 +40,7 @@ type Load struct {
 	*LoadData
 	received *source.Object
 	original source.Original
-	// ticket is that of its tried job, or else from TakePlace.
+	// ticket is taken by its first try as a transaction of its own.
 	ticket mvcc.Timestamp
 }
 
