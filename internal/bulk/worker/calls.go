@@ -3,6 +3,7 @@ package worker
 import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/verify"
@@ -31,7 +32,9 @@ const (
 	Heartbeat = wire.Method[uint64, uint64]("bulk.heartbeat")
 	// Underway says how far the node's running tasks have got.
 	Underway = wire.Method[Order, []Advance]("bulk.underway")
-	// Hash reads blocks of local files.
+	// Inspect reads files only to learn what they hold.
+	Inspect = wire.Method[InspectRequest, []content.File]("bulk.inspect")
+	// Hash reads blocks of files, as earlier releases did to know them.
 	Hash = wire.Method[HashRequest, []uint64]("bulk.hash")
 	// Space tells of the node's disk.
 	Space = wire.Method[struct{}, Disk]("bulk.space")

@@ -99,9 +99,6 @@ func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, outer sql.Row) (sq
 		i.unread = len(listed.ExpressionTuples)
 	} else {
 		i.selects, i.copies = i.onDuplicate != nil, true
-		if i.ownEdits, err = originOf(source.Child).editsOf(ctx, t.stored); err != nil {
-			return nil, err
-		}
 	}
 	if i.reusesIDs() {
 		i.spareIDs = session.Of(ctx).UsedIDs(t.stored.ID)
@@ -238,7 +235,7 @@ func (i *insertion) addFirst(ctx *sql.Context, rows int) error {
 func (i *insertion) add(ctx *sql.Context, row newRow) error {
 	i.noteID(row.values)
 	i.records++
-	for i.replacing = false; ; i.replacing = true {
+	for replacing := false; ; replacing = true {
 		if p, ok := i.stored.Provenance(); ok && i.ticket != 0 {
 			row.values[p.Ticket] = codec.Value{Int: int64(i.ticket)}
 		}
@@ -267,10 +264,10 @@ func (i *insertion) add(ctx *sql.Context, row newRow) error {
 		if err := i.change(ctx, duplicate.Existing, nil); err != nil {
 			return err
 		}
-		if !i.replacing { // of several rows that make way, the new one continues the first
+		if !replacing { // of several rows that make way, the new one continues the first
 			i.codec.Inherit(row.values, duplicate.Existing)
 		}
-		if err := i.noteNewKeys(ctx, duplicate.Existing, row.values); err != nil { // another unique key may have found it
+		if err := i.noteMove(ctx, duplicate.Existing, row.values); err != nil { // another unique key may have found it
 			return err
 		}
 		// MySQL updates the row that the last unique key finds, and doesn't count it if that changes nothing.

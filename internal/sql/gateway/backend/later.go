@@ -51,9 +51,6 @@ func HideLater(ctx *sql.Context, all, changed []*Table) {
 	}
 }
 
-// mayHideLoad reports whether the table has had a load since the line of a reference that hides later rows.
-func (t *Table) mayHideLoad() bool { return t.hiding.line != 0 && t.stored.LastLoad > t.hiding.line }
-
 // wantTicket marks that column, if the reference hides later rows.
 func (t *Table) wantTicket(want []bool) {
 	if p, _ := t.stored.Provenance(); t.hiding.line != 0 {
