@@ -34,7 +34,7 @@ result that has a subquery and is not constant. And that SUM's length is capped 
 |---|---|
 | First full run of the fourth family, 2,000 statements | 232 |
 | After the rules for derived tables, 10,000 | 27 |
-| RESULTS | |
+| All four families on new seeds, 32,000, before the last rule for unsigned DECIMALs | 3 |
 
 The comparison leaves out the widths of times, DOUBLEs and TEXTs, and digits past 65. Parameters are left out too: MySQL types one beside a DECIMAL as
 `DECIMAL(65,30)`, which is the very type that Spark cannot read, so one that has a value keeps its own digits.

@@ -87,12 +87,9 @@ func mergeIntegers(results []Declared) Declared {
 }
 
 func mergeDecimals(results []Declared) Declared {
-	whole, scale, unsigned := 0, 0, true
+	var whole, scale int
 	for _, d := range results {
-		whole, scale, unsigned = max(whole, d.wholeDigits()), max(scale, d.scale), unsigned && d.unsigned
-	}
-	if unsigned {
-		return unsignedDecimal(min(whole+scale, types.DecimalTypeMaxPrecision), scale)
+		whole, scale = max(whole, d.wholeDigits()), max(scale, d.scale)
 	}
 	return declaredDecimal(min(whole+scale, types.DecimalTypeMaxPrecision), scale)
 }

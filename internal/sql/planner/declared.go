@@ -52,7 +52,7 @@ func (b *binder) declareColumn(c *column) sqlexpr.Declared {
 func (b *binder) deriveType(c *column) sqlexpr.Declared {
 	r := b.declarer()
 	switch {
-	case c.role == windowed && c.choices != nil:
+	case c.role == windowed && len(c.choices) > 1:
 		return r.DeclareChoice(c.Type, c.choices...).Selected()
 	case c.role == windowed:
 		return r.Declare(c.origin).Selected()
