@@ -25,7 +25,11 @@ func TestWriterRefusesAnOldRowThatIsNotCurrent(t *testing.T) {
 	stored, err := tx.View().Find(catalog.Name{Database: "d", Table: "t"})
 	require.NoError(t, err)
 	writer := table.NewWriter(table.Table{Codec: codec.New(stored), Txn: tx})
-	row := func(id, u int64) []codec.Value { return []codec.Value{{Int: id}, {Int: u}} }
+	key := make([]codec.Value, len(stored.Columns))
+	key[0].Int = 1
+	inserted, err := writer.Current(t.Context(), writer.Codec.AppendRowKey(nil, key))
+	require.NoError(t, err)
+	row := func(id, u int64) []codec.Value { return append([]codec.Value{{Int: id}, {Int: u}}, inserted[2:]...) } // with its hidden columns
 
 	require.NoError(t, writer.Change(t.Context(), row(1, 10), row(1, 11)))
 	for _, stale := range [][]codec.Value{row(1, 10), row(2, 11)} {
