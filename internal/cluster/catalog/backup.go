@@ -6,8 +6,10 @@ import (
 	"math"
 	"time"
 
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -82,7 +84,7 @@ func (c *Catalog) HistoryChanged(ctx context.Context, table schema.TableID, sinc
 
 // UsersAt returns the record of accounts at a pinned timestamp.
 func (c *Catalog) UsersAt(ctx context.Context, at mvcc.Timestamp) (data []byte, err error) {
-	err = kv.ReadAt(ctx, c.metas, at.Revision(), func(tx *kv.Tx) { data = fence.ReadUsers(tx).Data })
+	err = kv.ReadAt(ctx, c.metas, at.Revision(), func(tx *kv.Tx) { data = access.ReadUsers(tx).Data })
 	return data, err
 }
 
@@ -99,9 +101,9 @@ func (c *Catalog) NextIDAfter(ctx context.Context, at mvcc.Timestamp, t *schema.
 	return next, err
 }
 
-// Base is fence.FindBase.
-func (c *Catalog) Base(ctx context.Context, place string, scope Name) (fence.Base, error) {
-	return result(ctx, c, func(tx *kv.Tx) (fence.Base, error) { return fence.FindBase(tx, place, scope), nil })
+// Base is past.FindBase.
+func (c *Catalog) Base(ctx context.Context, place string, scope Name) (past.Base, error) {
+	return result(ctx, c, func(tx *kv.Tx) (past.Base, error) { return past.FindBase(tx, place, scope), nil })
 }
 
 // BeginCommit is fence.BeginCommit.
