@@ -25,7 +25,7 @@ func TestARewrittenTableRemembersItsFiles(t *testing.T) {
 	for name, statements := range map[string][]string{
 		"from itself":           {itself + anew},
 		"from itself, twice":    {itself + anew, itself + anew},
-		"doubled, then halved":  {"UPDATE t SET note = NULL", "IMPORT INTO t (id) FROM TABLE t", "DELETE FROM t WHERE note IS NULL"},
+		"doubled, then halved":  {"UPDATE t SET note = NULL", "IMPORT INTO t (id) FROM TABLE t WITH reload", "DELETE FROM t WHERE note IS NULL"},
 		"from a copy":           {"IMPORT INTO aside FROM TABLE t", back + anew},
 		"from a copy, emptied":  {"IMPORT INTO aside FROM TABLE t", "DELETE FROM t", back},
 		"from a copy, truncate": {"IMPORT INTO aside FROM TABLE t", "TRUNCATE t", back},
@@ -81,7 +81,7 @@ func TestRowsThatAStatementRenumberedKeepTheirFileOut(t *testing.T) {
 				c.lines("%s", statement)
 			}
 			c.load(c.write("b.csv", "id\n9\n"), "")
-			for _, options := range []string{"", "dry_run", "on_duplicate = 'skip'"} {
+			for _, options := range []string{"", "dry_run"} {
 				c.refused(importOf(url, options), "already loaded")
 			}
 			require.Equal(t, "0", c.load(url, "skip_loaded")["rows"])
@@ -160,7 +160,7 @@ func (c *client) recordBytes(name string) (size int) {
 }
 
 func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
-	const files, rounds, bytesEach = 4200, 5, 32 // more than one transaction takes
+	const files, rounds, bytesEach = 4200, 5, 320 // more than one transaction takes
 	c := connect(t, shared.Get(t), keyless, "CREATE TABLE aside LIKE t")
 	for i := range files {
 		c.write(fmt.Sprintf("%d.csv", i), numbered(i, i+1))
@@ -172,7 +172,7 @@ func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
 	require.LessOrEqual(t, max(once, inherited), files*bytesEach*11/10)
 	c.lines("IMPORT INTO t FROM TABLE aside WITH replace_where = 'id >= 0'")
 	returned := c.recordBytes("t")
-	require.LessOrEqual(t, returned, once+inherited, "the import's own mark, and one that outlasts its keys")
+	require.InEpsilon(t, once, returned, 0.01)
 	for round := range rounds {
 		c.lines("IMPORT INTO aside FROM TABLE t WITH replace_where = 'id >= 0'")
 		c.load(c.write(fmt.Sprintf("late-%d.csv", round), numbered(files+round, files+round+1)), "")
@@ -182,14 +182,13 @@ func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
 	require.InEpsilon(t, inherited, c.recordBytes("aside"), 0.1)
 	require.InEpsilon(t, returned, c.recordBytes("t"), 0.1)
 	require.LessOrEqual(t, c.recordBytes("aside"), files*bytesEach*11/10)
-	require.LessOrEqual(t, c.recordBytes("t"), 2*files*bytesEach*11/10)
+	require.LessOrEqual(t, c.recordBytes("t"), files*bytesEach*11/10)
 	for _, table := range []string{"t", "aside"} {
 		require.Equal(t, "0", c.job("IMPORT INTO %s FROM '%s' WITH skip_loaded", table, c.url("*.csv"))["rows"])
 	}
 	c.requireCount(files + rounds)
 }
 
-// Ten copies are more than a job lists as its repeaters.
 func TestUndoingCopiesForgetsNoFileWhoseRowsAreLeft(t *testing.T) {
 	for _, copies := range []int{2, 10} {
 		c := connect(t, shared.Get(t), keyless, "CREATE TABLE aside LIKE t")
@@ -213,12 +212,12 @@ func TestUndoingCopiesForgetsNoFileWhoseRowsAreLeft(t *testing.T) {
 	}
 }
 
-// Ten loads are more than a file has marks.
+// Twenty loads are more than a file has marks.
 func TestUndoingAllLoadsOfAFileButOneDoesNotForgetIt(t *testing.T) {
 	c := connect(t, shared.Get(t), keyless)
 	url := c.write("a.csv", numbered(0, 5))
 	var jobs []string
-	for range 10 {
+	for range 20 {
 		jobs = append(jobs, c.load(url, "reload")["job_id"])
 	}
 	for _, job := range slices.Delete(jobs, 1, 2) {

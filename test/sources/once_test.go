@@ -49,15 +49,15 @@ func TestTheSameBytesAreNotLoadedTwice(t *testing.T) {
 func TestOneFileUnderTwoNamesOfAListingIsRefused(t *testing.T) {
 	c := connect(t, shared.Get(t), keyless)
 	c.write("5.csv", numbered(0, 5))
-	c.write("6.csv", numbered(0, 5))
+	c.write("6.csv", numbered(5, 10))
 	require.NoError(t, os.Symlink("5.csv", c.path("latest.csv")))
 	c.refused(importOf(c.url("*.csv"), ""), "the same file", "reload")
-	require.Equal(t, "10", c.load(c.url("?.csv"), "")["rows"], "two files may have the same rows")
+	require.Equal(t, "10", c.load(c.url("?.csv"), "")["rows"])
 }
 
 func TestFilesWithoutRowsMayBeAlike(t *testing.T) {
 	c := connect(t, shared.Get(t), keyless)
-	const nights = 12 // more than a digest keeps apart
+	const nights = 20 // more than a digest keeps apart
 	for night := range nights {
 		c.write(fmt.Sprint(night, "/header.csv"), numbered(0, 0))
 		c.write(fmt.Sprint(night, "/rows.csv"), numbered(night, night+1))
@@ -69,7 +69,7 @@ func TestFilesWithoutRowsMayBeAlike(t *testing.T) {
 func TestManyReloadsDoNotMakeATableForgetTheFirstLoad(t *testing.T) {
 	c := connect(t, shared.Get(t), generatedKey)
 	url := c.write("a.csv", numbered(0, 1))
-	for range 12 {
+	for range 20 {
 		c.load(url, "reload")
 	}
 	c.lines("DELETE FROM t WHERE k <> %s", c.lines("SELECT k FROM t ORDER BY k")[1])
@@ -291,13 +291,12 @@ func TestOneLoadedFileIsFoundAmongThousands(t *testing.T) {
 	all := c.url("*.csv")
 	first := c.load(c.url("700.csv"), "")["job_id"]
 	c.refused(importOf(all, ""), "700.csv")
-	c.load(all, "reload")
+	c.run("UNDO IMPORT JOB "+c.load(all, "reload")["job_id"], importOf(all, "skip_loaded"))
 	c.refused(importOf(c.url("700.csv"), ""), "job "+first+" ")
 	c.write("new.csv", numbered(files, files+1))
 	require.Equal(t, "1 files, 1500 skipped, 0 ignored, 1 rows", fileCounts(c.load(all, "skip_loaded")))
 }
 
-// A table with a key is searched only after the job's own digests are written, and not for those that were vacant.
 func TestOneLoadedFileWhoseKeysHaveChangedIsFoundAmongThousands(t *testing.T) {
 	const files = 4096 // whose digests fill whole batches
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, note VARCHAR(200))")

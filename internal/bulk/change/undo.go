@@ -7,12 +7,10 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/job"
-	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/stage"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
-	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 )
@@ -108,7 +106,7 @@ func (s *Service) planUndo(ctx context.Context, load fence.PastLoad, table *sche
 	if err != nil {
 		return nil, err
 	}
-	undo := plan.UndoLoad{Load: load, Columns: len(then.Columns)}
+	undo := plan.UndoLoad{Load: load}
 	if load.Replaced != 0 {
 		undo.New = then
 		if undo.Old, err = s.tableBefore(ctx, load, load.Replaced); err != nil {
@@ -160,38 +158,19 @@ func (c *changing) takeBack(ctx context.Context, undone fence.PastLoad) error {
 		return stage.NotVerified(fmt.Errorf("job %d added %d rows and removed %d, but %d and %d were found",
 			undone.Job, undone.Added, undone.Removed, removed, restored))
 	}
-	if err := c.refuseKept(ctx, l, undone); err != nil {
-		return err
-	}
-	if restored > 0 {
-		if err := c.guardBringingBack(ctx, l, undone); err != nil {
-			return err
-		}
+	if restored > 0 && !c.Spec.Options.Reload && !undone.IsUpdate() {
+		c.Input = &undoGuard{changing: c, load: l, undone: undone.Job}
+		c.Input.EnterAgain(ctx)
 	}
 	publication := catalog.Publication{Undoes: &undone}
 	// A later import may have skipped rows for those of a statement's job too.
 	if undone.Sealed || undone.Added > undone.Removed && p.Table.LastImport != 0 {
-		if err := c.HistoryOf(c.Job.Table).Seal(ctx, c.Job, loaded.Outcome{Undoes: undone.Job, UndoneVersion: undone.Version}); err != nil {
+		if err := c.LedgerOf(c.Job.Table).NoteUndo(ctx, c.Job, undone.Job, undone.Version); err != nil {
 			return err
 		}
-		publication.Provenance = fence.Provenance{Sealed: true, Keys: schema.KeySpan{NoRows: true}}
+		publication.Provenance = fence.Provenance{Sealed: true}
 	}
 	return c.publishWrite(ctx, l, publication)
-}
-
-// guardBringingBack keeps the staged rows of an undo from being stored twice, now or by a later copy.
-func (c *changing) guardBringingBack(ctx context.Context, l *stage.Load, undone fence.PastLoad) error {
-	history := c.HistoryOf(c.Job.Table)
-	if !undone.IsUpdate() && !c.Spec.Options.Reload {
-		var keys schema.KeySpan
-		if staged := l.Built.Report.Keys; staged.Rows == l.Totals.Rows.Count {
-			keys.Lo, keys.Hi = staged.First, codec.After(staged.Last)
-		}
-		if err := history.CheckBringingBack(ctx, undone.Job, undone.Version, keys); err != nil {
-			return err
-		}
-	}
-	return history.NoteBringingBack(ctx, c.Job)
 }
 
 func (c *changing) claimForUndo(ctx context.Context, undone fence.PastLoad) (*plan.Plan, error) {

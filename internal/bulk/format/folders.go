@@ -4,6 +4,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"bulkhead/internal/bulk/content"
 )
 
 var (
@@ -15,7 +17,7 @@ var (
 
 // startFile notes the values that folders named column=value give to a file. The innermost wins.
 func (m *matcher) startFile(fileURL string) {
-	m.url, m.mayBeNull = fileURL, m.mayBeNull[:0]
+	m.url, m.mayBeNull, m.fromFolders = fileURL, m.mayBeNull[:0], 0
 	for i := range m.lacking {
 		m.lacking[i] = Field{Absent: true}
 	}
@@ -54,4 +56,19 @@ func unescapeFolder(name string) string {
 		return plain
 	}
 	return name
+}
+
+// ValuesTaken is FolderValues for the columns that a file's rows have really taken from there: see content.File.
+func (t Target) ValuesTaken(fileURL string, fromFolders uint64) string {
+	if fromFolders == 0 {
+		return ""
+	}
+	all := t.Columns
+	t.Columns = nil
+	for slot, column := range all {
+		if fromFolders&content.FolderBit(slot) != 0 {
+			t.Columns = append(t.Columns, column)
+		}
+	}
+	return t.FolderValues(fileURL)
 }

@@ -17,9 +17,8 @@ type Changes struct {
 	Table      schema.TableID
 	Generation uint64
 	Snapshot   mvcc.Snapshot
-	// Notes has each loaded.Note that the table's history needs.
+	// Notes and Edits are only in the jobs of 0.7.0.
 	Notes []byte
-	// Edits are the columns for loaded.AddEdits.
 	Edits []int `cbor:",omitempty" since:"6"`
 	// MaxID is the highest AUTO_INCREMENT value of a table that the statement creates.
 	MaxID uint64
