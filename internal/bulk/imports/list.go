@@ -81,19 +81,20 @@ func (c *importing) list(ctx context.Context, recipe *plan.Recipe, found func(so
 	return objects, err
 }
 
-// checkReplacement refuses a replace_where whose input has no bytes. That is what a failed command leaves in a pipe or
+// checkReplacement refuses a replace_where whose input is empty or blank. That is what a failed command leaves in a pipe or
 // a file, and the job would only remove rows. A table in a lake has its log to say that it is empty.
+// LOAD DATA has judged its file before it was respelled.
 func (c *importing) checkReplacement(ctx context.Context, files []source.Object) error {
 	dialect := c.Spec.Options.Dialect
-	if c.Spec.Removes == nil || dialect.Kind.IsLake() {
+	if c.Spec.Removes == nil || dialect.Kind.IsLake() || c.Spec.IsLoadData {
 		return nil
 	}
 	for _, file := range files {
-		hasBytes, err := job.AskSource(ctx, c.Coordinator, func(ctx context.Context, step func(func())) (bool, error) {
+		hasContent, err := job.AskSource(ctx, c.Coordinator, func(ctx context.Context, step func(func())) (bool, error) {
 			defer step(c.Progress.Beat)
-			return format.HasBytes(ctx, c.Sources, file, dialect)
+			return format.HasContent(ctx, c.Sources, file, dialect)
 		})
-		if hasBytes || err != nil {
+		if hasContent || err != nil {
 			return err
 		}
 	}

@@ -79,6 +79,7 @@ func (a *Admin) readLoad(t *tokens) ast.Statement {
 		}
 	}
 	l.request.options, l.hasOptions = l.options(charset, given), len(given) > 0
+	_, l.syntax.DropsBlank = given["replace_where"] // which refuses an empty file
 	t.err = cmp.Or(t.err, l.syntax.Check())
 	return l
 }

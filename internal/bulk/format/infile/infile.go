@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/format/blank"
 )
 
 // Syntax is the FIELDS, LINES and IGNORE clauses.
@@ -22,6 +23,8 @@ type Syntax struct {
 	IgnoredLines  uint64
 	// KeepsReturns allows some rows to end in a carriage return before a LineEnd of LF. If all do, the file has CRLF.
 	KeepsReturns bool
+	// DropsBlank makes nothing of a blank input. Respelled, that would look like one whose header was ignored.
+	DropsBlank bool
 }
 
 // Default is the syntax of a statement with none of the clauses.
@@ -68,6 +71,12 @@ var spellings = [256]string{
 // Respell copies all of in, whose rows are to have so many fields. An ignored line becomes an empty one, so that rows keep their numbers.
 func (s Syntax) Respell(out io.Writer, in io.Reader, fields int) error {
 	r := &respeller{Syntax: s, in: bufio.NewReaderSize(in, bufferLen), out: out, quote: byteOf(s.Quote), escape: byteOf(s.Escape)}
+	if s.DropsBlank {
+		r.has(blank.Longest + 1)
+		if r.ended && blank.Is(r.window) {
+			return nil
+		}
+	}
 	for c, spelling := range spellings {
 		r.special[c] = spelling != "" || c == r.quote || c == r.escape || c == int(s.FieldEnd[0]) || c == int(s.LineEnd[0])
 	}
