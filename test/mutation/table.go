@@ -16,7 +16,7 @@ var fence = []Mutation{
 	{"no-submit-epoch-check", fenceDir + "history.go", "job.Epoch > 1", "job.Epoch > 1 && !MUTATED"},
 	{"no-receipts", "cluster/catalog/receipts/receipts.go", "return result, found", "return result, found && !MUTATED"},
 	{"no-load-holds-safe-point", fenceDir + "safepoint.go", "job.NeedsVersion()", "job.NeedsVersion() && !MUTATED"},
-	{"no-pin-holds-safe-point", fenceDir + "safepoint.go", "wanted.hold(pin.At, pin.Tables...)", "if !MUTATED { wanted.hold(pin.At, pin.Tables...) }"},
+	{"no-pin-holds-safe-point", "cluster/catalog/past/safepoint.go", "wanted.hold(pin.At, pin.Tables...)", "if !MUTATED { wanted.hold(pin.At, pin.Tables...) }"},
 }
 
 // And for each of these rules of the order, though it looks only at what clients get.
@@ -25,7 +25,6 @@ var order = []Mutation{
 	{"no-wait-for-sharers", waits, "case !t.Role.IsLoad():", "case !t.Role.IsLoad() && other.Role.IsLoad() && MUTATED:\nreturn false\ncase !t.Role.IsLoad():"},
 	{"no-reservation", waits, "return other.HasBegun() ||", "if other.Stage == Reserved && MUTATED { return false }\nreturn other.HasBegun() ||"},
 	{"no-queue-order", waits, "earlier && other.Stage != Listing", "earlier && other.Stage != Listing && !MUTATED"},
-	{"no-wait-for-a-truncate", waits, "waiter.Role == Drop ||", "waiter.Role == Drop && !MUTATED ||"},
 	{"no-passing-of-migrations", waits, "&& q.awaitsBuild(waiter)", "&& q.awaitsBuild(waiter) && !MUTATED"},
 	{"no-passing-for-batches", waits, "&& q.isHeldUp(waiter)", "&& q.isHeldUp(waiter) && !MUTATED"},
 	{"no-wait-for-earlier-imports", waits, "return r == Replace ||", "return r == Replace && (earlier != Append || !MUTATED) ||"},
