@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -78,12 +77,7 @@ func TestARestoredLabelDoesNotVouchForANightOfWhichAnotherCopyTookAPart(t *testi
 	place := "'" + c.url("backup") + "'"
 	c.run(intoStaging(c.write("a.csv", numbered(0, 2))), labelled, intoStaging(c.write("b.csv", numbered(2, 4))), fromStaging+" WHERE id = 2")
 	c.run("BACKUP TABLE t TO "+place, "DROP TABLE t", "RESTORE TABLE "+c.name+".t FROM "+place)
-	knownbug.Open(t, "label-of-a-copy-vouches-for-another-part", func() error {
-		if _, refusal := c.query(labelled); refusal == nil {
-			return fmt.Errorf("the label attached to the rows %v", c.lines("SELECT id FROM t"))
-		}
-		return nil
-	})
+	c.refused(labelled, "other rows since")
 }
 
 func TestARerunThroughTwoStagingTablesKeepsItsLabel(t *testing.T) {
@@ -108,7 +102,7 @@ func TestARerunThroughTwoStagingTablesKeepsItsLabel(t *testing.T) {
 func TestTheLabelOfACopyDoesNotVouchForAFirstStageThatStatementsRefilled(t *testing.T) {
 	const labelled, part = fromStaging + " WITH label = 'n'", "IMPORT INTO staging FROM TABLE raw WHERE id > 0"
 	c := connect(t, shared.Get(t), notes, keyedStaging, "CREATE TABLE raw LIKE t")
-	c.run("INSERT INTO raw (id) VALUES (1)", part, labelled, "TRUNCATE raw", "INSERT INTO raw (id) VALUES (2)", part)
+	c.run("INSERT INTO raw (id) VALUES (1)", part, labelled, "TRUNCATE raw", "INSERT INTO raw (id) VALUES (2)", "TRUNCATE staging", part)
 	c.refused(labelled, "other rows since")
 }
 
@@ -127,4 +121,11 @@ func TestTheLabelsOfSlicesAttachIfTheirSourceIsFromAnotherCluster(t *testing.T) 
 		c.run(fmt.Sprintf(fromStaging+" WHERE id = %[1]d WITH label = '%[1]d'", id%slices))
 	}
 	c.requireCount(slices)
+}
+
+func TestTheLabelOfACopyDoesNotVouchForOlderRowsThatWereStagedLater(t *testing.T) {
+	const labelled, part = fromStaging + " WITH label = 'n'", "IMPORT INTO staging FROM TABLE raw WHERE id = "
+	c := connect(t, shared.Get(t), notes, keyedStaging, "CREATE TABLE raw LIKE t", "INSERT INTO raw (id) VALUES (1)", "INSERT INTO raw (id) VALUES (2)")
+	c.run(part+"1", labelled, "TRUNCATE staging", part+"1", labelled, "TRUNCATE staging", part+"2")
+	c.refused(labelled, "other rows since")
 }

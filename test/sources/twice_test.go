@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/data/mvcc"
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -45,14 +44,14 @@ func TestOnlyAnUnchangedPrimaryKeyIsTrustedWithALoadedFile(t *testing.T) {
 	}
 }
 
-func TestAFileIsKnownByItsFirstBytesWhateverKeysItsTableHad(t *testing.T) {
+func TestAFileIsKnownByItsContentWhateverKeysItsTableHad(t *testing.T) {
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT NOT NULL, UNIQUE KEY u (id))")
 	c.load(c.write("a.csv", "id\n1\n"), "")
 	c.run("DROP INDEX u ON t")
 	c.db.SetMaxOpenConns(1)
 	name := clientFile(t, strings.NewReader("id\n1\n")) // it is known as an object is, by an ETag
 	c.run("SEND LOCAL INFILE '" + name + "' AS 'b.csv' FOR TABLE t")
-	c.refused(importOf("local://b.csv", ""), "first bytes")
+	c.refused(importOf("local://b.csv", ""), "under another name")
 }
 
 func TestACompactedLakeIsNotLoadedTwice(t *testing.T) {
@@ -66,7 +65,7 @@ func TestACompactedLakeIsNotLoadedTwice(t *testing.T) {
 		return fmt.Sprintf(`{"add": {"path": %q, "size": %d}}`+"\n", name, len(data))
 	}
 	c.write("lake/_delta_log/00000000000000000000.json", `{"protocol": {"minReaderVersion": 1}}
-		{"metaData": {"format": {"provider": "parquet"}, "schemaString": "{\"fields\": [{\"name\": \"id\", \"type\": \"long\"}]}"}}
+		{"metaData": {"id": "7", "format": {"provider": "parquet"}, "schemaString": "{\"fields\": [{\"name\": \"id\", \"type\": \"long\"}]}"}}
 		`+add("a.parquet", row{1})+add("b.parquet", row{2}))
 	statement := importOf(c.url("lake"), "format = 'delta'")
 	c.run(statement)
@@ -76,6 +75,8 @@ func TestACompactedLakeIsNotLoadedTwice(t *testing.T) {
 	c.refused(importOf("file://"+c.name+"/lake/", "format = 'delta'"), "already loaded the table")
 	require.NoError(t, os.Symlink("lake", c.path("latest")))
 	c.refused(importOf(c.url("latest"), "format = 'delta'"), "already loaded the table")
+	require.NoError(t, os.Rename(c.path("lake"), c.path("moved")))
+	c.refused(importOf(c.url("moved"), "format = 'delta'"), "already loaded the table")
 }
 
 func TestANightDoesNotComeTwiceThroughAStagingTable(t *testing.T) {
@@ -304,7 +305,7 @@ func TestAVerdictOnFilesOutlastsNoWait(t *testing.T) {
 		require.Equal(t, "failed", c.ended(second)["state"])
 	})
 	t.Run("for another coordinator", func(t *testing.T) {
-		c := connect(t, cluster, "CREATE TABLE t (k INT AUTO_INCREMENT PRIMARY KEY, ref INT UNIQUE, id INT)", "CREATE TABLE staging (ref INT, id INT)")
+		c := connect(t, cluster, "CREATE TABLE t (k INT AUTO_INCREMENT PRIMARY KEY, ref INT UNIQUE, id INT)", "CREATE TABLE staging (k INT, ref INT, id INT)")
 		url := c.write("a.csv", "ref,id\n,1\n")
 		c.run(importOf(url, ""), "IMPORT INTO staging FROM '"+url+"'")
 		drafted := cluster.Hook("after-draft")
@@ -363,7 +364,7 @@ func TestARemovalIsNotUndoneOnceItsRowsHaveBeenLoadedAgain(t *testing.T) {
 		undoRemoval := "UNDO IMPORT JOB " + c.load(c.write("wrong.csv", numbered(5, 6)), "replace_where = 'id < 9'")["job_id"]
 		c.load(c.write("next.csv", numbered(10, 11)), "replace_where = 'id > 9'")
 		again := c.load(url, option)["job_id"]
-		c.refused(undoRemoval, "job "+again+" may have loaded")
+		c.refused(undoRemoval, "holds rows that the job removed again")
 		c.run("UNDO IMPORT JOB "+again, undoRemoval)
 		require.Equal(t, []string{"0", "1", "10"}, c.lines("SELECT id FROM t ORDER BY id"))
 	}
@@ -472,10 +473,8 @@ func TestARestoredTableWithNoKeyTakesAFileWhoseRowsWereDeleted(t *testing.T) {
 	c := connect(t, shared.Get(t), keyless, ownRow)
 	load, place := importOf(c.write("a.csv", numbered(1, 3)), ""), "'"+c.url("backup")+"'"
 	c.run(load, "DELETE FROM t WHERE id > 0", "BACKUP TABLE t TO "+place, "DROP TABLE t", "RESTORE TABLE "+c.name+".t FROM "+place)
-	knownbug.Open(t, "restored-table-refuses-a-file-whose-rows-were-deleted", func() error {
-		_, err := c.query(load)
-		return err
-	})
+	c.run(load)
+	c.requireCount(3)
 }
 
 func TestALabelAttachesAfterItsSourceGotAnotherKey(t *testing.T) {

@@ -1,5 +1,10 @@
 package content
 
+import (
+	"cmp"
+	"math"
+)
+
 // File describes a file, or one piece of it.
 type File struct {
 	_ struct{} `cbor:",toarray"`
@@ -10,7 +15,20 @@ type File struct {
 	// Rows counts those that were read, whether or not they were stored.
 	Rows   int64
 	Sample Sample
+	// FromFolders has a bit for each of the target's columns that some row took from a folder's name: see FolderBit.
+	FromFolders uint64
+	// Head is the hash of its first HeadBytes, by which earlier releases knew it. It is 0 unless those were read in order.
+	Head uint64
 }
+
+// HeadBytes is the length of a file's head.
+const HeadBytes = 64 << 10
+
+// AllFolders is the FromFolders of a file that may take any column from them.
+const AllFolders = math.MaxUint64
+
+// FolderBit stands for a column. Some of a wide table's share one, and the bytes of their files then tell which is meant.
+func FolderBit(slot int) uint64 { return 1 << (slot % 64) }
 
 // Append adds the next piece of the file.
 func (f *File) Append(next File) {
@@ -18,6 +36,7 @@ func (f *File) Append(next File) {
 	f.Expanded.Append(next.Expanded)
 	f.Rows += next.Rows
 	f.Sample.Append(next.Sample)
+	f.FromFolders, f.Head = f.FromFolders|next.FromFolders, cmp.Or(f.Head, next.Head)
 }
 
 // Digest is the same for a text whether it is compressed or not, and for Avro whatever its codec and its random marker.
@@ -26,4 +45,9 @@ func (f File) Digest() [16]byte {
 		return f.Expanded.Digest()
 	}
 	return f.Stored.Digest()
+}
+
+// IsRepetitive reports whether the file has only a handful of different rows, of which some recur. It needs a sample of all rows.
+func (f File) IsRepetitive() bool {
+	return len(f.Sample.Least) < leastRows && int64(len(f.Sample.Least)) < f.Rows
 }

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"maps"
 	"slices"
 
 	"bulkhead/internal/bulk/verify"
@@ -128,8 +127,6 @@ type Corrected struct {
 	AsDrafted, AsReplacing verify.Digest `cbor:",omitzero"`
 	// Keeping are the shards from whose draft nothing more must be taken out. Their tasks send only its unique entries.
 	Keeping []int `cbor:",omitempty"`
-	// Returning is of the deleted rows that an undo brings back.
-	Returning verify.Sample `cbor:",omitempty"`
 }
 
 // Merge adds what another task has found.
@@ -142,8 +139,4 @@ func (c *Corrected) Merge(o Corrected) {
 	c.AsDrafted.Merge(o.AsDrafted)
 	c.AsReplacing.Merge(o.AsReplacing)
 	c.Keeping = append(c.Keeping, o.Keeping...)
-	if c.Returning == nil && len(o.Returning) > 0 {
-		c.Returning = verify.Sample{}
-	}
-	maps.Copy(c.Returning, o.Returning)
 }

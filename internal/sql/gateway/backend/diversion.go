@@ -3,14 +3,11 @@ package backend
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strings"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/changes"
-	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/table"
 	"bulkhead/internal/storage/txn"
@@ -27,9 +24,7 @@ type Diversion struct {
 	Target *schema.Table
 	plan.Changes
 
-	// asLoaded is Target for the notes.
-	asLoaded *schema.Table
-	txn      *txn.Txn
+	txn *txn.Txn
 }
 
 type diversionKey struct{}
@@ -59,8 +54,7 @@ func (d *Diversion) attach(e *editor) error {
 	if d.Target != nil {
 		return fault.NotSupported("a job that changes more than one table")
 	}
-	d.Target, d.asLoaded, d.Snapshot = e.stored, loaded.AsLoaded(e.stored), e.writer.Txn.Snapshot(e.stored)
-	e.unedited = slices.Clone(e.stored.Visible) // a job records all that it changes
+	d.Target, d.Snapshot = e.stored, e.writer.Txn.Snapshot(e.stored)
 	e.diversion, e.writer.Divert, d.txn = d, d.write, e.writer.Txn
 	return nil
 }
@@ -80,13 +74,6 @@ func (d *Diversion) write(removed, added []table.Record) (err error) {
 		err = cmp.Or(err, d.To.Write(changes.Add, row.Key, row.Value))
 	}
 	return err
-}
-
-func (d *Diversion) note(before, after []codec.Value, fromQuery bool) {
-	note := loaded.NoteFor(d.asLoaded, before, after, fromQuery)
-	if note != loaded.Unchanged && !slices.Contains(d.Notes, byte(note)) {
-		d.Notes = append(d.Notes, byte(note))
-	}
 }
 
 // reserveIDs is the AUTO_INCREMENT counter of the table that the statement creates.
