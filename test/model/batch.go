@@ -29,12 +29,12 @@ type batchShape struct {
 	rows, pad int
 	// night is that of every row, or -1 for any.
 	night int64
-	// oldKeys makes about half of the primary keys ones that were used lately.
+	// oldKeys makes about half of the primary keys ones that others use too.
 	oldKeys bool
 }
 
 func (c *client) smallShape() batchShape {
-	return batchShape{rows: 2 + c.IntN(8), pad: 4, night: pick(c, -1, c.Int64N(nights)), oldKeys: c.oneIn(8)}
+	return batchShape{rows: 2 + c.IntN(8), pad: 4, night: pick(c, -1, c.busyNight), oldKeys: c.oneIn(4)}
 }
 
 func (c *client) largeShape() batchShape {
@@ -59,7 +59,7 @@ func (c *client) newRows(source string, shape batchShape) batch {
 		if shape.night < 0 {
 			r.night = c.Int64N(nights)
 		}
-		if old := lately(); shape.oldKeys && c.oneIn(2) && !slices.Contains(mapped(b.rows, idOf), old) {
+		if old := pick(c, lately(), pick(c, c.busyKeys...), pick(c, c.busyKeys...)); shape.oldKeys && c.oneIn(2) && !slices.Contains(mapped(b.rows, idOf), old) {
 			r.id = old
 		}
 		b.rows = append(b.rows, r)
@@ -78,6 +78,15 @@ func (c *client) newBatch(shape batchShape) batch {
 	for rows := range slices.Chunk(b.rows, 1+shape.rows/pick(c, 1, 1, 3)) {
 		c.cluster.WriteFile(fmt.Sprintf("%s/%d.csv", b.name, file), strings.ReplaceAll(columns, " ", "")+"\n"+c.csv(rows, shape.pad))
 		file++
+	}
+	return b
+}
+
+// slowBatch is newBatch for an import that may be long. In the object store, half of them are slow to list or to read.
+func (c *client) slowBatch(shape batchShape) batch {
+	b := c.newBatch(shape)
+	if length := c.someTime() + c.spread; c.oneIn(2) {
+		c.cluster.StallObjects(b.name, c.oneIn(3), length)
 	}
 	return b
 }

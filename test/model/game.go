@@ -17,7 +17,7 @@ import (
 	"bulkhead/test/virtual"
 )
 
-const database = "d"
+const database, bucket = "d", "s3://" + virtual.Bucket + "/"
 
 // game is one seed's rounds, on one cluster.
 type game struct {
@@ -106,7 +106,7 @@ func (g *game) setUp(t *testing.T, director *client) {
 		db.SetMaxIdleConns(clientsPerRound)
 		g.dbs = append(g.dbs, db)
 	}
-	g.store = pick(director, "file://", "s3://"+virtual.Bucket+"/")
+	g.store = pick(director, "file://", bucket, bucket)
 	statements := []string{"CREATE DATABASE " + database}
 	g.audited = state{}
 	ownKey := pick(director, "", ", seq BIGINT AUTO_INCREMENT PRIMARY KEY")
@@ -138,6 +138,7 @@ func emptyTable(name string) *table {
 
 // fill gives every table rows, a job to undo and a backup to restore.
 func (c *client) fill() {
+	c.waves, c.spread, c.busyKeys = 1, time.Millisecond, []int64{c.fresh()}
 	for _, name := range tableNames {
 		filler := c.as(auditing, name)
 		importLarge(filler)

@@ -45,27 +45,27 @@ func importBurst(c *client) {
 	senders.Wait()
 }
 
-func importLarge(c *client) { c.runImport(load{table: c.table, batch: c.newBatch(c.largeShape())}) }
+func importLarge(c *client) { c.runImport(load{table: c.table, batch: c.slowBatch(c.largeShape())}) }
 
 func importCorrections(onDuplicate string) func(*client) {
 	return func(c *client) {
 		shape := c.anyShape()
 		shape.oldKeys = true
-		c.runImport(load{table: c.table, batch: c.newBatch(shape), onDuplicate: onDuplicate})
+		c.runImport(load{table: c.table, batch: c.slowBatch(shape), onDuplicate: onDuplicate})
 	}
 }
 
 func replaceNight(c *client) {
 	shape := c.anyShape()
 	shape.night = c.busyNight
-	c.runImport(load{table: c.table, batch: c.newBatch(shape), replaces: new(ofNight(shape.night))})
+	c.runImport(load{table: c.table, batch: c.slowBatch(shape), replaces: new(ofNight(shape.night))})
 }
 
 // importLabelled sends a new label, or a recent one again, which may still be running.
 func importLabelled(c *client) {
 	l, found := c.loads.recent(c, func(l load) bool { return l.label != "" })
 	if !found || c.oneIn(3) {
-		l = load{batch: c.newBatch(c.anyShape()), label: fmt.Sprint("label-", c.fresh())}
+		l = load{batch: c.slowBatch(c.anyShape()), label: fmt.Sprint("label-", c.fresh())}
 	}
 	l.table = c.table
 	c.runImport(l)
@@ -101,7 +101,7 @@ func copyTable(c *client) {
 
 func importIntoTwo(c *client) {
 	c.runImport(
-		load{table: c.table, batch: c.newBatch(c.anyShape())},
+		load{table: c.table, batch: c.slowBatch(c.anyShape())},
 		load{table: c.otherTable(), batch: c.newBatch(c.smallShape()), onDuplicate: pick(c, "", "", "replace")})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/test/virtual"
 )
 
@@ -21,6 +22,7 @@ var (
 	seeds      = flag.Int("seeds", defaultSeeds, "how many seeds to play")
 	rounds     = flag.Int("rounds", defaultRounds, "how many rounds each seed has")
 	withFaults = flag.Bool("faults", true, "cause a fault in every third round")
+	takenOut   = flag.String("without", "", "a guard of test/mutation to take out, in a build with its overlay")
 	chosen     = flag.String("only", "", "a regular expression for the names of the operations to play")
 )
 
@@ -32,6 +34,7 @@ func TestEveryOperationBesideEveryOther(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			covered := virtual.Compute(t, s.cluster(), func(t *testing.T, c *virtual.Cluster) coverage {
+				testhook.Set(*takenOut)
 				return play(t, c, s, func(checker, []*step) {})
 			})
 			mu.Lock()

@@ -34,6 +34,8 @@ type round struct {
 	spread time.Duration
 	// busyNight is one that many of its conditions name.
 	busyNight int64
+	// busyKeys are primary keys that many of its rows have: two new ones, and sometimes a stored one.
+	busyKeys []int64
 	// faultAt is when the first fault struck, and unsteadyAt when a hold began that may keep a statement from its place.
 	faultAt, unsteadyAt time.Duration
 	// batchesPass says that nothing in it may hold up a batch of new keys.
@@ -92,6 +94,11 @@ func (c *client) race(faulty bool) {
 	}
 
 	focus := pick(c, "a", "a", "b", unkeyedTable)
+	c.busyKeys = []int64{c.fresh(), c.fresh()}
+	if stored := c.audited[focus].rows; len(stored) > 0 && c.oneIn(2) {
+		r := pick(c, stored...)
+		c.busyKeys, c.busyNight = append(c.busyKeys, r.id), r.night
+	}
 	for i := range clientsPerRound {
 		op := pick(c, c.operations...)
 		if c.batchesPass && i == 0 {

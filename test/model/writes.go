@@ -109,7 +109,7 @@ func insert(c *client) { c.write(insertOf(c.table, c.rowsToInsert())) }
 // upsert raises a row that has the key, and otherwise adds one. Its u is new, so no other key can be in the way.
 func upsert(c *client) {
 	name, n := c.table, c.fresh()
-	r := row{values: values{max(1, n-c.Int64N(60)), c.Int64N(nights), n, 1000 * n}, identity: identity{fmt.Sprint("insert-", n), 0}}
+	r := row{values: values{pick(c, max(1, n-c.Int64N(60)), pick(c, c.busyKeys...)), c.Int64N(nights), n, 1000 * n}, identity: identity{fmt.Sprint("insert-", n), 0}}
 	s := insertOf(name, []row{r})
 	s.text += " ON DUPLICATE KEY UPDATE v = v + 1"
 	insert := s.effect

@@ -51,6 +51,7 @@ type Cluster struct {
 	password string
 	fabric   *fabric
 	clients  *endpoint
+	objects  objectStore
 	stilling wait.Mutex
 }
 

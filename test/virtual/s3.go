@@ -25,11 +25,23 @@ import (
 // Bucket is the object store's only one. It has the same files as Cluster.Files.
 const Bucket = "files"
 
-// objectStore answers the few requests that nodes make, and checks no signature. Faults never reach it,
-// but a crashed node cannot either, whereas its goroutines can still touch a local file.
+// objectStore answers the few requests that nodes make, and checks no signature. A crashed node
+// cannot reach it, whereas its goroutines can still touch a local file.
 type objectStore struct {
 	mu   sync.Mutex
 	root string
+	// stalls has, by folder, the time until which its listings or its objects get no answer.
+	stalls sync.Map
+}
+
+type stall struct {
+	folder  string
+	listing bool
+}
+
+// StallObjects holds back the objects in a folder of the bucket, or else its listing, so that one import is slow and no other.
+func (c *Cluster) StallObjects(folder string, listing bool, length time.Duration) {
+	c.objects.stalls.Store(stall{folder, listing}, time.Now().Add(length))
 }
 
 // startObjectStore also names it to the nodes, whose network has no other.
@@ -37,7 +49,8 @@ func (c *Cluster) startObjectStore() {
 	addr := netip.MustParseAddrPort("10.2.0.1:9000")
 	listener, err := (&endpoint{fabric: c.fabric, ip: addr.Addr()}).Listen(addr.String())
 	require.NoError(c.t, err)
-	go func() { _ = http.Serve(listener, &objectStore{root: c.Files}) }() // until the process ends
+	c.objects.root = c.Files
+	go func() { _ = http.Serve(listener, &c.objects) }() // until the process ends
 	for name, value := range map[string]string{
 		"AWS_ENDPOINT_URL_S3": "http://" + addr.String(), "NO_PROXY": "*", "AWS_EC2_METADATA_DISABLED": "true",
 		"AWS_ACCESS_KEY_ID": "virtual", "AWS_SECRET_ACCESS_KEY": "virtual", "AWS_PROFILE": "",
@@ -52,9 +65,12 @@ func (s *objectStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
+	bucket, key, _ := strings.Cut(path.Clean(r.URL.Path)[1:], "/")
+	if until, stalled := s.stalls.Load(stall{path.Dir(cmp.Or(key, r.URL.Query().Get("prefix"))), key == ""}); stalled {
+		time.Sleep(time.Until(until.(time.Time)))
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	bucket, key, _ := strings.Cut(path.Clean(r.URL.Path)[1:], "/")
 	file := filepath.Join(s.root, key)
 	stored, missing := os.ReadFile(file)
 	switch {
