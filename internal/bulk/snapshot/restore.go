@@ -18,8 +18,10 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -77,7 +79,7 @@ func (s *Service) checkRestore(ctx context.Context, r Restore, chosen backup.Con
 		return err
 	}
 	if _, found := view.Database(r.To.Database); !found && !r.MayCreateDatabase {
-		return fence.NoSuchDatabase(r.To.Database)
+		return tables.NoSuchDatabase(r.To.Database)
 	}
 	for _, entry := range chosen.Tables {
 		if len(view.Resolve(entry.Name)) > 0 {
@@ -160,7 +162,7 @@ func (c *unclaimed) runRestore(ctx context.Context) error {
 	}
 
 	c.Progress.Enter(phaseRestore)
-	restored := fence.Restored{Settings: chosen.Settings, Replicas: chosen.Replicas, Permit: fence.Granted(c.Permit)}
+	restored := fence.Restored{Settings: chosen.Settings, Replicas: chosen.Replicas, Permit: access.Granted(c.Permit)}
 	restored.LostAt, restored.ByNameplate = map[catalog.Name]time.Time{}, byNameplate
 	filling, fillCtx := goroutines.NewGroup(ctx)
 	filling.SetLimit(tablesAtOnce)

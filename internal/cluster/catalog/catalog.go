@@ -24,12 +24,14 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/confirmed"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 )
@@ -46,13 +48,13 @@ type (
 	Publication = fence.Publication
 	Outcome     = fence.Outcome
 	BadRow      = fence.BadRow
-	View        = fence.View
-	Database    = fence.Database
+	View        = tables.View
+	Database    = tables.Database
 	Name        = order.Name
-	Access      = fence.Access
-	Privilege   = fence.Privilege
-	Settings    = fence.Settings
-	Users       = fence.Users
+	Access      = access.Access
+	Privilege   = access.Privilege
+	Settings    = access.Settings
+	Users       = access.Users
 	MetaStatus  = metarpc.Status
 )
 

@@ -15,6 +15,8 @@ import (
 	"bulkhead/internal/base/volatile"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/past"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/test/mutation"
@@ -88,7 +90,7 @@ func changeLacksItsTime(t *testing.T) bool {
 	elected.cluster.Eras = []topology.Era{{ID: "first"}}
 	require.NoError(t, elected.feed.load(t.Context()))
 	go elected.feed.follow(t.Context())
-	revision := write(t, store, []byte{1}, fence.SchemaStamp)
+	revision := write(t, store, []byte{1}, tables.SchemaStamp)
 	_, err := elected.serveMarkings([]int64{revision})
 	require.Error(t, err, "this meta takes no mark, so nothing may be shown yet")
 	record, _ := elected.oracle.moments.unsaved(false)
@@ -100,7 +102,7 @@ func TestAPollIsAnsweredWithoutAskingEtcd(t *testing.T) {
 	require.EqualValues(t, 7, new(term).revisionIn(metarpc.Changes{Revision: 7}))
 }
 
-func mergedMoments() (fence.Moments, []int64) {
+func mergedMoments() (past.Moments, []int64) {
 	m := moments{paidUntil: time.Now().Add(time.Hour).UnixMicro()}
 	m.note(1, false)
 	var times []int64

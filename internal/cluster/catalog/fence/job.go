@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/access"
+	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
@@ -53,7 +55,7 @@ type Job struct {
 	Parent uint64 `cbor:",omitempty"`
 	Joint  Joint  `cbor:",omitzero"`
 	// Access is checked again at the claim. It goes when the job is settled.
-	Access Access
+	Access access.Access
 	// Fingerprint sums up the source and options. A label's later submissions must match it.
 	Fingerprint string
 	// FormerFingerprint, for Submit, is the one that earlier releases gave the same statement. It is not stored.
@@ -263,4 +265,15 @@ type BadRow struct {
 // Load is the job's, as the shards know it.
 func (j Job) Load() placement.Load {
 	return placement.Load{Table: j.Table, Version: j.StagedVersion(), Shared: j.Shared}
+}
+
+// KeepFirstID records where a job's values start, unless it has a start already, and returns the job.
+// So every coordinator of a job gives its rows the same ids. A first of 0 only asks. It is Fenced once the hold is over.
+func KeepFirstID(tx *kv.Tx, hold Hold, first uint64) (Job, error) {
+	job, err := held(tx, hold)
+	if err == nil && job.FirstID == 0 && first != 0 {
+		job.FirstID = first
+		tx.Put(activeKey(job.ID), job)
+	}
+	return job, err
 }

@@ -7,8 +7,10 @@ import (
 	"strings"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -24,9 +26,9 @@ type State struct {
 	Queue order.Queue
 	// FenceRevision is when Jobs or Queue last changed.
 	FenceRevision int64
-	Settings      Settings
-	Users         Users
-	SafePoints    SafePoints
+	Settings      access.Settings
+	Users         access.Users
+	SafePoints    past.SafePoints
 	Metas         topology.Roster
 
 	// stored has the entries of Jobs and Queue, by key, and claimed those of the Jobs that are.
@@ -77,19 +79,14 @@ func (s *State) apply(entry kv.Entry) error {
 		return kv.Decode(entry, &s.Metas)
 	case entry.Key == topology.VersionKey:
 		return kv.Decode(entry, &s.ownMap().Version)
-	case entry.Key == settingsKey:
-		s.Settings = Settings{}
+	case entry.Key == access.SettingsKey:
+		s.Settings = access.Settings{}
 		return kv.Decode(entry, &s.Settings)
-	case entry.Key == usersKey:
-		s.Users = Users{}
+	case entry.Key == access.UsersKey:
+		s.Users = access.Users{}
 		return kv.Decode(entry, &s.Users)
-	case entry.Key == safePointKey:
-		return kv.Decode(entry, &s.SafePoints.Floor)
-	case entry.Key == tableSafePointsKey:
-		s.SafePoints = SafePoints{Floor: s.SafePoints.Floor}
-		return kv.Decode(entry, &s.SafePoints)
 	}
-	return nil
+	return s.SafePoints.Apply(entry)
 }
 
 // ownMap copies the map, once per delta, before it is written.

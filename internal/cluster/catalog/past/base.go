@@ -1,4 +1,4 @@
-package fence
+package past
 
 import (
 	"crypto/sha256"
@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -27,7 +28,7 @@ type Base struct {
 }
 
 func baseKey(place string, scope order.Name) string {
-	sum := sha256.Sum256([]byte(place + "\x00" + fullName(scope)))
+	sum := sha256.Sum256([]byte(place + "\x00" + schema.FullName(scope.Database, scope.Table)))
 	return basePrefix + hex.EncodeToString(sum[:])
 }
 
@@ -43,7 +44,7 @@ func KeepBase(tx *kv.Tx, base Base, follows string) {
 // FindBase returns a base with those of its tables whose versions since then are all kept, or else the zero Base.
 func FindBase(tx *kv.Tx, place string, scope order.Name) (base Base) {
 	tx.Get(baseKey(place, scope), &base)
-	base.Tables = slices.DeleteFunc(base.Tables, func(id schema.TableID) bool { return checkKept(tx, id, base.At) != nil })
+	base.Tables = slices.DeleteFunc(base.Tables, func(id schema.TableID) bool { return CheckKept(tx, id, base.At) != nil })
 	return base
 }
 
@@ -62,7 +63,7 @@ func holdBases(tx *kv.Tx, wanted *SafePoints) {
 	if len(bases) == 0 {
 		return
 	}
-	dropped := droppedAt(tx)
+	dropped := tables.DroppedAt(tx)
 	for _, base := range bases {
 		for _, id := range base.Tables {
 			if dropped[id] == 0 {
