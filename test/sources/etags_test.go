@@ -57,9 +57,10 @@ func TestBytesUnderAnotherETagAreNotLoadedTwice(t *testing.T) {
 			c := connect(t, cluster, table)
 			c.load(put.whole("a.csv", night), "")
 			for _, again := range []string{put.inParts("a.csv", night), put.inParts("b.csv", night), c.write("a.csv", night)} {
-				c.refused(importOf(again, ""), "another ETag", "reload")
-				c.refused(importOf(again, "skip_loaded"), "another ETag", "mark_loaded")
+				c.refused(importOf(again, ""), "already loaded", "reload")
 			}
+			require.Equal(t, "1", c.load("s3://nights/a.csv", "skip_loaded")["skipped_files"])
+			c.refused(importOf("s3://nights/b.csv", "skip_loaded"), "under another name", "mark_loaded")
 			c.requireCount(rows)
 			c.load(put.whole("a.csv", numbered(2*rows, 3*rows)), "") // only its size is the same
 			c.load("s3://nights/b.csv", "reload")
@@ -69,8 +70,8 @@ func TestBytesUnderAnotherETagAreNotLoadedTwice(t *testing.T) {
 	t.Run("from a folder to a store", func(t *testing.T) {
 		c := connect(t, cluster, keyless)
 		c.load(c.write("a.csv", night), "")
-		c.refused(importOf(put.whole("a.csv", night), ""), "another ETag")
-		c.load(c.write("b.csv", corrected), "") // sums show that it differs
+		c.refused(importOf(put.whole("a.csv", night), ""), "already loaded")
+		c.refused(importOf(c.write("b.csv", corrected), ""), "grown or changed")
 	})
 	t.Run("from LOAD DATA to a store", func(t *testing.T) {
 		for _, content := range []string{night, numbered(0, 2)} {
@@ -79,8 +80,8 @@ func TestBytesUnderAnotherETagAreNotLoadedTwice(t *testing.T) {
 			mysql.RegisterLocalFile(c.path("a.csv"))
 			url := put.whole("a.csv", content)
 			c.run("LOAD DATA LOCAL INFILE '"+c.path("a.csv")+"' "+asCSV, intoStaging(url))
-			c.refused(importOf(url, ""), "another ETag", "reload")
-			c.refused(importOf(url, "skip_loaded"), "another ETag", "mark_loaded")
+			c.refused(importOf(url, ""), "already loaded", "reload")
+			c.refused(importOf(url, "skip_loaded"), "already loaded", "mark_loaded")
 			c.refused(fromStaging, "loaded one of its files")
 		}
 	})

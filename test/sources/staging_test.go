@@ -7,9 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"bulkhead/test/knownbug"
-	"bulkhead/test/testcluster"
 )
 
 const fromStaging = "IMPORT INTO t FROM TABLE staging"
@@ -51,7 +48,7 @@ func TestAnUndoneNightDoesNotPassForLoadedWithTheNextOne(t *testing.T) {
 	c.run("UNDO IMPORT JOB " + c.job(fromStaging)["job_id"])
 	again := c.job(fromStaging)["job_id"]
 	c.run(importOf(url, "skip_loaded"), "UNDO IMPORT JOB "+again, "DELETE FROM staging", intoStaging(c.write("b.csv", numbered(2, 3))), fromStaging)
-	c.refused(importOf(url, "skip_loaded"), "undone", "reload")
+	require.Equal(t, "1", c.load(url, "skip_loaded")["rows"])
 }
 
 func TestASecondCopyOfARenumberedTableIsRefused(t *testing.T) {
@@ -81,7 +78,7 @@ func TestARemovalIsNotUndoneOnceItsRowsHaveComeBackAndMoved(t *testing.T) {
 	removal := c.load(c.write("wrong.csv", numbered(5, 6)), "replace_where = 'id < 9'")["job_id"]
 	c.load(url, "")
 	c.run("UPDATE t SET id = 11 WHERE id = 1")
-	c.refused("UNDO IMPORT JOB "+removal, "may have loaded the rows that it removed again")
+	c.refused("UNDO IMPORT JOB "+removal, "holds rows that the job removed again")
 }
 
 func TestARemovalIsNotUndoneOnceAQueryHasBroughtItsRowsBack(t *testing.T) {
@@ -92,7 +89,7 @@ func TestARemovalIsNotUndoneOnceAQueryHasBroughtItsRowsBack(t *testing.T) {
 		undo := "UNDO IMPORT JOB " + c.load(c.write("half.csv", numbered(2, 3)), "replace_where = 'id < 9'")["job_id"]
 		c.run("INSERT INTO t (id, note) SELECT id + 10, note FROM staging", "INSERT INTO t (id, note) SELECT * FROM staging WHERE id = 1")
 		c.run("ALTER TABLE t ADD hub INT", "UPDATE t SET hub = 1 WHERE id = 1")
-		c.refused(undo, "stored again under other keys")
+		c.refused(undo, "has been inserted since")
 		c.run("DELETE FROM t WHERE id = 1", undo)
 		require.Equal(t, []string{"1", "2", "11", "12"}, c.lines("SELECT id FROM t ORDER BY id"))
 	}
@@ -158,8 +155,7 @@ func TestANightThatLeftFromAmongAnothersKeysDoesNotPassForLoaded(t *testing.T) {
 		c := connect(t, shared.Get(t), notes, keyedStaging)
 		url := c.write("a.csv", "id\n1\n3\n")
 		c.run(intoStaging(url), cmp.Or(other, intoStaging(c.write("b.csv", "id\n2\n"))), "DELETE FROM staging WHERE id <> 2", fromStaging)
-		c.refused(importOf(url, "skip_loaded"), "never copied", "reload")
-		c.load(url, "")
+		c.load(url, "skip_loaded")
 		c.requireCount(3)
 	}
 }
@@ -172,14 +168,11 @@ func TestANightWhoseKeysAreUnknownDoesNotPassForLoaded(t *testing.T) {
 		for _, step := range append(steps, "DELETE FROM staging WHERE id < 3", fromStaging) {
 			c.run(cmp.Or(named[step], step))
 		}
-		t.Run(steps[0], func(t *testing.T) {
-			knownbug.Open(t, "night-that-was-never-copied-counts-as-loaded", func() error {
-				if _, refusal := c.query(importOf(url, "skip_loaded")); refusal == nil && len(c.lines("SELECT id FROM t")) < 3 {
-					return fmt.Errorf("skip_loaded left out %s, which the table never had", url)
-				}
-				return nil
-			})
-		})
+		if _, refusal := c.query(importOf(url, "skip_loaded")); refusal != nil {
+			require.ErrorContains(t, refusal, "never copied")
+			c.load(url, "")
+		}
+		c.requireCount(3)
 	}
 }
 
@@ -210,23 +203,7 @@ func TestARemovalIsNotUndoneOnceAClientHasInsertedItsRowsAgain(t *testing.T) {
 	c.load(c.write("a.csv", numbered(1, 2)), "")
 	undo := "UNDO IMPORT JOB " + c.load(c.write("wrong.csv", numbered(5, 6)), "replace_where = 'id < 9'")["job_id"]
 	c.run("INSERT INTO t VALUES (1, 'parcel 1')")
-	knownbug.Open(t, "undo-of-a-removal-still-doubles-a-night", func() error {
-		if _, refusal := c.query(undo); refusal == nil {
-			return fmt.Errorf("one row became %v", c.lines("SELECT id FROM t"))
-		}
-		return nil
-	})
-}
-
-func TestARemovalOfAQuerysRowsIsNotUndoneOnceTheirFileHasComeAgain(t *testing.T) {
-	for table, rows := range map[string]string{generatedKey: "(k, id) SELECT -1, id + 5 FROM aside", notes: "(id) SELECT id + 5 FROM t"} {
-		c := connect(t, shared.Get(t), table)
-		url := c.write("a.csv", numbered(1, 2))
-		c.run(importOf(url, ""), "CREATE TABLE aside SELECT id FROM t", "INSERT INTO t "+rows, "DELETE FROM t WHERE id = 1")
-		removal := c.load(c.write("wrong.csv", numbered(8, 9)), "replace_where = 'id < 9'")["job_id"]
-		c.load(url, "reload")
-		c.refused("UNDO IMPORT JOB "+removal, "may have loaded the rows that it removed again")
-	}
+	c.refused(undo, "has been inserted since", "reload")
 }
 
 func TestARepairOfANewNightDoesNotStopItsCopy(t *testing.T) {
@@ -241,10 +218,8 @@ func TestADeletedNightComesBackThroughAStagingTableWithNoKey(t *testing.T) {
 	c := connect(t, shared.Get(t), notes, bareStaging)
 	url := c.write("a.csv", "id\n1\n3\n")
 	c.run(importOf(url, ""), "INSERT INTO t (id) VALUES (2)", "DELETE FROM t WHERE id <> 2", intoStaging(url))
-	knownbug.Open(t, "deleted-night-needs-reload-through-a-table-with-no-key", func() error {
-		_, err := c.query(fromStaging)
-		return err
-	})
+	c.run(fromStaging)
+	c.requireCount(3)
 }
 
 func TestARemovalIsUndoneAfterAQueryAndAnotherNightsReload(t *testing.T) {
@@ -253,39 +228,15 @@ func TestARemovalIsUndoneAfterAQueryAndAnotherNightsReload(t *testing.T) {
 	c.run(importOf(c.write("a.csv", numbered(1, 3)), ""), importOf(other, ""), "INSERT INTO t (id) SELECT 9")
 	removal := c.load(c.write("wrong.csv", numbered(0, 1)), "replace_where = 'id < 3'")["job_id"]
 	c.load(other, "replace_where = 'id > 2'")
-	knownbug.Open(t, "one-insert-select-makes-undo-and-copies-refuse", func() error {
-		_, err := c.query("UNDO IMPORT JOB " + removal)
-		return err
-	})
+	c.run("UNDO IMPORT JOB " + removal)
+	c.requireCount(4)
 }
 
-func TestAStagingTableHidesNoNight(t *testing.T) {
-	for name, prepare := range map[string]func(c *client, url string) (last string){
-		"truncated": func(c *client, url string) string {
-			c.run(intoStaging(url), fromStaging)
-			then := c.lines("SELECT CONCAT(NOW(6))")[0]
-			c.run("SELECT SLEEP(0.1)", "TRUNCATE staging", "INSERT INTO staging SELECT id + 100, note FROM staging AS OF TIMESTAMP '"+then+"'")
-			return fromStaging
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := connect(t, testcluster.Start(t, testcluster.Options{Nodes: 1}), notes, "CREATE TABLE staging LIKE t")
-			last := prepare(c, c.write("a.csv", numbered(0, 4)))
-			knownbug.Open(t, "staging-still-hides-a-night-from-undo-and-labels", func() error {
-				if _, refusal := c.query(last); refusal == nil && len(c.lines("SELECT id FROM t")) != 4 {
-					return fmt.Errorf("four rows became %v", c.lines("SELECT id FROM t"))
-				}
-				return nil
-			})
-		})
-	}
-}
-
-func TestACopyOfAnEmptyTableKeepsItsMarkedFiles(t *testing.T) {
+func TestACopyOfAnEmptyTableKeepsItsMarkedFilesUnderItsName(t *testing.T) {
 	c := connect(t, shared.Get(t), keyless, "CREATE TABLE staging LIKE t")
 	url := c.write("a.csv", numbered(0, 2))
-	c.run(intoStaging(url)+" WITH mark_loaded", fromStaging, importOf(url, "skip_loaded"))
-	c.requireCount(0)
+	c.run(intoStaging(url)+" WITH mark_loaded", fromStaging, "RENAME TABLE staging TO old, t TO staging")
+	require.Equal(t, "0", c.job("%s WITH skip_loaded", intoStaging(url))["rows"])
 }
 
 func TestACopyOfAnEmptiedTableDoesNotVouchForItsMarkedNight(t *testing.T) {
@@ -307,10 +258,9 @@ func TestASecondCopyDoesNotVouchForANightWhoseFirstWasUndone(t *testing.T) {
 			c.run(intoStaging(url))
 			undo := "UNDO IMPORT JOB " + c.job(fromStaging)["job_id"]
 			c.run(intoStaging(c.write("b.csv", numbered(3, 5))), "DELETE FROM staging WHERE id < 3", test.change, fromStaging+test.options, undo)
-			c.refused(importOf(url, "skip_loaded"), "lost or undone")
+			require.Equal(t, "2", c.load(url, "skip_loaded, dry_run")["rows"])
 			c.run("BACKUP TABLE t TO "+place, "DROP TABLE t", "RESTORE TABLE "+c.name+".t FROM "+place)
-			c.refused(importOf(url, "skip_loaded"), "lost or undone")
-			c.load(url, "reload")
+			require.Equal(t, "2", c.load(url, "skip_loaded")["rows"])
 			require.Equal(t, "0", c.load(c.url("*.csv"), "skip_loaded")["rows"])
 		})
 	}

@@ -66,11 +66,11 @@ func (s Sample) Overlaps(other Sample) bool {
 	return slices.ContainsFunc(s.rows(), func(row uint32) bool { return slices.Contains(others, row) })
 }
 
-// Beginning is a digest of the first rows, which a file keeps as it grows. It reports false if there are too few to tell.
+// Beginning is a digest of the first rows, which a file keeps as it grows. It reports false if too few of them differ.
 func (s Sample) Beginning() ([16]byte, bool) {
 	var text []byte
 	for _, row := range s.First {
 		text = binary.BigEndian.AppendUint32(text, row)
 	}
-	return xxh3.Hash128(text).Bytes(), len(s.First) == EndRows
+	return xxh3.Hash128(text).Bytes(), len(slices.Compact(slices.Sorted(slices.Values(s.First)))) == EndRows
 }
