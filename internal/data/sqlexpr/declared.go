@@ -232,7 +232,8 @@ func (d Declared) Derived(copied bool) Declared {
 	if d.maker == byColumn {
 		d.viewed = !copied
 		return d
-	} else if d.maker == byFunction {
+	}
+	if d.maker == byFunction {
 		d.maker = byQuery
 	}
 	if !copied {
