@@ -1,10 +1,7 @@
 package fence
 
 import (
-	"cmp"
-
 	"bulkhead/internal/cluster/catalog/kv"
-	"bulkhead/internal/data/mvcc"
 )
 
 // Restart has a claimed job begin again, under the next epoch and at a later version. It keeps its table and its plan.
@@ -35,14 +32,4 @@ func beginAgain(tx *kv.Tx, job Job) {
 	tx.Delete(stallKey(job.ID))
 	tx.DeletePrefix(Blob{job.ID, BadRowsBlob}.prefix())
 	tx.Put(activeKey(job.ID), job)
-}
-
-// FirstVersion is that of the job's first claim, or 0.
-func (j Job) FirstVersion() mvcc.Timestamp {
-	if len(j.Abandoned) > 0 {
-		return j.Abandoned[0]
-	} else if !j.Claimed {
-		return 0
-	}
-	return cmp.Or(j.Draft, j.StagedVersion())
 }
