@@ -146,7 +146,7 @@ func (g *reloadGuard) enterFiles(ctx context.Context, contents []plan.FileConten
 		}
 	}
 	since := loaded.Moment{Space: g.Catalog.Origins(), Job: g.attempt.Job.ID, At: p.Origin}
-	in := loaded.Files{Since: since, Origin: p.RowOrigin, Rows: totals.Origins.Rows, Listing: p.Listing, LakeID: p.LakeID}
+	in := loaded.Files{Since: since, Origin: p.RowOrigin, Rows: totals.Origins.Rows, Listing: p.Listing, LakeID: p.LakeID, Exported: p.Exported}
 	if in.Reads, err = p.Reads(contents, g.Spec.Original); err != nil {
 		return none, err
 	}

@@ -38,6 +38,8 @@ type Files struct {
 	Rows map[schema.Origin]int64
 	// Reading is that of the rows with the job's origin, and FileReading that of those with their file's.
 	Reading, FileReading uint64
+	// Exported is set if they are the parts of an EXPORT.
+	Exported bool
 	// Listing is as in Listed.
 	Listing string
 	// LakeFolder is set if they are the files of a table in a lake. LakeID may be too.
@@ -89,7 +91,7 @@ func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (none Verdi
 	j.verdict.Files = len(in.Reads)
 	// Files with given keys collide if they are alike, and a lake's log knows best what its files are.
 	if !a.AllowsTwins && in.FileReading == 0 && in.LakeFolder == "" {
-		j.refuseTwins(loads)
+		j.refuseTwins(loads, in.Exported)
 	}
 	err = j.enter(ctx, func(add func(stamp, Load) error) (err error) {
 		for i := 0; i < len(loads) && err == nil; i++ {

@@ -3,6 +3,7 @@ package loaded
 import (
 	"context"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -210,20 +211,27 @@ func (j *judge) causeOf(p probe, m mark) cause {
 }
 
 // refuseTwins looks for two files of one import that have the same rows, or begin with them. It passes over files that
-// only repeat a few rows: equal rows are meant there, and such files are alike by chance.
-func (j *judge) refuseTwins(loads []Load) {
-	names := map[Digest]string{}
+// only repeat a few rows: equal rows are meant there, and such files are alike by chance. So are an export's parts.
+func (j *judge) refuseTwins(loads []Load, exported bool) {
+	type twin struct {
+		digest Digest
+		part   string
+	}
+	names := map[twin]string{}
 	for _, load := range loads {
 		if !load.OneFile || load.Holding.Reading != 0 || load.Files[0].isRepetitive {
 			continue
 		}
-		file := load.Files[0]
+		file, part := load.Files[0], ""
+		if exported {
+			part = path.Base(file.what)
+		}
 		for _, d := range []Digest{file.identity(), file.Beginning} {
-			if first, found := names[d]; found && first != file.what && d != (Digest{}) {
+			if first, found := names[twin{d, part}]; found && first != file.what && d != (Digest{}) {
 				j.verdict.Refusal = listedTwice(first, file.what)
 				return
 			}
-			names[d] = file.what
+			names[twin{d, part}] = file.what
 		}
 	}
 }

@@ -248,10 +248,9 @@ func (r *reader) begin(ctx context.Context, job catalog.Job, own attempt) error 
 	if stored[0].Epoch > job.Epoch {
 		return fault.New(fault.Fenced, "epoch %d of job %d is over", job.Epoch, job.ID)
 	}
-	if own.Epoch = job.Epoch; own.Mingled != (Moment{}) { // the entries are its draft's, which may be from an earlier epoch
+	own.Epoch = job.Epoch
+	if own.Mingled != (Moment{}) { // the entries are its draft's, which may be from an earlier epoch
 		own.Epoch = stored[0].Epoch
-	} else if stored[0].Epoch == job.Epoch {
-		return nil
 	}
 	for _, earlier := range job.Confirms {
 		if err := r.put(r.jobKey(kindPublished, earlier), true); err != nil {

@@ -1,0 +1,87 @@
+package upgrade
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
+)
+
+func TestTheLastReleasesRecordsOfFilesKeepCounting(t *testing.T) {
+	t.Parallel()
+	c := &rolling{Cluster: testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Binary: testcluster.Release(t, lastRelease)}), t: t}
+	urls := map[int]string{}
+	for night := 1; night <= 3; night++ {
+		urls[night] = c.WriteFile(fmt.Sprint(night, ".csv"), fmt.Appendf(nil, "id,night\n%[1]d0,%[1]d\n%[1]d1,%[1]d\n", night))
+	}
+	load := func(table string, night int) string {
+		return fmt.Sprintf("IMPORT INTO %s FROM '%s'", table, urls[night])
+	}
+	db := c.DB(1)
+	run := func(statements ...string) (last map[string]string) {
+		t.Helper()
+		for _, statement := range statements {
+			if records := query(t, db, statement).Records(""); len(records) > 0 {
+				last = records[0]
+			}
+		}
+		return last
+	}
+	isRefused := func(statement, mention string) {
+		t.Helper()
+		_, err := db.Exec(statement)
+		assert.ErrorContains(t, err, mention, statement)
+	}
+
+	run("CREATE TABLE numbered (k INT AUTO_INCREMENT PRIMARY KEY, id INT, night INT)", load("numbered", 1), load("numbered", 2))
+	for _, table := range []string{"kept", "moved", "moved_meanwhile", "moved_later", "staging"} {
+		run("CREATE TABLE "+table+" (id INT PRIMARY KEY, night INT)", load(table, 1))
+	}
+	const labelled = "IMPORT INTO copied FROM TABLE staging WITH label = 'n'"
+	run("CREATE TABLE copied LIKE numbered", labelled, "UPDATE moved SET id = id + 100", "DELETE FROM numbered WHERE night = 1")
+	run("UNDO IMPORT JOB "+run(load("kept", 2))["job_id"], "CREATE TABLE undone LIKE numbered")
+	undo, place := "UNDO IMPORT JOB "+run(load("undone", 1))["job_id"], "'"+c.URL("backups")+"'"
+	run("BACKUP TABLE numbered TO " + place)
+
+	c.Stop(names(c.Cluster)...)
+	for _, name := range names(c.Cluster) {
+		c.Member(name).Binary = testcluster.Binary(t)
+	}
+	c.Restart(names(c.Cluster)...)
+	out, err := c.cli("status", "--wait", "1m")
+	require.NoError(t, err, out)
+	db = c.DB(1)
+	run("UPDATE moved_meanwhile SET id = id + 100")
+	c.says("no upgrade is under way", "upgrade", "finish")
+
+	run("UPDATE moved_later SET id = id + 100", "RESTORE TABLE test.numbered AS test.from_old FROM "+place,
+		"BACKUP TABLE numbered TO "+place, "RESTORE TABLE test.numbered AS test.from_new FROM "+place)
+	for _, url := range urls {
+		require.NoError(t, os.Chtimes(strings.TrimPrefix(url, "file://"), time.Time{}, time.Unix(1e9, 0)))
+	}
+	for _, table := range []string{"moved", "moved_meanwhile", "moved_later", "copied"} {
+		isRefused(load(table, 1), "already loaded")
+	}
+	for _, table := range []string{"numbered", "from_old", "from_new"} {
+		isRefused(load(table, 2), "already loaded")
+		assert.Equal(t, "1", run(load(table, 1) + " WITH skip_loaded")["skipped_files"], table)
+		assert.Equal(t, "2", run(load(table, 1))["rows"], "its range of keys is empty in %s", table)
+	}
+	run("DELETE FROM kept WHERE id = 10", load("kept", 1)+" WITH on_duplicate = 'skip'", load("kept", 2)+" WITH skip_loaded")
+	expect(t, db, "SELECT COUNT(*) FROM kept", 4)
+	assert.Equal(t, "2", run(undo, load("undone", 1)+" WITH skip_loaded")["rows"])
+
+	assert.Equal(t, "1", run(labelled)["attached"])
+	isRefused("IMPORT INTO copied FROM TABLE staging", "already copied")
+	run("TRUNCATE staging", load("staging", 1))
+	isRefused("IMPORT INTO copied FROM TABLE staging", "already copied")
+	run("TRUNCATE staging", load("staging", 3))
+	isRefused(labelled, "other rows since")
+	run("IMPORT INTO copied FROM TABLE staging")
+}
