@@ -285,3 +285,24 @@ func TestALoadThatRunsAsATransactionWaitsAsAnImportWould(t *testing.T) {
 		}
 	}
 }
+
+func TestASerializableJobFailsIfItWouldLeaveAnImportedRow(t *testing.T) {
+	t.Parallel()
+	c := withHooks(t)
+	for _, hook := range []string{"delete-as-job", "write-as-job", "backfill-any-rows"} {
+		c.Hook(hook, "node-1")
+	}
+	for _, write := range []string{"DELETE FROM t WHERE night = 1", "UPDATE t SET note = 'changed' WHERE night = 1"} {
+		for _, step := range []string{"before-claim", "after-claim", "before-publish"} {
+			for imported, want := range map[string]string{"9,1,c9,later": "1213 [2]", "9,2,c9,later": "0 [0]"} {
+				f := fixtureOn(t, c, parcels)
+				f.load("", night(1, 0, 2, "old"))
+				err := f.session(1, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE").racing(write, step, func(f *fixture) {
+					f.load("", []string{imported})
+				})
+				got := fmt.Sprint(testcluster.ErrorCode(err), " ", f.lines("SELECT COUNT(*) FROM t WHERE note = 'old'"))
+				require.Equal(t, want, got, "%s, %s, %s: %v", write, step, imported, err)
+			}
+		}
+	}
+}

@@ -10,7 +10,7 @@ var statements = []Mutation{
 	{"no-log-of-locks", "cluster/meta/oracle.go", "o.locks.Add(locks.Spans, at)", "if !MUTATED { o.locks.Add(locks.Spans, at) }"},
 	{"no-locks-on-entries", "bulk/change/changes.go", "if places.Has(", "if (i == 0 || !MUTATED) && places.Has("},
 	{"no-reserved-rows", "storage/txn/commit.go", "== metarpc.Reserved", "== metarpc.Reserved && !MUTATED"},
-	{"no-serializable-copy", "sql/admin/select.go", "case session.IsSerializable(ctx):", "case session.IsSerializable(ctx) && !MUTATED:"},
+	{"no-serializable-copy", "sql/admin/select.go", "case j.serializable:", "case j.serializable && !MUTATED:"},
 	{"no-refusal-of-locking-reads", "sql/gateway/backend/table.go", "Diverts(ctx)", "Diverts(ctx) && !MUTATED"},
 	{"no-second-try-after-a-new-duplicate", "sql/gateway/divert.go", "d.Target.ID != 0", "d.Target.ID != 0 && !MUTATED"},
 	{"no-order-of-ids", "sql/admin/load_order.go", "return errMixedIDs", "if !MUTATED { return errMixedIDs }"},

@@ -22,6 +22,8 @@ type Deletion struct {
 	Where    schema.Condition
 	Access   catalog.Access
 	Patience Patience
+	// Serializable has the job fail if it would leave an import's row that meets the condition.
+	Serializable bool
 }
 
 // Delete starts a job as Import does. The rows go all at once when that publishes, and none if it fails.
@@ -30,7 +32,7 @@ func (s *Service) Delete(ctx context.Context, d Deletion) (catalog.Job, error) {
 		return catalog.Job{}, beyondWorkers(err)
 	}
 	record := catalog.Job{Kind: catalog.Delete, Access: d.Access, Source: "WHERE " + d.Where.Text(), Removes: &d.Where, Turn: d.Patience.Turn}
-	return s.Submit(ctx, record, d.Table, d.Patience.addTo(plan.Spec{Removes: &d.Where, Rules: job.Rules()}))
+	return s.Submit(ctx, record, d.Table, d.Patience.addTo(plan.Spec{Removes: &d.Where, Serializable: d.Serializable, Rules: job.Rules()}))
 }
 
 // rowsForJob returns how many of a DELETE's rows one shard must have for a job to be the better way.

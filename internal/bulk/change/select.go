@@ -29,6 +29,8 @@ type Selection struct {
 	Patience Patience
 	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
 	KeepZeroID bool
+	// Serializable is as in Deletion. Such an UPDATE is no backfill.
+	Serializable bool
 }
 
 // Select starts a job as Import does. All of its rows are written when that publishes, and none if it fails.
@@ -40,7 +42,7 @@ func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) 
 	job, source := catalog.Job{Kind: fence.Insert, Access: w.Access}, w.From
 	if source == nil {
 		job.Kind, job.Source, source = fence.Update, w.String(), w.Table
-		spec.Removes, spec.KeepZeroID = &w.Where, true
+		spec.Removes, spec.KeepZeroID, spec.Serializable = &w.Where, true, w.Serializable
 	} else {
 		job.Source = fence.CopySource + order.NameOf(source).String()
 	}
@@ -52,7 +54,7 @@ func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) 
 	if err != nil {
 		return catalog.Job{}, beyondWorkers(err)
 	}
-	if job.Kind == fence.Update && s.suitsBackfill(ctx, spec, w.Table) {
+	if job.Kind == fence.Update && !w.Serializable && s.suitsBackfill(ctx, spec, w.Table) {
 		job.Kind, job.AdmitsLoads = fence.Rewrite, true
 		return s.Submit(ctx, job, w.Table, spec)
 	}

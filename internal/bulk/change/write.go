@@ -60,9 +60,13 @@ func (c *changing) stageWrite(ctx context.Context, p *plan.Plan) (*stage.Load, e
 }
 
 // publishWrite is publishAmongRivals for a job that has no files in the table's history.
-func (c *changing) publishWrite(ctx context.Context, l *stage.Load, p catalog.Publication) error {
+func (c *changing) publishWrite(ctx context.Context, l *stage.Load, p catalog.Publication) (err error) {
+	var missed missedRows
 	for {
 		if err := l.OutwaitRivals(ctx); err != nil {
+			return err
+		}
+		if p.OnlyAfter, err = missed.check(ctx, c); err != nil {
 			return err
 		}
 		if err := c.checkLockers(ctx); err != nil {

@@ -42,6 +42,9 @@ type Spec struct {
 	// Removes picks the stored rows that go. With no URL, the job is a DELETE.
 	Removes *schema.Condition `cbor:",omitempty"`
 
+	// Serializable is set for a DELETE or an UPDATE at that level.
+	Serializable bool `cbor:",omitempty" since:"7"`
+
 	// Selects picks the rows of From that an UPDATE or an INSERT ... SELECT reads.
 	Selects *schema.Condition `cbor:",omitempty"`
 

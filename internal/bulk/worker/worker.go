@@ -88,6 +88,7 @@ func New(config Config) (*Worker, error) {
 	Underway.Handle(w.Server, inSession(w, (*session).underway))
 	BackUp.Handle(w.Server, inSession(w, unlessSlow((*session).backUp)))
 	RecentHistory.Handle(w.Server, inSession(w, unlessSlow((*session).recentHistory)))
+	FindMissed.Handle(w.Server, inSession(w, unlessSlow((*session).findMissed)))
 	CheckSlice.Handle(w.Server, inSession(w, unlessSlow((*session).checkSlice)))
 	Export.Handle(w.Server, inSession(w, unlessSlow((*session).export)))
 	Hash.Handle(w.Server, w.hash)

@@ -25,7 +25,8 @@ type DeleteJob struct {
 	table statement.Name
 	where schema.Condition
 	// needs has DELETE, and SELECT if the condition reads a column.
-	needs []sql.PrivilegeType
+	needs        []sql.PrivilegeType
+	serializable bool
 }
 
 // DeleteJob says why, if the statement cannot be a job. It does no I/O.
@@ -46,6 +47,7 @@ func (a *Admin) DeleteJob(ctx *sql.Context, stmt *ast.Delete, placeholders map[s
 		where = stmt.Where.Expr
 	}
 	deletion := &DeleteJob{admin: a, table: statement.Name{Database: cmp.Or(name.DbQualifier.String(), ctx.GetCurrentDatabase()), Table: name.Name.String()}}
+	deletion.serializable = session.IsSerializable(ctx)
 	known := deletion.table
 	if !from.As.IsEmpty() {
 		known.Table = from.As.String()
@@ -85,6 +87,9 @@ func (j *DeleteJob) HasRows(ctx context.Context, rows int) bool {
 // EndsStarving is true for a DELETE of any size.
 func (j *DeleteJob) EndsStarving(context.Context) bool { return true }
 
+// IsSerializable reports whether the statement has that level.
+func (j *DeleteJob) IsSerializable() bool { return j.serializable }
+
 // SampleAfter is short, since a job is quicker from a few thousand rows on.
 func (j *DeleteJob) SampleAfter() time.Duration { return 30 * time.Millisecond }
 
@@ -102,7 +107,9 @@ func (j *DeleteJob) Statement() ast.Statement {
 		if err != nil {
 			return nil, err
 		}
-		record, err := j.admin.Bulk.Changes.Delete(call, change.Deletion{Table: t, Where: *j.Condition(line), Access: call.Access(), Patience: patienceOf(call)})
+		record, err := j.admin.Bulk.Changes.Delete(call, change.Deletion{
+			Table: t, Where: *j.Condition(line), Access: call.Access(), Patience: patienceOf(call), Serializable: j.serializable,
+		})
 		if err == nil {
 			record, err = j.admin.awaitWrite(call, record)
 		}

@@ -41,8 +41,10 @@ type Load struct {
 	*LoadData
 	received *source.Object
 	original content.Sum
-	// ticket is taken by its first try as a transaction of its own.
+	// ticket is that of its tried job, or else from TakePlace.
 	ticket mvcc.Timestamp
+	// removals are those ahead of it. They are noted before a try's snapshot, which may still have the rows of any that ends.
+	removals []order.Removal
 }
 
 // Begin returns a run, which must be closed.

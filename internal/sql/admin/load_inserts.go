@@ -43,11 +43,19 @@ func (l *Load) TakePlace() ast.Statement {
 		if err == nil && l.ticket == 0 {
 			l.ticket, err = l.admin.Catalog.TakeNumber(call)
 		}
+		if err == nil {
+			err = l.admin.Catalog.AwaitDrops(call, name, l.ticket, session.LockWait(call.Context))
+		}
 		if err != nil {
 			return err
 		}
-		return l.admin.Catalog.AwaitDrops(call, name, l.ticket, session.LockWait(call.Context))
+		return l.noteRemovals(call, name)
 	})
+}
+
+func (l *Load) noteRemovals(ctx context.Context, name statement.Name) (err error) {
+	l.removals, err = l.admin.Catalog.RemovalsAhead(ctx, catalog.Job{Database: name.Database, TableName: name.Table, Ticket: l.ticket})
+	return err
 }
 
 func (l *Load) authorizeInserts(call *statement.Call) (statement.Name, error) {
@@ -75,11 +83,10 @@ func (l *Load) insert(call *statement.Call) (none types.OkResult, _ error) {
 		return none, err
 	}
 	if l.ticket != 0 {
-		removals, err := l.admin.Catalog.RemovalsAhead(call, catalog.Job{Database: name.Database, TableName: name.Table, Ticket: l.ticket})
-		if err != nil {
+		inserter.AsImport(call, l.ticket, l.removals)
+		if err := l.noteRemovals(call, name); err != nil { // for the next try
 			return none, err
 		}
-		inserter.AsImport(call, l.ticket, removals)
 	}
 	recipe, err := l.recipe(call.Context, inserter.Stored())
 	if err != nil {

@@ -35,6 +35,7 @@ type SelectJob struct {
 	source, known statement.Name
 	where         schema.Condition
 	placeholders  map[string]ast.Expr
+	serializable  bool
 	// One of these is set.
 	update *ast.Update
 	insert *ast.Insert
@@ -42,7 +43,7 @@ type SelectJob struct {
 
 // SelectJob says why, if the statement cannot be a job. It does no I/O.
 func (a *Admin) SelectJob(ctx *sql.Context, stmt ast.Statement, placeholders map[string]ast.Expr) (*SelectJob, error) {
-	j := &SelectJob{admin: a, placeholders: placeholders}
+	j := &SelectJob{admin: a, placeholders: placeholders, serializable: session.IsSerializable(ctx)}
 	if update, ok := stmt.(*ast.Update); ok {
 		if j.update = update; update.Limit != nil || update.Ignore != "" || update.With != nil || update.Returning != nil {
 			return nil, fault.NotSupported("a job with LIMIT, IGNORE, WITH or RETURNING")
@@ -52,7 +53,7 @@ func (a *Admin) SelectJob(ctx *sql.Context, stmt ast.Statement, placeholders map
 	j.insert = stmt.(*ast.Insert)
 	query, ok := j.insert.Rows.(*ast.Select)
 	switch {
-	case session.IsSerializable(ctx): // nothing holds the source still
+	case j.serializable: // nothing holds the source still
 		return nil, fault.NotSupported("a job that copies rows under SERIALIZABLE")
 	case j.insert.Action != ast.InsertStr || j.insert.Ignore != "" || len(j.insert.OnDup)+len(j.insert.Returning) > 0:
 		return nil, fault.NotSupported("a job with REPLACE, IGNORE, ON DUPLICATE KEY or RETURNING (IMPORT INTO ... FROM TABLE has on_duplicate)")
@@ -183,6 +184,9 @@ func (j *SelectJob) EndsStarving(ctx context.Context) bool {
 	return j.update != nil && j.HasRows(ctx, fewRows)
 }
 
+// IsSerializable reports whether the statement has that level.
+func (j *SelectJob) IsSerializable() bool { return j.serializable }
+
 // SampleAfter outlasts a small write on a busy cluster. Only a very large one is quicker as a job.
 func (j *SelectJob) SampleAfter() time.Duration { return 250 * time.Millisecond }
 
@@ -199,6 +203,7 @@ func (j *SelectJob) Statement() ast.Statement {
 		}
 		selection.Where, selection.Access, selection.Patience = j.where, call.Access(), patienceOf(call)
 		selection.KeepZeroID = sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero)
+		selection.Serializable = j.serializable
 		if j.update != nil {
 			if selection.Where.Line, err = session.DrawLine(call.Context); err != nil {
 				return nil, err

@@ -45,6 +45,7 @@ type workersJob interface {
 	IsQuicker(context.Context) bool
 	// EndsStarving reports whether the job is worth the conflicts that it gives the table's other writers.
 	EndsStarving(context.Context) bool
+	IsSerializable() bool
 }
 
 // writesSelection reports whether a statement is a DELETE, an UPDATE, or an INSERT of a query's rows.
@@ -218,7 +219,8 @@ func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.S
 	}
 	heading, rows, err := g.runAsJob(ctx, stmt, job.Statement())
 	// The workers' job goes by all of its source. A diverted statement knows what it has read, and runs again if it loses.
-	if !hasFailed(ctx, err) || !fault.Is(err, fault.Conflict, fault.Unsupported) {
+	// None can be SERIALIZABLE.
+	if !hasFailed(ctx, err) || !fault.Is(err, fault.Conflict, fault.Unsupported) || job.IsSerializable() {
 		return heading, rows, err
 	}
 	return g.divert(ctx, stmt, ddl.Definition{})

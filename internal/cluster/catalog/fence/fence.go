@@ -172,6 +172,8 @@ type Publication struct {
 	Phases []PhaseStart
 	// Removes is as in PastLoad.
 	Removes *schema.Condition `cbor:",omitempty" since:"7"`
+	// OnlyAfter, unless nil, is the LastLoad that the table must still have. Publish is Conflict otherwise.
+	OnlyAfter *mvcc.Timestamp `cbor:",omitempty" since:"7"`
 	// Undoes is the load that a job of the kind Undo takes back.
 	Undoes *PastLoad
 	// Members are all the jobs whose rows a Group has staged.
@@ -249,6 +251,9 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication, now time.Time) error {
 	table, err := job.claimedTable(tx)
 	if err != nil {
 		return err
+	}
+	if p.OnlyAfter != nil && *p.OnlyAfter != table.LastLoad {
+		return fault.New(fault.Conflict, "job %d cannot publish yet: table %s has had another load", job.ID, table.Name)
 	}
 	if job.Shared {
 		if err := job.stampShared(tx, p); err != nil {
