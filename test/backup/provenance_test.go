@@ -189,3 +189,24 @@ func TestNewRowsGetTheOriginOfTheirJobFileOrStatement(t *testing.T) {
 	assert.Equal(t, []string{"Aabcdefgh"}, alike("made"))
 	assert.Greater(t, c.provenanceOf("made")["a"].origin, c.provenanceOf("keyless")["A"].origin)
 }
+
+// The stored rows change after the draft has inherited from them, and before it guards their keys.
+func TestReplacingRowsInheritFromThoseThatAreStoredInTheEnd(t *testing.T) {
+	t.Parallel()
+	c := connect(t, testcluster.Start(t, testcluster.Options{Nodes: 1, Hooks: true, Shards: 1}))
+	c.mixedTable("t")
+	url := c.WriteFile("again.csv", []byte("id,code,kg\n1,A,0\n2,B,0\n3,C,0\n4,D,0\n5,E,0\n"))
+	hook := c.Hook("before-prepare")
+	job := c.row("IMPORT INTO t FROM '" + url + "' WITH on_duplicate = 'replace', detached")
+	hook.Reached()
+	c.do("DELETE FROM t WHERE id = 1", "UPDATE t SET id = 4 WHERE id = 2")
+	was := c.provenanceOf("t")
+	hook.Release()
+	c.succeeds(job)
+	is := c.provenanceOf("t")
+	assert.Equal(t, []identity{was["c"].identity, was["b"].identity}, []identity{is["C"].identity, is["D"].identity})
+	for _, code := range []string{"A", "B", "E"} {
+		assert.Equal(t, is["E"].origin, is[code].origin, code)
+		assert.True(t, is[code].origin > was["b"].origin && !is[code].moved, code)
+	}
+}

@@ -102,7 +102,9 @@ func (s *Shard) Dropped() verify.Digest { return s.ranking.dropped }
 
 // aside takes some of a draft's rows into files of their own, with no entry in any index. Its methods do nothing if it is nil.
 type aside struct {
-	pick         func(rows *columns.Batch) ([]int, error)
+	pick func(rows *columns.Batch) ([]int, error)
+	// edit, if set, has the rows stay in the draft too, and may then change them.
+	edit         func(rows *columns.Batch, picked []int) error
 	files        *files
 	cutter       columns.Cutter
 	key, payload []byte
@@ -115,18 +117,40 @@ func (s *Shard) SetAside(pick func(rows *columns.Batch) ([]int, error)) {
 	s.aside = &aside{pick: pick, files: newFiles(&config, 0)}
 }
 
+// CopyAside is SetAside for copies. Edit gets each batch of which some rows were picked, after they have been copied.
+func (s *Shard) CopyAside(pick func(rows *columns.Batch) ([]int, error), edit func(rows *columns.Batch, picked []int) error) {
+	s.SetAside(pick)
+	s.aside.edit = edit
+}
+
 func (a *aside) take(rows *columns.Batch) error {
-	const cutBytes = 128 << 10
 	if a == nil || rows.Len == 0 {
 		return nil
 	}
 	picked, err := a.pick(rows)
-	if err == nil && len(picked) == rows.Len {
-		if err = a.flush(); err == nil {
-			err = a.files.add(rows)
-		}
-		rows.Len = 0
+	if err != nil || len(picked) == 0 {
 		return err
+	} else if err := a.copy(rows, picked); err != nil {
+		return err
+	}
+	switch {
+	case a.edit != nil:
+		return a.edit(rows, picked)
+	case len(picked) == rows.Len:
+		rows.Len = 0
+	default:
+		rows.Remove(picked)
+	}
+	return nil
+}
+
+func (a *aside) copy(rows *columns.Batch, picked []int) (err error) {
+	const cutBytes = 128 << 10
+	if len(picked) == rows.Len {
+		if err := a.flush(); err != nil {
+			return err
+		}
+		return a.files.add(rows)
 	}
 	for i := 0; i < len(picked) && err == nil; i++ {
 		a.key, a.payload = columns.AppendEntry(a.key[:0], rows.Key(), picked[i]), columns.AppendEntry(a.payload[:0], rows.Payload(), picked[i])
@@ -134,7 +158,6 @@ func (a *aside) take(rows *columns.Batch) error {
 			err = a.flush()
 		}
 	}
-	rows.Remove(picked)
 	return err
 }
 

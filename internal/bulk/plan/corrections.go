@@ -33,6 +33,8 @@ type Drafted struct {
 	// Rows digests the input, of which the draft lacks those Dropped.
 	Rows, Dropped  verify.Digest
 	MaxID, NeedIDs uint64
+	// Edits are as in verify.Inherited.
+	Edits verify.Edits `cbor:",omitzero" since:"7"`
 }
 
 // IsCorrection reports whether the task is of the kind in Recipe.Correction.
@@ -58,7 +60,7 @@ func (r *Recipe) DraftIndexes() []int {
 
 // SetsAside reports whether a build asks its shard which keys are stored, and so needs a replica.
 func (r *Recipe) SetsAside() bool {
-	return r.Pass == DraftPass && r.Options.OnDuplicate == Skip && !r.Options.DryRun
+	return r.Pass == DraftPass && !r.Options.DryRun
 }
 
 // MayDelete reports whether the job may remove stored rows.
@@ -124,8 +126,8 @@ type Corrected struct {
 	Picked, Changed int64 `cbor:",omitempty"`
 	// Skipped digests the rows of the draft that are left out.
 	Skipped verify.Digest
-	// AsDrafted and AsReplacing digest the same rows, before and after they got the origins of those that they replace.
-	AsDrafted, AsReplacing verify.Digest `cbor:",omitzero"`
+	// Edits are of the draft's rows that the builder had not given the origins of those that they replace.
+	Edits verify.Edits `cbor:",omitzero"`
 	// Keeping are the shards from whose draft nothing more must be taken out. Their tasks send only its unique entries.
 	Keeping []int `cbor:",omitempty"`
 	// Returning is of the deleted rows that an undo brings back.
@@ -139,8 +141,7 @@ func (c *Corrected) Merge(o Corrected) {
 	c.Picked += o.Picked
 	c.Changed += o.Changed
 	c.Skipped.Merge(o.Skipped)
-	c.AsDrafted.Merge(o.AsDrafted)
-	c.AsReplacing.Merge(o.AsReplacing)
+	c.Edits.Merge(o.Edits)
 	c.Keeping = append(c.Keeping, o.Keeping...)
 	if c.Returning == nil && len(o.Returning) > 0 {
 		c.Returning = verify.Sample{}

@@ -98,7 +98,7 @@ func NewRecipe(spec Spec, t *schema.Table, now time.Time) (Recipe, error) {
 // FileBound is the most files that the load may stage, however it is run.
 func (r *Recipe) FileBound() int {
 	each := len(r.Fills(r.Table)) * (r.MaxFiles + r.DeletionFiles())
-	if r.NeedsDraft() && r.Options.OnDuplicate == Skip { // its draft sets the rows with stored keys aside
+	if r.NeedsDraft() { // its draft sets the rows with stored keys aside
 		each += r.MaxFiles
 	}
 	return r.Table.Shards * each

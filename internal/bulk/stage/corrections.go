@@ -75,7 +75,10 @@ func (l *Load) input() *plan.Results { return cmp.Or(l.drafting, l.Results) }
 // endDraft returns what the job must remember of it.
 func (l *Load) endDraft() *plan.Drafted {
 	l.drafting = l.Results
-	return &plan.Drafted{Version: l.Job.Version, Rows: l.Totals.Rows, Dropped: l.Built.Report.Dropped, MaxID: l.Totals.MaxID, NeedIDs: l.Totals.NeedIDs}
+	return &plan.Drafted{
+		Version: l.Job.Version, Rows: l.Totals.Rows, Dropped: l.Built.Report.Dropped, Edits: l.Built.Report.Inherited.Edits,
+		MaxID: l.Totals.MaxID, NeedIDs: l.Totals.NeedIDs,
+	}
 }
 
 func (l *Load) keepsDraft(shard int) bool { return slices.Contains(l.Totals.Corrected.Keeping, shard) }
@@ -103,10 +106,11 @@ func (l *Load) verifyCorrections(table *schema.Table) error {
 	if read := l.Totals.Rows; l.Plan.Pass == plan.FinalPass {
 		read.Merge(l.Plan.Drafted.Dropped)
 		read.Merge(found.Skipped)
-		read.Merge(found.AsDrafted)
-		drafted := l.Plan.Drafted.Rows
-		if drafted.Merge(found.AsReplacing); read != drafted {
-			again := found.AsDrafted.Count // which both sums now have twice
+		drafted, edits := l.Plan.Drafted.Rows, l.Plan.Drafted.Edits
+		edits.Merge(found.Edits)
+		read.Merge(edits.Before)
+		if drafted.Merge(edits.After); read != drafted {
+			again := edits.Before.Count // which both sums now have twice
 			return fmt.Errorf("with those that are left out, %s", rowsDiffer(read.Count-again, drafted.Count-again))
 		}
 	}

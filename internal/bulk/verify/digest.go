@@ -54,8 +54,26 @@ type Report struct {
 	Deleted *Report `cbor:",omitempty"`
 	// Dropped digests the rows of the input that a draft has left out.
 	Dropped Digest `cbor:",omitzero"`
+	// Inherited is what a draft's builder has given to the rows that replace others.
+	Inherited Inherited `cbor:",omitzero" since:"7"`
 	// Keys bounds the rows of a load's files.
 	Keys KeyRange `cbor:",omitzero"`
+}
+
+// Inherited accounts for the origins and first keys that rows have got from those that they replace.
+type Inherited struct {
+	Edits Edits
+	// Legacies digests them, under the rows' keys.
+	Legacies Digest
+}
+
+// Edits digests some rows before and after a change.
+type Edits struct{ Before, After Digest }
+
+// Merge adds other rows.
+func (e *Edits) Merge(o Edits) {
+	e.Before.Merge(o.Before)
+	e.After.Merge(o.After)
 }
 
 // Merge adds another shard's report.
@@ -67,6 +85,8 @@ func (r *Report) Merge(o Report) {
 		mergeInto(&r.Have, id, d)
 	}
 	r.Dropped.Merge(o.Dropped)
+	r.Inherited.Edits.Merge(o.Inherited.Edits)
+	r.Inherited.Legacies.Merge(o.Inherited.Legacies)
 	r.Keys.Merge(o.Keys)
 	if o.Deleted != nil {
 		r.Deleted = cmp.Or(r.Deleted, new(Report))

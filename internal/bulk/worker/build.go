@@ -42,6 +42,7 @@ type builder struct {
 	// deletions is nil unless the load may have some.
 	deletions *build.Shard
 	unstaged  *unstaged
+	inherited verify.Inherited
 	// A dry run's files of unique keys.
 	scratch, scratchDeletions []string
 }
@@ -165,7 +166,7 @@ func (b *builder) buildDeletions(ctx context.Context) error {
 	return errors.Join(err, b.deletions.Close())
 }
 
-// buildEntries sets aside the rows of a draft that will probably be skipped, so that the others can stay as they are.
+// buildEntries sets aside the rows of a draft that will probably be skipped or replace one, so that the others can stay as they are.
 func (b *builder) buildEntries(ctx context.Context, claimed *codec.Table) (repeated [][]byte, err error) {
 	if !b.req.Recipe.SetsAside() {
 		return b.shard.Build(ctx)
@@ -173,6 +174,10 @@ func (b *builder) buildEntries(ctx context.Context, claimed *codec.Table) (repea
 	scan := store.LocalScan{Snapshot: claimed.Schema.Snapshot(b.req.Version)}
 	scan.Lo, scan.Hi = codec.IndexBounds(b.req.Shard, claimed.Schema.ID, schema.PrimaryID)
 	err = b.Store.WithLookup(ctx, scan, func(stored shard.Lookup) (err error) {
+		if b.req.Recipe.Options.OnDuplicate == plan.Replace {
+			repeated, err = b.buildReplacing(ctx, claimed, scan, stored)
+			return err
+		}
 		b.shard.SetAside(stored)
 		repeated, err = b.shard.Build(ctx)
 		return err
@@ -247,7 +252,7 @@ func (b *builder) finish(ctx context.Context, claimed *codec.Table) (Built, erro
 	if err := b.keepToUnproven(ctx, claimed.Schema); err != nil {
 		return Built{}, err
 	}
-	b.unstaged.report.Dropped, b.unstaged.keeps = b.shard.Dropped(), b.req.KeepsDraft
+	b.unstaged.report.Dropped, b.unstaged.report.Inherited, b.unstaged.keeps = b.shard.Dropped(), b.inherited, b.req.KeepsDraft
 	b.unstaged.report.Repeated = repeated
 	return Built{Unstaged: b.keepForStage(b.unstaged)}, nil
 }

@@ -145,42 +145,60 @@ func (c *corrector) applyDraft(ctx context.Context, keeper placement.NodeID, out
 	if err != nil {
 		return err
 	}
-	var rows []shard.DraftFile
-	skips, keeps := c.recipe.Options.OnDuplicate == plan.Skip, !c.recipe.Options.DryRun
-	for _, file := range draft.Rows {
-		switch {
-		case file.Aside:
-			err = c.addUnstored(ctx, file, asTheyAre)
-		case !skips:
-			rows, err = append(rows, file), c.removeReplaced(ctx, file)
-		case keeps:
-			rows, err = append(rows, file), c.eachStored(ctx, file, c.removal.Columns(), func(_, _ []byte, _ bool) error { return errEnough })
-			if errors.Is(err, errEnough) {
-				keeps, err = false, nil
-			}
-		default:
-			rows = append(rows, file)
-		}
-		if err != nil {
+	var built loggedReport
+	if len(draft.Report) > 0 {
+		if err := wire.Unmarshal(draft.Report, &built); err != nil {
 			return err
 		}
 	}
-	inherits := keeps && c.result.Corrected.Replaced > 0
-	if keeps && !inherits && !c.metLater && len(rows) > 0 && c.result.Rows.Count == 0 { // a shard's rows of one load never overlap
-		return c.keep(ctx, rows, draft.Report, out)
+	rows, aside := splitAside(draft.Rows)
+	skips, dryRun := c.recipe.Options.OnDuplicate == plan.Skip, c.recipe.Options.DryRun
+	var unchanged bool
+	if skips {
+		unchanged, err = c.applySkips(ctx, rows, aside)
+	} else {
+		unchanged, err = c.applyReplacements(ctx, rows, built.Inherited.Legacies)
+	}
+	if err != nil || len(rows) == 0 {
+		return err
+	} else if unchanged && !dryRun {
+		return c.keep(ctx, rows, built, out)
 	}
 	add := c.addDraft
 	if skips || c.metLater {
 		add = c.addUnstored
 	}
 	for i := 0; i < len(rows) && err == nil; i++ {
-		if inherits {
-			err = c.addReplacing(ctx, rows[i], add)
-		} else {
+		if skips || dryRun {
 			err = add(ctx, rows[i], asTheyAre)
+		} else {
+			err = c.addReplacing(ctx, rows[i], aside, add)
 		}
 	}
 	return err
+}
+
+// applySkips reports whether the rows that were set aside are still exactly those to be skipped. It adds those that are not.
+func (c *corrector) applySkips(ctx context.Context, rows, aside []shard.DraftFile) (unchanged bool, err error) {
+	for i := 0; i < len(aside) && err == nil; i++ {
+		err = c.addUnstored(ctx, aside[i], asTheyAre)
+	}
+	for i := 0; i < len(rows) && err == nil && !c.recipe.Options.DryRun; i++ {
+		err = c.eachStored(ctx, rows[i], c.removal.Columns(), func(_, _ []byte, _ bool) error { return errEnough })
+	}
+	if errors.Is(err, errEnough) {
+		return false, nil
+	}
+	return c.result.Rows.Count == 0, err // a shard's rows of one load never overlap
+}
+
+// applyReplacements removes the replaced rows, and reports whether they are still those from which the draft has inherited.
+func (c *corrector) applyReplacements(ctx context.Context, rows []shard.DraftFile, inherited verify.Digest) (unchanged bool, err error) {
+	var legacies verify.Digest
+	for i := 0; i < len(rows) && err == nil; i++ {
+		err = c.removeReplaced(ctx, rows[i], &legacies)
+	}
+	return legacies == inherited && !c.metLater, err
 }
 
 // draftAdder adds rows of a draft's file, once edit has had them.
@@ -189,11 +207,7 @@ type draftAdder func(ctx context.Context, file shard.DraftFile, edit func(*colum
 func asTheyAre(*columns.Batch) error { return nil }
 
 // keep sends the unique entries of rows that stay in their files. Their builder has found what they call for.
-func (c *corrector) keep(ctx context.Context, files []shard.DraftFile, report []byte, out encode.Output) error {
-	var built loggedReport
-	if err := wire.Unmarshal(report, &built); err != nil {
-		return err
-	}
+func (c *corrector) keep(ctx context.Context, files []shard.DraftFile, built loggedReport, out encode.Output) error {
 	c.result.Rows, c.result.Corrected.Keeping = built.Have[schema.PrimaryID], []int{c.shard}
 	unique, want := c.shuffled[1:], make([]bool, len(c.table.Schema.Columns))
 	for _, index := range unique {
@@ -279,7 +293,7 @@ func (c *corrector) refuseGenerated(key []byte) error {
 	return fault.New(fault.Duplicate, "Duplicate entry '%s' for key '%s.PRIMARY': a writer has used an AUTO_INCREMENT value that the job had generated", c.table.Describe(0, key), t.Name)
 }
 
-func (c *corrector) removeReplaced(ctx context.Context, file shard.DraftFile) error {
+func (c *corrector) removeReplaced(ctx context.Context, file shard.DraftFile, legacies *verify.Digest) error {
 	const cutBytes = 128 << 10
 	var cutter columns.Cutter
 	flush := func() error {
@@ -292,11 +306,16 @@ func (c *corrector) removeReplaced(ctx context.Context, file shard.DraftFile) er
 		}
 		return yield.Pause(ctx)
 	}
-	err := c.eachStored(ctx, file, c.removal.Columns(), func(key, payload []byte, stays bool) error {
+	h, want := newHeirs(c.table, c.shard), slices.Clone(c.removal.Columns())
+	c.table.WantProvenance(want)
+	err := c.eachStored(ctx, file, want, func(key, payload []byte, stays bool) error {
 		if stays {
 			c.metLater = true
 			return nil
+		} else if err := h.decode(key, payload); err != nil {
+			return err
 		}
+		h.note(legacies)
 		cutter.Add(key, payload)
 		if cutter.Len() < columns.BatchLen && cutter.Size() < cutBytes {
 			return nil

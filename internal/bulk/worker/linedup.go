@@ -28,8 +28,8 @@ type linedUp struct {
 	*session
 	Lineup
 	shard int
-	// Each file is sorted. Those of removed follow one another, and have keys of stored rows that go.
-	added, removed []packed.File
+	// Each list of files ascends. Removed has keys of stored rows that go. Aside has added rows as they came: see heirs.
+	added, aside, removed []packed.File
 	// removes is the job's condition, which reads the columns of reader, or nil.
 	removes *sqltype.Matcher
 	reader  *codec.RowReader
@@ -65,7 +65,11 @@ func (s *session) withLineup(ctx context.Context, of Lineup, id int, use func(*l
 		return err
 	}
 	for _, file := range draft.Rows {
-		l.added = append(l.added, packed.File{Path: file.Path})
+		if file.Aside {
+			l.aside = append(l.aside, packed.File{Path: file.Path})
+		} else {
+			l.added = append(l.added, packed.File{Path: file.Path})
+		}
 	}
 	if of.OnDuplicate == plan.Replace {
 		l.removed = l.added
@@ -78,12 +82,17 @@ func (l *linedUp) each(ctx context.Context, side lineup.Side, origins schema.Ori
 	if side == lineup.Kept {
 		return l.eachKept(ctx, origins, visit)
 	}
-	for _, file := range l.added {
-		if err := l.eachAdded(ctx, file, origins, visit); err != nil {
-			return err
+	aside := newKeyWalk(func(visit func(key []byte) error) error { return l.eachKey(l.aside, visit) })
+	err := l.eachAdded(ctx, l.added, origins, func(row lineup.Row) error {
+		if l.OnDuplicate == plan.Replace && aside.has(row.Key) {
+			return nil
 		}
+		return visit(row)
+	})
+	if err = cmp.Or(aside.close(), err); err != nil {
+		return err
 	}
-	return nil
+	return l.eachAdded(ctx, l.aside, origins, visit)
 }
 
 func (l *linedUp) storedScan(ctx context.Context) store.LocalScan {
@@ -125,7 +134,14 @@ func (l *linedUp) eachKept(ctx context.Context, origins schema.OriginSet, visit 
 }
 
 // eachAdded leaves out the rows that on_duplicate skips.
-func (l *linedUp) eachAdded(ctx context.Context, file packed.File, origins schema.OriginSet, visit func(lineup.Row) error) error {
+func (l *linedUp) eachAdded(ctx context.Context, files []packed.File, origins schema.OriginSet, visit func(lineup.Row) error) (err error) {
+	for i := 0; i < len(files) && err == nil; i++ {
+		err = l.eachAddedBy(ctx, files[i], origins, visit)
+	}
+	return err
+}
+
+func (l *linedUp) eachAddedBy(ctx context.Context, file packed.File, origins schema.OriginSet, visit func(lineup.Row) error) error {
 	taken := newKeyWalk(func(visit func(key []byte) error) error { return l.eachTaken(ctx, file, visit) })
 	var joiner columns.Joiner
 	err := packed.ReadColumns(file, l.planned.Layout(0), l.planned.OwnFields(l.want), func(rows *columns.Batch) error {

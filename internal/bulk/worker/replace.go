@@ -2,41 +2,161 @@ package worker
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 
+	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/packed"
 	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/store"
 )
 
-// addReplacing adds the rows of a draft's file. One that replaces a stored row keeps that one's origin and first key.
-func (c *corrector) addReplacing(ctx context.Context, file shard.DraftFile, add draftAdder) error {
-	want := make([]bool, len(c.table.Schema.Columns))
-	c.table.WantProvenance(want)
-	row := make([]codec.Value, len(want)) // of the key that the walk has reached
-	whole := codec.AppendPrefix(nil, c.shard, c.table.Schema.ID, c.table.Schema.Indexes[0].ID)
+// A row that replaces a stored one keeps that one's origin and first key. The builder of a draft gives them to it, so that
+// the draft's files can be kept, and sets a copy of the row aside as it came. Writers may still change the stored rows
+// until the draft is staged. So both passes digest what the replaced rows hand on, and a shard where they differ is written again.
+
+// heirs gives rows what those that they replace hand on.
+type heirs struct {
+	table *codec.Table
+	// want marks the columns that it reads of a stored row, and row has them.
+	want    []bool
+	row     []codec.Value
+	key     []byte
+	legacy  []byte
+	stamper *codec.Stamper
+	hasher  verify.Hasher
+}
+
+func newHeirs(table *codec.Table, shard int) *heirs {
+	t := table.Schema
+	h := &heirs{table: table, want: make([]bool, len(t.Columns)), row: make([]codec.Value, len(t.Columns)), stamper: table.NewStamper()}
+	h.key = codec.AppendPrefix(nil, shard, t.ID, t.Indexes[0].ID)
+	table.WantProvenance(h.want)
+	return h
+}
+
+// wholeKey is valid until the next call.
+func (h *heirs) wholeKey(key []byte) []byte {
+	h.key = append(h.key[:codec.PrefixLen], key...)
+	return h.key
+}
+
+func (h *heirs) decode(key, payload []byte) error {
+	return h.table.DecodeRow(h.row, h.wholeKey(key), payload, h.want)
+}
+
+// note digests what the decoded row hands on.
+func (h *heirs) note(legacies *verify.Digest) {
+	p, _ := h.table.Schema.Provenance()
+	h.legacy = append(binary.BigEndian.AppendUint64(h.legacy[:0], uint64(h.row[p.Origin].Int)), h.row[p.FirstKey].Bytes...)
+	legacies.Add(h.key, h.legacy)
+}
+
+// inherit is codec.Stamper.Replace, and accounts for the change.
+func (h *heirs) inherit(rows *columns.Batch, edits *verify.Edits, stored func(key []byte) []codec.Value) {
+	edits.Before.Merge(h.hasher.Rows(rows))
+	h.stamper.Replace(rows, stored)
+	edits.After.Merge(h.hasher.Rows(rows))
+}
+
+// buildReplacing builds the draft of a job that replaces rows, given the scan of those that are stored.
+func (b *builder) buildReplacing(ctx context.Context, table *codec.Table, scan store.LocalScan, stored shard.Lookup) (repeated [][]byte, err error) {
+	h, report := newHeirs(table, b.req.Shard), &b.inherited
+	var selection *encode.Selection
+	if scan.Fields = table.Fields(0, h.want); b.req.Recipe.Removes != nil {
+		if selection, err = encode.NewSelection(ctx, table, *b.req.Recipe.Removes); err != nil {
+			return nil, err
+		}
+		scan.Fields = selection.Fields(h.want)
+	}
+	err = b.Store.WithFinder(ctx, scan, func(ctx context.Context, find store.Finder) (err error) {
+		isReplaced := func(key []byte) (bool, error) {
+			row, err := find(h.wholeKey(key))
+			if err != nil || !row.Live {
+				return false, err
+			} else if selection != nil {
+				if removed, err := selection.Has(h.key, row.Payload); removed || err != nil {
+					return false, err
+				}
+			}
+			return true, h.decode(key, row.Payload)
+		}
+		b.shard.CopyAside(stored, func(rows *columns.Batch, picked []int) (err error) {
+			next := 0
+			h.inherit(rows, &report.Edits, func(key []byte) []codec.Value {
+				if next++; err != nil || len(picked) == 0 || picked[0] != next-1 {
+					return nil
+				}
+				picked = picked[1:]
+				var replaced bool
+				if replaced, err = isReplaced(key); !replaced {
+					return nil
+				}
+				h.note(&report.Legacies)
+				return h.row
+			})
+			return err
+		})
+		repeated, err = b.shard.Build(ctx)
+		return err
+	})
+	return repeated, err
+}
+
+// addReplacing adds the rows of a draft's file once more, with what the stored rows hand on now.
+func (c *corrector) addReplacing(ctx context.Context, file shard.DraftFile, aside []shard.DraftFile, add draftAdder) error {
+	now, came := newHeirs(c.table, c.shard), newHeirs(c.table, c.shard)
 	stored := newKeyWalk(func(visit func(key []byte) error) error {
-		return c.eachStored(ctx, file, want, func(key, payload []byte, _ bool) error {
-			whole = append(whole[:codec.PrefixLen], key...)
-			if err := c.table.DecodeRow(row, whole, payload, want); err != nil {
+		return c.eachStored(ctx, file, now.want, func(key, payload []byte, _ bool) error {
+			if err := now.decode(key, payload); err != nil {
 				return err
 			}
 			return visit(key)
 		})
 	})
-	var hasher verify.Hasher
-	stamper, found := c.table.NewStamper(), &c.result.Corrected
+	copies := newKeyWalk(func(visit func(key []byte) error) error { return came.eachIn(aside, visit) })
 	err := add(ctx, file, func(rows *columns.Batch) error {
-		found.AsDrafted.Merge(hasher.Rows(rows))
-		stamper.Replace(rows, func(key []byte) []codec.Value {
-			if !stored.has(key) {
-				return nil
+		now.inherit(rows, &c.result.Corrected.Edits, func(key []byte) []codec.Value {
+			if stored.has(key) {
+				return now.row
+			} else if copies.has(key) {
+				return came.row
 			}
-			return row
+			return nil
 		})
-		found.AsReplacing.Merge(hasher.Rows(rows))
 		return nil
 	})
-	return errors.Join(err, stored.close())
+	return errors.Join(err, stored.close(), copies.close())
+}
+
+// eachIn decodes the rows of some files in turn.
+func (h *heirs) eachIn(files []shard.DraftFile, visit func(key []byte) error) (err error) {
+	p, _ := h.table.Schema.Provenance()
+	reader := h.table.NewRowReader([]int{p.Origin, p.FirstKey})
+	var key []byte
+	for i := 0; i < len(files) && err == nil; i++ {
+		err = packed.ReadColumns(packed.File{Path: files[i].Path}, h.table.Layout(0), h.table.OwnFields(h.want), func(rows *columns.Batch) (err error) {
+			for row := 0; row < rows.Len && err == nil; row++ {
+				h.row, key = reader.Read(rows, row), columns.AppendEntry(key[:0], rows.Key(), row)
+				err = visit(key)
+			}
+			return err
+		})
+	}
+	return err
+}
+
+// splitAside parts a draft's files. Each list ascends.
+func splitAside(files []shard.DraftFile) (rest, aside []shard.DraftFile) {
+	for _, file := range files {
+		if file.Aside {
+			aside = append(aside, file)
+		} else {
+			rest = append(rest, file)
+		}
+	}
+	return rest, aside
 }
