@@ -8,6 +8,8 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -115,7 +117,7 @@ func (a *actor) validate(tx *txn.Txn, at mvcc.Timestamp, tables txn.Tables) erro
 // stamp is a timestamp, and the tables as of then.
 type stamp struct {
 	at   mvcc.Timestamp
-	view *fence.View
+	view *tables.View
 }
 
 func (a *actor) change(rows table.Table, t *transaction) error {
@@ -312,7 +314,7 @@ func (a *actor) migrate(m fence.Migration, deadline int) (err error) {
 	defer delete(a.waiters, id)
 	a.author = &author{request: id}
 	for {
-		var blocker *fence.Blocker
+		var blocker *order.Blocker
 		_, err = a.update("migrate", func(tx *kv.Tx) (err error) { blocker, err = fence.Migrate(tx, request, m, nil); return err })
 		if err != nil || blocker == nil {
 			break

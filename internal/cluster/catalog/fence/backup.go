@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
@@ -18,7 +21,7 @@ const (
 
 // SubmitUnclaimed is Submit for a job of those kinds.
 func SubmitUnclaimed(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bool, err error) {
-	if id, repeat := receipt(tx, token); repeat {
+	if id, repeat := receipts.Find(tx, token); repeat {
 		job, err = FindJob(tx, id)
 		return job, job.Epoch > 1, err
 	}
@@ -29,7 +32,7 @@ func SubmitUnclaimed(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, at
 	job.Ticket = nextNumber(tx)
 	job.assign(tx, job.Coordinator)
 	tx.Put(activeKey(job.ID), job)
-	tx.Put(receiptPrefix+token, job.ID)
+	receipts.Put(tx, token, job.ID)
 	return job, false, job.Access.Locks.Check(tx)
 }
 
@@ -89,7 +92,7 @@ func releaseUnclaimed(tx *kv.Tx, job Job, now time.Time) {
 
 // LabelledJobs returns the jobs that a table's labels attach to, of those that were published after a revision.
 func LabelledJobs(tx *kv.Tx, table schema.TableID, since int64) (jobs []Job) {
-	losses := ReadLosses(tx)
+	losses := evidence.ReadLosses(tx)
 	for _, entry := range tx.PeekSince(tableLabels(tx, table), since) {
 		var job Job
 		tx.Decode(entry, &job)
@@ -100,7 +103,7 @@ func LabelledJobs(tx *kv.Tx, table schema.TableID, since int64) (jobs []Job) {
 	return jobs
 }
 
-const historyChangedPrefix = pastPrefix + "history/"
+const historyChangedPrefix = tables.LogPrefix + "history/"
 
 // historyChangedKey is written by a publication that does more to a table's labels and loaded files than to add its own
 // under its own claim. An undo takes some away, and a job that began again may have marked its files long before.
@@ -111,11 +114,4 @@ func historyChangedKey(table schema.TableID) string {
 // HistoryChanged reports whether there has been such a publication since a revision that the safe point has not passed.
 func HistoryChanged(tx *kv.Tx, table schema.TableID, since int64) bool {
 	return tx.WrittenAt(historyChangedKey(table)) > since
-}
-
-// HighestID is no less than any AUTO_INCREMENT value that a table has given out.
-func HighestID(tx *kv.Tx, table schema.TableID) uint64 {
-	var record ids
-	tx.Get(idsKey(table), &record)
-	return max(record.Reserved, record.Loaded)
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -17,7 +19,7 @@ const basePrefix = "backup-base/"
 // find every row that has been deleted since. It is only a wish: without it, the next backup is a full one.
 type Base struct {
 	Place string
-	Scope Name
+	Scope order.Name
 	// Token names the backup at its place. Only this record says that its snapshot is of this catalog's history.
 	Token   string
 	At      mvcc.Timestamp
@@ -25,8 +27,8 @@ type Base struct {
 	TakenAt time.Time
 }
 
-func baseKey(place string, scope Name) string {
-	sum := sha256.Sum256([]byte(place + "\x00" + fullName(scope)))
+func baseKey(place string, scope order.Name) string {
+	sum := sha256.Sum256([]byte(place + "\x00" + schema.FullName(scope.Database, scope.Table)))
 	return basePrefix + hex.EncodeToString(sum[:])
 }
 
@@ -40,7 +42,7 @@ func KeepBase(tx *kv.Tx, base Base, follows string) {
 }
 
 // FindBase returns a base with those of its tables whose versions since then are all kept, or else the zero Base.
-func FindBase(tx *kv.Tx, place string, scope Name) (base Base) {
+func FindBase(tx *kv.Tx, place string, scope order.Name) (base Base) {
 	tx.Get(baseKey(place, scope), &base)
 	base.Tables = slices.DeleteFunc(base.Tables, func(id schema.TableID) bool { return checkKept(tx, id, base.At) != nil })
 	return base
@@ -61,7 +63,7 @@ func holdBases(tx *kv.Tx, wanted *SafePoints) {
 	if len(bases) == 0 {
 		return
 	}
-	dropped := droppedAt(tx)
+	dropped := tables.DroppedAt(tx)
 	for _, base := range bases {
 		for _, id := range base.Tables {
 			if dropped[id] == 0 {

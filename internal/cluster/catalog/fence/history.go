@@ -7,7 +7,11 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
@@ -22,15 +26,15 @@ const maxPhases = 100
 // that job instead, or BadInput if their fingerprints differ or the label is archived. An attached job is not the
 // caller's to coordinate: it is that earlier one, or was taken over before the caller heard that it had been recorded.
 func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bool, err error) {
-	if id, repeat := receipt(tx, token); repeat {
+	if id, repeat := receipts.Find(tx, token); repeat {
 		job, err = FindJob(tx, id)
 		return job, job.Epoch > 1, err
 	}
-	table, err := tableNamed(tx, job.Name())
+	table, err := tables.Named(tx, job.Name())
 	if err := cmp.Or(job.Access.Locks.Check(tx), err); err != nil {
 		return Job{}, false, err
 	}
-	if err := checkVisible(job.Name()); err != nil && job.Parent == 0 {
+	if err := tables.CheckVisible(job.Name()); err != nil && job.Parent == 0 {
 		return Job{}, false, err
 	}
 	job.State, job.Epoch, job.Created, job.Shared = Running, 1, now, job.sharesTables()
@@ -51,13 +55,13 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 		return Job{}, false, err
 	}
 	tx.Put(activeKey(job.ID), job)
-	tx.Put(receiptPrefix+token, job.ID)
+	receipts.Put(tx, token, job.ID)
 	return job, false, nil
 }
 
 // Attach returns the import that holds the job's label, if one does. It changes nothing.
 func Attach(tx *kv.Tx, job Job) (_ Job, attached bool, err error) {
-	table, err := tableNamed(tx, job.Name())
+	table, err := tables.Named(tx, job.Name())
 	if err != nil {
 		return Job{}, false, err
 	}
@@ -68,7 +72,7 @@ func Attach(tx *kv.Tx, job Job) (_ Job, attached bool, err error) {
 	switch {
 	case !found:
 		return Job{}, false, nil
-	case ReadLosses(tx).LostJob(table.ID, earlier.ID):
+	case evidence.ReadLosses(tx).LostJob(table.ID, earlier.ID):
 		return Job{}, false, fault.New(fault.BadInput, "job %d loaded label '%s', but its rows may have been lost since: "+
 			"load its files under another label, with reload or replace_where", earlier.ID, job.Label)
 	case earlier.State == "":
@@ -280,7 +284,7 @@ func WithoutLatest(tx *kv.Tx, jobs []Job) []Job {
 		return nil
 	}
 	type series struct {
-		Name
+		order.Name
 		Kind
 		JobState
 	}
@@ -291,15 +295,8 @@ func WithoutLatest(tx *kv.Tx, jobs []Job) []Job {
 		}
 	}
 	return slices.DeleteFunc(jobs, func(job Job) bool {
-		return latest[series{job.Name(), job.Kind, job.State}].ID == job.ID && exists(tx, job.Name())
+		return latest[series{job.Name(), job.Kind, job.State}].ID == job.ID && tables.Exists(tx, job.Name())
 	})
-}
-
-func exists(tx *kv.Tx, name Name) bool {
-	if name.Table != "" {
-		return tx.Get(nameKey(name), nil)
-	}
-	return name.Database == "" || tx.Get(databaseKey(name.Database), nil)
 }
 
 // Forget drops a settled job from the history. Its label and its listing stay with the table.

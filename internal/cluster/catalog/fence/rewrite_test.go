@@ -8,6 +8,8 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -141,11 +143,11 @@ func TestLabelsOutlastTheOldTableAndGoWithTheNewOne(t *testing.T) {
 		for _, entry := range get(w, ExpiredPast) {
 			w.mustOnce(func(tx *kv.Tx) error { ForgetPast(tx, entry); return nil })
 		}
-		require.Empty(t, get(w, droppedAt))
+		require.Empty(t, get(w, tables.DroppedAt))
 		return get(w, func(tx *kv.Tx) []kv.Entry { return tx.Peek(labelPrefix) })
 	}
 	require.Len(t, labelsOnceThePastIsGone(), 1)
-	require.Nil(t, w.migrate("drop", DropTables([]Name{theName}, nil)))
+	require.Nil(t, w.migrate("drop", DropTables([]order.Name{theName}, nil)))
 	require.Empty(t, labelsOnceThePastIsGone())
 }
 

@@ -8,6 +8,8 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
@@ -42,12 +44,12 @@ const MaxNaming = kv.MaxReservedWrite - kv.MaxWrite
 // NamingSize is at least what NameRestored writes for a table: its definition, a compressed copy, and some names.
 func NamingSize(t *schema.Table) int {
 	const keysAndNames = 512
-	encoded, _ := wire.Marshal(FirstGeneration(t, t.ID)) // it has just been decoded
+	encoded, _ := wire.Marshal(tables.FirstGeneration(t, t.ID)) // it has just been decoded
 	return len(encoded) + len(s2.EncodeBetter(nil, encoded)) + keysAndNames
 }
 
 // NameplateSize is NamingSize for a table that gets a nameplate.
-func NameplateSize(name Name) int {
+func NameplateSize(name order.Name) int {
 	const keys, copies = 192, 4
 	return keys + copies*len(name.String())
 }

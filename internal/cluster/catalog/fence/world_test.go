@@ -11,12 +11,15 @@ import (
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
 
 func init() { compat.Reach(compat.Newest) }
 
-var theName = Name{Database: "db", Table: "t"}
+var theName = order.Name{Database: "db", Table: "t"}
 
 var now = time.Unix(0, 0).UTC()
 
@@ -31,7 +34,7 @@ type world struct {
 
 func newWorld(t *testing.T) *world {
 	w := &world{T: t, store: new(kv.Memory)}
-	w.mustOnce(func(tx *kv.Tx) error { return CreateDatabase(tx, Database{Name: "db"}) })
+	w.mustOnce(func(tx *kv.Tx) error { return tables.CreateDatabase(tx, tables.Database{Name: "db"}) })
 	w.id = w.create("t")
 	return w
 }
@@ -64,7 +67,7 @@ func (w *world) must(transition func(*kv.Tx) error) { require.NoError(w, w.apply
 func (w *world) mustOnce(transition func(*kv.Tx) error) {
 	token := w.token()
 	w.must(func(tx *kv.Tx) error {
-		_, err := Once(tx, token, func() (uint64, error) { return 0, transition(tx) })
+		_, err := receipts.Once(tx, token, func() (uint64, error) { return 0, transition(tx) })
 		return err
 	})
 }
@@ -83,12 +86,12 @@ func (w *world) create(name string) (id schema.TableID) {
 	number := schema.Type{Kind: schema.Int, Bits: 64}
 	table, err := schema.New("db", name, []schema.Column{{Name: "id", Type: number}, {Name: "code", Type: number}}, []string{"id"})
 	require.NoError(w, err)
-	w.mustOnce(func(tx *kv.Tx) (err error) { id, err = CreateTable(tx, table); return err })
+	w.mustOnce(func(tx *kv.Tx) (err error) { id, err = tables.Create(tx, table); return err })
 	return id
 }
 
-func (w *world) view() *View {
-	view, err := ReadView(context.Background(), w.store, 0, &View{})
+func (w *world) view() *tables.View {
+	view, err := tables.ReadView(context.Background(), w.store, 0, &tables.View{})
 	require.NoError(w, err)
 	return view
 }
@@ -128,7 +131,7 @@ func (w *world) hold() Hold {
 	return job.Hold()
 }
 
-func (w *world) ticket(hold Hold) *Ticket { return w.job(hold).ticketIn(w.state().Queue) }
+func (w *world) ticket(hold Hold) *order.Ticket { return w.job(hold).ticketIn(w.state().Queue) }
 
 func (w *world) job(hold Hold) (job Job) {
 	w.must(func(tx *kv.Tx) (err error) { job, err = FindJob(tx, hold.Job); return err })
@@ -178,7 +181,7 @@ func (w *world) outcome(job Job) Outcome {
 }
 
 // migrate returns nil once the migration has been applied.
-func (w *world) migrate(ticket string, m Migration) (blocker *Blocker) {
+func (w *world) migrate(ticket string, m Migration) (blocker *order.Blocker) {
 	w.must(func(tx *kv.Tx) (err error) {
 		blocker, err = Migrate(tx, Request{Turn: Turn(ticket)}, m, nil)
 		return err
