@@ -33,7 +33,7 @@ The benchmark's night of 8 million rows in 1,600 files, on three nodes and 12 sh
 | Bytes stored on a node | 336,518,594 | 336,021,434 | 350,538,427 | 336,517,497 |
 | Bytes between nodes, shuffle and copies | 876.9 M | 875.9 M | 904.7 M | 877.1 M |
 
-The guess that a constant column is free was wrong by 4%, though the column itself was. A batch is cut into pages by the length of its rows as if they were joined. Fourteen more bytes put 512 rows over the limit, so each batch became two pages, with two sets of dictionaries. Now 16 bytes of each entry don't count. That also spares the table without the columns a few cuts, which is why it is smaller than in 0.7.0.
+The guess that a constant column is free was wrong by 4%, though the column itself was. A batch is cut into pages by the length of its rows as if they were joined. Fourteen more bytes put 512 rows over the limit, so each batch became two pages, with two sets of dictionaries. Now 16 bytes of each entry don't count. That probably spares the table without the columns a few cuts too, since it is smaller than in 0.7.0.
 
 With that alone, the profile showed 2.4% more user time. The largest parts were hashing, comparing and ranking 512 NULLs as text. All rows now share one cell, which one comparison of memory shows, and a page writes a constant number without sampling it. The profile then showed 0.8%.
 

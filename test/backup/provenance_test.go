@@ -13,7 +13,7 @@ import (
 
 	"bulkhead/internal/bulk/backup"
 	"bulkhead/internal/bulk/source"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
@@ -39,7 +39,7 @@ func (c client) provenanceOf(name string) map[string]provenance {
 	c.do(fmt.Sprintf("BACKUP TABLE %s TO 'file://%s'", name, folder))
 	place, err := source.New(source.Config{FileRoot: c.Local.FileRoot}).Place("file://" + filepath.Join(c.Local.FileRoot, folder))
 	require.NoError(c.t, err)
-	wanted := fence.Name{Database: c.database, Table: name}
+	wanted := order.Name{Database: c.database, Table: name}
 	manifest, err := backup.Find(ctx, place, 0, wanted)
 	require.NoError(c.t, err)
 	contents, err := manifest.Select(ctx, place, wanted, wanted)
