@@ -126,7 +126,8 @@ func TestCopyRefusals(t *testing.T) {
 
 	c.lines("CREATE TABLE keyless (n INT)")
 	c.job("IMPORT INTO keyless (n) FROM TABLE old")
-	c.job("IMPORT INTO keyless FROM TABLE keyless")
+	c.refused("IMPORT INTO keyless FROM TABLE keyless", "twice", "reload")
+	c.job("IMPORT INTO keyless FROM TABLE keyless WITH reload")
 	require.Equal(t, []string{"10|638"}, c.lines("SELECT COUNT(*), SUM(n) FROM keyless"))
 }
 

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"maps"
 	"slices"
 
 	"bulkhead/internal/bulk/verify"
@@ -130,8 +129,6 @@ type Corrected struct {
 	Edits verify.Edits `cbor:",omitzero"`
 	// Keeping are the shards from whose draft nothing more must be taken out. Their tasks send only its unique entries.
 	Keeping []int `cbor:",omitempty"`
-	// Returning is of the deleted rows that an undo brings back.
-	Returning verify.Sample `cbor:",omitempty"`
 }
 
 // Merge adds what another task has found.
@@ -143,8 +140,4 @@ func (c *Corrected) Merge(o Corrected) {
 	c.Skipped.Merge(o.Skipped)
 	c.Edits.Merge(o.Edits)
 	c.Keeping = append(c.Keeping, o.Keeping...)
-	if c.Returning == nil && len(o.Returning) > 0 {
-		c.Returning = verify.Sample{}
-	}
-	maps.Copy(c.Returning, o.Returning)
 }

@@ -19,7 +19,7 @@ type UndoLoad struct {
 	Load fence.PastLoad
 	// Old and New, for a backfill, are its two tables as they were at the swap.
 	Old, New *schema.Table `cbor:",omitempty"`
-	// Columns, unless 0, is how many the table had before the load.
+	// Columns is only in the plans of 0.7.0.
 	Columns int `cbor:",omitempty" since:"6"`
 	// PutBack is nil unless an INSERT could have put removed rows back under other keys.
 	PutBack *PutBack `cbor:",omitempty" since:"7"`

@@ -16,6 +16,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/imports"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/source"
@@ -39,7 +40,7 @@ var ErrOnlyIfTooLarge = fault.NotSupported("a job that skips rows with generated
 type Load struct {
 	*LoadData
 	received *source.Object
-	original source.Original
+	original content.Sum
 	// ticket is taken by its first try as a transaction of its own.
 	ticket mvcc.Timestamp
 }
@@ -142,7 +143,7 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 	}
 	session.Of(call.Context).Account().SetIdle(true)
 	prepared.Sent, prepared.IsLoadData = []source.Object{file}, true
-	prepared.Originals, prepared.OriginalHead = l.original.Objects(), l.original.Head()
+	prepared.Original = l.original
 	if request.options["label"] != "" {
 		prepared.Former = l.asFormerly(call, prepared)
 	}

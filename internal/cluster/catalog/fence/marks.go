@@ -7,9 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
-	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
 )
@@ -131,12 +129,6 @@ func ArchiveMark(tx *kv.Tx, mark kv.Entry) {
 	tx.Get(bucketKey(marks, name), &jobs)
 	jobs[name] = job
 	tx.Put(bucketKey(marks, name), jobs)
-}
-
-// LoadsWithdrawn reports whether a load of the table may have been undone, or declared lost, since a revision.
-func LoadsWithdrawn(tx *kv.Tx, table schema.TableID, since int64) bool {
-	forgotten := past.ReadSafePoints(tx).Of(table).Revision() > since
-	return forgotten || HistoryChanged(tx, table, since) || tx.WrittenAt(evidence.LossesKey) > since
 }
 
 // WithBytes begins the part of a Fingerprint that stands for the bytes which a client has sent.

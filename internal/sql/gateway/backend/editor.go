@@ -1,7 +1,7 @@
 package backend
 
 import (
-	"slices"
+	"bytes"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -36,14 +36,8 @@ type editor struct {
 	ignore    bool
 	// copies is set if the new rows come from a query.
 	copies bool
-	// ownEdits, if that query reads this very table, are those that the first new row calls for.
-	ownEdits []int
-	// replacing is set while a new row takes a stored one's place.
-	replacing bool
-	// unedited has the loaded.WatchedColumns that the statement has yet to change.
-	unedited []int
-	// noted has what the statement has told the table's history of loaded files.
-	noted     []loaded.Note
+	// notedMove is set once the statement has called loaded.NoteMoved.
+	notedMove bool
 	diversion *Diversion // or nil
 	// line is the statement's. It changes no later row.
 	line mvcc.Timestamp
@@ -60,7 +54,7 @@ func (t *Table) editor(ctx *sql.Context, ignore bool) (*editor, error) {
 	if session.Locks(ctx, false) {
 		tx = tx.Locking()
 	}
-	e := &editor{Table: t, ignore: ignore, line: session.Of(ctx).Line(), unedited: loaded.WatchedColumns(t.stored)}
+	e := &editor{Table: t, ignore: ignore, line: session.Of(ctx).Line()}
 	e.writer = session.Local(ctx, key(t.stored.ID), func() *table.Writer { return table.NewWriter(table.Table{Codec: t.codec, Txn: tx}) })
 	if d := diversionOf(ctx); d != nil {
 		return e, d.attach(e)
@@ -95,87 +89,31 @@ func (e *editor) change(ctx *sql.Context, before, after []codec.Value) error {
 	if err := e.writer.Change(ctx, before, after); err != nil {
 		return err
 	}
-	if err := e.noteNewKeys(ctx, before, after); err != nil {
+	if err := e.noteMove(ctx, before, after); err != nil {
 		return err
 	}
 	return session.ReserveWrites(ctx)
 }
 
-// noteNewKeys keeps a file from loading again because its rows have left their keys.
-func (e *editor) noteNewKeys(ctx *sql.Context, before, after []codec.Value) error {
-	if err := e.noteEdits(ctx, before, after); err != nil {
-		return err
-	}
-	if e.diversion != nil {
-		e.diversion.note(before, after, e.copies)
+// noteMove keeps a file from loading again because its rows have left their keys. Only while an upgrade is unfinished
+// does a table need that, since its rows cannot yet remember their first keys.
+func (e *editor) noteMove(ctx *sql.Context, before, after []codec.Value) error {
+	if _, remembers := e.stored.Provenance(); remembers || e.notedMove || after == nil {
 		return nil
 	}
-	note := loaded.NoteFor(e.stored, before, after, e.copies)
-	if note == loaded.Unchanged || slices.Contains(e.noted, note) {
+	mayMove := before == nil && e.copies && e.stored.MayGenerateKey()
+	if before != nil {
+		mayMove = !bytes.Equal(e.codec.AppendRowKey(nil, before), e.codec.AppendRowKey(nil, after))
+	}
+	if !mayMove {
 		return nil
 	}
 	tx, err := session.Txn(ctx) // the writer's may lock what it reads
 	if err != nil {
 		return err
 	}
-	e.noted = append(e.noted, note)
-	return note.Add(ctx, tx, e.stored.ID)
-}
-
-// noteEdits keeps the table from being copied again once its rows would get other keys there.
-func (e *editor) noteEdits(ctx *sql.Context, before, after []codec.Value) error {
-	var edited []int
-	if before == nil && !e.replacing {
-		edited, e.ownEdits = e.ownEdits, nil
-	} else if before != nil && after != nil {
-		edited, e.unedited = loaded.SplitChanged(e.unedited, before, after)
-	}
-	if edited == nil {
-		return nil
-	} else if e.diversion != nil {
-		e.diversion.Edits = append(e.diversion.Edits, edited...)
-		return nil
-	}
-	tx, err := session.Txn(ctx)
-	if err != nil {
-		return err
-	}
-	return loaded.AddEdits(ctx, tx, e.stored.ID, edited)
-}
-
-// Origin is what the planner knows of the rows that it finds for a write.
-type Origin struct {
-	// Tables are those whose values they have.
-	Tables []*Table
-	// IsWhole is set if they are all the rows of one table.
-	IsWhole bool
-}
-
-// editsOf returns what loaded.AddEdits must be told of the rows, if they are added to a table.
-func (o Origin) editsOf(ctx *sql.Context, t *schema.Table) (columns []int, _ error) {
-	tx, err := session.Txn(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, read := range o.Tables {
-		if read.stored.FirstID() != t.FirstID() {
-			continue
-		}
-		if columns = []int{loaded.AllColumns}; !read.IsPast() {
-			continue
-		}
-		if may, err := loaded.MayBeEmptiedAfter(ctx, tx, t.ID, read.stored); may || err != nil {
-			return append(columns, loaded.PastRows), err
-		}
-	}
-	return columns, nil
-}
-
-func originOf(rows sql.Node) Origin {
-	if planned, ok := rows.(interface{ Origin() Origin }); ok {
-		return planned.Origin()
-	}
-	return Origin{}
+	e.notedMove = true
+	return loaded.NoteMoved(ctx, tx, e.stored.ID)
 }
 
 // written is the one row that a write gives.
