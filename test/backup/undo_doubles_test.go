@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,8 +71,50 @@ func TestUndoFindsOneRowThatIsBackAmongMany(t *testing.T) {
 	c.doUnder("delete-as-job", "DELETE FROM t WHERE id % 2 = 0")
 	removal := c.row("SHOW IMPORT JOBS WHERE kind = 'delete'")
 	c.do("SET GLOBAL bulk_sort_memory = 262144")
+	c.Hook("many-join-parts")
 	copied := c.row("IMPORT INTO t FROM TABLE staging WHERE id = 31416")
 	c.refuses(undo(removal), heldAgain)
 	c.do(undo(copied), undo(removal))
 	require.Equal(t, []string{fmt.Sprintf("%d|%[1]d", rows)}, c.lines("SELECT COUNT(*), COUNT(DISTINCT id) FROM t"))
+}
+
+// A row has left its key, so only its first key can tell that a job brings it again.
+func TestEachKindOfImportFindsARowUnderAnotherKey(t *testing.T) {
+	t.Parallel()
+	for options, refused := range map[string]bool{
+		"on_duplicate = 'fail'":    true,
+		"on_duplicate = 'skip'":    true,
+		"on_duplicate = 'replace'": true,
+		"replace_where = 'kg = 5'": false,
+	} {
+		for _, source := range []string{"'file://$db.csv'", "TABLE aside"} {
+			t.Run(options+" from "+source, func(t *testing.T) {
+				t.Parallel()
+				c := connect(t, shared.Get(t))
+				c.WriteFile(c.database+".csv", []byte("id,kg\n1,5\n2,5\n"))
+				again := "IMPORT INTO t FROM " + source + " WITH " + options
+				c.do("CREATE TABLE t (id INT PRIMARY KEY, kg INT)", "CREATE TABLE aside LIKE t", "IMPORT INTO aside FROM 'file://$db.csv'",
+					"IMPORT INTO t FROM "+source, "UPDATE t SET id = 7 WHERE id = 1", "DELETE FROM t WHERE id = 2")
+				for _, statement := range []string{again + ", dry_run", again} {
+					if refused {
+						c.refuses(statement, "reload")
+					} else {
+						c.do(statement)
+					}
+				}
+				if !refused {
+					require.Equal(t, []string{"1|5", "2|5"}, c.rowsOf("t"))
+					return
+				}
+				// Another row takes the key. To replace that one would still store the first twice.
+				c.do("INSERT INTO t VALUES (1, 0)")
+				if strings.HasSuffix(options, "'replace'") {
+					c.refuses(again, "reload")
+				} else if strings.HasSuffix(options, "'skip'") {
+					c.do(again+", dry_run", again)
+					require.Equal(t, []string{"1|0", "2|5", "7|5"}, c.rowsOf("t"))
+				}
+			})
+		}
+	}
 }

@@ -2,6 +2,7 @@ package lineup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -75,10 +76,14 @@ type Matcher struct {
 	spills  []sorting.Spill
 }
 
-type span struct{ from, to uint32 }
+// span is an entry in the text, with its first eight bytes, which nearly always decide its place.
+type span struct {
+	first    uint64
+	from, to uint32
+}
 
 const (
-	spanSize   = 8
+	spanSize   = 16
 	spillBlock = 16 << 10
 	// mostInMemory keeps a span within 32 bits.
 	mostInMemory = 1 << 30
@@ -89,7 +94,7 @@ func NewMatcher(config sorting.Config) *Matcher { return &Matcher{config: config
 
 // Add copies an entry.
 func (m *Matcher) Add(entry []byte) error {
-	m.entries = append(m.entries, span{uint32(len(m.text)), uint32(len(m.text) + len(entry))})
+	m.entries = append(m.entries, span{binary.BigEndian.Uint64(entry), uint32(len(m.text)), uint32(len(m.text) + len(entry))})
 	m.text = append(m.text, entry...)
 	if used := int64(len(m.text) + spanSize*len(m.entries)); 2*used < min(m.config.Memory(), mostInMemory) { // slices grow by copying
 		return nil
@@ -98,7 +103,12 @@ func (m *Matcher) Add(entry []byte) error {
 }
 
 func (m *Matcher) emitSorted(emit func(entry, _ []byte) error) error {
-	slices.SortFunc(m.entries, func(a, b span) int { return bytes.Compare(m.text[a.from:a.to], m.text[b.from:b.to]) })
+	slices.SortFunc(m.entries, func(a, b span) int {
+		if a.first != b.first {
+			return cmp.Compare(a.first, b.first)
+		}
+		return bytes.Compare(m.text[a.from:a.to], m.text[b.from:b.to])
+	})
 	for _, e := range m.entries {
 		if err := emit(m.text[e.from:e.to], nil); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/lineup"
 	"bulkhead/internal/bulk/plan"
@@ -14,8 +15,8 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// Each part of a join reads all the rows again, so there are only as many as keep the sorts about as long as that.
-const rowsPerPart, mostParts = 1 << 24, 16
+// Each part of a join reads all the rows again, which soon costs more than sorting its own share.
+const rowsPerPart, mostParts = 1 << 20, 16
 
 // CompareRows returns a row that the table keeps and that the load would store again, or nil. The load must be staged and
 // verified, or be a dry run that has ended. The shards then guard its keys, so no row can leave one of them unnoticed.
@@ -114,7 +115,11 @@ func (l *Load) takeCensus(ctx context.Context, rows worker.Lineup, relations []l
 }
 
 func (l *Load) join(ctx context.Context, rows worker.Lineup, join lineup.Join) (found *lineup.Pair, err error) {
-	parts := make([]int, min(1+int(join.Rows/rowsPerPart), mostParts, len(l.Participants.Active)))
+	wanted := 1 + int(join.Rows/rowsPerPart)
+	if testhook.On("many-join-parts") {
+		wanted = mostParts
+	}
+	parts := make([]int, min(wanted, mostParts, len(l.Participants.Active)))
 	for i := range parts {
 		parts[i] = i
 	}
