@@ -91,7 +91,8 @@ func TestFaultyCorrectionIsNotPublished(t *testing.T) {
 	lost = f.Hook("damage-task")
 	drafted.Release()
 	_, err = replaced()
-	requireCode(t, 1062, err) // the draft's rows meet those that the task would have removed
+	// Either the draft's rows meet those that the task would have removed, or rows that it would have written are missing.
+	require.Regexp(t, "Duplicate entry|"+refused, err)
 	lost.Release()
 
 	f.requireSorted("by_ref", "ref", byRef)

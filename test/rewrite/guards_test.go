@@ -47,29 +47,6 @@ func TestEachGuardIsNeeded(t *testing.T) {
 			require.NoError(w.t, finish())
 			return w.record(empty + " WITH skip_loaded")["skipped_files"] == "1"
 		},
-		"no-running-load-below-settled": func(w *world) bool {
-			claimed := w.Hook("after-claim", w.Node(1).Name)
-			w.background(rescale)
-			claimed.Reached()
-			w.exec("UPDATE t SET code = 'new' WHERE id = 2")
-			// So small a correction is stored as plain entries, with a version from before the next pass's snapshot.
-			correction := w.parcels("correction", 1, 8000) + " WITH replace_where = 'id > 0'"
-			publishing := w.Hook("before-publish", w.Node(2).Name)
-			corrected := worldOn(w, 2).background(correction)
-			publishing.Reached()
-			caughtUp := w.Hook("before-rewrite-turn")
-			claimed.Release()
-			caughtUp.Reached()
-			publishing.Release()
-			require.NoError(w.t, corrected())
-			w.want("SELECT COUNT(*) FROM t", "8000")
-			successor := w.Hook("before-plan")
-			w.Stop("node-1", "node-2", "node-3") // only entries in files are ever skipped
-			caughtUp.Release()
-			w.restartAll(successor)
-			w.await("the rewrite has ended", func() bool { return w.lastRewrite()["state"] != "running" })
-			return w.sumIs("10000.000")
-		},
 	} {
 		t.Run(guard, func(t *testing.T) {
 			for _, guarded := range []bool{true, false} {

@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/mvcc"
 )
 
@@ -105,9 +106,7 @@ func (g *reloadGuard) skipLoaded(ctx context.Context) error {
 	if p.Options.DryRun || p.SkippedAt == claimed {
 		return nil
 	}
-	if err := g.awaitUndos(ctx); err != nil {
-		return err
-	}
+	undos := g.earlierUndos() // before the look at the files, so that none ends unnoticed in between
 	s, err := g.startSkipping(ctx, &p.Recipe)
 	if err != nil {
 		return err
@@ -124,27 +123,36 @@ func (g *reloadGuard) skipLoaded(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if len(undos) > 0 && p.SkippedFiles+len(skipped) > 0 {
+		return g.skipLoadedAfter(ctx, undos)
+	}
 	p.Skip(func(o source.Object) bool { return skipped[o.URL] })
 	p.SkippedAt, p.Withdrawals = claimed, s.state.Withdrawals()
 	g.Progress.Measure(p)
 	return g.SavePlan(ctx, p)
 }
 
-// awaitUndos waits for the earlier removals that may be undos, and so may free files.
-func (g *reloadGuard) awaitUndos(ctx context.Context) error {
-	var tickets []mvcc.Timestamp
-	for _, removal := range g.Removals {
-		if removal.Condition == nil {
-			tickets = append(tickets, removal.Ticket)
+// earlierUndos returns the tickets of those of the Removals that may free files.
+func (g *reloadGuard) earlierUndos() (tickets []mvcc.Timestamp) {
+	removals := g.RemovalTickets()
+	jobs, _ := g.Catalog.Unsettled()
+	for _, job := range jobs {
+		if job.Kind == fence.Undo && !job.Ended() && slices.Contains(removals, job.Ticket) {
+			tickets = append(tickets, job.Ticket)
 		}
 	}
-	if len(tickets) == 0 {
-		return nil
-	}
-	if _, err := g.Contend(ctx, nil, tickets...); err != nil {
+	return tickets
+}
+
+// skipLoadedAfter is for an import that would leave out some file, which one of the undos may be taking back.
+func (g *reloadGuard) skipLoadedAfter(ctx context.Context, undos []mvcc.Timestamp) error {
+	if _, err := g.Contend(ctx, nil, undos...); err != nil {
 		return err
 	}
-	return g.NoteTable(ctx)
+	if err := g.NoteTable(ctx); err != nil {
+		return err
+	}
+	return g.skipLoaded(ctx)
 }
 
 func (g *reloadGuard) listAgain(ctx context.Context) error {
