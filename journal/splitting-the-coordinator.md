@@ -40,3 +40,28 @@ A throwaway program on `go/types` moved each declaration, exported just the name
 - A family embeds its `Pipeline`, and that its `Coordinator`. Bodies stayed as they were that way, but a family sees all that the two export.
 
 No speed was measured. The calls, their order and the formats are as before.
+
+## The fence, in the same way
+
+`catalog/fence` held every record of the catalog, so any of its files could write any key. Now each package imports only those below it in this table, and `order`, `topology` and `kv`:
+
+| Package | Has | Lines |
+|---|---|--:|
+| `fence` | A job's transitions, and the migrations that wait their turn | 4,810 |
+| `past`, `access` | Moments, pins and safe points; accounts, named locks and settings | 770, 320 |
+| `tables` | Records, names, views, renames, counters, and the log of earlier states | 1,240 |
+| `evidence`, `receipts` | How far the shards had reached, and what is lost; `Once` | 340, 60 |
+
+`receipts` was not in the plan. Pins and locks need it as jobs do, so it had to lie below all three. No key and no stored field changed.
+
+A cycle kept these from going where their subject would put them:
+
+| What | Is in | Because |
+|---|---|---|
+| The writes of disputes and checks | `tables` | A view contains the losses, and their write prunes the tables that are gone. |
+| The log of earlier states | `tables` | Every write of a table's record adds to it. |
+| `AcceptLoss`, `AcceptDispute`, `AwaitLock` | `fence` | They end jobs in the same write. |
+| `AdvanceSafePoint` | `fence` | It reads the jobs, and gives `past.Advance` their versions. |
+| `Freeze`, `ForgetPast` | `fence` | One needs a ticket, and the other deletes a dropped table's labels. |
+
+The cost is that `tables.Put` and its like are exported, and only convention keeps callers other than the fence from them.

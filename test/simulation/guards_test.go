@@ -21,8 +21,8 @@ var simulated = []string{"cluster/catalog/fence", "cluster/catalog/order", "clus
 
 // ofRewrites need the schedules that have those.
 var ofRewrites = []string{
-	"no-freeze-for-a-rewrite", "no-thaw-check-at-the-swap", "no-load-check-in-a-catch-up", "no-pin-for-a-rewrite",
-	"no-running-load-below-settled", "no-catch-up-under-the-freeze",
+	"no-freeze-for-a-rewrite", "no-thaw-check-at-the-swap", "no-pin-for-a-rewrite",
+	"no-catch-up-under-the-freeze",
 	"no-discard-of-a-hidden-table", "cancelled-pass-counts",
 }
 

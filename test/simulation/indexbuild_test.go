@@ -10,7 +10,10 @@ import (
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/pages"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 )
 
@@ -129,18 +132,24 @@ func (c *coordinator) checkIndexes(at mvcc.Timestamp) error {
 	if err != nil {
 		return err
 	}
-	all, indexes := verify.Counts{}, append(table.UnfinishedIndexes(), 0)
+	var all verify.Report
+	unfinished := table.UnfinishedIndexes()
 	err = c.parallel(shards, func(a *actor, id int) error {
-		entries, err := onNode(a, "count", func(s server) ([]entry, error) { return s.scan(id, table, at, indexes...) })
-		for _, e := range entries {
-			all[table.Indexes[e.index].ID]++
+		entries, err := onNode(a, "digest", func(s server) ([]entry, error) {
+			return s.scan(id, table, at, append(table.UnfinishedIndexes(), 0)...)
+		})
+		if err != nil || len(unfinished) == 0 {
+			return err
 		}
-		return err
+		report, err := verify.Stored(codec.New(table), id, batchesOf(table, entries), unfinished)
+		a.must(err)
+		all.Merge(report)
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	differing := all.Differing(table, table.UnfinishedIndexes())
+	differing := all.Differing(table, unfinished)
 	if len(differing) == 0 {
 		return nil
 	}
@@ -150,6 +159,22 @@ func (c *coordinator) checkIndexes(at mvcc.Timestamp) error {
 		c.mismatches = append(c.mismatches, mismatch{at, shard.Index{Table: table.ID, Index: index.ID}})
 	}
 	return fault.New(fault.Duplicate, "index %s differs from the rows", index.Name)
+}
+
+// batchesOf serves the entries that a scan has returned, in one batch for each index.
+func batchesOf(table *schema.Table, entries []entry) verify.ScanBatches {
+	return func(index schema.IndexID, layout columns.Layout, _ pages.Fields, visit func(*columns.Batch) error) error {
+		var cutter columns.Cutter
+		for _, e := range entries {
+			if table.Indexes[e.index].ID == index {
+				cutter.Add(e.key[codec.PrefixLen:], e.value)
+			}
+		}
+		if cutter.Len() == 0 {
+			return nil
+		}
+		return visit(cutter.Cut(layout))
+	}
 }
 
 // errUnfinishedIndex is the failure of a load that only a write-only index stands in the way of.

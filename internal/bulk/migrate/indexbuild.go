@@ -35,7 +35,7 @@ const (
 //  1. Plan: cut the table into ranges of primary keys, and check that the indexes will fit.
 //  2. Claim: add the indexes as write-only, and the constraints as unproven. Writers and loads keep to them from then on.
 //  3. For each slice: encode, build, stage and verify the entries of its rows as an import would. Then commit and link them. See slices.go.
-//  4. Check: count the rows and the entries of each index, and prove the constraints, at one snapshot. See indexcheck.go.
+//  4. Check: compare the digests of the rows and of each index, and prove the constraints, at one snapshot. See indexcheck.go.
 //  5. Publish: make the indexes readable, once no load holds the table.
 func (c *migrating) runIndexBuild(ctx context.Context) error {
 	p, err := c.claimForIndexes(ctx)
@@ -197,11 +197,6 @@ type indexBuild struct {
 
 // fill returns once all slices are committed, and every shard has linked them.
 func (b *indexBuild) fill(ctx context.Context) error {
-	if b.Job.Build == nil { // an earlier release began it
-		if err := b.begin(ctx, fence.Step{Kind: fence.Slice, Until: 1}); err != nil {
-			return err
-		}
-	}
 	if b.Job.Build.Step.Kind == fence.Search {
 		return b.explain(ctx, b.plan.Table.UnfinishedIndexes())
 	}

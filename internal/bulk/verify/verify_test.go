@@ -100,9 +100,6 @@ func (c *cluster) check(t *testing.T) (problems []string) {
 	for id, shard := range c.shards {
 		report, err := Stored(c.codec, id, batchesOf(scanOf(shard)), nil)
 		require.NoError(t, err)
-		var rows int64
-		require.NoError(t, scanOf(shard)(schema.PrimaryID, func(_, _ []byte) error { rows++; return nil }))
-		require.Equal(t, rows, report.Counts()[schema.PrimaryID], "what a coordinator of 0.6.0 compares the entries with")
 		total.Merge(report)
 	}
 	for _, index := range total.Differing(c.codec.Schema, nil) {

@@ -1,7 +1,6 @@
 package fence
 
 import (
-	"cmp"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -86,7 +85,6 @@ func BeginStep(tx *kv.Tx, hold Hold, after mvcc.Timestamp, step Step, now time.T
 		}
 		job.Generation = tables.NextGeneration(tx, table, table).Generation
 	}
-	job.Build = cmp.Or(job.Build, &Build{Ranges: 1}) // a build that 0.5.0 began reads its table again
 	job.Build.Step, job.Version = step, 0
 	tx.Delete(TicketKey(stepTicket(job.ID)))
 	tx.Put(activeKey(job.ID), job)

@@ -1,8 +1,8 @@
 // Package fence decides who may change a table: the queue, a job's claim, and its publication or abort.
-// It also holds the records that those decisions change, such as tables, pins and named locks. Package topology has the members'.
+// The records that those decisions change belong to the packages beside it: order, tables, past, evidence, access and topology.
 // A transition reads and writes a kv.Tx and nothing else: it has no clock,
 // goroutine or socket. Each is safe to run again after a lost reply, by its
-// nature or under Once.
+// nature or under receipts.Once.
 package fence
 
 import (
