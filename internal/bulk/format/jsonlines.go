@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
 )
@@ -225,6 +226,9 @@ func (j *jsonRows) fillMissing(m *matcher, g *grid, i int) error {
 	field := &m.lacking[i]
 	if slices.Contains(m.mayBeNull, i) {
 		return errors.New(m.folderInDoubt(i))
+	}
+	if !field.Absent && i < len(m.Columns) {
+		m.fromFolders |= content.FolderBit(i)
 	}
 	if column := m.column(i); field.Absent && !column.FolderOnly {
 		switch {

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/data/lanes"
 	"bulkhead/internal/data/schema"
 )
@@ -55,4 +56,11 @@ func (o Origins) Set() schema.OriginSet {
 
 // OriginByFile reports whether every row of an import gets its file's origin. Otherwise only those do whose primary key
 // AUTO_INCREMENT has made, since an origin that varies from row to row costs about two bytes.
-func (r *Recipe) OriginByFile() bool { return !r.GivesKeys(false) || r.Options.OnDuplicate != "" }
+func (r *Recipe) OriginByFile() bool {
+	return !r.GivesKeys(false) || r.Options.OnDuplicate != "" && !r.Options.Dialect.Kind.IsLake() // a lake is one input
+}
+
+// Brought describes them for a ledger.
+func (o Origins) Brought() loaded.Brought {
+	return loaded.Brought{Counts: o.Rows, Inserted: o.Inserted, Origins: o.Set()}
+}
