@@ -209,18 +209,20 @@ func (s *search) try(next *step) (afters []state, objections []string) {
 	if next.outcome == unknown {
 		afters = append(afters, now)
 	}
-	if next.outcome != refused || duplicateKey.MatchString(next.err.Error()) {
-		for index, other := range s.steps {
-			if s.placed[index] == 0 && next.waitsFor(other, now) {
-				return afters, []string{fmt.Sprintf("it must wait for #%d, which was sent before it", other.number)}
-			}
+	for index, earlier := range s.steps {
+		switch {
+		case s.placed[index] == 1 || earlier.outcome != done || !earlier.precedes(next):
+		case next.outcome != refused && next.waitsFor(earlier, now):
+			return afters, []string{fmt.Sprintf("it must wait for #%d, which was sent before it", earlier.number)}
+		case next.outcome == refused && duplicateKey.MatchString(next.err.Error()):
+			now = next.spared(earlier, now)
 		}
 	}
 	for _, read := range s.snapshots(next) {
 		m := moment{next, read, now}
 		if next.outcome == refused {
 			if next.isJustified(m) {
-				return []state{now}, nil
+				return []state{s.now()}, nil
 			}
 			objections = append(objections, "nothing justifies its error")
 			continue

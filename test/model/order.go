@@ -43,28 +43,33 @@ func (s *step) notLater(rows []row) [][]row {
 	return choices
 }
 
-// mayTake reports whether a removal's condition fits a row. That of an UNDO fits all.
-func (s *step) mayTake(name string, t *table, r row) bool {
-	return s.place.removes == name && s.place.fits(r) || slices.ContainsFunc(t.changes, func(c change) bool { return c.by == s.place.undoes })
+// doomed returns the rows of a table that a removal may take. An UNDO may take any.
+func (s *step) doomed(name string, t *table) []row {
+	undoes := slices.ContainsFunc(t.changes, func(c change) bool { return c.by == s.place.undoes })
+	return where(t.rows, func(r row) bool {
+		return (undoes || s.place.removes == name && s.place.fits(r)) && (r.importer == nil || r.importer.precedes(s))
+	})
 }
 
-// waitsFor reports whether s must let another step end first, which is yet to take effect.
-func (s *step) waitsFor(other *step, now state) bool {
-	if other.outcome != done || !other.precedes(s) {
-		return false
-	}
+// waitsFor reports whether s must let an earlier step end first, which is yet to take effect.
+// A label that attaches only repeats what was sent before.
+func (s *step) waitsFor(earlier *step, now state) bool {
+	return s.answer != attachedAnswer && slices.ContainsFunc(s.place.imports, func(name string) bool {
+		hasItsKey := func(r row) bool { return now[name].keyed && slices.Contains(s.place.keys, r.id) }
+		return slices.Contains(earlier.place.empties, name) ||
+			s.place.removes == name && slices.Contains(earlier.place.imports, name) ||
+			slices.ContainsFunc(earlier.doomed(name, now[name]), hasItsKey)
+	})
+}
+
+// spared returns a state without the rows that an import must not be refused for, since an earlier step is yet to take them.
+func (s *step) spared(earlier *step, now state) state {
 	for _, name := range s.place.imports {
-		takesAKey := func(r row) bool {
-			return slices.Contains(s.place.keys, r.id) && other.mayTake(name, now[name], r) && (r.importer == nil || r.importer.precedes(other))
+		gone := earlier.doomed(name, now[name])
+		if slices.Contains(earlier.place.empties, name) {
+			gone = now[name].rows
 		}
-		switch {
-		case slices.Contains(other.place.empties, name):
-			return true
-		case s.place.removes == name && slices.Contains(other.place.imports, name):
-			return true
-		case now[name].keyed && slices.ContainsFunc(now[name].rows, takesAKey):
-			return true
-		}
+		now = now.with(name, now[name].changed(change{removed: gone}))
 	}
-	return false
+	return now
 }
