@@ -129,3 +129,6 @@ func (c *client) newCondition() condition {
 		condition{fmt.Sprint("id >= ", from), func(r row) bool { return r.id >= from }},
 	)
 }
+
+// newOffset moves keys to where no sum of other offsets leads. An UPDATE could otherwise meet a key that it is yet to move.
+func (c *client) newOffset() int64 { return (1 + c.Int64N(1e10)) * moveBy }

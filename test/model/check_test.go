@@ -22,7 +22,7 @@ func failed(sent, ended float64, s *step, o outcome, message string) *step {
 }
 
 func rowsOf(source string, ids ...int64) batch {
-	return batch{name: source, rows: mapped(ids, func(id int64) row { return row{values{id, 0, id, 0}, identity{source, id}, nil} })}
+	return batch{name: source, rows: mapped(ids, func(id int64) row { return row{values: values{id, 0, id, 0}, identity: identity{source, id}} })}
 }
 
 func sees(when float64, name string, ids ...int64) *step {

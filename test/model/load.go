@@ -109,7 +109,7 @@ func (l load) input(m moment) []row {
 	if l.picks.fits != nil {
 		rows = where(rows, l.picks.fits)
 	}
-	return mapped(rows, func(r row) row { return row{r.values, r.identity, m.step} })
+	return mapped(rows, func(r row) row { return r.broughtBy(m.step) })
 }
 
 func (l load) effect(m moment) (results []result) {
@@ -151,7 +151,7 @@ func (l load) store(m moment, input, removed []row) result {
 			continue
 		}
 		if replaced := indexOfKey(removed, r.id); settles && replaced >= 0 {
-			r.identity = removed[replaced].identity
+			r.identity, r.replacement = removed[replaced].identity, r.identity
 		} else {
 			brought = append(brought, r)
 		}
@@ -169,7 +169,7 @@ func (l load) store(m moment, input, removed []row) result {
 // storedTwice objects if a table keeps a row that is being added.
 func storedTwice(added, kept []row) string {
 	for _, r := range added {
-		if at := slices.IndexFunc(kept, func(other row) bool { return other.identity == r.identity }); at >= 0 {
+		if at := slices.IndexFunc(kept, func(other row) bool { return other.identity == r.identity || other.replacement == r.identity }); at >= 0 {
 			return fmt.Sprintf("it would store line %d of %s twice: as %v, and as %v", r.identity.line, r.identity.source, kept[at].values, r.values)
 		}
 	}
@@ -195,12 +195,19 @@ func (l load) mayRepeatRows(m moment) bool {
 	if l.again == "reload" || l.replaces != nil {
 		return false
 	}
-	if l.source == "" {
-		// A row that replaces another keeps that one's identity, and where keys are made up an INSERT may have put one back.
-		return t.knows(l.batch.name) != never && (l.again == "skip_loaded" || len(t.rows) > 0)
+	if l.again == "skip_loaded" && t.knows(l.batch.name) != never {
+		return true // it never guesses
 	}
 	return slices.ContainsFunc(l.input(m), func(r row) bool {
-		return t.knows(r.identity.source) != never && len(t.rows) > 0 ||
-			slices.ContainsFunc(t.rows, func(kept row) bool { return kept.identity.source == r.identity.source })
+		return slices.ContainsFunc(t.rows, func(kept row) bool {
+			// Where keys are made up, an INSERT may have put one of the file's rows back.
+			putBack := !t.keyed && strings.HasPrefix(kept.identity.source, "insert") && t.knows(r.identity.source) != never
+			return putBack || r.sharesSource(kept)
+		})
 	})
+}
+
+func (r row) sharesSource(other row) bool {
+	theirs := []string{other.identity.source, other.replacement.source}
+	return slices.Contains(theirs, r.identity.source) || r.replacement.source != "" && slices.Contains(theirs, r.replacement.source)
 }

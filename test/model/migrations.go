@@ -141,7 +141,7 @@ func (c *client) restore(folder string) string {
 		effect: func(m moment) []result {
 			return only(m.now.with(name, m.read[folder].edited(func(t *table) {
 				t.birth, t.changes = m.step, nil
-				t.rows = mapped(t.rows, func(r row) row { return row{r.values, r.identity, nil} })
+				t.rows = mapped(t.rows, func(r row) row { return r.broughtBy(nil) })
 			})))
 		},
 	}

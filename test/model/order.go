@@ -55,7 +55,9 @@ func (s *step) doomed(name string, t *table) []row {
 // A label that attaches only repeats what was sent before.
 func (s *step) waitsFor(earlier *step, now state) bool {
 	return s.answer != attachedAnswer && slices.ContainsFunc(s.place.imports, func(name string) bool {
-		hasItsKey := func(r row) bool { return now[name].keyed && slices.Contains(s.place.keys, r.id) }
+		hasItsKey := func(r row) bool {
+			return s.answer != skippedAnswer && now[name].keyed && slices.Contains(s.place.keys, r.id)
+		}
 		return slices.Contains(earlier.place.empties, name) ||
 			s.place.removes == name && slices.Contains(earlier.place.imports, name) ||
 			slices.ContainsFunc(earlier.doomed(name, now[name]), hasItsKey)

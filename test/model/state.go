@@ -32,8 +32,21 @@ type identity struct {
 type row struct {
 	values
 	identity identity
+	// replacement is the last row of a file that took its place under on_duplicate. It then counts as both.
+	replacement identity
 	// importer is the last import or INSERT … SELECT that brought the row, if any.
 	importer *step
+}
+
+// with returns the same row with other values.
+func (r row) with(v values) row {
+	r.values = v
+	return r
+}
+
+func (r row) broughtBy(importer *step) row {
+	r.importer = importer
+	return r
 }
 
 // record says that a table has had some files or a label.

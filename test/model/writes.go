@@ -26,7 +26,7 @@ func (e edit) change(by *step, picked []row) change {
 	if e.set == nil {
 		return change{by, picked, nil}
 	}
-	return change{by, picked, mapped(picked, func(r row) row { return row{e.set(r.values), r.identity, r.importer} })}
+	return change{by, picked, mapped(picked, func(r row) row { return r.with(e.set(r.values)) })}
 }
 
 func commit(m moment, name string, c change, answer string) result {
@@ -72,7 +72,7 @@ func updateRows(hooks ...string) func(*client) {
 
 // updateKeys hides where rows came from, since no key is left to meet them if they come again.
 func updateKeys(c *client) {
-	by := c.fresh() * moveBy
+	by := c.newOffset()
 	e := edit{c.table, c.newCondition(), func(r values) values { return values{r.id + by, r.night, r.u + by, r.v} }}
 	text := fmt.Sprintf("UPDATE %s SET id = id + %d, u = u + %[2]d WHERE %s", e.table, by, e.picks.text)
 	c.write(e.step(text), pick(c, nil, []string{"write-as-job"}, []string{"divert-writes"})...)
@@ -112,12 +112,20 @@ func upsert(c *client) {
 	r := row{values: values{pick(c, max(1, n-c.Int64N(60)), pick(c, c.busyKeys...)), c.Int64N(nights), n, 1000 * n}, identity: identity{fmt.Sprint("insert-", n), 0}}
 	s := insertOf(name, []row{r})
 	s.text += " ON DUPLICATE KEY UPDATE v = v + 1"
+	s.refusals = []refusal{refusedIf(conflict.message.String(), func(m moment) bool {
+		return slices.ContainsFunc(m.now[name].rows, func(stored row) bool {
+			return stored.id == r.id && stored.importer != nil && !stored.importer.precedes(s)
+		})
+	})}
 	insert := s.effect
 	s.effect = func(m moment) []result {
 		t := m.now[name]
 		at := indexOfKey(t.rows, r.id)
 		if at < 0 || !t.keyed {
 			return insert(m)
+		}
+		if len(m.step.notLater(t.rows[at : at+1])[0]) == 0 {
+			return impossible("it would change the row of a later import")
 		}
 		raise := edit{set: func(r values) values { return values{r.id, r.night, r.u, r.v + 1} }}
 		return []result{commit(m, name, raise.change(nil, t.rows[at:at+1]), affected(2))}
@@ -127,7 +135,7 @@ func upsert(c *client) {
 
 // insertSelect makes new rows, however much they look like their sources.
 func insertSelect(c *client) {
-	source, picks, by := pick(c, tableNames...), ofNight(c.Int64N(nights)), c.fresh()*moveBy
+	source, picks, by := pick(c, tableNames...), ofNight(c.Int64N(nights)), c.newOffset()
 	name := c.table
 	c.write(&step{
 		text: fmt.Sprintf("INSERT INTO %s (%s) SELECT id + %d, night, u + %[3]d, v, 0, '' FROM %s WHERE %s AND id %% 2 = 0",
@@ -136,7 +144,9 @@ func insertSelect(c *client) {
 		effect: func(m moment) []result {
 			var added []row
 			for line, r := range where(m.read[source].rows, func(r row) bool { return picks.fits(r) && r.id%2 == 0 }) {
-				added = append(added, row{values{r.id + by, r.night, r.u + by, r.v}, identity{fmt.Sprint("insert-", by), int64(line)}, m.step})
+				added = append(added, row{
+					values: values{r.id + by, r.night, r.u + by, r.v}, identity: identity{fmt.Sprint("insert-", by), int64(line)}, importer: m.step,
+				})
 			}
 			return []result{commit(m, name, change{by: m.step, added: added}, affected(len(added)))}
 		},
