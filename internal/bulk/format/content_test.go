@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/bulk/content"
 )
@@ -28,6 +29,8 @@ func TestContentIsTheSameHoweverAFileIsCutOrCompressed(t *testing.T) {
 	text := "id,a\n" + strings.Join(scans(0, 3000), "")
 	whole := contentOf(t, "a.csv", text, 0)
 	require.EqualValues(t, 3000, whole.Rows)
+	require.Equal(t, xxh3.HashString(text[:min(len(text), content.HeadBytes)]), whole.Head)
+	whole.Head = 0 // a task is never as short as these
 	for _, pieceSize := range []int64{333, 9000} {
 		require.Equal(t, whole, contentOf(t, "a.csv", text, pieceSize))
 	}
