@@ -31,7 +31,7 @@ Tickets are issued one write at a time, through the key that already gives jobs 
 ## What went wrong
 
 - **A correction failed with 1062 on its primary key.** The earlier of two rivals now goes on, and only marks the later. That one may have read the stored rows already, and then met the new row in its own check of keys before it looked at the mark. The simulation found it at seed 2. A job that fails on what it has read now asks for such a mark first, and begins again.
-- **`skip_loaded` behind an UNDO.** The old queue made such an import fall behind. Deleting that left it free to skip a file that was about to be undone. It now waits for that removal as it would for a rival.
+- **`skip_loaded` behind an UNDO.** The old queue made such an import fall behind. Deleting that left it free to skip a file that was about to be undone. The first repair had it wait for any earlier UNDO, and so held up a batch of one new file, which `test/order` noticed. It now waits only if it would leave a file out.
 - **REPLACE … SELECT counted as only adding rows,** so a later DELETE could have read beside it. It counts as a correction.
 - **Two replicas differed at the end of seed 111.** That looked like a fault of the new order. One replica had put off a small purge on purpose, and the test compared them after one round of upkeep. It now runs two.
 
@@ -41,3 +41,13 @@ The simulation used to audit who passed whom, and needed an excuse for each exce
 With every load sharing, two guards of the storage were noticed only after 2,064 and 2,702 schedules: they matter when a load's version is older than its publication. So some of the simulation's loads hold their table, as the parts of a restore do. That brought the first to 13. The second took 1,516, and got a script. So did two guards of a rewrite, which needed a load that holds the visible table.
 
 A property test draws queues at random and requires that they can empty. `test/order` sends five kinds of batch past seven kinds of long job, with three more waiting behind each.
+
+## Cost
+
+600 batches of 100 rows, sent by 12 clients to three nodes with 12 shards, at `dab79ebd` and `40f03082` in turn. The machine was busy with other work, and the new binary has all its other changes too, so this only rules out a large loss.
+
+| Seconds | `40f03082` | `dab79ebd` |
+|---|---|---|
+| To submit them behind a waiting ALTER | 5.0, 2.3, 3.2 | 4.2, 3.5, 4.7 |
+| To clear that backlog | 8.6, 4.3, 5.1 | 6.5, 4.8, 5.0 |
+| To submit and load them into a free table | 7.2, 7.3, 6.9 | 8.8, 6.4, 8.0 |
