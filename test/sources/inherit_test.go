@@ -169,6 +169,7 @@ func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
 	once := c.recordBytes("t")
 	c.lines("IMPORT INTO aside FROM TABLE t")
 	inherited := c.recordBytes("aside")
+	t.Log(once/files, "bytes of values for each file")
 	require.LessOrEqual(t, max(once, inherited), files*bytesEach*11/10)
 	c.lines("IMPORT INTO t FROM TABLE aside WITH replace_where = 'id >= 0'")
 	returned := c.recordBytes("t")

@@ -27,7 +27,8 @@ func (r *reader) resolving(ctx context.Context, visit func(Load) error) (add fun
 		}
 		err := r.readJobs(ctx, jobs)
 		for i := 0; i < len(batch) && err == nil; i++ {
-			load, counts := batch[i].Load, false
+			var counts bool
+			load := batch[i].Load
 			if load.Holding, counts = r.resolve(batch[i].By, load.Holding); counts {
 				err = visit(load)
 			}

@@ -169,11 +169,6 @@ func (t Type) ComputesLike(old Type) bool {
 		(!isNumber || t.Bits == old.Bits && t.Precision == old.Precision)
 }
 
-// MayRegenerate reports whether a rewrite may give a generated column other values.
-func MayRegenerate(old, final *Table, position int) bool {
-	return final.Columns[position].Generated != nil && regenerates(old, final)
-}
-
 // regenerates reports whether final's generated columns may have other values than old's rows store or would be read with.
 func regenerates(old, final *Table) bool {
 	for position, was := range old.Columns {

@@ -14,28 +14,6 @@ func (t *Table) MayGenerateKey() bool {
 	})
 }
 
-// NumberInKey returns the place in the primary key of the column in which the table numbers its rows, or -1.
-func (t *Table) NumberInKey() int {
-	return slices.IndexFunc(t.Indexes[0].Columns, func(position int) bool {
-		return t.Columns[position].AutoIncrement || t.Columns[position].Type.Kind == RowID
-	})
-}
-
-// IdentifyingColumns lists the positions of those by which the table would know a row that came a second time.
-// They are the primary key's and, if that may be generated, those of the other unique keys.
-func (t *Table) IdentifyingColumns() []int {
-	positions := slices.Clip(t.Indexes[0].Columns)
-	if !t.MayGenerateKey() {
-		return positions
-	}
-	for _, index := range t.Indexes[1:] {
-		if index.Unique {
-			positions = append(positions, index.Columns...)
-		}
-	}
-	return positions
-}
-
 // KeySpan says where the primary keys of some rows lie. The zero KeySpan says nothing.
 type KeySpan struct {
 	// Lo and Hi are encoded keys without their prefix. Hi is above the last.

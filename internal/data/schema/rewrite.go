@@ -20,25 +20,6 @@ func (c Change) Rewrites(old, final *Table) bool {
 	return forced || regenerates(old, final) || !slices.Equal(old.Indexes[0].Columns, final.Indexes[0].Columns)
 }
 
-// KeepsKeys reports whether a rewrite gives every row the very primary key that it had.
-func KeepsKeys(old, final *Table) bool {
-	key := old.Indexes[0].Columns
-	changes := func(position int) bool { return !KeepsValues(old, final, position) }
-	return slices.Equal(key, final.Indexes[0].Columns) && !slices.ContainsFunc(key, changes)
-}
-
-// KeepsValues is KeepsKeys for one column.
-func KeepsValues(old, final *Table, position int) bool {
-	was, is := old.Columns[position].Type, final.Columns[position].Type
-	return (is.Widens(was) || is.Kind == Int && was.Kind == Int) && is.Weights() == was.Weights() && !MayRegenerate(old, final, position)
-}
-
-// CopiesWhole reports whether a value of old either becomes the same value of t, or is refused.
-// Others may be rounded or spelt another way.
-func (t Type) CopiesWhole(old Type) bool {
-	return t.Kind == old.Kind && (t.Kind == Int || t.Kind == Text) || t.String() == old.String()
-}
-
 // WithColumnsOf returns t with the columns that final adds, which are pending. So its rows have a value for each.
 func (t *Table) WithColumnsOf(final *Table) *Table {
 	wider := t.Clone()
