@@ -97,6 +97,7 @@ func simulate(ctx context.Context, seed uint64, dir string) *world {
 	w.spawn(func(a *actor) {
 		a.setUp()
 		a.addGroups(seed)
+		a.addDrops(seed)
 		a.storm()
 		a.checkRecovery()
 	})

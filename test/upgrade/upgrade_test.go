@@ -34,6 +34,7 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 			db := c.DB(1)
 			recorded, questions := recordedAnswers(t, c)
 			expect(t, db, "SELECT COUNT(*) FROM unlinked", 2*rowsPerNight)
+			uncaughtTablesAnswerAsRecorded(t, db, recorded, questions)
 			query(t, db, "FINISH UPGRADE")
 			repeatAbortedJobs(t, db, recorded)
 			found := answers(t, db, questions)
@@ -84,6 +85,21 @@ var caughtJobs = map[string]string{
 	"corrected  import":       "IMPORT INTO corrected FROM 's3://nights/2.csv' WITH replace_where = 'id > 1000 AND id <= 3000', on_duplicate = 'replace'",
 	"corrected queued import": "IMPORT INTO corrected FROM 's3://nights/3.csv' WITH replace_where = 'seen >= ''2027-01-03''', label = 'queued'",
 	"corrected  index_build":  "CREATE UNIQUE INDEX by_both ON corrected (tracking, kg)",
+}
+
+// uncaughtTablesAnswerAsRecorded is for before the finish, when the tables have yet to be converted.
+func uncaughtTablesAnswerAsRecorded(t *testing.T, db *sql.DB, recorded map[string][]string, questions []string) {
+	questions = slices.Clone(questions)
+	for job := range caughtJobs {
+		table := strings.Fields(job)[0]
+		questions = slices.DeleteFunc(questions, func(question string) bool { return strings.Contains(question, table) })
+	}
+	require.NotEmpty(t, questions)
+	want, found := map[string][]string{}, map[string][]string{}
+	for _, question := range questions {
+		want[question], found[question] = recorded[question], query(t, db, question).Lines("|", "NULL")
+	}
+	sameAnswers(t, want, found)
 }
 
 // repeatAbortedJobs does what the upgrade's error asks for. The tables must then be as the release's own jobs left them.
