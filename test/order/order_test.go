@@ -32,10 +32,15 @@ type fixture struct {
 
 // run has a night in t, which job 1 has loaded, and another in source.
 func run(t *testing.T, body func(*fixture)) {
+	runWith(t, []string{"write-as-job", "delete-as-job"}, body)
+}
+
+func runWith(t *testing.T, hooks []string, body func(*fixture)) {
 	t.Parallel()
 	virtual.Test(t, virtual.Config{}, func(t *testing.T, c *virtual.Cluster) {
-		testhook.Set("write-as-job")
-		testhook.Set("delete-as-job")
+		for _, hook := range hooks {
+			testhook.Set(hook)
+		}
 		f := &fixture{Cluster: c, t: t, db: c.Nodes[0].DB("")}
 		f.exec("CREATE DATABASE d")
 		f.db = c.Nodes[0].DB("d")

@@ -107,11 +107,18 @@ func (c *corrector) scanOwnRows(ctx context.Context, now store.LocalScan, undo p
 }
 
 // checkUnchanged goes by values, so that a row which a user or a later undo has put back counts as the same.
+// One that a LOAD DATA has brought again is that import's, even if it ran as a transaction and so left no load.
 func (c *corrector) checkUnchanged(load fence.PastLoad, rows *rowComparer, row store.LoadedRow) error {
-	if same, err := rows.same(row.Key, row.Now, row.After); same || err != nil {
+	same, err := rows.same(row.Key, row.Now, row.After)
+	if err != nil {
+		return err
+	} else if !same {
+		return c.rowChanged(load, row, "")
+	}
+	if again, err := rows.isImportedAgain(row); !again || err != nil {
 		return err
 	}
-	return c.rowChanged(load, row, "")
+	return c.rowChanged(load, row, ", by a later import")
 }
 
 func (c *corrector) rowChanged(load fence.PastLoad, row store.LoadedRow, how string) error {

@@ -63,6 +63,21 @@ type rowComparer struct {
 	given  []bool
 }
 
+// isImportedAgain reports whether a row has the ticket of a later import than it had after the load.
+func (c *rowComparer) isImportedAgain(row store.LoadedRow) (bool, error) {
+	p, hasTickets := c.table.Schema.Provenance()
+	if !hasTickets || !row.Now.Live || !row.After.Live || bytes.Equal(row.Now.Payload, row.After.Payload) {
+		return false, nil
+	}
+	width := len(c.table.Schema.Columns)
+	both, want := columns.Resize(&c.values, 2*width), make([]bool, width)
+	clear(both)
+	now, after := both[:width], both[width:]
+	want[p.Ticket] = true
+	err := errors.Join(c.table.DecodeRow(now, row.Key, row.Now.Payload, want), c.table.DecodeRow(after, row.Key, row.After.Payload, want))
+	return now[p.Ticket].Int > after[p.Ticket].Int, err
+}
+
 // same compares two states of a row. Their bytes may differ all the same, if columns have been added or dropped.
 func (c *rowComparer) same(key []byte, one, other store.Row) (bool, error) {
 	if !one.Live || !other.Live || bytes.Equal(one.Payload, other.Payload) {

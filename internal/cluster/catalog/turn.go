@@ -34,9 +34,9 @@ func (c *Catalog) AtTurn(
 }
 
 // JoinQueue is fence.Join, and does not wait. Even after an error, the caller must LeaveQueue.
-func (c *Catalog) JoinQueue(ctx context.Context, turn fence.Turn, name Name, condition *schema.Condition) error {
+func (c *Catalog) JoinQueue(ctx context.Context, turn fence.Turn, kind fence.Kind, name Name, condition *schema.Condition) error {
 	request := c.request(turn)
-	return c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) error { return fence.Join(tx, request, name, condition) })
+	return c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) error { return fence.Join(tx, request, kind, name, condition) })
 }
 
 // TakeNumber is fence.TakeNumber.

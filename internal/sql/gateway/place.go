@@ -20,28 +20,30 @@ import (
 	"bulkhead/internal/storage/store"
 )
 
-// place is that of an autocommit DELETE in its table's queue: see fence.Join. Most never wait for a job, and have no
-// turn. An UPDATE needs none, since it frees no key that an import would have to wait for.
+// place is that of an autocommit DELETE or UPDATE in its table's queue: see fence.Join. Most never wait for a job, and
+// have no turn.
 type place struct {
+	kind   fence.Kind
 	turn   fence.Turn
 	target backend.Target
 	// job is nil if the statement has no condition that others can apply.
-	job *admin.DeleteJob
+	job workersJob
 }
 
 type placeKey struct{}
 
 // withPlace returns the context for all the tries and jobs of a write. The caller must leavePlace.
 func withPlace(ctx *sql.Context, stmt sqlparser.Statement, job workersJob) *sql.Context {
-	if !isA[*sqlparser.Delete](stmt) {
+	p := &place{kind: fence.Delete, job: job}
+	if isA[*sqlparser.Update](stmt) {
+		p.kind = fence.Update
+	} else if !isA[*sqlparser.Delete](stmt) {
 		return ctx
 	}
-	p := new(place)
-	p.job, _ = job.(*admin.DeleteJob)
 	return ctx.WithContext(context.WithValue(admin.WithTurn(p.target.With(ctx.Context), &p.turn), placeKey{}, p))
 }
 
-// keepPlace takes the error of a try that will be repeated. It queues a DELETE that is about to wait for a job.
+// keepPlace takes the error of a try that will be repeated. It queues a write that is about to wait for a job.
 func (g *Gateway) keepPlace(ctx *sql.Context, loss error) error {
 	if !metJob(loss) {
 		return nil
@@ -56,10 +58,10 @@ func (g *Gateway) keepPlace(ctx *sql.Context, loss error) error {
 		where = p.job.Condition(session.Of(ctx).Line())
 	}
 	p.turn = fence.Turn(rand.Text())
-	return unlessInterrupted(ctx, g.admin.Catalog.JoinQueue(ctx, p.turn, order.NameOf(p.target.Table), where))
+	return unlessInterrupted(ctx, g.admin.Catalog.JoinQueue(ctx, p.turn, p.kind, order.NameOf(p.target.Table), where))
 }
 
-// checkPlace comes before a later try. Once the place has lapsed, imports may have skipped rows that the DELETE would remove.
+// checkPlace comes before a later try. Once the place has lapsed, imports may have skipped rows that the write would take.
 func (g *Gateway) checkPlace(ctx *sql.Context) error {
 	if p, found := ctx.Value(placeKey{}).(*place); found && p.turn != "" {
 		return unlessInterrupted(ctx, g.admin.Catalog.CheckPlace(ctx, p.turn))

@@ -204,7 +204,7 @@ func TestBatchesThatWaitForARivalLeaveTheirSeats(t *testing.T) {
 func TestAWaitingDeleteIsKnownToLaterImportsAndPassesItsPlaceToItsJob(t *testing.T) {
 	w := newWorld(t)
 	where := &schema.Condition{Expression: "code = 5", Line: 1}
-	w.must(func(tx *kv.Tx) error { return Join(tx, Request{Turn: "delete"}, theName, where) })
+	w.must(func(tx *kv.Tx) error { return Join(tx, Request{Turn: "delete"}, Delete, theName, where) })
 	load, update := w.arrive(correction), w.arrive(Job{Kind: Update, Database: "db", TableName: "t"})
 	removals, _ := w.state().RemovalsAhead(load)
 	require.Equal(t, where, removals[0].Condition)
@@ -222,7 +222,7 @@ func TestAWaitingDeleteIsKnownToLaterImportsAndPassesItsPlaceToItsJob(t *testing
 
 func TestADeleteWhoseTicketHasLapsedGoesNoFurther(t *testing.T) {
 	w := newWorld(t)
-	join := func(tx *kv.Tx) error { return Join(tx, Request{Turn: "delete"}, theName, nil) }
+	join := func(tx *kv.Tx) error { return Join(tx, Request{Turn: "delete"}, Delete, theName, nil) }
 	check := func(tx *kv.Tx) error { return CheckPlace(tx, "delete") }
 	w.must(join)
 	w.must(check)

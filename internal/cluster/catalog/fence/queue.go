@@ -105,6 +105,7 @@ func (j *Job) issueTicket(tx *kv.Tx, table *schema.Table) error {
 			ticket.Stage = order.Claimed
 		}
 	}
+	ticket.Backfill = j.AdmitsLoads && j.Removes != nil
 	if ticket.Role.IsRemoval() {
 		ticket.Removes = forTicket(j.Removes, j.Ticket)
 	}

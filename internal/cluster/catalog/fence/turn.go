@@ -126,13 +126,13 @@ func Migrate(tx *kv.Tx, r Request, m Migration, permit access.Permit) (*order.Bl
 	return nil, nil
 }
 
-// Join gives a ticket to a DELETE that waits for a job's rows as a transaction, until Leave. Later imports then know its
-// condition, and don't skip a row that is about to go. It never asks for that ticket's turn, unless it becomes a job.
-func Join(tx *kv.Tx, r Request, name order.Name, condition *schema.Condition) error {
+// Join gives a ticket to a DELETE or an UPDATE that waits for a job's rows as a transaction, until Leave. Later imports
+// then don't skip a row that is about to go, or remove one that is about to change. It never asks for that ticket's turn, unless it becomes a job.
+func Join(tx *kv.Tx, r Request, kind Kind, name order.Name, condition *schema.Condition) error {
 	if checkUpgraded() != nil { // writes go on during an upgrade, and no import can come
 		return nil
 	}
-	ticket, err := r.ticket(tx, order.Remove, string(Delete), []order.Name{name})
+	ticket, err := r.ticket(tx, order.Remove, string(kind), []order.Name{name})
 	if err == nil && ticket.Number == order.Last {
 		ticket.Number = nextNumber(tx)
 		ticket.Removes = forTicket(condition, ticket.Number)

@@ -34,6 +34,8 @@ type Ticket struct {
 	Batch bool `cbor:",omitempty"`
 	// Joint marks a load that needs other tables too.
 	Joint bool `cbor:",omitempty"`
+	// Backfill marks a build that is an UPDATE.
+	Backfill bool `cbor:",omitempty"`
 	// AwaitsBuild marks a load that an unfinished index has stood in the way of.
 	AwaitsBuild bool `cbor:",omitempty"`
 	// Rivals are the earlier tickets that want one of a load's keys or files, or may remove a row that has such a key.

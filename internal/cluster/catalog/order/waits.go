@@ -92,6 +92,8 @@ func (q Queue) waits(t, other *Ticket) bool {
 		return other.HasBegun() || earlier && other.Stage != Listing
 	case other.Role.IsLoad():
 		return earlier && t.Role.follows(other.Role)
+	case t.Role == Replace && other.Backfill && earlier: // which may move rows out of its condition
+		return true
 	case other.Stage == Claimed:
 		return true
 	case other.Stage == Reserved:
