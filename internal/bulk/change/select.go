@@ -54,11 +54,11 @@ func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) 
 	if err != nil {
 		return catalog.Job{}, beyondWorkers(err)
 	}
+	job.Removes, job.Turn = spec.Removes, w.Patience.Turn
 	if job.Kind == fence.Update && !w.Serializable && s.suitsBackfill(ctx, spec, w.Table) {
 		job.Kind, job.AdmitsLoads = fence.Rewrite, true
 		return s.Submit(ctx, job, w.Table, spec)
 	}
-	job.Removes = spec.Removes
 	return s.submitWrite(ctx, job, w.Table, spec)
 }
 

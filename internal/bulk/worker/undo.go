@@ -109,16 +109,15 @@ func (c *corrector) scanOwnRows(ctx context.Context, now store.LocalScan, undo p
 // checkUnchanged goes by values, so that a row which a user or a later undo has put back counts as the same.
 // One that a LOAD DATA has brought again is that import's, even if it ran as a transaction and so left no load.
 func (c *corrector) checkUnchanged(load fence.PastLoad, rows *rowComparer, row store.LoadedRow) error {
-	same, err := rows.same(row.Key, row.Now, row.After)
-	if err != nil {
+	if again, err := rows.isImportedAgain(row); err != nil {
 		return err
-	} else if !same {
-		return c.rowChanged(load, row, "")
+	} else if again {
+		return c.rowChanged(load, row, ", by a later import")
 	}
-	if again, err := rows.isImportedAgain(row); !again || err != nil {
+	if same, err := rows.same(row.Key, row.Now, row.After); same || err != nil {
 		return err
 	}
-	return c.rowChanged(load, row, ", by a later import")
+	return c.rowChanged(load, row, "")
 }
 
 func (c *corrector) rowChanged(load fence.PastLoad, row store.LoadedRow, how string) error {

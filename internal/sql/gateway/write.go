@@ -13,6 +13,8 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	bulk "bulkhead/internal/bulk/job"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/gateway/backend"
@@ -38,6 +40,7 @@ var errJobIsBetter = errors.New("the statement is better run as a job")
 // workersJob is a write whose rows the workers of a job can find by themselves.
 type workersJob interface {
 	Statement() sqlparser.Statement
+	Condition(line mvcc.Timestamp) *schema.Condition
 	// SampleAfter is how long the write runs before a sample is taken of its rows. Most are over by then.
 	SampleAfter() time.Duration
 	// HasRows and IsQuicker go by a sample, and use no session.
