@@ -9,6 +9,7 @@ var backups = []Mutation{
 	{"no-missing-file-of-an-export", "bulk/source/exports.go", "if listed == nil {", "if listed == nil || MUTATED {"},
 	{"no-invalid-value-in-an-export", "bulk/export/values.go", "== invalid", "== invalid && !MUTATED"},
 	{"no-later-job-in-the-way-of-an-undo", "bulk/worker/undo.go", "later.Keys.Has(key)", "later.Keys.Has(key) && !MUTATED"},
+	{"no-later-job-in-the-way-of-an-undo", "bulk/worker/undo.go", "else if again {", "else if again && !MUTATED {"},
 	{"no-write-in-the-way-of-an-undo", "bulk/worker/undo.go", "same || err != nil", "same || err != nil || MUTATED"},
 	{"no-constraint-in-the-way-of-an-undo", "bulk/plan/undo.go", `added != ""`, `added != "" && !MUTATED`},
 	{"no-undo-behind-a-restored-label", "bulk/loaded/labels.go", "state.CheckAttach(job) != nil", "state.CheckAttach(job) != nil && !MUTATED"},

@@ -42,6 +42,23 @@ func TestAReplacementWaitsForAnEarlierUpdateOfAnySize(t *testing.T) {
 	}
 }
 
+// The DELETE's first job loses to the correction. The batch must not skip its row before the second.
+func TestAJobFromAQueryKeepsItsPlaceWhenItRunsAgain(t *testing.T) {
+	runWith(t, []string{"divert-writes"}, func(f *fixture) {
+		f.exec("SET GLOBAL bulk_rate_limit = DEFAULT")
+		publish := testhook.Set("before-publish")
+		sent := []chan error{f.send("IMPORT INTO t FROM " + f.file(0, 1) + " WITH on_duplicate = 'replace'")}
+		sent = append(sent, f.send("DELETE FROM t WHERE id < 10 LIMIT 100"))
+		sent = append(sent, f.send("IMPORT INTO t FROM "+f.file(5, 1)+" WITH on_duplicate = 'skip'"))
+		publish()
+		for _, done := range sent {
+			require.NoError(f.t, <-done)
+		}
+		f.finish(0)
+		require.Equal(f.t, []map[string]string{{"id": "5"}}, f.rows("SELECT id FROM t WHERE id < 10"))
+	})
+}
+
 func TestAnUndoLeavesTheEqualRowOfALoadThatRanAsATransaction(t *testing.T) {
 	runWith(t, nil, func(f *fixture) {
 		f.exec("SET GLOBAL bulk_rate_limit = DEFAULT", "ALTER TABLE u ADD UNIQUE (code)", "IMPORT INTO u FROM "+f.file(0, 2))

@@ -49,6 +49,10 @@ func (g *Gateway) keepPlace(ctx *sql.Context, loss error) error {
 		return nil
 	}
 	defer testhook.Wait(ctx, "after-meeting-a-job")
+	return g.takePlace(ctx)
+}
+
+func (g *Gateway) takePlace(ctx *sql.Context) error {
 	p, found := ctx.Value(placeKey{}).(*place)
 	if !found || p.turn != "" || p.target.Table == nil {
 		return nil
@@ -57,7 +61,7 @@ func (g *Gateway) keepPlace(ctx *sql.Context, loss error) error {
 	if p.job != nil {
 		where = p.job.Condition(session.Of(ctx).Line())
 	}
-	p.turn = fence.Turn(rand.Text())
+	p.turn = fence.Turn("write-" + rand.Text()) // which sorts after its job's ticket, so that waiters name the job
 	return unlessInterrupted(ctx, g.admin.Catalog.JoinQueue(ctx, p.turn, p.kind, order.NameOf(p.target.Table), where))
 }
 
@@ -69,7 +73,7 @@ func (g *Gateway) checkPlace(ctx *sql.Context) error {
 	return nil
 }
 
-// leavePlace takes the outcome of the write, or of a job to which it has offered its place.
+// leavePlace takes the outcome of the write, or of the workers' job to which it has offered its place.
 func (g *Gateway) leavePlace(ctx *sql.Context, outcome error) {
 	if p, found := ctx.Value(placeKey{}).(*place); found && p.turn != "" {
 		g.admin.Catalog.LeaveQueue(p.turn, outcome)

@@ -221,6 +221,7 @@ func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.S
 		return g.divert(ctx, stmt, ddl.Definition{})
 	}
 	heading, rows, err := g.runAsJob(ctx, stmt, job.Statement())
+	g.leavePlace(ctx, err)
 	// The workers' job goes by all of its source. A diverted statement knows what it has read, and runs again if it loses.
 	// None can be SERIALIZABLE.
 	if !hasFailed(ctx, err) || !fault.Is(err, fault.Conflict, fault.Unsupported) || job.IsSerializable() {
@@ -235,9 +236,7 @@ func hasFailed(ctx *sql.Context, err error) bool {
 }
 
 func (g *Gateway) runAsJob(ctx *sql.Context, stmt Statement, job sqlparser.Statement) (sql.Schema, sql.RowIter, error) {
-	heading, rows, err := g.try(ctx, Statement{Text: stmt.Text, Parsed: job}, session.Defines, false)
-	g.leavePlace(ctx, err)
-	return heading, rows, err
+	return g.try(ctx, Statement{Text: stmt.Text, Parsed: job}, session.Defines, false)
 }
 
 func cannotBeJob(failure, reason error) error {

@@ -104,6 +104,10 @@ func (j *Job) issueTicket(tx *kv.Tx, table *schema.Table) error {
 		if turn.HasBegun() {
 			ticket.Stage = order.Claimed
 		}
+		if j.Source == QuerySource { // its statement runs again if it loses, and must then still have its place
+			turn.Stage = order.Planning
+			putTicket(tx, turn)
+		}
 	}
 	ticket.Backfill = j.AdmitsLoads && j.Removes != nil
 	if ticket.Role.IsRemoval() {
