@@ -26,15 +26,20 @@ var ofRewrites = []string{
 	"no-discard-of-a-hidden-table", "cancelled-pass-counts",
 }
 
+// ofDrops needs the schedules in which one outwaits a build.
+const ofDrops = "no-wait-for-a-truncate"
+
 func TestEachGuardIsNeeded(t *testing.T) {
 	if mutation.Rerun(t) {
 		return
 	}
-	for _, guard := range append(mutation.Names(simulated...), ofRewrites...) {
+	for _, guard := range slices.Concat(mutation.Names(simulated...), ofRewrites, []string{ofDrops}) {
 		t.Run(guard, func(t *testing.T) {
 			first := *firstSeed
 			if slices.Contains(ofRewrites, guard) {
 				first += firstRewriteSeed
+			} else if guard == ofDrops {
+				first += firstDropSeed
 			} else if strings.HasPrefix(guard, "group-") {
 				first += firstGroupSeed
 			}
