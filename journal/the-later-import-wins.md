@@ -41,7 +41,7 @@ Other tables are read as they are, for the same reason.
 
 An import waits for a removal only if that may take a stored row with one of its keys. A draft asks as its keys are checked, and only if a removal is ahead of it. A plain import has such a row only if it is about to fail with 1062, so it asks then, and batches pay nothing.
 
-One gap is left on purpose. A DELETE has a ticket only once it has met a job's rows or become a job, and takes a new one if its job fails. An import with `on_duplicate = 'skip'` that comes before that skips a row which then goes. No imported row is lost, and for those rows the outcome is that of the import coming first.
+One gap is left on purpose. A DELETE or an UPDATE has a ticket only once it has met a job's rows or become a job, and takes a new one if the workers' job fails. An import with `on_duplicate = 'skip'` that comes before that skips a row which then goes. No imported row is lost, and for those rows the outcome is that of the import coming first.
 
 ## Size alone chooses a job
 
