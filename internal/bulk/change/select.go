@@ -54,7 +54,7 @@ func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) 
 	if err != nil {
 		return catalog.Job{}, beyondWorkers(err)
 	}
-	job.Removes, job.Turn = spec.Removes, w.Patience.Turn
+	job.Removes = spec.Removes
 	if job.Kind == fence.Update && !w.Serializable && s.suitsBackfill(ctx, spec, w.Table) {
 		job.Kind, job.AdmitsLoads = fence.Rewrite, true
 		return s.Submit(ctx, job, w.Table, spec)

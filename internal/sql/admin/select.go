@@ -17,7 +17,6 @@ import (
 	"bulkhead/internal/bulk/change"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltree"
@@ -165,13 +164,6 @@ func (j *SelectJob) nameOf(column string) string {
 		return convert.InputPrefix + column
 	}
 	return column
-}
-
-// Condition picks an UPDATE's rows, given its line.
-func (j *SelectJob) Condition(line mvcc.Timestamp) *schema.Condition {
-	where := j.where
-	where.Line = line
-	return &where
 }
 
 // HasRows reports whether a sample shows that the statement reads at least about so many rows. It uses no session.

@@ -21,20 +21,21 @@ import (
 )
 
 // place is that of an autocommit DELETE or UPDATE in its table's queue: see fence.Join. Most never wait for a job, and
-// have no turn.
+// have no turn. An UPDATE's holds up only later removals: it spares any row that an import replaces meanwhile.
 type place struct {
 	kind   fence.Kind
 	turn   fence.Turn
 	target backend.Target
 	// job is nil if the statement has no condition that others can apply.
-	job workersJob
+	job *admin.DeleteJob
 }
 
 type placeKey struct{}
 
 // withPlace returns the context for all the tries and jobs of a write. The caller must leavePlace.
 func withPlace(ctx *sql.Context, stmt sqlparser.Statement, job workersJob) *sql.Context {
-	p := &place{kind: fence.Delete, job: job}
+	p := &place{kind: fence.Delete}
+	p.job, _ = job.(*admin.DeleteJob)
 	if isA[*sqlparser.Update](stmt) {
 		p.kind = fence.Update
 	} else if !isA[*sqlparser.Delete](stmt) {
@@ -58,7 +59,9 @@ func (g *Gateway) takePlace(ctx *sql.Context) error {
 		return nil
 	}
 	var where *schema.Condition
-	if p.job != nil {
+	if p.kind == fence.Update {
+		where = schema.NoRow()
+	} else if p.job != nil {
 		where = p.job.Condition(session.Of(ctx).Line())
 	}
 	p.turn = fence.Turn("write-" + rand.Text()) // which sorts after its job's ticket, so that waiters name the job

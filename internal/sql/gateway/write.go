@@ -13,8 +13,6 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	bulk "bulkhead/internal/bulk/job"
-	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/gateway/backend"
@@ -40,7 +38,6 @@ var errJobIsBetter = errors.New("the statement is better run as a job")
 // workersJob is a write whose rows the workers of a job can find by themselves.
 type workersJob interface {
 	Statement() sqlparser.Statement
-	Condition(line mvcc.Timestamp) *schema.Condition
 	// SampleAfter is how long the write runs before a sample is taken of its rows. Most are over by then.
 	SampleAfter() time.Duration
 	// HasRows and IsQuicker go by a sample, and use no session.
@@ -219,6 +216,9 @@ func (g *Gateway) unlessStarving(ctx context.Context, job workersJob) func(error
 func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.Schema, sql.RowIter, error) {
 	if job == nil {
 		return g.divert(ctx, stmt, ddl.Definition{})
+	}
+	if isA[*sqlparser.Update](stmt.Parsed) { // imports have passed its place without a look at its condition
+		g.leavePlace(ctx, nil)
 	}
 	heading, rows, err := g.runAsJob(ctx, stmt, job.Statement())
 	g.leavePlace(ctx, err)
