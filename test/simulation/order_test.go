@@ -30,6 +30,8 @@ func (a *actor) noteTimes(revision int64, before, job fence.Job) {
 		for i := range s.rows {
 			s.rows[i][ticketColumn] = int64(job.Ticket)
 		}
+	} else if job.Ticket != s.ticket {
+		a.fail("one ticket: the statement of job %d was accepted twice, or has changed its place", job.ID)
 	}
 	if job.Claimed && !before.Claimed || len(job.Abandoned) > len(before.Abandoned) {
 		s.claimedAt = revision
