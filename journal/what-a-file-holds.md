@@ -26,6 +26,9 @@ refused while the second loads. So each file keeps a sample of 16 row hashes: fo
 An end survives appending, prepending and truncation, and the least survive sorting and correction. The least need a hash of
 every row, so they are taken only where the table generates keys. Elsewhere the primary key notices a repeated row.
 
+Hashing every row costs about 80 ns a row of plain CSV: its read took 130 to 161 ns against 50 to 79, in four alternating runs on an
+overloaded machine. Hashing row by row, as at first, took 141 to 214.
+
 My first plan was the first rows alone. An export that puts its newest rows first defeats that.
 
 The sample can miss: a small file that reappears in the middle of a far larger one under its own name.

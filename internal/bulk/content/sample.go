@@ -22,20 +22,18 @@ type Sample struct {
 	Least []uint32
 }
 
-// Add takes the next row. Rows that are at neither end may be left out, which only weakens Least.
-func (s *Sample) Add(row uint32) {
-	if len(s.First) < EndRows {
-		s.First = append(s.First, row)
+// Add takes the next rows. Rows that are at neither end may be left out, which only weakens Least.
+func (s *Sample) Add(rows []uint32) {
+	s.addEnds(rows, rows)
+	for _, row := range rows {
+		s.addLeast(row)
 	}
-	s.addLast(row)
-	s.addLeast(row)
 }
 
-func (s *Sample) addLast(row uint32) {
-	if len(s.Last) == EndRows {
-		s.Last = slices.Delete(s.Last, 0, 1)
-	}
-	s.Last = append(s.Last, row)
+func (s *Sample) addEnds(first, last []uint32) {
+	s.First = append(s.First, first[:min(len(first), EndRows-len(s.First))]...)
+	s.Last = append(s.Last, last[max(len(last)-EndRows, 0):]...)
+	s.Last = slices.Delete(s.Last, 0, max(len(s.Last)-EndRows, 0))
 }
 
 func (s *Sample) addLeast(row uint32) {
@@ -49,10 +47,7 @@ func (s *Sample) addLeast(row uint32) {
 
 // Append adds the sample of the rows that follow.
 func (s *Sample) Append(next Sample) {
-	s.First = append(s.First, next.First[:min(len(next.First), EndRows-len(s.First))]...)
-	for _, row := range next.Last {
-		s.addLast(row)
-	}
+	s.addEnds(next.First, next.Last)
 	for _, row := range next.Least {
 		s.addLeast(row)
 	}

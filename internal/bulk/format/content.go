@@ -39,14 +39,14 @@ func (r *Reader) expanded(text io.Reader) io.Reader { return io.TeeReader(text, 
 // sample takes the rows of the batch. Only the batch's own end can tell whether it is the file's.
 func (r *Reader) sample() {
 	rows := len(r.batch.Lines)
-	for i := 0; i < rows; i++ {
-		if !r.columns.SamplesAllRows && r.content.Rows+int64(i) >= content.EndRows {
-			i = max(i, rows-content.EndRows)
-		}
-		r.content.Sample.Add(r.hashRow(i))
+	head := min(int(max(content.EndRows-r.content.Rows, 0)), rows)
+	if r.columns.SamplesAllRows {
+		head = rows
 	}
+	r.sampleRows(0, head)
+	r.sampleRows(max(head, rows-content.EndRows), rows)
 	r.content.Rows += int64(rows)
-	for slot := range r.seeds {
+	for slot := range r.factors {
 		if same := r.batch.Columns[slot].Same; same != nil && !same.Absent {
 			r.columns.fromFolders |= content.FolderBit(slot)
 		}
@@ -54,25 +54,36 @@ func (r *Reader) sample() {
 	r.content.FromFolders = r.columns.fromFolders
 }
 
-// hashRow leaves out the columns' places and those without a value, so that adding a column to the table changes nothing.
-// It also leaves out what folders give.
-func (r *Reader) hashRow(row int) uint32 {
-	var hash uint64
-	var field Field
-	for slot, seed := range r.seeds {
-		if column := &r.batch.Columns[slot]; column.Same == nil && HasText(column.Cells[row]) {
-			column.Field(&field, row)
-			hash += xxh3.HashSeed(field.Text, seed)
+// sampleRows hashes some rows of the batch. It leaves out the columns' places and those without a value, so that adding
+// a column to the table changes nothing. It also leaves out what folders give.
+func (r *Reader) sampleRows(first, end int) {
+	if first == end {
+		return
+	}
+	var hashes [BatchLen]uint32
+	for slot, factor := range r.factors {
+		column := &r.batch.Columns[slot]
+		if column.Same != nil {
+			continue
+		}
+		for i, cell := range column.Cells[first:end] {
+			switch {
+			case !HasText(cell):
+			case column.Numbers != nil:
+				hashes[i] += uint32(xxh3.Hash(column.Numbers.Spell(first+i)) * factor >> 32)
+			default:
+				hashes[i] += uint32(xxh3.Hash(column.Text[cell.At:cell.End()]) * factor >> 32)
+			}
 		}
 	}
-	return uint32(hash)
+	r.content.Sample.Add(hashes[:end-first])
 }
 
-// seedsOf tells a target's columns apart by their names.
-func seedsOf(target Target) []uint64 {
-	seeds := make([]uint64, len(target.Columns))
+// factorsOf tells a target's columns apart by their names.
+func factorsOf(target Target) []uint64 {
+	factors := make([]uint64, len(target.Columns))
 	for slot, column := range target.Columns {
-		seeds[slot] = xxh3.HashString(foldName(column.Name))
+		factors[slot] = xxh3.HashString(foldName(column.Name)) | 1
 	}
-	return seeds
+	return factors
 }

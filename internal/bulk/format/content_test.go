@@ -65,3 +65,7 @@ func TestSamplesOfAFilesEditionsOverlap(t *testing.T) {
 	}
 	require.False(t, loaded.Overlaps(sampleOf(scans(2000, 3000))))
 }
+
+func TestStoredSamplesAreStable(t *testing.T) {
+	require.Equal(t, []uint32{0x747c27e3}, contentOf(t, "a.csv", "id,a\n1,parcel\n", 0).Sample.First)
+}

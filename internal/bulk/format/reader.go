@@ -50,8 +50,8 @@ type Reader struct {
 	ahead     map[Piece]io.ReadCloser
 	sightings []Sighting
 	contents  []content.File
-	// seeds are for hashRow.
-	seeds []uint64
+	// factors are for sampleRows.
+	factors []uint64
 
 	// The piece being read.
 	sink    Sink
@@ -82,7 +82,7 @@ func NewReader(sources *source.Sources, dialect Dialect, target Target) *Reader 
 		row:      make([]Field, len(target.Columns)+len(target.Views)),
 		batch:    Batch{Columns: make([]Column, len(target.Columns)+len(target.Views))},
 		ahead:    map[Piece]io.ReadCloser{},
-		seeds:    seedsOf(target),
+		factors:  factorsOf(target),
 	}
 	r.window.lease = r.lease
 	return r
