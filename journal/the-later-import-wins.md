@@ -35,7 +35,7 @@ Other tables are read as they are, for the same reason.
 
 **Some statements cannot leave a row out.** A REPLACE or an upsert that skipped a later row would confirm a write that never happened. A transaction under REPEATABLE READ or SERIALIZABLE would afterwards read rows that its DELETE had not seen. These get 1213, from one check where a stored row is changed. The job of a SERIALIZABLE statement looks through the table's changes since its line, and is published only if no load has come since it last looked.
 
-**LOAD DATA may run as a transaction,** for instance behind a waiting migration, which is just when a DELETE waits too. Its rows need a ticket. A timestamp will not do, since a line is rounded up to the end of its revision: the load takes a number by one write to the catalog.
+**LOAD DATA may run as a transaction,** for instance behind a waiting migration, which is just when a DELETE waits too. Its rows need a ticket. A timestamp will not do, since a line is rounded up to the end of its revision: the load keeps its tried job's ticket, or takes a number by one write to the catalog. I first took that to be enough. The model test then showed a waiting TRUNCATE removing such a load's rows, so it now waits for those, and for a removal that may take a row in its way. It is in no queue, so a later `replace_where` does not wait for it.
 
 ## Who waits
 

@@ -109,7 +109,7 @@ func TestAnUndoHoldsUpOnlyTheImportsOfStoredKeys(t *testing.T) {
 	var finish func() string
 	require.NoError(t, f.racing("UNDO IMPORT JOB "+id, "after-claim", func(f *fixture) {
 		f.load("", laterBatch)
-		require.Equal(t, "3 3 0 0", f.load("on_duplicate = 'replace'", laterBatch))
+		require.Equal(t, "1 1 0 0", f.load("on_duplicate = 'replace'", laterBatch[:1])) // a file that the table knows would wait
 		_, finish = f.sendBatch("on_duplicate = 'skip'", night(1, 1, 2, "later"))
 	}))
 	require.Equal(t, "succeeded", finish())
