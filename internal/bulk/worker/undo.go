@@ -107,7 +107,13 @@ func (c *corrector) scanOwnRows(ctx context.Context, now store.LocalScan, undo p
 }
 
 // checkUnchanged goes by values, so that a row which a user or a later undo has put back counts as the same.
+// One that a LOAD DATA has brought again is that import's, even if it ran as a transaction and so left no load.
 func (c *corrector) checkUnchanged(load fence.PastLoad, rows *rowComparer, row store.LoadedRow) error {
+	if again, err := rows.isImportedAgain(row); err != nil {
+		return err
+	} else if again {
+		return c.rowChanged(load, row, ", by a later import")
+	}
 	if same, err := rows.same(row.Key, row.Now, row.After); same || err != nil {
 		return err
 	}
