@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -16,6 +17,9 @@ import (
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
+
+// A member learns its cluster's version as it starts, and these tests start none.
+func init() { compat.Reach(compat.Newest) }
 
 // restarts follows a job of node 1 through restarts of a cluster's nodes.
 type restarts struct {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/access"
@@ -15,6 +16,9 @@ import (
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
+
+// A member learns its cluster's version as it starts, and these tests start none.
+func init() { compat.Reach(compat.Newest) }
 
 func TestAStallIsCountedAcrossElections(t *testing.T) {
 	t.Parallel()

@@ -98,10 +98,14 @@ func TestASweepKeepsNoLogForAMemberThatIsLongAway(t *testing.T) {
 	c.kill(3)
 	c.expire(3)
 	c.mustWrite(0, "deleted since", c.stage(1, small))
+	c.expect([]string{"a", "deleted since"}, 1, 2)
 	for _, id := range []nodeID{1, 2} {
-		c.eventually(func(t *assert.CollectT) { require.True(t, c.node(id).Age()) })
-		c.node(id).SweepLogsSoon(24 * time.Hour)
-		c.eventually(func(t *assert.CollectT) { require.Zero(t, c.node(id).LoggedFiles(0)) })
+		require.Equal(t, 1, c.node(id).LoggedFiles(0))
+		c.eventually(func(t *assert.CollectT) {
+			c.node(id).Age() // again, since the wait begins anew when a member hears what all others have
+			c.node(id).SweepLogsSoon(24 * time.Hour)
+			require.Zero(t, c.node(id).LoggedFiles(0))
+		})
 	}
 	c.start(3)
 	c.expect([]string{"a", "deleted since"}, 3)
