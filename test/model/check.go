@@ -23,33 +23,40 @@ func newChecker(start state) *checker { return &checker{starts: [][]state{{start
 func (c *checker) state() state { return c.starts[len(c.histories)][0] }
 
 // add judges one more round. The first order that fits will mostly do for the later rounds too.
-// If it does not, then all orders are tried, from ever further back.
+// If it does not, then more orders are tried, from ever further back.
 func (c *checker) add(history []*step) error {
 	last := len(c.histories)
-	histories := append(slices.Clip(c.histories), history)
-	for back := 0; ; back = 2*back + 1 {
-		first := max(0, last-back)
-		starts := slices.Clone(c.starts[:first+1])
-		var err error
-		for i := first; i <= last && err == nil; i++ {
-			var ends []state
-			ends, err = explain(starts[i], histories[i], i < last)
-			starts = append(starts, ends)
-		}
-		if err == nil {
-			c.starts, c.histories = starts, histories
-		}
-		if err == nil || first == 0 {
-			return err
+	err := c.addFrom(last, history, anyOrder)
+	if err == nil || c.addFrom(last, history, thorough) == nil {
+		return nil
+	}
+	for back := 1; back < 2*last; back *= 2 {
+		if c.addFrom(max(0, last-back), history, anyOrder) == nil {
+			return nil
 		}
 	}
+	return err
 }
 
-// explain looks for one or all of the orders of some steps that explain every answer, and returns the states that they end in.
+// addFrom searches the rounds from first on again, and then the new one.
+func (c *checker) addFrom(first int, history []*step, how mode) error {
+	starts := slices.Clone(c.starts[:first+1])
+	for i := first; i < len(c.histories); i++ {
+		ends, _ := explain(starts[i], c.histories[i], manyOrders) // those that were found before stay good
+		starts = append(starts, append(ends, c.starts[i+1]...))
+	}
+	ends, err := explain(starts[len(c.histories)], history, how)
+	if err == nil {
+		c.starts, c.histories = append(starts, ends), append(slices.Clip(c.histories), history)
+	}
+	return err
+}
+
+// explain looks for the orders of some steps that explain every answer, and returns the states that they end in.
 // Each step takes effect at one moment between its sending and its end. This is a search for linearizations, but for
 // two things that keep Porcupine out: a step may read an earlier state than it changes, and may have to wait for another.
-func explain(starts []state, steps []*step, all bool) ([]state, error) {
-	s := &search{steps: steps, all: all, placed: make([]byte, len(steps)), seen: map[visit]bool{}, ends: map[uint64]state{}}
+func explain(starts []state, steps []*step, how mode) ([]state, error) {
+	s := &search{steps: steps, mode: how, placed: make([]byte, len(steps)), seen: map[visit]bool{}, ends: map[uint64]state{}}
 	for _, start := range starts {
 		s.path = []stop{{state: start}}
 		s.explore()
@@ -62,7 +69,7 @@ func explain(starts []state, steps []*step, all bool) ([]state, error) {
 
 type search struct {
 	steps  []*step
-	all    bool
+	mode   mode
 	placed []byte
 	path   []stop
 	seen   map[visit]bool
@@ -79,16 +86,28 @@ type stop struct {
 	state state
 }
 
-// visit is all that the rest of a search depends on.
+// visit is what the rest of a search depends on: the steps that are placed, the state, and snapshots that others may read.
 type visit struct {
 	placed     string
 	now, reads uint64
 }
 
-// hasEnough also ends a search for all orders that has grown too long. To miss one can only raise a false alarm.
+// mode says how far a search goes. To miss an order can only raise a false alarm.
+type mode int
+
+const (
+	// anyOrder comes back to a state only if some step that is left has a snapshot that it did not have there before.
+	anyOrder mode = iota
+	// manyOrders goes on after the first.
+	manyOrders
+	// thorough also comes back for each new combination of snapshots, which may be as many as there are orders.
+	thorough
+)
+
 func (s *search) hasEnough() bool {
-	const mostVisits = 2000
-	return len(s.ends) > 0 && (!s.all || len(s.seen) > mostVisits)
+	const mostVisits = 5000
+	tired := len(s.seen) > mostVisits
+	return len(s.ends) > 0 && (s.mode != manyOrders || tired) || s.mode == thorough && tired
 }
 
 func (s *search) now() state { return s.path[len(s.path)-1].state }
@@ -117,11 +136,9 @@ func (s *search) explore() {
 		s.ends[end.hash()] = end
 		return
 	}
-	here := s.visit()
-	if s.seen[here] {
+	if !s.isNews() {
 		return
 	}
-	s.seen[here] = true
 	length := len(s.path)
 	for _, index := range s.ready() {
 		if s.steps[index].changesNothing() || s.hasEnough() {
@@ -193,14 +210,27 @@ func (s *search) snapshots(reader *step) map[uint64]state {
 	return states
 }
 
-func (s *search) visit() visit {
-	v := visit{placed: string(s.placed), now: s.now().hash()}
+// isNews notes where the search is, and reports whether going on from there could find anything new.
+func (s *search) isNews() bool {
+	here := visit{placed: string(s.placed), now: s.now().hash()}
+	visits, all := []visit{here}, here
 	for index, next := range s.steps {
-		if s.placed[index] == 0 && next.readsEarlier {
-			v.reads += maphash.Comparable(hashSeed, [...]any{index, hashOfSet(slices.Collect(maps.Keys(s.snapshots(next))))})
+		if s.placed[index] == 1 || !next.readsEarlier {
+			continue
+		}
+		for hash := range s.snapshots(next) {
+			here.reads = maphash.Comparable(hashSeed, [...]uint64{uint64(index), hash})
+			visits, all.reads = append(visits, here), all.reads+here.reads
 		}
 	}
-	return v
+	if s.mode == thorough {
+		visits = []visit{all}
+	}
+	known := len(s.seen)
+	for _, v := range visits {
+		s.seen[v] = true
+	}
+	return len(s.seen) > known
 }
 
 // try returns the states that may follow if a step comes next, and the reasons why others may not.

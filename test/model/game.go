@@ -77,13 +77,13 @@ func play(t *testing.T, cluster *virtual.Cluster, s settings, checked func(befor
 		}
 		director.settle()
 		history := director.conclude()
+		g.stories = append(g.stories, fmt.Sprintf("round %d\n%s\n", n, r.story()))
+		cluster.KeepIfFailed("history.txt", []byte(strings.Join(g.stories, "\n")))
 		before := *judge
 		if err := judge.add(history); err != nil {
 			r.report("%v", err)
 		}
-		g.stories = append(g.stories, fmt.Sprintf("round %d\n%s\n", n, r.story()))
 		if findings := r.findings.all(); len(findings) > 0 {
-			cluster.KeepIfFailed("history.txt", []byte(strings.Join(g.stories, "\n")))
 			t.Fatalf("FINDING: %s\n\nin %s\nAll rounds are in history.txt, beside the log.", strings.Join(findings, "\nFINDING: "), g.stories[n])
 		}
 		checked(before, history)

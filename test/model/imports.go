@@ -140,7 +140,7 @@ func undoOf(job *step) *step {
 		effect: func(m moment) []result {
 			r, tables := result{state: m.now}, 0
 			for name, t := range m.now {
-				at := slices.IndexFunc(t.changes, func(c change) bool { return c.by == job })
+				at := slices.IndexFunc(t.changes, func(c pastChange) bool { return c.by == job })
 				if at < 0 || isFolder(name) {
 					continue
 				}
@@ -148,7 +148,7 @@ func undoOf(job *step) *step {
 				if undone == nil {
 					return impossible("a row of #%d is no longer as that left it", job.number)
 				}
-				r.state, r.wrong = r.state.with(name, undone.edited(forget(job))), r.wrong+returnsTwice(t, t.changes[at])
+				r.state, r.wrong = r.state.with(name, undone.edited(forget(job))), r.wrong+returnsTwice(t, t.changes[at].change)
 				tables++
 			}
 			if tables < max(1, len(job.place.imports)) && job.answer != skippedAnswer {
@@ -170,7 +170,7 @@ func returnsTwice(t *table, c change) string {
 // forget frees the files and the label of a job that is undone.
 func forget(job *step) func(*table) {
 	return func(t *table) {
-		t.changes = where(t.changes, func(c change) bool { return c.by != job })
+		t.changes = where(t.changes, func(c pastChange) bool { return c.by != job })
 		t.records = mapped(t.records, func(r record) record {
 			if r.by == job {
 				r.certainty = undone

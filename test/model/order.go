@@ -45,7 +45,7 @@ func (s *step) notLater(rows []row) [][]row {
 
 // doomed returns the rows of a table that a removal may take. An UNDO may take any.
 func (s *step) doomed(name string, t *table) []row {
-	undoes := slices.ContainsFunc(t.changes, func(c change) bool { return c.by == s.place.undoes })
+	undoes := slices.ContainsFunc(t.changes, func(c pastChange) bool { return c.by == s.place.undoes })
 	return where(t.rows, func(r row) bool {
 		return (undoes || s.place.removes == name && s.place.fits(r)) && (r.importer == nil || r.importer.precedes(s))
 	})

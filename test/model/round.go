@@ -127,7 +127,7 @@ func (c *client) watch(players *sync.WaitGroup) {
 				since %= waveEvery
 			}
 			untilWave := waveEvery - (clock()-c.began)%waveEvery
-			time.Sleep(min(since+c.spread/2, untilWave+since/waveEvery*waveEvery))
+			time.Sleep(min(since+c.spread/2, untilWave+since.Truncate(waveEvery)))
 		}
 	})
 	players.Wait()

@@ -71,6 +71,11 @@ type change struct {
 	removed, added []row
 }
 
+type pastChange struct {
+	change
+	hash uint64
+}
+
 // table is never changed once it is part of a state.
 type table struct {
 	// birth tells apart the tables that have had one name.
@@ -80,7 +85,7 @@ type table struct {
 	hasUnique, hasColumn bool
 	rows                 []row
 	records              []record
-	changes              []change
+	changes              []pastChange
 
 	hash      uint64
 	duplicate bool
@@ -105,7 +110,7 @@ func (t *table) edited(edit func(*table)) *table {
 	next.duplicate = next.keyed && repeats(next.rows, idOf) || next.hasUnique && repeats(next.rows, func(r row) int64 { return r.u })
 	next.hash = maphash.Comparable(hashSeed, [...]any{next.birth, next.hasUnique, next.hasColumn, hashOfSet(next.rows), hashOfSet(next.records)})
 	for _, c := range next.changes {
-		next.hash += maphash.Comparable(hashSeed, [...]any{c.by, hashOfSet(c.removed), hashOfSet(c.added)})
+		next.hash += c.hash
 	}
 	return &next
 }
@@ -119,7 +124,7 @@ func (t *table) changed(c change) *table {
 	return t.edited(func(t *table) {
 		t.rows = append(kept, c.added...)
 		if c.by != nil {
-			t.changes = append(t.changes, c)
+			t.changes = append(t.changes, pastChange{c, maphash.Comparable(hashSeed, [...]any{c.by, hashOfSet(c.removed), hashOfSet(c.added)})})
 		}
 	})
 }
