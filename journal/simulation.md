@@ -10,7 +10,7 @@ almost never put three rare events in a row. All the package tests passed with t
 | Option | Why not |
 |---|---|
 | A model in TLA+ | It checks the design. All three bugs were in details that the design doesn't have. |
-| Whole nodes under `testing/synctest` | It fakes the clock, but Go still picks the order of goroutines, so a seed would not repeat. |
+| Whole nodes under `testing/synctest` | It fakes the clock, but Go still picks the order of goroutines, so a seed would not repeat. [It came later](a-cluster-on-a-virtual-clock.md), beside this. |
 | The I/O-free packages, driven by coroutines | Chosen. |
 
 The first two were weighed on paper, not built.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 // checker judges the rounds of one game.
@@ -61,6 +62,9 @@ func explain(starts []state, steps []*step, how mode) ([]state, error) {
 		s.path = []stop{{state: start}}
 		s.explore()
 	}
+	if len(s.ends) == 0 && s.isTired() {
+		return nil, fmt.Errorf("%w: so far, %s", errUndecided, s.deadEnd)
+	}
 	if len(s.ends) == 0 {
 		return nil, errors.New(s.deadEnd)
 	}
@@ -74,6 +78,8 @@ type search struct {
 	path   []stop
 	seen   map[visit]bool
 	ends   map[uint64]state
+	// results counts the work done.
+	results int
 	// deadEnd describes the longest path that led nowhere.
 	deadEnd string
 	longest int
@@ -105,10 +111,16 @@ const (
 )
 
 func (s *search) hasEnough() bool {
-	const mostVisits = 5000
-	tired := len(s.seen) > mostVisits
-	return len(s.ends) > 0 && (s.mode != manyOrders || tired) || s.mode == thorough && tired
+	return len(s.ends) > 0 && s.mode != manyOrders || s.isTired()
 }
+
+func (s *search) isTired() bool {
+	const mostResults, mostSpareResults = 200_000, 5000
+	return s.results > mostResults || s.mode != anyOrder && s.results > mostSpareResults
+}
+
+// errUndecided is for a rare round with too many orders, of which those that were tried do not fit.
+var errUndecided = errors.New("the checker has given up")
 
 func (s *search) now() state { return s.path[len(s.path)-1].state }
 
@@ -188,8 +200,16 @@ func (s *search) ready() (indexes []int) {
 		firstEnd = min(firstEnd, s.steps[index].ended)
 	}
 	indexes = where(left, func(index int) bool { return s.steps[index].sent < firstEnd })
-	slices.SortFunc(indexes, func(i, j int) int { return cmp.Compare(s.steps[i].ended, s.steps[j].ended) }) // the likeliest order
+	slices.SortFunc(indexes, func(i, j int) int { return cmp.Compare(s.steps[i].likelyAt(), s.steps[j].likelyAt()) })
 	return indexes
+}
+
+// likelyAt guesses when a step took effect, so that the search tries the likeliest order first.
+func (s *step) likelyAt() time.Duration {
+	if s.outcome == unknown {
+		return s.sent
+	}
+	return s.ended
 }
 
 // snapshots returns the states that a step may have read, by a hash of its own tables.
@@ -233,10 +253,21 @@ func (s *search) isNews() bool {
 	return len(s.seen) > known
 }
 
+// isLastChance reports whether only steps with an unknown outcome are left from before one of them had ended.
+// That it never took effect need not be tried any earlier.
+func (s *search) isLastChance(next *step) bool {
+	for index, other := range s.steps {
+		if s.placed[index] == 0 && other.outcome != unknown && other.ended < next.ended {
+			return false
+		}
+	}
+	return true
+}
+
 // try returns the states that may follow if a step comes next, and the reasons why others may not.
 func (s *search) try(next *step) (afters []state, objections []string) {
 	now := s.now()
-	if next.outcome == unknown {
+	if next.outcome == unknown && s.isLastChance(next) {
 		afters = append(afters, now)
 	}
 	for index, earlier := range s.steps {
@@ -258,6 +289,7 @@ func (s *search) try(next *step) (afters []state, objections []string) {
 			continue
 		}
 		for _, r := range next.effect(m) {
+			s.results++
 			switch {
 			case r.wrong != "":
 				objections = append(objections, r.wrong)

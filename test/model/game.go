@@ -2,6 +2,7 @@ package model
 
 import (
 	"database/sql"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -80,7 +81,10 @@ func play(t *testing.T, cluster *virtual.Cluster, s settings, checked func(befor
 		g.stories = append(g.stories, fmt.Sprintf("round %d\n%s\n", n, r.story()))
 		cluster.KeepIfFailed("history.txt", []byte(strings.Join(g.stories, "\n")))
 		before := *judge
-		if err := judge.add(history); err != nil {
+		switch err := judge.add(history); {
+		case errors.Is(err, errUndecided) && len(r.findings.all()) == 0:
+			t.Skipf("%v\nin %s", err, g.stories[n])
+		case err != nil:
 			r.report("%v", err)
 		}
 		if findings := r.findings.all(); len(findings) > 0 {

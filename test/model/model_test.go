@@ -28,11 +28,18 @@ var (
 
 func TestEveryOperationBesideEveryOther(t *testing.T) {
 	played := where(operations, func(op operation) bool { return regexp.MustCompile(*chosen).MatchString(op.name) })
-	total := newCoverage()
+	total, undecided := newCoverage(), 0
 	var mu sync.Mutex
 	start := func(t *testing.T, name string, s settings) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			defer func() {
+				mu.Lock()
+				defer mu.Unlock()
+				if t.Skipped() {
+					undecided++
+				}
+			}()
 			covered := virtual.Compute(t, s.cluster(), func(t *testing.T, c *virtual.Cluster) coverage {
 				testhook.Set(*takenOut)
 				return play(t, c, s, func(checker, []*step) {})
@@ -56,7 +63,8 @@ func TestEveryOperationBesideEveryOther(t *testing.T) {
 		})
 		assert.Empty(t, total.gaps(played))
 	}
-	t.Logf("\n%s", total.table(played))
+	t.Logf("%d seeds are undecided\n%s", undecided, total.table(played))
+	assert.LessOrEqual(t, undecided, 1+*seeds/20, "the checker gives up too often")
 }
 
 // No statement here removes rows, so the audit must notice any that the history leaves out.
