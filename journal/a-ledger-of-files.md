@@ -9,7 +9,7 @@ The model test in `test/sources/histories_test.go` came first. It runs random hi
 
 | | Histories | With a doubled row | Harmless loads refused |
 |---|--:|--:|--:|
-| The notes and proofs | 100, of which 6 ended early on a stale RENAME | 3 | 140 of 990 |
+| The notes and proofs | 100, of which 5 ended early on a stale RENAME | 3 | 140 of 990 |
 | The ledger, from `c7160715` | 200 | 0 | 17 of 2,028 |
 
 Neither omitted a row. The test changed between the two runs only to allow those RENAMEs. The refusals that remain are mostly of another part of a file, where the two loads have no keys to compare.
