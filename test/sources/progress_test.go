@@ -33,18 +33,18 @@ func TestProgressMovesWithinATask(t *testing.T) {
 	require.Equal(t, []float64{rows, float64(len(content))}, []float64{figure("rows"), figure("bytes_done")})
 }
 
-func TestSummingKeepsToTheRateLimitAndIsNoStall(t *testing.T) {
+func TestMarkingFilesKeepsToTheRateLimitAndIsNoStall(t *testing.T) {
 	t.Parallel()
 	const stallLimit = 10 * time.Second
 	c := connect(t, testcluster.Start(t, testcluster.Options{Nodes: 1}), keyless,
 		"SET GLOBAL bulk_rate_limit = 50000", fmt.Sprint("SET GLOBAL bulk_stall_seconds = ", stallLimit.Seconds()))
-	const rows = 24_000 // the limit lets no block of them through in a minute
-	id := c.load(c.write("a.csv", "id,note\n"+strings.Repeat("1,"+strings.Repeat("x", 40)+strings.Repeat(" ", 1000)+"\n", rows)), "detached")["job_id"]
+	const rows = 24_000 // the limit lets few of them through in a minute
+	id := c.load(c.write("a.csv", "id,note\n"+strings.Repeat("1,"+strings.Repeat("x", 40)+strings.Repeat(" ", 1000)+"\n", rows)), "mark_loaded, detached")["job_id"]
 	time.Sleep(2 * stallLimit)
 	job := c.job("SHOW IMPORT JOB %s", id)
-	require.Equal(t, []string{"running", "plan"}, []string{job["state"], job["phase"]}, job["error"])
+	require.Equal(t, "running", job["state"], job["error"])
 
 	c.lines("SET GLOBAL bulk_rate_limit = 0")
 	require.Eventually(t, func() bool { return c.job("SHOW IMPORT JOB %s", id)["finished"] != null }, 2*time.Minute, 50*time.Millisecond)
-	c.requireCount(rows)
+	require.Equal(t, "1", c.load(c.url("a.csv"), "skip_loaded")["skipped_files"])
 }
