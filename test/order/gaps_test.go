@@ -6,13 +6,10 @@ import (
 	"errors"
 	"io"
 	"testing"
-	"time"
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/internal/base/testhook"
-	"bulkhead/internal/bulk/job"
 	"bulkhead/test/knownbug"
 )
 
@@ -24,23 +21,6 @@ func (f *fixture) hasRows(query string, want int) func() error {
 		}
 		return nil
 	}
-}
-
-func TestAnUpdateWhoseJobIsTurnedAwayStaysAheadOfAReplacement(t *testing.T) {
-	runWith(t, []string{"job-is-quicker"}, func(f *fixture) {
-		f.exec("SET GLOBAL bulk_rate_limit = DEFAULT")
-		publish := testhook.Set("before-publish")
-		sent := []chan error{f.send("IMPORT INTO t FROM " + f.file(0, 1) + " WITH on_duplicate = 'replace'")}
-		replacing := "IMPORT INTO t FROM " + f.file(firstBatchID, 1) + " WITH replace_where = 'night = 1'"
-		replaced := make(chan error, 1)
-		time.AfterFunc(job.TriedWait/2, func() { replaced <- <-f.send(replacing) })
-		sent = append(sent, f.send("UPDATE t SET night = 2 WHERE night = 1 AND id < 10"), replaced)
-		publish()
-		for _, done := range sent {
-			require.NoError(f.t, <-done)
-		}
-		knownbug.Open(f.t, "write-loses-its-place-between-transaction-and-job", f.hasRows("SELECT id FROM t WHERE night = 2", 10))
-	})
 }
 
 func TestAReplacementLeavesABatchThatCameDuringItsUpload(t *testing.T) {

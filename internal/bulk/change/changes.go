@@ -40,7 +40,7 @@ func (s *Service) Apply(ctx context.Context, c Changes) (catalog.Job, error) {
 	if c.Kind != fence.Insert {
 		spec.Removes = schema.NoRow()
 	}
-	job := catalog.Job{Kind: c.Kind, Access: c.Access, Source: fence.QuerySource, Corrects: c.Removed > 0, Turn: c.Patience.Turn}
+	job := catalog.Job{Kind: c.Kind, Access: c.Access, Source: fence.QuerySource, Corrects: c.Removed > 0, Lender: c.Patience.Lender}
 	return s.submitWrite(ctx, job, c.Target, spec)
 }
 

@@ -31,7 +31,7 @@ func (s *Service) Delete(ctx context.Context, d Deletion) (catalog.Job, error) {
 	if _, err := sqltype.NewMatcher(d.Table, d.Where); err != nil {
 		return catalog.Job{}, beyondWorkers(err)
 	}
-	record := catalog.Job{Kind: catalog.Delete, Access: d.Access, Source: "WHERE " + d.Where.Text(), Removes: &d.Where, Turn: d.Patience.Turn}
+	record := catalog.Job{Kind: catalog.Delete, Access: d.Access, Source: "WHERE " + d.Where.Text(), Removes: &d.Where, Lender: d.Patience.Lender}
 	return s.Submit(ctx, record, d.Table, d.Patience.addTo(plan.Spec{Removes: &d.Where, Serializable: d.Serializable, Rules: job.Rules()}))
 }
 

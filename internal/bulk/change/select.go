@@ -39,7 +39,7 @@ func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) 
 		Selects: &w.Where, Transform: &convert.Transform{Set: w.Set}, TimeZone: w.Where.TimeZone, Connection: w.Where.Connection,
 		KeepZeroID: w.KeepZeroID, Rules: job.Rules(),
 	})
-	job, source := catalog.Job{Kind: fence.Insert, Access: w.Access}, w.From
+	job, source := catalog.Job{Kind: fence.Insert, Access: w.Access, Lender: w.Patience.Lender}, w.From
 	if source == nil {
 		job.Kind, job.Source, source = fence.Update, w.String(), w.Table
 		spec.Removes, spec.KeepZeroID, spec.Serializable = &w.Where, true, w.Serializable

@@ -32,8 +32,8 @@ func (s *Service) submitWrite(ctx context.Context, job catalog.Job, t *schema.Ta
 // Patience is how long the job of a write waits: for its table, and for anything once it has claimed that.
 type Patience struct {
 	ForTable, OnceClaimed time.Duration
-	// Turn is the ticket with which the write has waited already, if it has.
-	Turn fence.Turn
+	// Lender is as in a job's record.
+	Lender fence.Request
 }
 
 func (p Patience) addTo(spec plan.Spec) plan.Spec {

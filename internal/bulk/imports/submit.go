@@ -47,6 +47,8 @@ type Import struct {
 	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
 	KeepZeroID bool
 	IsLoadData bool
+	// Lender is as in a job's record.
+	Lender fence.Request
 	// Original is as in plan.Spec.
 	Original content.Sum
 	// Former, if set, is the statement as 0.6 would have prepared it.
@@ -104,6 +106,7 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	sent := fingerprintOfBytes(i.Sent)
 	job.Fingerprint, job.FormerFingerprint = current+sent, former+sent
 	job.Removes, job.Corrects = spec.Removes, options.OnDuplicate != ""
+	job.Lender = i.Lender
 	job.Replaces = spec.Removes != nil && !options.DryRun
 	if options.DryRun {
 		job.Kind = catalog.DryRun

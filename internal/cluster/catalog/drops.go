@@ -8,7 +8,7 @@ import (
 	"bulkhead/internal/data/mvcc"
 )
 
-// AwaitDrops is for an import that runs as a transaction, and so is in no queue. It returns once no TRUNCATE, DROP or
+// AwaitDrops is for an import that runs as a transaction, and so asks for no turn. It returns once no TRUNCATE, DROP or
 // RENAME of the name has a ticket before the import's number, and is fault.LockWait after the limit.
 func (c *Catalog) AwaitDrops(ctx context.Context, name Name, number mvcc.Timestamp, limit time.Duration) error {
 	if err := c.refresh(ctx); err != nil {

@@ -28,9 +28,9 @@ type submitted struct {
 	err      error
 }
 
-// maySubmitTogether is false for a job with a Turn, since its refusal must undo writes, and for one whose ticket has a condition.
+// maySubmitTogether is false for a job that takes a ticket over, since its refusal must undo writes, and for one whose ticket has a condition.
 func maySubmitTogether(job Job) bool {
-	return job.Kind == Import && job.Turn == "" && !job.Replaces && len(job.Spec)+len(job.Source) <= largestTogether
+	return job.Kind == Import && job.Turn == "" && !job.Lender.Queued && !job.Replaces && len(job.Spec)+len(job.Source) <= largestTogether
 }
 
 func (c *Catalog) submitTogether(ctx context.Context, job Job) (_ Job, attached bool, _ error) {

@@ -9,9 +9,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
-	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/schema"
 )
 
 func (c *Catalog) request(turn fence.Turn) fence.Request {
@@ -33,21 +31,18 @@ func (c *Catalog) AtTurn(
 	return use(request.Turn)
 }
 
-// JoinQueue is fence.Join, and does not wait. Even after an error, the caller must LeaveQueue.
-func (c *Catalog) JoinQueue(ctx context.Context, turn fence.Turn, kind fence.Kind, name Name, condition *schema.Condition) error {
-	request := c.request(turn)
-	return c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) error { return fence.Join(tx, request, kind, name, condition) })
+// WriteRequest is that of a new write, for JoinQueue and as the Lender of its jobs.
+func (c *Catalog) WriteRequest() fence.Request {
+	return c.request(fence.Turn("write-" + rand.Text()))
 }
 
-// TakeNumber is fence.TakeNumber.
-func (c *Catalog) TakeNumber(ctx context.Context) (mvcc.Timestamp, error) {
-	token := rand.Text()
-	var number uint64
-	err := c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) (err error) {
-		number, err = receipts.Once(tx, token, func() (uint64, error) { return uint64(fence.TakeNumber(tx)), nil })
+// JoinQueue is fence.Join, and does not wait. Even after an error, the caller must LeaveQueue.
+func (c *Catalog) JoinQueue(ctx context.Context, request fence.Request, place fence.Place) (number mvcc.Timestamp, err error) {
+	err = c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) (err error) {
+		number, err = fence.Join(tx, request, place)
 		return err
 	})
-	return mvcc.Timestamp(number), err
+	return number, err
 }
 
 // BatchWouldWait reports whether a small import would have to wait for a table, as far as this node knows.

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -48,22 +47,15 @@ func requireToWrite(call *statement.Call, t *schema.Table, privilege sql.Privile
 	return call.Require(order.NameOf(t), privilege)
 }
 
-type turnKey struct{}
-
-// WithTurn returns the context of a write whose jobs take its turn over, once it has one.
-func WithTurn(ctx context.Context, turn *fence.Turn) context.Context {
-	return context.WithValue(ctx, turnKey{}, turn)
-}
-
 func patienceOf(call *statement.Call) change.Patience {
-	patience := change.Patience{ForTable: session.LockWait(call.Context), OnceClaimed: session.LockWaitTimeout(call.Context)}
-	if turn, ok := call.Value(turnKey{}).(*fence.Turn); ok {
-		patience.Turn = *turn
+	return change.Patience{
+		ForTable: session.LockWait(call.Context), OnceClaimed: session.LockWaitTimeout(call.Context), Lender: PlaceOf(call).offer(),
 	}
-	return patience
 }
 
 // awaitWrite waits for the job of a statement, which only KILL cancels.
 func (a *Admin) awaitWrite(call *statement.Call, record catalog.Job) (catalog.Job, error) {
-	return statement.Await(call, a.Catalog, record.ID, func() bool { return call.Killed() && !a.Bulk.Stopping() })
+	ended, err := statement.Await(call, a.Catalog, record.ID, func() bool { return call.Killed() && !a.Bulk.Stopping() })
+	PlaceOf(call).noteJob(ended)
+	return ended, err
 }

@@ -41,7 +41,7 @@ type Load struct {
 	*LoadData
 	received *source.Object
 	original content.Sum
-	// ticket is that of its tried job, or else from TakePlace.
+	// ticket is from TakePlace.
 	ticket mvcc.Timestamp
 	// removals are those ahead of it. They are noted before a try's snapshot, which may still have the rows of any that ends.
 	removals []order.Removal
@@ -145,7 +145,7 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 	}
 	session.Of(call.Context).Account().SetIdle(true)
 	prepared.Sent, prepared.IsLoadData = []source.Object{file}, true
-	prepared.Original = l.original
+	prepared.Original, prepared.Lender = l.original, PlaceOf(call).offer()
 	if request.options["label"] != "" {
 		prepared.Former = l.asFormerly(call, prepared)
 	}
@@ -155,7 +155,7 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 		return none, err
 	}
 	ended := submitted[0]
-	l.ticket = ended.Ticket
+	PlaceOf(call).noteJob(ended)
 	// A job settles only the primary key, and before cluster version 6 has no code for a broken CHECK.
 	unsettled := onlyTried && fault.Is(err, fault.Duplicate) && (l.ignores || l.replaces)
 	if ended.State == catalog.Failed && (unsettled || fits && fault.Is(err, fault.BadInput) && len(prepared.Table.Checks) > 0) {

@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
@@ -35,18 +36,23 @@ func (l *Load) AsInserts() ast.Statement {
 	})
 }
 
-// TakePlace comes before AsInserts in autocommit. The load is an import all the same, so its rows need a ticket,
-// and must not come before an earlier statement that would take them with their table.
+// TakePlace comes before AsInserts in autocommit. The load is an import all the same: its rows need a ticket, a later
+// replace_where must wait for them, and they must not come before an earlier statement that would take them with their table.
 func (l *Load) TakePlace() ast.Statement {
 	return statement.Exec("LOAD DATA", func(call *statement.Call) error {
 		name, err := l.authorizeInserts(call)
-		if err == nil && l.ticket == 0 {
-			l.ticket, err = l.admin.Catalog.TakeNumber(call)
-		}
-		if err == nil {
-			err = l.admin.Catalog.AwaitDrops(call, name, l.ticket, session.LockWait(call.Context))
-		}
 		if err != nil {
+			return err
+		}
+		place := PlaceOf(call)
+		if err := place.Take(call, fence.Place{Kind: fence.Import, Name: name, Corrects: l.ignores || l.replaces}); err != nil {
+			return err
+		}
+		l.ticket = place.number
+		if err := l.admin.Catalog.AwaitDrops(call, name, l.ticket, session.LockWait(call.Context)); err != nil {
+			return err
+		}
+		if err := place.Check(call); err != nil {
 			return err
 		}
 		return l.noteRemovals(call, name)

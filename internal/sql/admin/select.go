@@ -17,6 +17,7 @@ import (
 	"bulkhead/internal/bulk/change"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltree"
@@ -182,6 +183,13 @@ func (j *SelectJob) IsQuicker(ctx context.Context) bool {
 func (j *SelectJob) EndsStarving(ctx context.Context) bool {
 	const fewRows = 64
 	return j.update != nil && j.HasRows(ctx, fewRows)
+}
+
+// Condition picks the rows of an UPDATE, given its line.
+func (j *SelectJob) Condition(line mvcc.Timestamp) *schema.Condition {
+	where := j.where
+	where.Line = line
+	return &where
 }
 
 // IsSerializable reports whether the statement has that level.

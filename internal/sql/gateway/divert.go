@@ -67,7 +67,7 @@ func (g *Gateway) divert(ctx *sql.Context, stmt Statement, creates ddl.Definitio
 		givesUp := try >= leastDivertedTries && time.Now().After(deadline)
 		if again && !givesUp && wait.Sleep(ctx, longestPause) {
 			testhook.Wait(ctx, "between-diversions")
-			if err = cmp.Or(g.checkPlace(ctx), g.keepPlace(ctx, err)); err == nil {
+			if err = cmp.Or(checkPlace(ctx), keepPlace(ctx, err)); err == nil {
 				continue
 			}
 		}
@@ -113,7 +113,7 @@ func (g *Gateway) tryDiverted(ctx *sql.Context, stmt Statement, kind fence.Kind,
 	}
 	defer g.admin.Uploads.Release(file)
 	testhook.Wait(ctx, "after-diversion")
-	if err := g.takePlace(ctx); err != nil {
+	if err := takePlace(ctx); err != nil {
 		return nil, nil, err
 	}
 	if d.Removed >= largeRows {

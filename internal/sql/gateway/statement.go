@@ -115,7 +115,7 @@ func (g *Gateway) repeatUnless(ctx *sql.Context, stmt Statement, kind session.Ki
 			if err := giveUp(err); err != nil {
 				return nil, nil, err
 			}
-			if err := g.keepPlace(ctx, err); err != nil {
+			if err := keepPlace(ctx, err); err != nil {
 				return nil, nil, err
 			}
 		}
@@ -135,7 +135,7 @@ func (g *Gateway) repeatUnless(ctx *sql.Context, stmt Statement, kind session.Ki
 		if fault.Is(err, fault.Conflict) {
 			session.AwaitRows(ctx)
 		}
-		if err := g.checkPlace(ctx); err != nil {
+		if err := checkPlace(ctx); err != nil {
 			return nil, nil, err
 		}
 	}

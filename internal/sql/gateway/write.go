@@ -13,6 +13,8 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	bulk "bulkhead/internal/bulk/job"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/gateway/backend"
@@ -38,6 +40,7 @@ var errJobIsBetter = errors.New("the statement is better run as a job")
 // workersJob is a write whose rows the workers of a job can find by themselves.
 type workersJob interface {
 	Statement() sqlparser.Statement
+	Condition(line mvcc.Timestamp) *schema.Condition
 	// SampleAfter is how long the write runs before a sample is taken of its rows. Most are over by then.
 	SampleAfter() time.Duration
 	// HasRows and IsQuicker go by a sample, and use no session.
@@ -74,8 +77,8 @@ func (g *Gateway) workersJobOf(ctx *sql.Context, stmt Statement) (_ workersJob, 
 // write runs a statement that writesSelection.
 func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (_ sql.Schema, _ sql.RowIter, err error) {
 	job, forced := g.workersJobOf(ctx, stmt)
-	ctx = withPlace(ctx, stmt.Parsed, job)
-	defer func() { g.leavePlace(ctx, err) }()
+	ctx, place := g.withPlace(ctx, stmt.Parsed, job)
+	defer func() { place.Leave(err) }()
 	if testhook.On("divert-writes") {
 		return g.asJob(ctx, stmt, nil)
 	} else if forced {
@@ -124,7 +127,7 @@ func (g *Gateway) preferJob(ctx *sql.Context, stmt Statement, job workersJob, is
 }
 
 // load runs LOAD DATA, for which a job is always the quicker way.
-func (g *Gateway) load(ctx *sql.Context, stmt Statement, target *admin.LoadData) (sql.Schema, sql.RowIter, error) {
+func (g *Gateway) load(ctx *sql.Context, stmt Statement, target *admin.LoadData) (_ sql.Schema, _ sql.RowIter, err error) {
 	load := target.Begin()
 	defer load.Close()
 	asInserts := Statement{Text: stmt.Text, Parsed: load.AsInserts()}
@@ -134,6 +137,9 @@ func (g *Gateway) load(ctx *sql.Context, stmt Statement, target *admin.LoadData)
 	} else if load.NeedsJob() {
 		return patiently()
 	}
+	placed, place := g.admin.WithPlace(ctx.Context)
+	ctx = ctx.WithContext(placed)
+	defer func() { place.Leave(err) }()
 	heading, rows, err := g.runAsJob(session.WaitingFor(ctx, bulk.TriedWait), stmt, load.AsJob(true))
 	if !wasTurnedAway(ctx, err) {
 		return heading, rows, err
@@ -217,11 +223,7 @@ func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.S
 	if job == nil {
 		return g.divert(ctx, stmt, ddl.Definition{})
 	}
-	if isA[*sqlparser.Update](stmt.Parsed) { // imports have passed its place without a look at its condition
-		g.leavePlace(ctx, nil)
-	}
 	heading, rows, err := g.runAsJob(ctx, stmt, job.Statement())
-	g.leavePlace(ctx, err)
 	// The workers' job goes by all of its source. A diverted statement knows what it has read, and runs again if it loses.
 	// None can be SERIALIZABLE.
 	if !hasFailed(ctx, err) || !fault.Is(err, fault.Conflict, fault.Unsupported) || job.IsSerializable() {

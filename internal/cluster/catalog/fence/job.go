@@ -141,6 +141,8 @@ type Job struct {
 	MostJobs int `cbor:"-"`
 	// Turn, for Submit, is a statement's ticket that the job takes over. It is not stored.
 	Turn Turn `cbor:"-"`
+	// Lender, for Submit, is a write that may go on in another way if the job fails. It is not stored.
+	Lender Request `cbor:"-"`
 	// Removes, for Submit, is the condition of a removal, or nil if that may take any row. Only its ticket keeps it.
 	Removes *schema.Condition `cbor:"-"`
 }

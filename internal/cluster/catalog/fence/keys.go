@@ -26,6 +26,7 @@ const (
 	stallPrefix    = "stall/"
 	labelPrefix    = "label/"
 	listingPrefix  = "listing/"
+	lentPrefix     = "lent/"
 	archivePrefix  = "archive/"
 )
 

@@ -201,10 +201,17 @@ func TestBatchesThatWaitForARivalLeaveTheirSeats(t *testing.T) {
 	require.Equal(t, Succeeded, w.step(w.step(waiting[0])).State)
 }
 
+func joinAsDelete(where *schema.Condition) func(*kv.Tx) error {
+	return func(tx *kv.Tx) error {
+		_, err := Join(tx, Request{Turn: "delete"}, Place{Kind: Delete, Name: theName, Removes: where})
+		return err
+	}
+}
+
 func TestAWaitingDeleteIsKnownToLaterImportsAndPassesItsPlaceToItsJob(t *testing.T) {
 	w := newWorld(t)
 	where := &schema.Condition{Expression: "code = 5", Line: 1}
-	w.must(func(tx *kv.Tx) error { return Join(tx, Request{Turn: "delete"}, Delete, theName, where) })
+	w.must(joinAsDelete(where))
 	load, update := w.arrive(correction), w.arrive(Job{Kind: Update, Database: "db", TableName: "t"})
 	removals, _ := w.state().RemovalsAhead(load)
 	require.Equal(t, where, removals[0].Condition)
@@ -212,7 +219,7 @@ func TestAWaitingDeleteIsKnownToLaterImportsAndPassesItsPlaceToItsJob(t *testing
 	require.False(t, w.step(load).Claimed)
 
 	asJob := deletion
-	asJob.Turn = "delete"
+	asJob.Lender = Request{Turn: "delete", Queued: true}
 	job := w.arrive(asJob)
 	require.True(t, job.Claimed)
 	require.False(t, w.step(load).Claimed || w.step(update).Claimed)
@@ -222,14 +229,14 @@ func TestAWaitingDeleteIsKnownToLaterImportsAndPassesItsPlaceToItsJob(t *testing
 
 func TestADeleteWhoseTicketHasLapsedGoesNoFurther(t *testing.T) {
 	w := newWorld(t)
-	join := func(tx *kv.Tx) error { return Join(tx, Request{Turn: "delete"}, Delete, theName, nil) }
+	join := joinAsDelete(nil)
 	check := func(tx *kv.Tx) error { return CheckPlace(tx, "delete") }
 	w.must(join)
 	w.must(check)
 	w.must(func(tx *kv.Tx) error { DropTicket(tx, "delete"); return nil })
 	w.refused(w.apply(check), fault.Unavailable)
 	w.refused(w.apply(join), fault.Unavailable)
-	_, _, err := w.trySubmit(Job{Kind: Delete, Turn: "delete"})
+	_, _, err := w.trySubmit(Job{Kind: Delete, Lender: Request{Turn: "delete", Queued: true}})
 	w.refused(err, fault.Unavailable)
 }
 

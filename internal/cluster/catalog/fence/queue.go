@@ -104,10 +104,9 @@ func (j *Job) issueTicket(tx *kv.Tx, table *schema.Table) error {
 		if turn.HasBegun() {
 			ticket.Stage = order.Claimed
 		}
-		if j.Source == QuerySource { // its statement runs again if it loses, and must then still have its place
-			turn.Stage = order.Planning
-			putTicket(tx, turn)
-		}
+	}
+	if err := j.borrowPlace(tx, ticket); err != nil {
+		return err
 	}
 	ticket.Backfill = j.AdmitsLoads && j.Removes != nil
 	if ticket.Role.IsRemoval() {
@@ -121,6 +120,7 @@ func (j *Job) issueTicket(tx *kv.Tx, table *schema.Table) error {
 
 // dropTickets is part of the write that ends a job.
 func (j Job) dropTickets(tx *kv.Tx) {
+	j.returnPlace(tx)
 	tx.Delete(TicketKey(jobTicket(j.ID)))
 	if j.AdmitsLoads {
 		tx.Delete(TicketKey(stepTicket(j.ID)))

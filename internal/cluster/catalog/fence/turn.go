@@ -10,8 +10,6 @@ import (
 	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
-	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/schema"
 )
 
 // A statement that is no job has a ticket only if it must wait, or must keep its turn. That lapses with its node's lease.
@@ -25,7 +23,7 @@ type Request struct {
 	Turn  Turn
 	Lease topology.Lease
 	Since time.Time
-	// Queued says that the statement has been told of a blocker.
+	// Queued says that the statement has had a ticket, so that it must not take another.
 	Queued bool
 }
 
@@ -126,38 +124,6 @@ func Migrate(tx *kv.Tx, r Request, m Migration, permit access.Permit) (*order.Bl
 	return nil, nil
 }
 
-// Join gives a ticket to a DELETE or an UPDATE that waits for a job's rows as a transaction, until Leave. Later imports
-// then don't skip a row that is about to go, or remove one that is about to change. It never asks for that ticket's turn, unless it becomes a job.
-func Join(tx *kv.Tx, r Request, kind Kind, name order.Name, condition *schema.Condition) error {
-	if checkUpgraded() != nil { // writes go on during an upgrade, and no import can come
-		return nil
-	}
-	ticket, err := r.ticket(tx, order.Remove, string(kind), []order.Name{name})
-	if err == nil && ticket.Number == order.Last {
-		ticket.Number = nextNumber(tx)
-		ticket.Removes = forTicket(condition, ticket.Number)
-		wait(tx, ticket, r.Since)
-	}
-	return err
-}
-
-// TakeNumber returns a ticket's number for an import that runs as a transaction, or 0 during an upgrade from 0.7.
-// It queues nothing. Run it under Once.
-func TakeNumber(tx *kv.Tx) mvcc.Timestamp {
-	if checkUpgraded() != nil {
-		return 0
-	}
-	return nextNumber(tx)
-}
-
-// CheckPlace is ErrLostPlace once the ticket of a statement that has joined has lapsed.
-func CheckPlace(tx *kv.Tx, turn Turn) error {
-	if checkUpgraded() == nil && !tx.Get(TicketKey(string(turn)), nil) {
-		return ErrLostPlace
-	}
-	return nil
-}
-
 // Leave gives up a statement's ticket, and reports whether its migration had been applied after all. If not, it
 // never will be: the receipt stops a Migrate that is still on its way. A repeat gives the same answer.
 func Leave(tx *kv.Tx, ticket string) (applied bool) {
@@ -165,6 +131,7 @@ func Leave(tx *kv.Tx, ticket string) (applied bool) {
 	result, found := receipts.Find(tx, ticket)
 	if !found {
 		tx.Delete(TicketKey(ticket))
+		tx.Delete(lentPrefix + ticket)
 		receipts.Put(tx, ticket, 0)
 	}
 	return result != 0

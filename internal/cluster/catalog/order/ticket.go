@@ -25,6 +25,8 @@ type Ticket struct {
 	// A job's ticket lasts as long as the job, whoever coordinates it. Any other lasts as long as its Lease.
 	Job   uint64         `cbor:",omitempty"`
 	Lease topology.Lease `cbor:",omitzero"`
+	// Lender is the ID of the statement that gets a job's ticket back if the job fails.
+	Lender string `cbor:",omitempty"`
 	// What names the statement, for people. Since is when it began to wait.
 	What  string
 	Since time.Time `cbor:",omitzero"`
@@ -86,6 +88,7 @@ type Stage string
 
 const (
 	// Listing is an import or an index build that has no plan yet. That may take minutes, and it can plan for any table.
+	// An import that runs as a transaction stays at this stage.
 	Listing Stage = "listing"
 	// Planning is any other job that has yet to ask for its table.
 	Planning Stage = "planning"

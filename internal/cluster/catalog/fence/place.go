@@ -1,0 +1,102 @@
+package fence
+
+import (
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// A DELETE, an UPDATE or a LOAD DATA in autocommit may run as transactions and as jobs by turns, and has one place
+// through them all. It gets that from Join or from its first job. Each job borrows it, and returns it only if it fails,
+// so a write whose first job succeeds needs no write of its own to the catalog.
+
+// Place is what such a write does to its table.
+type Place struct {
+	Kind Kind
+	Name order.Name
+	// Corrects and Removes are as in the write's Job.
+	Corrects bool
+	Removes  *schema.Condition
+}
+
+// enter makes a ticket that of a write which runs as a transaction. That never asks for its turn.
+func (p Place) enter(tx *kv.Tx, ticket *order.Ticket) {
+	if p.Kind != Import {
+		ticket.Role, ticket.Removes = order.Remove, forTicket(p.Removes, ticket.Number)
+		ticket.Enter(order.Waiting, tx.Revision())
+		return
+	}
+	ticket.Role = Job{Kind: Import, Shared: true, Corrects: p.Corrects}.role()
+	ticket.Enter(order.Listing, tx.Revision())
+}
+
+// Join gives a write its place until Leave, and returns the number of that. It is 0 during an upgrade from 0.7, when
+// writes go on and no job can come.
+func Join(tx *kv.Tx, r Request, p Place) (mvcc.Timestamp, error) {
+	if checkUpgraded() != nil {
+		return 0, nil //nolint:nilerr // the write needs no place
+	}
+	ticket, err := r.ticket(tx, "", string(p.Kind), []order.Name{p.Name})
+	if err != nil {
+		return 0, err
+	}
+	if ticket.Number == order.Last {
+		ticket.Number = nextNumber(tx)
+		p.enter(tx, ticket)
+		putTicket(tx, ticket)
+	}
+	return ticket.Number, nil
+}
+
+// CheckPlace is ErrLostPlace once the ticket of a statement that has joined has lapsed.
+func CheckPlace(tx *kv.Tx, turn Turn) error {
+	if checkUpgraded() == nil && !tx.Get(TicketKey(string(turn)), nil) {
+		return ErrLostPlace
+	}
+	return nil
+}
+
+// borrowPlace gives a job's new ticket the place of its Lender, and sets that one's ticket aside.
+func (j *Job) borrowPlace(tx *kv.Tx, ticket *order.Ticket) error {
+	r := j.Lender
+	if r.Turn == "" {
+		return nil
+	}
+	lent, found := getTicket(tx, string(r.Turn))
+	switch {
+	case found:
+		tx.Delete(TicketKey(lent.ID))
+		j.Ticket, ticket.Number, ticket.Since = lent.Number, lent.Number, lent.Since
+	case r.Queued:
+		return ErrLostPlace
+	default:
+		place := Place{Kind: j.Kind, Corrects: j.Corrects, Removes: j.Removes}
+		lent = &order.Ticket{ID: string(r.Turn), Number: j.Ticket, Names: ticket.Names, Lease: r.Lease, What: ticket.What, Since: r.Since}
+		place.enter(tx, lent)
+	}
+	ticket.Lender = lent.ID
+	tx.Put(lentPrefix+lent.ID, lent)
+	return nil
+}
+
+// returnPlace is part of the write that ends a job.
+func (j Job) returnPlace(tx *kv.Tx) {
+	ticket, _ := getTicket(tx, jobTicket(j.ID))
+	if ticket.Lender == "" {
+		return
+	}
+	defer tx.Delete(lentPrefix + ticket.Lender)
+	var lent order.Ticket
+	if j.State == Succeeded || !tx.Get(lentPrefix+ticket.Lender, &lent) {
+		return
+	}
+	if _, left := receipts.Find(tx, lent.ID); left { // before the job was accepted
+		return
+	}
+	if ticket.Backfill { // which later removals have been free to pass
+		lent.Number = nextNumber(tx)
+	}
+	putTicket(tx, &lent)
+}
