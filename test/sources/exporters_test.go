@@ -102,6 +102,11 @@ func TestMembersThatAnExporterLeavesOut(t *testing.T) {
 		{"BigQuery's name", table, "t000000000012.json", plain, "", nil, "missing_member"},
 		{"BigQuery's integers", table, "t.json", `{"id":"1"}`, "", nil, "missing_member"},
 		{"Snowflake's name", table, "data_0_3_0.json", plain, "", nil, "missing_member"},
+		{"a first object with no integer", "id INT, note TEXT, kg INT DEFAULT 7", "t.json", `{"note":"a"}` + "\n" + `{"id":"1"}`, "", nil, "missing_member"},
+		{"a code with zeros", table, "t.json", `{"id":"007"}`, "", []string{"7|7"}, ""},
+		{"some integers in quotes", table, "t.json", `{"id":"1"}` + "\n" + `{"id":2}`, "", []string{"1|7", "2|7"}, ""},
+		{"its writer has null", table, "t000000000012.json", `{"id":"1"}` + "\n" + `{"id":"2","kg":null}`, "", []string{"1|7", "2|<null>"}, ""},
+		{"a folder of zeros", table, "000000000000/t.json", plain, "", []string{"1|7"}, ""},
 		{"no sign", table, "t-202701051305.json", plain, "", []string{"1|7"}, ""},
 	})
 }

@@ -52,8 +52,8 @@ var (
 // The names that exporters give their files.
 var (
 	sparkPart = regexp.MustCompile(`/part-\d+-[0-9a-f-]{36}[^/]*[-.]c\d{3,}\.[^/]*$`)
-	// BigQuery puts a count of twelve digits in the place of a wildcard, wherever that is.
-	bigQueryShard = regexp.MustCompile(`0{6}\d{6}(\D|$)`)
+	// BigQuery puts a count of twelve digits in the place of a wildcard, which may be anywhere after the last slash.
+	bigQueryShard = regexp.MustCompile(`0{6}\d{6}([^\d/][^/]*)?$`)
 	snowflakePart = regexp.MustCompile(`_\d+_\d+_\d+\.(csv|json)(\.\w+)?$`)
 	// shellChunk is schema@table.tsv, or schema@table@0.tsv with one @ or two.
 	shellChunk = regexp.MustCompile(`/[^/@]+@[^/@.]+(@@?\d+)?\.(tsv|csv|txt)(\.zst|\.gz)?$`)
@@ -66,7 +66,7 @@ func isNamedAsSnowflakes(url string) bool {
 
 var datedName = regexp.MustCompile(`(\d{4}_\d+_\d+|_0\d_\d+|_0\d|_\d{4,})\.(csv|json)(\.\w+)?$`)
 
-// isNamedAsOmittingNulls reports whether a JSON file's name is that of a writer which leaves out NULL members.
-func isNamedAsOmittingNulls(url string) bool {
-	return sparkPart.MatchString(url) || bigQueryShard.MatchString(url) || isNamedAsSnowflakes(url)
+// isNamedAsWarehouses reports whether a file's name is BigQuery's or Snowflake's.
+func isNamedAsWarehouses(url string) bool {
+	return bigQueryShard.MatchString(url) || isNamedAsSnowflakes(url)
 }

@@ -1,12 +1,6 @@
 package format
 
-import (
-	"bytes"
-	"encoding/json"
-	"slices"
-
-	"bulkhead/internal/data/schema"
-)
+import "bytes"
 
 // Amazon Firehose writes one object after another, with no line break. Each such object counts as a line.
 
@@ -55,20 +49,4 @@ func followedObjectLen(text []byte) int {
 		}
 	}
 	return 0
-}
-
-// quotesIntegers reports whether the first object has a string for an integer column, as all of BigQuery's do.
-func (m *matcher) quotesIntegers(top []byte) bool {
-	if !slices.ContainsFunc(m.Columns, func(c TargetColumn) bool { return c.Nullable && c.HasDefault }) {
-		return false
-	}
-	first, _, _ := bytes.Cut(top, []byte{'\n'})
-	var members map[string]json.RawMessage
-	_ = json.Unmarshal(first, &members) // a bad line is no sign
-	for name, value := range members {
-		if slot, known := m.slots[foldName(name)]; known && slot >= 0 && m.Columns[slot].Kind == schema.Int && value[0] == '"' {
-			return true
-		}
-	}
-	return false
 }

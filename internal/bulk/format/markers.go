@@ -61,14 +61,13 @@ func (r *Reader) doubtedMarkers(l *layout, top []byte) (doubted markers) {
 	if d.Null != "" || d.EmptyIsNull {
 		return doubted
 	}
-	doubted |= snowflakeMarker
 	if l.hasField(top, `\N`) { // its writer has that for NULL
 		return doubted
 	}
 	if header := bytes.TrimLeft(top[:l.size], blanks); len(header) > 0 && header[0] == l.quote {
 		doubted |= otherWords
 	}
-	return doubted | sqlWords
+	return doubted | sqlWords | snowflakeMarker
 }
 
 // hasField reports whether text has the field between delimiters or line ends.

@@ -132,7 +132,7 @@ func (r *Reader) readTop(ctx context.Context, o source.Object, file io.Reader) e
 		if err != nil {
 			return err
 		}
-		r.top.omitsNulls = r.dialect.Exporter == Spark || isNamedAsOmittingNulls(o.URL) || r.columns.quotesIntegers(top)
+		r.top.omitsNulls = r.mayOmitNulls(o.URL, top)
 		r.top.runsOn = followedObjectLen(top) > 0
 		r.top.whole = r.top.whole || r.top.runsOn // no later piece could find its first row
 	} else if r.top.layout, err = r.readLayout(ctx, kind); err != nil {
