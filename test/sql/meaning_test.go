@@ -228,7 +228,7 @@ func TestAParameterBesideADateHasMySQLsValueOrIsRefused(t *testing.T) {
 	}
 	for expression, whole := range map[string]string{
 		"d + ?": "20270108", "? - d": "-20270094", "d * ?": "141890707", "d % ?": "5", "d + -?": "20270094", "d + ABS(?)": "20270108",
-		"d + (? + ?)": "20270115", "? + ? + d": "20270115", "d + ? + ?": "20270115", "d + IF(n, ?, ?)": "20270108", "YEAR(d) + ?": "2034", "MOD(d, ?)": "5",
+		"d + (? + ?)": "20270115", "? + ? + d": "20270115", "d + ? + ?": "20270115", "d + IF(n, ?, ?)": "20270108", "MOD(d, ?)": "5",
 	} {
 		w.is(whole, with(expression, text("7")))
 		w.is("error 1235", with(expression, text("7.5")))

@@ -48,9 +48,9 @@ func cast(ctx *sql.Context, e sql.Expression, to *sqlparser.ConvertType) (sql.Ex
 	format := "convert(%s, " + sqlparser.String(to) + ")"
 	kind := TypeName(ctx, to.Type)
 	if like, ok := castKinds[kind]; kind == "year" { // MySQL reads even a bare '0' as a number here
-		e = typedAs(ctx, e, like)
+		e = typedAs(ctx, withoutFraction(ctx, e), like)
 	} else if kind == "signed" || kind == "unsigned" { // and rounds a bare parameter here
-		e = parametersAs(ctx, typedAs(ctx, e, like), like)
+		e = parametersAs(ctx, asCount(ctx, e), like)
 	} else if ok {
 		e = parametersAs(ctx, e, like)
 	}

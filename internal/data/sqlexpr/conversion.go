@@ -81,7 +81,7 @@ func asDouble(ctx *sql.Context, e sql.Expression) sql.Expression {
 
 // asInteger rounds a parameter's fraction, even if it was sent as text.
 func asInteger(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if e = asReadable(ctx, withParameters(ctx, e, numberLiteral)); types.IsSigned(e.Type(ctx)) && e.Type(ctx) != types.Boolean {
+	if e = asReadable(ctx, asCount(ctx, e)); types.IsSigned(e.Type(ctx)) && e.Type(ctx) != types.Boolean {
 		return e
 	}
 	return wrap("integer", e, types.Int64, func(ctx *sql.Context, value any) (any, error) { return int64(sqlvalue.IntegerOf(ctx, value)), nil })
@@ -89,7 +89,7 @@ func asInteger(ctx *sql.Context, e sql.Expression) sql.Expression {
 
 // asBits is the operand of a bit operation.
 func asBits(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if e = asReadable(ctx, withParameters(ctx, e, numberLiteral)); isBytes(e.Type(ctx)) {
+	if e = asReadable(ctx, asCount(ctx, e)); isBytes(e.Type(ctx)) {
 		return refused(ctx, retyped(e, types.Uint64), "a bit operation on a binary string")
 	}
 	return wrap("bits", e, types.Uint64, func(ctx *sql.Context, value any) (any, error) { return castToInteger(ctx, value, true), nil })
@@ -120,7 +120,7 @@ func asInstant(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if types.IsTime(e.Type(ctx)) {
 		return e
 	}
-	return wrap("instant", asLabel(ctx, e), datetime(secondScale(ctx, e)), instantOrNull)
+	return wrap("instant", asLabel(ctx, e), datetime(instantScale(ctx, e)), instantOrNull)
 }
 
 func instantOrNull(ctx *sql.Context, value any) (any, error) {
@@ -209,6 +209,11 @@ func secondScale(ctx *sql.Context, e sql.Expression) int {
 		return sqlvalue.MicroDigits
 	}
 	return min(Scale(ctx, e), sqlvalue.MicroDigits)
+}
+
+// instantScale is secondScale for what is read as an instant, as a TIME is on the current day.
+func instantScale(ctx *sql.Context, e sql.Expression) int {
+	return max(secondScale(ctx, e), TimeScale(ctx, e))
 }
 
 // asType converts one of the expressions that mergedType was given to the type that it returned.

@@ -62,6 +62,12 @@ func convertOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, error)
 			return e.WithChildren(ctx, conditions...)
 		}
 	}
+	if isA[expression.Comparer](e) || isA[*expression.Between](e) {
+		var err error
+		if e, err = compareParameters(ctx, e); err != nil {
+			return nil, err
+		}
+	}
 	switch e := e.(type) {
 	case *expression.Like:
 		sides := mapped(ctx, e.Children()[:2], asText)

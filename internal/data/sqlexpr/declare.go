@@ -76,6 +76,9 @@ func (r Declarer) declare(e sql.Expression) Declared {
 
 // converted looks through a call that the user did not write, since MySQL goes by the operand as it was written.
 func (r Declarer) converted(c *call) Declared {
+	if number := roundedNumber(c); number != nil {
+		return r.declare(number).by(byFunction)
+	}
 	operand := c.args[0]
 	isVariable := isA[*expression.UserVar](operand) || isA[*expression.SystemVar](operand)
 	if isVariable || strings.HasPrefix(c.name, roundedTime) && isA[*expression.Literal](operand) { // or a parameter that has become a TIME

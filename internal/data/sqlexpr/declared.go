@@ -227,6 +227,19 @@ func (d Declared) Selected() Declared {
 	return d.by(byQuery)
 }
 
+// Outgrows reports whether d is an integer that may not fit the bytes in which a prepared statement sends other.
+func (d Declared) Outgrows(other Declared) bool {
+	return other.isWhole() && other.kind != sqltypes.Int64 && (!d.isWhole() || mergeIntegers([]Declared{other, d}).kind != other.kind || other.unsigned && !d.unsigned)
+}
+
+// Widened is the widest type of d's sign, if d is an integer.
+func (d Declared) Widened() Declared {
+	if !d.isWhole() || d.kind == sqltypes.Int64 {
+		return d
+	}
+	return declaredInteger(bigintLength, d.unsigned).by(d.maker)
+}
+
 // Derived is the type of a derived table's column. With copied, MySQL keeps that in a temporary table.
 func (d Declared) Derived(copied bool) Declared {
 	if d.maker == byColumn {

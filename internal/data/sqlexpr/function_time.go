@@ -87,10 +87,10 @@ func timeFunctions() map[string]builtin {
 		"str_to_date": {takes: takes{asText}, gives: parsedType, body: strToDate},
 		"convert_tz":  {takes: takes{asInstant, asText}, gives: instantOfArgs, body: convertZone},
 		"unix_timestamp": {takes: takes{asLabel}, gives: func(ctx *sql.Context, args []sql.Expression) sql.Type {
-			if len(args) == 0 || secondScale(ctx, args[0]) == 0 {
+			if len(args) == 0 || instantScale(ctx, args[0]) == 0 {
 				return types.Int64
 			}
-			return Fixed(secondScale(ctx, args[0]))
+			return Fixed(instantScale(ctx, args[0]))
 		}, body: unixTimestamp},
 		"from_unixtime": {takes: takes{asReadable, asText}, gives: func(ctx *sql.Context, args []sql.Expression) sql.Type {
 			if len(args) > 1 {

@@ -14,6 +14,7 @@ import (
 
 // asJSON makes a JSON scalar of any other value, and so a string of text.
 func asJSON(ctx *sql.Context, e sql.Expression) sql.Expression {
+	e = unpadded(e)
 	switch t := e.Type(ctx); {
 	case types.IsJSON(t):
 		return e

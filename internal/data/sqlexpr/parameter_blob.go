@@ -1,7 +1,6 @@
 package sqlexpr
 
 import (
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,7 +27,7 @@ var (
 	passesUnits = strings.Fields("lcase lower make_set max min ucase upper")
 	// mayMakeBinary give a binary string if all their other results are NULL, and readsCase then differ.
 	mayMakeBinary = strings.Fields("greatest if ifnull least")
-	readsCase     = strings.Fields("instr lcase locate lower position ucase upper")
+	readsCase     = strings.Fields("charset collation field instr lcase locate lower position soundex ucase upper")
 )
 
 var errAmbiguousBlob = fault.NotSupported("this use of a BLOB parameter that spells text " +
@@ -44,26 +43,39 @@ func isAmbiguous(value sqltypes.Value) bool {
 	return spellsText(value) && utf8.RuneCount(value.Raw()) < value.Len()
 }
 
-var mayKeepBytes = regexp.MustCompile(`(?i)json_|@`)
+// mayKeepBytes are the words without which no statement tells a BLOB of ASCII from text.
+var mayKeepBytes = append(strings.Fields("json @ like regexp"), readsCase...)
 
 // NeedsTypeBlobs is false for most statements that TypeBlobs would leave as they are.
 func NeedsTypeBlobs(text string, values []sqltypes.Value) bool {
-	return slices.ContainsFunc(values, isAmbiguous) || slices.ContainsFunc(values, spellsText) && mayKeepBytes.MatchString(text)
+	if !slices.ContainsFunc(values, spellsText) {
+		return false
+	}
+	text = strings.ToLower(text)
+	return slices.ContainsFunc(values, isAmbiguous) || slices.ContainsFunc(mayKeepBytes, func(word string) bool { return strings.Contains(text, word) })
 }
 
 // TypeBlobs makes binary the ambiguous BLOBs whose bytes a statement counts, and reports whether there are any.
 // Its tree must be as it was parsed, and then suits only these values.
 func TypeBlobs(tree sqlparser.SQLNode, values []sqltypes.Value) (found bool, err error) {
 	b, all := followBlobs(tree, values, isAmbiguous), followBlobs(tree, values, spellsText)
-	if sqltree.Contains(tree, b.isMisread) || sqltree.Contains(tree, all.becomesJSON) {
+	if sqltree.Contains(tree, b.isMisread) || sqltree.Contains(tree, all.becomesJSON) || sqltree.Contains(tree, all.isReadAsBytes) {
 		return false, errAmbiguousBlob
 	}
+	var wanted []*sqlparser.Expr // the places that need whole characters
 	err = sqltree.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		if set, ok := node.(*sqlparser.SetVarExpr); ok { // a variable is binary from then on
 			if _, bare := set.Expr.(*sqlparser.SQLVal); bare {
 				all.retype(all.flowOf(set.Expr))
 			} else if !b.flowOf(set.Expr).isEmpty() {
 				return false, errAmbiguousBlob
+			}
+		}
+		if f, ok := node.(*sqlparser.FuncExpr); ok && slices.Contains(readsCase, f.Name.Lowered()) {
+			for _, item := range f.Exprs {
+				if arg, ok := item.(*sqlparser.AliasedExpr); ok && !b.flowOf(arg.Expr).isEmpty() {
+					wanted = append(wanted, &arg.Expr)
+				}
 			}
 		}
 		for _, operand := range operandsOf(node) {
@@ -74,7 +86,17 @@ func TypeBlobs(tree sqlparser.SQLNode, values []sqltypes.Value) (found bool, err
 		found = b.makeBinary(node) || found
 		return true, nil
 	}, tree)
+	for _, place := range wanted {
+		*place = onceBuilt(withOwnType(*place), refuseBytes)
+	}
 	return found, err
+}
+
+func refuseBytes(ctx *sql.Context, piece sql.Expression) (sql.Expression, error) {
+	if isBytes(piece.Type(ctx)) {
+		return nil, errAmbiguousBlob
+	}
+	return piece, nil
 }
 
 // blobs follows some of the BLOBs through a statement.
@@ -143,6 +165,8 @@ func (b blobs) flowOfOne(tree sqlparser.Expr) flow {
 		return b.flowOf(e.Str)
 	case *sqlparser.FuncExpr:
 		return b.flowOfCall(e.Name.Lowered(), argumentsOf(e))
+	case *sqlparser.CaseExpr:
+		return b.flowOfChoice(resultsOfCase(e))
 	case *sqlparser.ColName:
 		return flow{odd: b.columns[e.Name.Lowered()]}
 	case *sqlparser.Subquery:
@@ -161,6 +185,12 @@ func (b blobs) flowOfOne(tree sqlparser.Expr) flow {
 func (b blobs) flowOfCall(name string, args []sqlparser.Expr) flow {
 	switch {
 	case len(args) == 0:
+	case (name == "coalesce" || name == "nullif") && slices.ContainsFunc(args, isNull) && b.flowOfChoice(args).binary:
+		f := b.flowOf(args...)
+		f.binary = true
+		return f
+	case name == "concat" && b.flowOf(args...).binary && !slices.ContainsFunc(args, b.isOtherText):
+		return flow{odd: true, binary: true}
 	case slices.Contains(cutsUnits, name) || slices.Contains(keepsUnits, name):
 		return b.flowOf(args[0])
 	case slices.Contains(passesUnits, name):
@@ -175,11 +205,16 @@ func (b blobs) flowOfCall(name string, args []sqlparser.Expr) flow {
 		if name == "if" {
 			args = args[1:]
 		}
-		if f := b.flowOf(args...); !f.isEmpty() && !slices.ContainsFunc(args, b.isOtherText) {
-			return flow{odd: true, binary: true}
-		}
+		return b.flowOfChoice(args)
 	}
 	return flow{}
+}
+
+func (b blobs) flowOfChoice(results []sqlparser.Expr) flow {
+	if b.flowOf(results...).isEmpty() || slices.ContainsFunc(results, b.isOtherText) {
+		return flow{}
+	}
+	return flow{odd: true, binary: true}
 }
 
 // isOtherText reports whether a result gives a choice its character set. A parameter may be NULL or another BLOB.
@@ -201,8 +236,6 @@ func (b blobs) isMisread(node sqlparser.SQLNode) bool {
 		case len(args) == 0:
 		case strings.HasPrefix(name, "regexp_"): // which take it for latin1
 			return !b.flowOf(args...).isEmpty()
-		case slices.Contains(readsCase, name):
-			return b.flowOf(args...).binary
 		case (name == "lpad" || name == "rpad") && len(args) == 3:
 			return b.flowOf(args[0]).odd || !b.flowOf(args[2]).isEmpty() || !b.flowOf(args[0]).isEmpty() && !b.isASCII(args[2])
 		case counts(name):
@@ -212,17 +245,28 @@ func (b blobs) isMisread(node sqlparser.SQLNode) bool {
 	return false
 }
 
-// becomesJSON reports whether a function makes a JSON value of a BLOB, which MySQL spells in base64.
-func (b blobs) becomesJSON(node sqlparser.SQLNode) bool {
-	f, ok := node.(*sqlparser.FuncExpr)
-	if !ok || len(f.Exprs) == 0 {
-		return false
+// isReadAsBytes reports whether a choice has made a binary string of a BLOB, in a place that tells one from text.
+func (b blobs) isReadAsBytes(node sqlparser.SQLNode) bool {
+	switch e := node.(type) {
+	case *sqlparser.ComparisonExpr:
+		matches := strings.HasSuffix(e.Operator, sqlparser.LikeStr) || strings.HasSuffix(e.Operator, sqlparser.RegexpStr)
+		return matches && b.flowOf(e.Left, e.Right).binary
+	case *sqlparser.FuncExpr:
+		name := e.Name.Lowered()
+		return (slices.Contains(readsCase, name) || strings.HasPrefix(name, "regexp_")) && b.flowOf(argumentsOf(e)...).binary
 	}
-	switch f.Name.Lowered() {
-	case "json_array", "json_arrayagg", "json_object", "json_objectagg":
-		return !b.flowOf(argumentsOf(f)...).isEmpty()
-	case "json_set", "json_insert", "json_replace", "json_array_append", "json_array_insert":
-		return !b.flowOf(argumentsOf(f)[1:]...).isEmpty()
+	return false
+}
+
+// becomesJSON reports whether a BLOB is to be a document or a part of one. MySQL spells it in base64, or fails.
+func (b blobs) becomesJSON(node sqlparser.SQLNode) bool {
+	switch e := node.(type) {
+	case *sqlparser.ConvertExpr:
+		return strings.EqualFold(e.Type.Type, "json") && !b.flowOf(e.Expr).isEmpty()
+	case *sqlparser.JSONTableExpr:
+		return !b.flowOf(e.Data).isEmpty()
+	case *sqlparser.FuncExpr:
+		return strings.HasPrefix(e.Name.Lowered(), "json_") && !b.flowOf(argumentsOf(e)...).isEmpty()
 	}
 	return false
 }

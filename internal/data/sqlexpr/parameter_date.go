@@ -12,8 +12,11 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/data/sqlvalue"
 )
+
+var errBesideDate = fault.NotSupported("arithmetic of a DATE or YEAR with a parameter that is no plain integer (use INTERVAL, or CAST the parameter)")
 
 // checkBesideDate refuses the parameters that have no one value in arithmetic with a DATE or a YEAR. MySQL types them as integers there,
 // and cuts, rounds or keeps a fraction by how each was sent, and by what the statement's other parameters hold.
@@ -27,9 +30,31 @@ func checkBesideDate(ctx *sql.Context, written *sqlparser.BinaryExpr, built sql.
 		if !isDayOrYear(ctx, unconverted(operands[1-i])) {
 			continue
 		}
-		if typed, odd := typedByParameters(tree); typed && (odd || transform.InspectExpr(ctx, operands[i], hasFraction)) {
-			return fault.NotSupported("arithmetic of a DATE or YEAR with a parameter that is no plain integer (use INTERVAL, or CAST the parameter)")
+		isCut := hasFraction
+		if !types.IsDateType(unconverted(operands[1-i]).Type(ctx)) { // beside a YEAR, one that was sent as a number stays whole
+			isCut = isTextWithFraction
 		}
+		if typed, odd := typedByParameters(tree); typed && (odd || transform.InspectExpr(ctx, operands[i], isCut)) {
+			return errBesideDate
+		}
+	}
+	return nil
+}
+
+// checkDateDivision refuses the quotients of a DATE that MySQL makes DECIMALs or DOUBLEs by what the statement's other parameters hold.
+func checkDateDivision(ctx *sql.Context, written *sqlparser.BinaryExpr, built sql.Expression) error {
+	if written.Operator != sqlparser.DivStr || !isOfParameters(written.Right) {
+		return nil
+	}
+	dividend := built.Children()[0]
+	isOdd := types.IsFloat
+	if sum, ok := dividend.(*arithmetic); ok && sqltree.Contains(written.Left, isGivenLater) && hasType(ctx, each(sum.Children(), unconverted), types.IsDateType) {
+		isOdd = func(t sql.Type) bool { return !isWhole(t) && t != types.Null }
+	} else if !types.IsDateType(dividend.Type(ctx)) {
+		return nil
+	}
+	if transform.InspectExpr(ctx, built, func(_ *sql.Context, e sql.Expression) bool { return isA[*expression.Literal](e) && isOdd(e.Type(ctx)) }) {
+		return errBesideDate
 	}
 	return nil
 }
@@ -53,14 +78,12 @@ func typedByParameters(tree sqlparser.Expr) (typed, odd bool) {
 	case *sqlparser.BinaryExpr:
 		sources, odd = append(sources, e.Left, e.Right), e.Operator == sqlparser.DivStr
 	case *sqlparser.CaseExpr:
-		for _, when := range e.Whens {
-			sources = append(sources, when.Val)
-		}
-		sources = append(sources, e.Else)
+		sources = resultsOfCase(e)
 	case *sqlparser.FuncExpr:
 		switch name := e.Name.Lowered(); name {
 		case "if":
 			sources = argumentsOf(e)[min(1, len(e.Exprs)):]
+			odd = slices.ContainsFunc(sources, isNull)
 		case "abs", "mod", "coalesce", "ifnull", "nullif", "greatest", "least", "any_value":
 			sources, odd = argumentsOf(e), name != "abs" && name != "mod"
 		}
@@ -90,6 +113,14 @@ func argumentsOf(f *sqlparser.FuncExpr) []sqlparser.Expr {
 	return args
 }
 
+// resultsOfCase ends with nil if there is no ELSE.
+func resultsOfCase(e *sqlparser.CaseExpr) (results []sqlparser.Expr) {
+	for _, when := range e.Whens {
+		results = append(results, when.Val)
+	}
+	return append(results, e.Else)
+}
+
 func isNull(tree sqlparser.Expr) bool {
 	_, is := tree.(*sqlparser.NullVal)
 	return is || tree == nil
@@ -106,4 +137,8 @@ func hasFraction(_ *sql.Context, e sql.Expression) bool {
 	}
 	number := sqlvalue.DecimalOf(nil, literal.Value())
 	return number.Cmp(sqlvalue.ToScale(number, 0, apd.RoundDown)) != 0
+}
+
+func isTextWithFraction(ctx *sql.Context, e sql.Expression) bool {
+	return isText(e.Type(ctx)) && hasFraction(ctx, e)
 }

@@ -31,12 +31,15 @@ func correctSyntax(node sqlparser.SQLNode) (descend bool, err error) {
 		spellBitsAsHex(n)
 	case *sqlparser.SetVarExpr:
 		if n.Scope == sqlparser.SetScope_User {
-			n.Expr = onceBuilt(n.Expr, func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) { return AsVariable(ctx, e), nil })
+			n.Expr = onceBuilt(n.Expr, func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+				return AsVariable(ctx, unpadded(e)), nil
+			})
 		}
 	case *sqlparser.FuncExpr:
 		if isExtreme(n.Name.Lowered()) {
 			markWords(n.Exprs)
 		}
+		checkArgument(n)
 	case *sqlparser.CollateExpr:
 		if _, isColumn := n.Expr.(*sqlparser.ColName); isColumn { // the engine's takes no ENUM
 			n.Expr = onceBuilt(n.Expr, func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) { return asLabel(ctx, e), nil })

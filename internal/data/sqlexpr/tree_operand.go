@@ -1,6 +1,7 @@
 package sqlexpr
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -183,7 +184,7 @@ func withOwnType(e sqlparser.Expr) sqlparser.Expr {
 		return onceBuilt(e, correctOperator)
 	case *sqlparser.BinaryExpr:
 		return onceBuilt(e, func(ctx *sql.Context, built sql.Expression) (sql.Expression, error) {
-			if err := checkBesideDate(ctx, written, built); err != nil {
+			if err := cmp.Or(checkBesideDate(ctx, written, built), checkDateDivision(ctx, written, built), checkBitOperands(ctx, written, built)); err != nil {
 				return nil, err
 			}
 			return correctOperator(ctx, built)
@@ -193,6 +194,10 @@ func withOwnType(e sqlparser.Expr) sqlparser.Expr {
 			return onceBuilt(e, func(ctx *sql.Context, built sql.Expression) (sql.Expression, error) {
 				return built, checkBesideDate(ctx, &sqlparser.BinaryExpr{Operator: sqlparser.ModStr, Left: args[0], Right: args[1]}, built)
 			})
+		}
+		givenLater := markLaterPlaces(written)
+		if givenLater {
+			return onceBuilt(e, keptPlaces)
 		}
 	case *sqlparser.CaseExpr:
 		return onceBuilt(e, correctOperator)

@@ -56,7 +56,7 @@ func (b *binder) bind(ctx *sql.Context, text string) (e sql.Expression, err erro
 		err = sqlexpr.CheckOperands(ctx, e, 1)
 	}
 	if err == nil {
-		e, err = sqlexpr.CorrectExpression(ctx, e)
+		e, err = sqlexpr.CorrectExpression(sqlexpr.WithParameters(ctx, nil, nil), e) // its constants are not the statement's parameters
 	}
 	if err != nil && fault.From(err).Kind == fault.Internal {
 		err = fault.New(fault.BadInput, "%w", err)

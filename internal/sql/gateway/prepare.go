@@ -187,7 +187,7 @@ func (g *Gateway) bind(ctx *sql.Context, p *session.Prepared, values []sqltypes.
 	} else if !stmt.cutsBlobs {
 		stmt, err = g.treeOf(ctx, p)
 	}
-	stmt.prepared, stmt.Bindings = p, make(map[string]sqlparser.Expr, len(values))
+	stmt.prepared, stmt.values, stmt.Bindings = p, values, make(map[string]sqlparser.Expr, len(values))
 	for i, value := range values {
 		stmt.Bindings["v"+strconv.Itoa(i+1)] = sqlexpr.Untyped(sqlexpr.Parameter(value))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
@@ -37,6 +38,7 @@ type Statement struct {
 	Text     string
 	Parsed   sqlparser.Statement       // nil if Text holds only comments
 	Bindings map[string]sqlparser.Expr // the values of its placeholders
+	values   []sqltypes.Value          // the same, as they were sent
 	prepared *session.Prepared         // or nil
 	kept     *session.Tree             // or nil, if prepared is not to keep Parsed
 	// cutsBlobs is set if sqlexpr.TypeBlobs has changed Parsed, in a way that cannot be spelled for workers.
@@ -55,7 +57,7 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 	if err := stmt.correct(); err != nil {
 		return nil, nil, err
 	}
-	ctx = limitTime(ctx, stmt)
+	ctx = sqlexpr.WithParameters(limitTime(ctx, stmt), target, stmt.values)
 	s := session.Of(ctx)
 	s.NewStatement()
 	defer s.EndStatement()

@@ -120,6 +120,7 @@ func (b *binder) recursive(t *commonTable, union *ast.SetOp) *query {
 			refuse(erRecursiveShape, "The recursive part of '%s' must read it once, in an inner join, and have no aggregate, window or LIMIT", t.As)
 		}
 		c.adopt(step, first)
+		b.makeRoom(c.query, step)
 		all = append(all, c.plan(step))
 	}
 	if op.Step, c.combined = all, op; !keepsDuplicates(union.Type) {

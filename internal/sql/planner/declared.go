@@ -66,3 +66,18 @@ func (b *binder) deriveType(c *column) sqlexpr.Declared {
 		return r.Declare(c.origin)
 	}
 }
+
+// makeRoom declares a recursive query's integers as BIGINTs if a step may outgrow one, since its later rows are not held to the type of its first.
+func (b *binder) makeRoom(q, step *query) {
+	outgrown := false
+	for i, o := range q.outputs {
+		outgrown = outgrown || b.declarer().Declare(step.outputs[i].value).Outgrows(b.declarer().Declare(o.field))
+	}
+	if !outgrown {
+		return
+	}
+	for _, o := range q.outputs {
+		c := b.columnOf(o.field)
+		c.declared = new(b.declareColumn(c).Widened())
+	}
+}

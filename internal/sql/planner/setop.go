@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/data/sqlexpr"
@@ -35,8 +36,10 @@ func (b *binder) combine(parts []*query) combination {
 		merged := b.like(first.name, convert(first.field))
 		merged.block, merged.Nullable, merged.oldWeights = c.block, true, sqlexpr.HasOldWeights(b.ctx, values...)
 		merged.choices = values
-		for _, value := range values {
-			merged.scale = max(merged.scale, sqlexpr.TimeScale(b.ctx, value))
+		if types.IsTimespan(merged.Type) { // a scale would make a TIME of any other type
+			for _, value := range values {
+				merged.scale = max(merged.scale, sqlexpr.TimeScale(b.ctx, value))
+			}
 		}
 		field := b.field(merged)
 		c.outputs = append(c.outputs, &output{name: first.name, raw: field, value: field, field: field, slot: merged.slot})

@@ -41,7 +41,7 @@ func (b *binder) scalarSubquery(s *scope, tree *ast.Subquery) sql.Expression {
 	q := b.inner(s, tree)
 	first := q.outputs[0].value
 	if len(q.outputs) == 1 && (isStringConstant(first) || sqlexpr.IsConstantDate(b.ctx, first)) && b.isBare(q) {
-		return first
+		return sqlexpr.Settled(first)
 	}
 	whole := b.subquery(q, tree)
 	var row expression.Tuple
