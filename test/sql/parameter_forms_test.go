@@ -58,6 +58,7 @@ func TestABlobParameterIsRefusedWhereMySQLKeepsItsBytes(t *testing.T) {
 	blob := parameter{kind: blobType, bytes: counted("ab")}
 	for _, expression := range []string{
 		"CAST(? AS JSON)", "JSON_VALID(?)", "JSON_TYPE(COALESCE(?))", "j = ?", "(SELECT ?) <> j", "j IN (1, ?)", "(n, j) = (1, ?)",
+		"(SELECT j = v FROM (SELECT ? AS v FROM t) given)",
 		"UPPER(IFNULL(?, NULL))", "LOCATE('A', COALESCE(NULL, ?))", "FIELD(NULLIF(?, NULL), 'AB')", "CASE WHEN n THEN ? END LIKE 'A_'",
 	} {
 		w.is(unsupported, with(expression, blob))
@@ -96,4 +97,10 @@ func TestATimeMergedWithADateKeepsBoth(t *testing.T) {
 	c.gives("2020-01-10 00:00:00.000", "SELECT d FROM t UNION ALL SELECT at FROM t ORDER BY 1 LIMIT 1")
 	c.gives("10:00:00.750", "SELECT RIGHT(MAX(d), 12) FROM (SELECT d FROM t UNION SELECT at FROM t) u")
 	c.gives("10:00:00.750,.750", "SELECT RIGHT(IF(d IS NULL, d, at), 12), RIGHT(UNIX_TIMESTAMP(at), 4) FROM t")
+}
+
+func TestBytesThatSpellNoTextAreNoJSONString(t *testing.T) {
+	c := connect(t, "CREATE TABLE t (b VARBINARY(2))", "INSERT INTO t VALUES (x'ff')")
+	c.fails(3144, "SELECT JSON_QUOTE(b) FROM t")
+	c.fails(3144, "SELECT JSON_UNQUOTE(CONCAT(b)) FROM t")
 }

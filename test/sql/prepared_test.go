@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -90,9 +91,15 @@ func TestStatementGivesTheSameAsTextPreparedAndPipelined(t *testing.T) {
 			}
 			want := run(false, false)
 			require.Contains(t, want, "ROLLBACK: ")
+			require.Equal(t, want, run(false, true), "pipelined, with %s", value.spelled)
+			number, err := strconv.ParseFloat(value.spelled, 64)
+			if err == nil && number != 0 && slices.Contains(want, "INSERT INTO t (id, c7) VALUES (2, ?): error 1292") {
+				for column := 7; column <= 10; column++ { // unlike a constant, a parameter that is no date fails a write that compares it with one
+					want[slices.Index(want, fmt.Sprintf("DELETE FROM t WHERE id = 2 AND c%d >= ?: ", column))] += "error 1292"
+				}
+			}
 			require.Equal(t, want, run(true, false), "prepared, with %s", value.spelled)
 			require.Equal(t, want, run(true, true), "prepared and pipelined, with %s", value.spelled)
-			require.Equal(t, want, run(false, true), "pipelined, with %s", value.spelled)
 		}
 	}
 }

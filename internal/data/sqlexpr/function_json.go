@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -28,8 +29,8 @@ func jsonFunctions() map[string]builtin {
 	}
 	return map[string]builtin{
 		"json_extract": {takes: takes{asGivenDocument, asText}, gives: aDocument, body: jsonExtract},
-		"json_unquote": {takes: takes{asUnquoted}, gives: always(jsonTextType), body: jsonUnquote},
-		"json_quote":   {takes: takes{asText}, gives: always(jsonTextType), body: func(a *arguments) any { return jsonText(a.ctx, a.text(0)) }},
+		"json_unquote": {takes: takes{asUnquoted}, gives: always(jsonTextType), body: spelling(jsonUnquote)},
+		"json_quote":   {takes: takes{asText}, gives: always(jsonTextType), body: spelling(func(a *arguments) any { return jsonText(a.ctx, a.text(0)) })},
 		"json_type": {takes: takes{asGivenDocument}, gives: always(jsonTextType), body: func(a *arguments) any {
 			if cast, ok := a.call.args[0].(*call); ok && strings.HasPrefix(cast.format, "convert(") && castKind(a.ctx, cast) != "" {
 				return castKind(a.ctx, cast)
@@ -215,6 +216,16 @@ func asUnquoted(ctx *sql.Context, e sql.Expression) sql.Expression {
 		return e
 	}
 	return asText(ctx, e)
+}
+
+// spelling keeps a function from giving bytes that are no UTF-8 as text, which a driver cannot decode.
+func spelling(run body) body {
+	return func(a *arguments) any {
+		if bytes, ok := a.values[0].([]byte); ok && !utf8.Valid(bytes) {
+			return fault.New(fault.BadInput, "Cannot create a JSON value from a string with CHARACTER SET 'binary'.").WithCode(3144)
+		}
+		return run(a)
+	}
 }
 
 // jsonText returns a value's text, or an error.

@@ -23,6 +23,8 @@ type sentKey struct{}
 type sent struct {
 	tree   sqlparser.SQLNode
 	values []sqltypes.Value
+	// origin, if set, is as in EnumCheck.
+	origin func(sql.Expression) sql.Expression
 }
 
 // WithParameters is for planning a prepared statement that has these values.
@@ -30,7 +32,17 @@ func WithParameters(ctx *sql.Context, tree sqlparser.SQLNode, values []sqltypes.
 	if len(values) == 0 && ctx.Value(sentKey{}) == nil {
 		return ctx
 	}
-	return ctx.WithContext(context.WithValue(ctx.Context, sentKey{}, sent{tree, values}))
+	return ctx.WithContext(context.WithValue(ctx.Context, sentKey{}, sent{tree: tree, values: values}))
+}
+
+// WithOrigins lets BLOB parameters be followed through aliases, derived tables and subqueries.
+func WithOrigins(ctx *sql.Context, origin func(sql.Expression) sql.Expression) *sql.Context {
+	s, _ := ctx.Value(sentKey{}).(sent)
+	if !slices.ContainsFunc(s.values, func(v sqltypes.Value) bool { return v.Type() == sqltypes.Blob }) {
+		return ctx
+	}
+	s.origin = origin
+	return ctx.WithContext(context.WithValue(ctx.Context, sentKey{}, s))
 }
 
 // compareParameters refuses a BLOB beside JSON, which MySQL takes for bytes. Beside a date, it makes NULL of a number that is none.
@@ -94,8 +106,14 @@ func (s sent) beside(ctx *sql.Context, e, other sql.Expression) sql.Expression {
 func (s sent) isBlob(e sql.Expression) bool {
 	if literal, ok := e.(*expression.Literal); ok {
 		return s.gave(spellsText, func(text string) bool { return literal.Value() == any(text) })
+	} else if c, ok := e.(*call); ok && c.hidden {
+		return s.isBlob(c.args[0])
 	}
 	sources, _ := typeSources(e)
+	if sources == nil && s.origin != nil {
+		origin := s.origin(e)
+		return origin != nil && s.isBlob(origin)
+	}
 	return slices.ContainsFunc(sources, s.isBlob)
 }
 

@@ -107,8 +107,9 @@ func (b *binder) finish(owner *block, raw sql.Expression) sql.Expression {
 		fail(sql.ErrSyntaxError.New("an INTERVAL must be added to a date"))
 	}
 	fail(sqlexpr.CheckOperands(b.ctx, raw, 1))
-	e := must(sqlexpr.CorrectExpression(b.ctx, raw))
-	fail(b.enums().Value(e))
+	enums := b.enums()
+	e := must(sqlexpr.CorrectExpression(sqlexpr.WithOrigins(b.ctx, enums.Origin), raw))
+	fail(enums.Value(e))
 	e, _, err := transform.Expr(b.ctx, e, hashLists)
 	fail(err)
 	if owner != nil {
