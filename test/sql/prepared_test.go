@@ -93,7 +93,7 @@ func TestStatementGivesTheSameAsTextPreparedAndPipelined(t *testing.T) {
 			require.Contains(t, want, "ROLLBACK: ")
 			require.Equal(t, want, run(false, true), "pipelined, with %s", value.spelled)
 			number, err := strconv.ParseFloat(value.spelled, 64)
-			if err == nil && number != 0 && slices.Contains(want, "INSERT INTO t (id, c7) VALUES (2, ?): error 1292") {
+			if err == nil && number != 0 && w.query("SELECT CAST("+value.spelled+" AS DATETIME) IS NULL").String() == "1" {
 				for column := 7; column <= 10; column++ { // unlike a constant, a parameter that is no date fails a write that compares it with one
 					want[slices.Index(want, fmt.Sprintf("DELETE FROM t WHERE id = 2 AND c%d >= ?: ", column))] += "error 1292"
 				}
