@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -32,7 +33,7 @@ func TestAFormerCoordinatorLeavesTheRecordOfFilesAlone(t *testing.T) {
 	job, err := metas.Job(ctx, id)
 	require.NoError(t, err)
 	enter := func() error {
-		_, err := loaded.Ledger{Catalog: metas, Txns: txns, Table: job.Table}.EnterFiles(ctx, loaded.Attempt{Job: job, Filters: []uint64{0}}, loaded.Files{})
+		_, err := loaded.Ledger{Catalog: metas, Txns: txns, Table: job.Table}.EnterFiles(ctx, loaded.Attempt{Job: job, Filters: []uint64{0}}, loaded.Files{Reads: slices.Values([]loaded.Read{})})
 		return err
 	}
 	require.NoError(t, enter())

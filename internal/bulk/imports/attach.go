@@ -156,7 +156,7 @@ func (s *Service) readAtHand(ctx context.Context, statement Import, state loaded
 	if err != nil {
 		return none, err
 	}
-	return reads[0], nil
+	return slices.Collect(reads)[0], nil
 }
 
 func notUnderLabel(earlier catalog.Job, url string) error {

@@ -137,8 +137,11 @@ func (g *reloadGuard) enterCopy(ctx context.Context, totals plan.Totals) (loaded
 
 func (g *reloadGuard) enterFiles(ctx context.Context, contents []plan.FileContent, totals plan.Totals) (none loaded.Verdict, err error) {
 	p := g.plan
-	if err := g.checkUntouched(ctx, &p.Recipe, contents); err != nil {
-		return none, err
+	const checkedAtOnce = 8192 // so that no second list of all the files takes up memory
+	for some := range slices.Chunk(contents, checkedAtOnce) {
+		if err := g.checkUntouched(ctx, &p.Recipe, some); err != nil {
+			return none, err
+		}
 	}
 	if g.attempt.State.Former && !g.attempt.Reloads {
 		if contents, err = g.withFormerSums(ctx, contents); err != nil {
@@ -146,7 +149,7 @@ func (g *reloadGuard) enterFiles(ctx context.Context, contents []plan.FileConten
 		}
 	}
 	since := loaded.Moment{Space: g.Catalog.Origins(), Job: g.attempt.Job.ID, At: p.Origin}
-	in := loaded.Files{Since: since, Origin: p.RowOrigin, Rows: totals.Origins.Rows, Listing: p.Listing, LakeID: p.LakeID, Exported: p.Exported}
+	in := loaded.Files{Count: len(contents), Since: since, Origin: p.RowOrigin, Rows: totals.Origins.Rows, Listing: p.Listing, LakeID: p.LakeID, Exported: p.Exported}
 	if in.Reads, err = p.Reads(contents, g.Spec.Original); err != nil {
 		return none, err
 	}

@@ -81,7 +81,7 @@ func (s skipping) byContent(ctx context.Context, objects []source.Object) (map[s
 	if err != nil {
 		return nil, err
 	}
-	known, err := s.ledger.Recognize(ctx, reads, filters, !s.Spec.Options.DryRun)
+	known, err := s.ledger.Recognize(ctx, slices.Collect(reads), filters, !s.Spec.Options.DryRun)
 	maps.Copy(skipped, known)
 	return skipped, err
 }

@@ -1,7 +1,9 @@
 package loaded
 
 import (
+	"cmp"
 	"context"
+	"iter"
 	"math"
 	"slices"
 
@@ -30,7 +32,9 @@ func (a Attempt) stamp() stamp { return stamp{Job: a.Job.ID, Epoch: a.Job.Epoch}
 
 // Files is the input of an import.
 type Files struct {
-	Reads []Read
+	// Reads may be gone through several times. All of them at once would take too much memory.
+	Reads iter.Seq[Read]
+	Count int
 	// Since is when the job was planned. Origin is the job's own.
 	Since  Moment
 	Origin schema.Origin
@@ -46,69 +50,84 @@ type Files struct {
 	LakeFolder, LakeID string
 }
 
-// loads sorts the files by the origins of their rows. One that gives only some of its keys has rows under two.
-func (in Files) loads(a Attempt) (loads []Load) {
+// eachLoad sorts the files by the origins of their rows. One that gives only some of its keys has rows under two.
+func (in Files) eachLoad(a Attempt, visit func(Load) error) (err error) {
 	holding := func(origins schema.OriginRange, reading uint64) Holding {
 		return Holding{Origins: origins, Since: in.Since, Reading: reading, Filter: a.Filters[0]}
 	}
 	only := func(o schema.Origin) schema.OriginRange { return schema.OriginRange{First: o, Last: o} }
 	rowless := Load{Holding: Holding{Filter: a.Filters[0]}}
 	shared := Load{Holding: holding(only(in.Origin), in.Reading), Rows: in.Rows[in.Origin]}
-	for _, read := range in.Reads {
+	add := func(load *Load, file File) {
+		if len(load.Files) == filesInALoad {
+			err, load.Files = cmp.Or(err, visit(*load)), nil
+		}
+		load.Files = append(load.Files, file)
+	}
+	sharing, anyApart := 0, false
+	for read := range in.Reads {
 		file, own := read.file(), in.Origin.File(read.Number)
 		if a.State.Former && read.Rows > 0 {
 			file.Former = append(file.Former, a.State.byName(read.Object, in.Listing)[1:]...)
 		}
 		apart := in.Rows[own]
 		if apart > 0 {
-			loads = append(loads, Load{Holding: holding(only(own), in.FileReading), Files: []File{file}, OneFile: true})
+			anyApart, err = true, visit(Load{Holding: holding(only(own), in.FileReading), Files: []File{file}, OneFile: true})
 		}
 		if apart < read.Rows && (shared.Rows > 0 || a.Declares) {
-			shared.Files = append(shared.Files, file)
+			sharing++
+			add(&shared, file)
 		} else if apart == 0 {
-			rowless.Files = append(rowless.Files, file)
+			add(&rowless, file)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	shared.OneFile = len(shared.Files) == 1
-	if in.LakeFolder != "" && len(loads)+len(shared.Files) > 0 {
+	shared.OneFile = sharing == 1
+	if in.LakeFolder != "" && (anyApart || sharing > 0) {
 		reading := in.Reading
-		if len(loads) > 0 {
+		if anyApart {
 			reading = in.FileReading
 		}
-		loads = append(loads, Load{Holding: holding(in.Origin.WithFiles(), reading), Files: []File{lakeFile(in.LakeID, in.LakeFolder)}})
+		err = visit(Load{Holding: holding(in.Origin.WithFiles(), reading), Files: []File{lakeFile(in.LakeID, in.LakeFolder)}})
 	}
-	return append(loads, shared, rowless)
+	return cmp.Or(err, visit(shared), visit(rowless))
 }
 
 // EnterFiles records an import's files, and says what stands in their way. It may be repeated.
-func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (none Verdict, err error) {
-	j, loads := l.newJudge(a), in.loads(a)
-	if a.Declares {
-		if loads, err = l.sparingKnown(ctx, loads); err != nil {
-			return none, err
-		}
-	}
-	j.verdict.Files = len(in.Reads)
+func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (Verdict, error) {
+	j := l.newJudge(a)
 	// Files with given keys collide if they are alike, and a lake's log knows best what its files are.
+	var twins twinSearch
 	if !a.AllowsTwins && in.FileReading == 0 && in.LakeFolder == "" {
-		j.refuseTwins(loads, in.Exported)
+		twins = twinSearch{names: map[twin]string{}, exported: in.Exported}
 	}
-	err = j.enter(ctx, func(add func(stamp, Load) error) (err error) {
-		for i := 0; i < len(loads) && err == nil; i++ {
-			err = add(a.stamp(), loads[i])
-		}
-		return err
+	err := j.enter(ctx, func(add func(stamp, Load) error) error {
+		return in.eachLoad(a, func(load Load) (err error) {
+			twins.add(load)
+			loads := []Load{load}
+			if a.Declares {
+				loads, err = l.sparingKnown(ctx, loads)
+			}
+			for i := 0; i < len(loads) && err == nil; i++ {
+				err = add(a.stamp(), loads[i])
+			}
+			return err
+		})
 	})
-	if err == nil {
+	if j.verdict.Files, j.verdict.Refusal = in.Count, twins.refusal; err == nil {
 		err = l.noteEvent(ctx, a, Summary{})
 	}
 	if err != nil || a.Reloads {
 		return j.verdict, err
 	}
 	var withRows []source.Object
-	for _, read := range in.Reads {
-		if read.Rows > 0 {
-			withRows = append(withRows, read.Object)
+	if a.Occupied { // which is set only beside a Gap, or records that may hide a file
+		for read := range in.Reads {
+			if read.Rows > 0 {
+				withRows = append(withRows, read.Object)
+			}
 		}
 	}
 	if err := j.doubtUnknown(ctx, withRows); err != nil {

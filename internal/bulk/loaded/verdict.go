@@ -210,29 +210,33 @@ func (j *judge) causeOf(p probe, m mark) cause {
 	return otherName
 }
 
-// refuseTwins looks for two files of one import that have the same rows, or begin with them. It passes over files that
+// twinSearch looks for two files of one import that have the same rows, or begin with them. It passes over files that
 // only repeat a few rows: equal rows are meant there, and such files are alike by chance. So are an export's parts.
-func (j *judge) refuseTwins(loads []Load, exported bool) {
-	type twin struct {
-		digest Digest
-		part   string
+// The zero twinSearch finds none.
+type twinSearch struct {
+	names    map[twin]string
+	exported bool
+	refusal  string
+}
+
+type twin struct {
+	digest Digest
+	part   string
+}
+
+func (s *twinSearch) add(load Load) {
+	if s.names == nil || s.refusal != "" || !load.OneFile || load.Holding.Reading != 0 || load.Files[0].isRepetitive {
+		return
 	}
-	names := map[twin]string{}
-	for _, load := range loads {
-		if !load.OneFile || load.Holding.Reading != 0 || load.Files[0].isRepetitive {
-			continue
+	file, part := load.Files[0], ""
+	if s.exported {
+		part = path.Base(file.what)
+	}
+	for _, d := range []Digest{file.identity(), file.Beginning} {
+		if first, found := s.names[twin{d, part}]; found && first != file.what && d != (Digest{}) {
+			s.refusal = listedTwice(first, file.what)
 		}
-		file, part := load.Files[0], ""
-		if exported {
-			part = path.Base(file.what)
-		}
-		for _, d := range []Digest{file.identity(), file.Beginning} {
-			if first, found := names[twin{d, part}]; found && first != file.what && d != (Digest{}) {
-				j.verdict.Refusal = listedTwice(first, file.what)
-				return
-			}
-			names[twin{d, part}] = file.what
-		}
+		s.names[twin{d, part}] = file.what
 	}
 }
 

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"iter"
+
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/wire"
@@ -19,6 +21,11 @@ type FileContent struct {
 
 // Contents joins the pieces of each file, in the plan's order. It is whole once every task is confirmed and none has failed.
 func (l *Results) Contents() (files []FileContent) {
+	pieces := 0
+	for _, task := range l.tasks {
+		pieces += len(task.Pieces)
+	}
+	files = make([]FileContent, 0, pieces)
 	for task, r := range l.confirmed {
 		for i, piece := range r.Contents {
 			if !l.continues(task) {
@@ -31,7 +38,7 @@ func (l *Results) Contents() (files []FileContent) {
 }
 
 // Reads adds what else a ledger knows files by. Original is as in Spec.
-func (r *Recipe) Reads(contents []FileContent, original *content.Sum) ([]loaded.Read, error) {
+func (r *Recipe) Reads(contents []FileContent, original *content.Sum) (iter.Seq[loaded.Read], error) {
 	var set uint64
 	if r.Transform != nil && r.Transform.Set != nil {
 		encoded, err := wire.Marshal([]any{r.Transform.Set, r.Connection})
@@ -40,12 +47,13 @@ func (r *Recipe) Reads(contents []FileContent, original *content.Sum) ([]loaded.
 		}
 		set = xxh3.Hash(encoded)
 	}
-	target, reads := r.Target(), make([]loaded.Read, len(contents))
-	for i, file := range contents {
-		reads[i] = loaded.Read{
-			Object: file.Object, File: file.File, Number: file.Number, Set: set, Original: original,
-			FolderValues: target.ValuesTaken(file.Object.URL, file.FromFolders),
+	target := r.Target()
+	return func(yield func(loaded.Read) bool) {
+		for _, file := range contents {
+			values := target.ValuesTaken(file.Object.URL, file.FromFolders)
+			if !yield(loaded.Read{Object: file.Object, File: file.File, Number: file.Number, Set: set, Original: original, FolderValues: values}) {
+				return
+			}
 		}
-	}
-	return reads, nil
+	}, nil
 }
