@@ -35,13 +35,13 @@ Other tables are read as they are, for the same reason.
 
 **Some statements cannot leave a row out.** A REPLACE or an upsert that skipped a later row would confirm a write that never happened. A transaction under REPEATABLE READ or SERIALIZABLE would afterwards read rows that its DELETE had not seen. These get 1213, from one check where a stored row is changed. The job of a SERIALIZABLE statement looks through the table's changes since its line, and is published only if no load has come since it last looked.
 
-**LOAD DATA may run as a transaction,** for instance behind a waiting migration, which is just when a DELETE waits too. Its rows need a ticket. A timestamp will not do, since a line is rounded up to the end of its revision: the load keeps its tried job's ticket, or takes a number by one write to the catalog. I first took that to be enough. The model test then showed a waiting TRUNCATE removing such a load's rows, so it now waits for those, and for a removal that may take a row in its way. It is in no queue, so a later `replace_where` does not wait for it.
+**LOAD DATA may run as a transaction,** for instance behind a waiting migration, which is just when a DELETE waits too. Its rows need a ticket. A timestamp will not do, since a line is rounded up to the end of its revision: the load keeps its tried job's ticket, or takes a number by one write to the catalog. I first took that to be enough. The model test then showed a waiting TRUNCATE removing such a load's rows, so it now waits for those, and for a removal that may take a row in its way. It was in no queue, so a later `replace_where` did not wait for it: see [a-write-keeps-its-place.md](a-write-keeps-its-place.md).
 
 ## Who waits
 
 An import waits for a removal only if that may take a stored row with one of its keys. A draft asks as its keys are checked, and only if a removal is ahead of it. A plain import has such a row only if it is about to fail with 1062, so it asks then, and batches pay nothing.
 
-One gap is left on purpose. A DELETE or an UPDATE has a ticket only once it has met a job's rows or become a job, and takes a new one if the workers' job fails. An import with `on_duplicate = 'skip'` that comes before that skips a row which then goes. No imported row is lost, and for those rows the outcome is that of the import coming first.
+One gap is left on purpose. A DELETE or an UPDATE has a ticket only once it has met a job's rows or become a job, and takes a new one if the workers' job fails. An import with `on_duplicate = 'skip'` that comes before that skips a row which then goes. No imported row is lost, and for those rows the outcome is that of the import coming first. [A later entry](a-write-keeps-its-place.md) closes a part of this gap, and shows that the rest is wrong all the same.
 
 ## Size alone chooses a job
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/stage"
 	"bulkhead/internal/cluster/catalog"
@@ -37,6 +38,8 @@ type importing struct {
 	ahead   *readAhead
 	// guard is set from the claim on.
 	guard *reloadGuard
+	// basis is that of the files that skip_loaded leaves out. It is unknown if another coordinator listed them.
+	basis *loaded.Basis
 }
 
 // Resume makes Service a job.Resumer.

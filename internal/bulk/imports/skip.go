@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
@@ -26,6 +27,7 @@ type skipping struct {
 
 func (c *importing) startSkipping(ctx context.Context, recipe *plan.Recipe) (s skipping, err error) {
 	s = skipping{importing: c, recipe: recipe, ledger: c.LedgerOf(recipe.Table.ID)}
+	s.ledger.Basis = c.basis
 	if s.state, err = s.ledger.Open(ctx); errors.Is(err, loaded.ErrTableIsGone) { // it was truncated during the listing
 		return s, nil
 	}
@@ -91,6 +93,7 @@ func (c *importing) withoutLoaded(ctx context.Context, recipe *plan.Recipe, obje
 	if !c.Spec.Options.SkipLoaded {
 		return objects, 0, nil
 	}
+	c.basis = loaded.NewBasis()
 	s, err := c.startSkipping(ctx, recipe)
 	if err != nil {
 		return nil, 0, err
@@ -123,8 +126,8 @@ func (g *reloadGuard) skipLoaded(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(undos) > 0 && p.SkippedFiles+len(skipped) > 0 {
-		return g.skipLoadedAfter(ctx, undos)
+	if awaited := g.mayFreeSkipped(undos); len(awaited) > 0 && p.SkippedFiles+len(skipped) > 0 {
+		return g.skipLoadedAfter(ctx, awaited)
 	}
 	p.Skip(func(o source.Object) bool { return skipped[o.URL] })
 	p.SkippedAt, p.Withdrawals = claimed, s.state.Withdrawals()
@@ -132,13 +135,24 @@ func (g *reloadGuard) skipLoaded(ctx context.Context) error {
 	return g.SavePlan(ctx, p)
 }
 
-// earlierUndos returns the tickets of those of the Removals that may free files.
-func (g *reloadGuard) earlierUndos() (tickets []mvcc.Timestamp) {
+// earlierUndos returns the jobs of those of the Removals that may free files.
+func (g *reloadGuard) earlierUndos() (undos []*fence.Job) {
 	removals := g.RemovalTickets()
 	jobs, _ := g.Catalog.Unsettled()
 	for _, job := range jobs {
 		if job.Kind == fence.Undo && !job.Ended() && slices.Contains(removals, job.Ticket) {
-			tickets = append(tickets, job.Ticket)
+			undos = append(undos, job)
+		}
+	}
+	return undos
+}
+
+// mayFreeSkipped returns the tickets of the undos that may take back a file which the import leaves out.
+func (g *reloadGuard) mayFreeSkipped(undos []*fence.Job) (tickets []mvcc.Timestamp) {
+	for _, undo := range undos {
+		var spec plan.Spec
+		if err := wire.Unmarshal(undo.Spec, &spec); err != nil || spec.Undoes == nil || g.basis.MayRestOn(spec.Undoes.Job) {
+			tickets = append(tickets, undo.Ticket)
 		}
 	}
 	return tickets

@@ -59,6 +59,8 @@ type Ledger struct {
 	Progress func()
 	// Stuck, unless nil, is called whenever the shards have kept an operation waiting for a second.
 	Stuck func()
+	// Basis, unless nil, is told of the marks that skip_loaded finds.
+	Basis *Basis
 }
 
 func (l Ledger) of(table schema.TableID) Ledger {

@@ -53,6 +53,7 @@ func (l Ledger) lookUp(ctx context.Context, count int, digestsOf func(i int) []D
 			defer mu.Unlock()
 			for i, s := range batch {
 				found[s.owner] = append(found[s.owner], r.counting(marks[i])...)
+				l.Basis.add(r, marks[i])
 			}
 			return nil
 		}
