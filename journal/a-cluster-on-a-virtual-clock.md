@@ -24,7 +24,7 @@ A goroutine that waits for a `sync.Mutex` stops the clock. A search for locks th
 What went wrong on the way:
 
 - A restarted meta hung in 4 of 24 runs. The process that inspects its database left the file mapped, and the kernel freed that lock a moment after the exit. In that moment 20 virtual seconds passed. The inspector now closes the file, and 40 of 40 runs passed.
-- `sync.OnceValues` around a call stops the clock as a mutex does. The search had missed it.
+- `sync.OnceValues` or `sync.OnceFunc` around a call stops the clock as a mutex does. The search had missed both, and one showed only after about 900 seeds.
 - A node that was stopping spun for 1.5 s while it timed its link, since each echo failed at once. On a virtual clock that is for ever.
 - The watchdog took a busy goroutine for a deadlock, probably because Go takes a goroutine out of its bubble while it assists the collector. It now counts those as at work.
 - A cleanup that exits hid the test's own panics.
@@ -40,6 +40,8 @@ Each row has its true identity and its importer in the model alone. An import is
 | The first order, going back only if a later round fails | 2 of 60 did, in a mix that was heavy in copies and swaps |
 | Also remember each snapshot by itself, not each combination | 1 of 34 did. It had four unknown outcomes, whose rows went into truncated tables. |
 | Also try "it never happened" only at the end, and give up after 200,000 results | Kept. A seed that is given up is skipped, and does not count as passed. |
+
+Two seeds in 100 then raised a false alarm: what a racing or interrupted backup had saved showed only rounds later, beyond what the search tries again. The round itself now reads that.
 
 Computing takes no time, so a job is over in 20 ms, and at first few operations met: about five overlaps for each pair in 720 rounds. Holds at test hooks, waves of starts, and slow folders in the object store stretch them.
 Pairs that chance misses are then played by themselves, so that the check of coverage does not rest on luck.
@@ -62,7 +64,7 @@ Guards of `test/mutation` were taken out, with 10 seeds of 8 rounds of the opera
 So one run of CI can miss a bug that needs three operations. Run many seeds, and aim `-only` at what has changed.
 
 Before the new order had landed, it reported batches that waited for removals, and a backfill that changed a later import. Between the redesigns it found two copies that doubled rows side by side,
-and a `skip_loaded` that replaced a rival's rows instead of skipping its file. In the new order it found a LOAD DATA that passed a waiting TRUNCATE as a transaction, and so lost its rows.
+and a `skip_loaded` that replaced a rival's rows instead of skipping its file. In the new order it found a LOAD DATA that passed a waiting TRUNCATE as a transaction, and so lost its rows. That now waits.
 
 The model was wrong more often than the product. It had to learn that a reload may be published before the plain import that it repeats, that a label attaches without waiting,
 that an import may be refused for one key while a DELETE has another, and that a removal may leave the rows of a later INSERT's job.

@@ -54,6 +54,7 @@ func truncateAndUndrop(c *client) {
 	}}
 	if c.exec(truncateOf(name)) && c.exec(undrop) {
 		c.read(back)
+		c.readDefinition(back)
 		c.runSwap(name, back)
 	}
 }
@@ -149,6 +150,7 @@ func (c *client) restore(folder string) string {
 		return ""
 	}
 	c.read(name)
+	c.readDefinition(name)
 	return name
 }
 

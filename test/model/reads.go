@@ -117,9 +117,7 @@ func checkTable(c *client) {
 	})
 }
 
-// auditTable looks at all that the reads of rows leave out, while nothing else runs.
-func auditTable(c *client) {
-	name, definition := c.table, ""
+func (c *client) readDefinition(name string) (definition string) {
 	s := &step{text: "SHOW CREATE TABLE " + name, tables: []string{name}, observes: true}
 	s.effect = func(m moment) []result {
 		if t := m.now[name]; t.hasUnique != strings.Contains(definition, "by_u") || t.hasColumn != strings.Contains(definition, "extra") {
@@ -134,8 +132,13 @@ func auditTable(c *client) {
 		}
 		return err
 	})
-	isWrong := "CRC32(pad) <> crc"
-	if strings.Contains(definition, "extra") {
+	return definition
+}
+
+// auditTable looks at all that the reads of rows leave out, while nothing else runs.
+func auditTable(c *client) {
+	name, isWrong := c.table, "CRC32(pad) <> crc"
+	if strings.Contains(c.readDefinition(name), "extra") {
 		isWrong += " OR extra <> 7"
 	}
 	if wrong := c.ask("SELECT id FROM %s WHERE %s", name, isWrong); len(wrong) > 0 {

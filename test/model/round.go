@@ -165,6 +165,10 @@ func (c *client) audit() {
 		if c.mayHaveChanged(name) {
 			auditTable(c.as(auditing, name))
 		}
+		// What an interrupted backup has saved would otherwise show only rounds later, too far back for the checker.
+		if _, backedUp := c.backingUp.Load(c.folderOf(name)); backedUp && (c.faultAt != noTime || c.cancels.Load()) {
+			c.as(auditing, name).restore(c.folderOf(name))
+		}
 	}
 	for _, shown := range c.ask("SHOW TABLES") {
 		name := shown["Tables_in_"+database]

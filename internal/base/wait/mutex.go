@@ -50,3 +50,14 @@ func OnceValues[T any](get func() (T, error)) func() (T, error) {
 		return once()
 	}
 }
+
+// OnceFunc is OnceValues for a function with no result.
+func OnceFunc(do func()) func() {
+	var mu Mutex
+	once := sync.OnceFunc(do)
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		once()
+	}
+}

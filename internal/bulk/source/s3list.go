@@ -67,7 +67,7 @@ func (s *objectStore) list(ctx context.Context, pattern string, found *listing) 
 		return l.readInTurn(ctx, keyPattern)
 	}
 	all, ctx := goroutines.NewGroup(ctx)
-	l.lookAround = sync.OnceFunc(func() {
+	l.lookAround = wait.OnceFunc(func() {
 		l.findTablesAbove(ctx, all)
 		all.Go(func() error { return l.findCommitMarkers(ctx) })
 	})

@@ -3,9 +3,9 @@ package catalog
 import (
 	"context"
 	"crypto/rand"
-	"sync"
 	"time"
 
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
@@ -55,7 +55,7 @@ func (c *Catalog) TakeLastTurn(ctx context.Context, hold Hold) (turn fence.Turn,
 			return fence.TakeLastTurn(tx, hold, turn, lease, time.Now())
 		})
 	})
-	return turn, sync.OnceFunc(func() {
+	return turn, wait.OnceFunc(func() {
 		c.withdraw(err, func(tx *kv.Tx) error {
 			fence.Leave(tx, string(turn))
 			return nil

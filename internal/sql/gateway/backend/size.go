@@ -2,10 +2,10 @@ package backend
 
 import (
 	"context"
-	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/parallel"
 	"bulkhead/internal/sql/session"
@@ -45,7 +45,7 @@ const sampledShards = 2
 func (t *Table) EstimateRows(ctx *sql.Context) (int64, error) {
 	type key struct{ table schema.TableID }
 	estimate := session.Local(ctx, key{t.stored.ID}, func() func() (int64, error) {
-		return sync.OnceValues(func() (int64, error) {
+		return wait.OnceValues(func() (int64, error) {
 			tx, err := session.Reader(ctx)
 			if err != nil {
 				return 0, err
