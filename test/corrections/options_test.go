@@ -3,7 +3,6 @@ package corrections
 import (
 	"bytes"
 	"compress/gzip"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -220,14 +218,23 @@ func TestOnDuplicateIsRefusedWhereEveryRowGetsANewKey(t *testing.T) {
 	}
 }
 
-func TestOnDuplicateIsRefusedForAFileThatLacksTheKey(t *testing.T) {
+func TestOnDuplicateWarnsOfAnInputThatLacksTheKey(t *testing.T) {
 	f := newFixture(t, "serial BIGINT AUTO_INCREMENT PRIMARY KEY, id INT, night INT, code TEXT, note TEXT")
-	knownbug.Open(t, "on-duplicate-does-nothing-for-an-input-without-the-key", func() error {
-		if f.try(f.importing("on_duplicate = 'replace'", night(1, 0, 1, "a"), night(1, 0, 1, "b"))) == nil {
-			return errors.New("each row got a new key, with no word")
-		}
-		return nil
-	})
+	warningOf := func(statement string) string { return f.query(statement).Records("")[0]["warning"] }
+	f.exec("CREATE TABLE staging (id INT)")
+	f.exec("INSERT INTO staging VALUES (7)")
+	for _, statement := range []string{
+		f.importing("on_duplicate = 'replace', dry_run", night(1, 0, 1, "a")),
+		f.importing("on_duplicate = 'replace'", night(1, 0, 1, "a"), night(1, 0, 1, "b")),
+		"IMPORT INTO t FROM TABLE staging WITH on_duplicate = 'skip'",
+	} {
+		require.Contains(t, warningOf(statement), "no row of the input gave serial", statement)
+	}
+	require.Empty(t, warningOf(f.importing("", night(2, 1, 2, "a"))))
+	someKeys := f.WriteFile(f.database+".csv", []byte("serial,id\n1,8\n,9\n"))
+	for _, option := range []string{"'skip'", "'replace', reload"} {
+		require.Empty(t, warningOf("IMPORT INTO t FROM '"+someKeys+"' WITH on_duplicate = "+option))
+	}
 }
 
 func TestFilesMayBeLoadedAgainOnceTheirRowsAreGone(t *testing.T) {

@@ -3,6 +3,7 @@ package mutation
 // test/sources shows that each of these guards keeps a night from being doubled or lost.
 var reloads = []Mutation{
 	{"no-types-in-a-reading", "bulk/plan/reading.go", "if definitions != nil {", "if definitions != nil && !MUTATED {"},
+	{"no-labels-in-a-reading", "bulk/plan/reading.go", "len(labels) > 0", "len(labels) > 0 && !MUTATED"},
 	{"no-overlap-of-a-copy", "bulk/loaded/copy.go", "if isBrought {", "if isBrought && !MUTATED {"},
 	{"no-origins-of-a-copy", "bulk/loaded/copy.go", "if len(origins) > 0 {", "if len(origins) > 0 && !MUTATED {"},
 	{"no-count-of-a-copys-rows", "bulk/loaded/copy.go", "|| count == load.Rows", "|| count == load.Rows || MUTATED"},
@@ -22,6 +23,11 @@ var reloads = []Mutation{
 	{"no-inherited-label", "bulk/loaded/labels.go", "len(marks[0]) == 0 {", "len(marks[0]) == 0 || MUTATED {"},
 	{"no-twin-in-the-way-of-an-undo", "bulk/worker/putback.go", "if undo.PutBack == nil {", "if undo.PutBack == nil || MUTATED {"},
 	{"no-doubt-of-an-undone-copy", fenceDir + "lineage.go", "if undone == nil {", "if undone == nil || MUTATED {"},
+	{"no-pair-without-keys", "bulk/lineup/census.go", "} else if r.By == Always {", "} else if r.By == Always && !MUTATED {"},
+	{"no-join-for-kept-rows", "bulk/lineup/census.go", "added.Moved+kept.Moved > 0", "added.Moved+kept.Moved > 0 && (added.Moved > 0 || !MUTATED)"},
+	{"no-join-for-added-rows", "bulk/lineup/census.go", "[...]bool{Added: kept.Moved == 0, Kept: added.Moved == 0}", "[...]bool{Added: kept.Moved == 0, Kept: added.Moved == 0 || MUTATED}"},
+	{"no-first-key", "bulk/lineup/lineup.go", "if r.FirstKey == nil {", "if r.FirstKey == nil || MUTATED {"},
+	{"no-rows-put-aside", "bulk/worker/linedup.go", "return l.eachAdded(ctx, l.aside, origins, visit)", "if MUTATED {\nreturn nil\n}\nreturn l.eachAdded(ctx, l.aside, origins, visit)"},
 	{"no-check-of-an-etag", "bulk/source/etag.go", "match == nil", "match == nil || MUTATED"},
 	{"no-path-of-a-hidden-lake", "bulk/source/tables.go", "!l.isInPlainFolder(root, name)", "!l.isInPlainFolder(root, name) && !MUTATED"},
 	{"no-mark-of-a-hidden-lake", "bulk/lake/hidden.go", "; !marked {", "; !marked || MUTATED {"},

@@ -19,6 +19,11 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 			"CREATE TABLE staging (k INT AUTO_INCREMENT PRIMARY KEY, id INT) AUTO_INCREMENT = 1000000", load)
 		return "IMPORT INTO t FROM TABLE staging"
 	}
+	renumbered := func(c *client) string {
+		load := importOf(c.write("a.csv", numbered(1, 2)), "")
+		c.run(notes, load, "UPDATE t SET id = id + 10")
+		return load
+	}
 	removed := func(c *client, table string) (undo string) {
 		c.run(table, importOf(c.write("a.csv", numbered(1, 2)), ""))
 		return "UNDO IMPORT JOB " + c.load(c.write("wrong.csv", numbered(5, 6)), "replace_where = 'id < 9'")["job_id"]
@@ -70,6 +75,12 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 			c.run("CREATE TABLE t (k FLOAT PRIMARY KEY)", load, "ALTER TABLE t MODIFY k DOUBLE NOT NULL")
 			return load
 		},
+		"no-labels-in-a-reading": func(c *client) string {
+			load := importOf(c.write("a.csv", "id,state\n1,open\n"), "")
+			c.run("CREATE TABLE t (id INT, state ENUM('open', 'done'), PRIMARY KEY (id, state))", load,
+				"ALTER TABLE t MODIFY state ENUM('done', 'open') NOT NULL", "UPDATE t SET id = 2")
+			return load
+		},
 		"no-repeat-in-the-way-of-an-undo": func(c *client) string {
 			undo := removed(c, keyless)
 			c.run(importOf(c.url("a.csv"), ""))
@@ -83,6 +94,22 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 		"no-origins-of-a-copy": func(c *client) string {
 			c.run(notes, bareStaging, "INSERT INTO staging (id) VALUES (1)", upsert, "UPDATE staging SET id = 2")
 			return upsert
+		},
+		"no-pair-without-keys": func(c *client) string {
+			load := importOf(c.write("a.csv", numbered(1, 2)), "")
+			c.run(keyless, load)
+			return load
+		},
+		"no-join-for-kept-rows": renumbered,
+		"no-first-key":          renumbered,
+		"no-join-for-added-rows": func(c *client) string {
+			c.run(notes, keyedStaging, "INSERT INTO staging (id) VALUES (1)", fromStaging, "UPDATE staging SET id = 2")
+			return fromStaging
+		},
+		"no-rows-put-aside": func(c *client) string { // the file's row would come back in the place of another
+			load := renumbered(c)
+			c.run("INSERT INTO t (id) VALUES (1)")
+			return load + " WITH on_duplicate = 'replace'"
 		},
 		"no-count-of-a-copys-rows": func(c *client) string {
 			url := c.write("a.csv", numbered(1, 2))

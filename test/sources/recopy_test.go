@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -250,4 +251,21 @@ func TestAStandingCopyGoesOnAfterARestore(t *testing.T) {
 	c.run(standing, intoStaging(c.write("b.csv", numbered(3, 5))))
 	c.run(standing)
 	c.requireCount(4)
+}
+
+func TestRowsThatOneTransactionInsertedIntoTwoTablesCanBothBeCopied(t *testing.T) {
+	c := connect(t, shared.Get(t))
+	c.run(keyless, keyedStaging, "CREATE TABLE other LIKE staging")
+	tx, err := c.db.BeginTx(t.Context(), nil)
+	require.NoError(t, err)
+	for _, table := range []string{"staging", "other"} {
+		_, err := tx.Exec("INSERT INTO "+table+" VALUES (1, ?)", table)
+		require.NoError(t, err)
+	}
+	require.NoError(t, tx.Commit())
+	c.run(fromStaging)
+	knownbug.Open(t, "rows-inserted-together-under-one-key-count-as-one", func() error {
+		_, err := c.db.Exec("IMPORT INTO t FROM TABLE other")
+		return err
+	})
 }

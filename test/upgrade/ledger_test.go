@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -48,6 +50,19 @@ func TestTheLastReleasesRecordsOfFilesKeepCounting(t *testing.T) {
 	run("UNDO IMPORT JOB "+run(load("kept", 2))["job_id"], "CREATE TABLE undone LIKE numbered")
 	undo, place := "UNDO IMPORT JOB "+run(load("undone", 1))["job_id"], "'"+c.URL("backups")+"'"
 	run("BACKUP TABLE numbered TO " + place)
+	for _, table := range []string{"source", "removed", "grown"} {
+		run("CREATE TABLE "+table+" LIKE numbered", load(table, 1))
+	}
+	run("CREATE TABLE keyless (id INT)", "CREATE TABLE rekeyed (id INT PRIMARY KEY)")
+	for _, table := range []string{"keyless", "rekeyed"} {
+		place := "'" + c.URL("backups_of_"+table) + "'"
+		run("INSERT INTO "+table+" VALUES (0), (1)", "DELETE FROM "+table+" WHERE id = 0", "BACKUP TABLE "+table+" TO "+place,
+			"RESTORE TABLE test."+table+" AS test.restored_"+table+" FROM "+place)
+	}
+	run("UPDATE rekeyed SET id = 2", "CREATE TABLE typed LIKE kept", "CREATE TABLE billed LIKE numbered")
+	const relabelled = "IMPORT INTO billed FROM TABLE typed WITH label = 'n'"
+	run("INSERT INTO typed VALUES (1, 1)", relabelled, "DELETE FROM typed", "INSERT INTO typed VALUES (2, 2)")
+	run("CREATE TABLE keyed LIKE kept", "IMPORT INTO keyed (id, night) FROM TABLE source", "DELETE FROM source", load("source", 2))
 
 	c.Stop(names(c.Cluster)...)
 	for _, name := range names(c.Cluster) {
@@ -84,4 +99,41 @@ func TestTheLastReleasesRecordsOfFilesKeepCounting(t *testing.T) {
 	run("TRUNCATE staging", load("staging", 3))
 	isRefused(labelled, "other rows since")
 	run("IMPORT INTO copied FROM TABLE staging")
+
+	// Old rows come to a table that has loaded their file since, under another time.
+	run("CREATE TABLE later (id INT, night INT)", "CREATE TABLE other LIKE later", load("later", 2), load("other", 3))
+	isRefused("IMPORT INTO later (id, night) FROM TABLE source", "already copied")
+	run("IMPORT INTO other (id, night) FROM TABLE source")
+	removal := run("IMPORT INTO removed FROM '" + c.WriteFile("none.csv", []byte("id,night\n")) + "' WITH replace_where = 'night = 1'")
+	run(load("removed", 1))
+	isRefused("UNDO IMPORT JOB "+removal["job_id"], "cannot be undone")
+
+	for _, table := range []string{"keyless", "rekeyed"} {
+		run("CREATE TABLE all_"+table+" LIKE keyless", "IMPORT INTO all_"+table+" FROM TABLE "+table)
+		isRefused("IMPORT INTO all_"+table+" FROM TABLE restored_"+table, "already copied")
+	}
+
+	t.Run("relabelled", func(t *testing.T) {
+		knownbug.Open(t, "label-from-before-an-upgrade-attaches-over-inserted-rows", func() error {
+			if _, err := db.Exec(relabelled); err == nil {
+				return errors.New("it attached, and the second night is missing")
+			}
+			return nil
+		})
+	})
+	t.Run("staged", func(t *testing.T) {
+		knownbug.Open(t, "night-staged-before-an-upgrade-needs-reload", func() error {
+			_, err := db.Exec("IMPORT INTO keyed (id, night) FROM TABLE source")
+			return err
+		})
+	})
+	t.Run("grown", func(t *testing.T) {
+		c.WriteFile("1.csv", []byte("id,night\n10,1\n11,1\n12,1\n"))
+		knownbug.Open(t, "file-from-before-an-upgrade-loads-twice-once-it-has-changed", func() error {
+			if _, err := db.Exec(load("grown", 1)); err == nil {
+				return errors.New("its first rows were stored again")
+			}
+			return nil
+		})
+	})
 }

@@ -136,8 +136,9 @@ func (c *Converter) Finish(former Summary) (Summary, error) {
 		return Summary{}, err
 	}
 	itself := Load{Holding: Holding{Origins: c.oldRows(), Reading: ownKeys}, Files: []File{{Same: []Digest{byTable(c.table)}}}}
-	if former.Renumbered {
-		itself.Holding.Reading = 0
+	// A restored table has the same origin, but other keys if either was renumbered, as a restore does where there is no primary key.
+	if _, keyless := c.table.RowIDColumn(); keyless || former.Renumbered {
+		itself.Holding.Reading = ownKeys + uint64(c.table.FirstID())
 	}
 	return Summary{Gap: former.Gap, Former: c.any, Converted: former.Converted}, c.visit(0, itself)
 }

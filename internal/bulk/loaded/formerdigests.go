@@ -89,6 +89,48 @@ func (r Read) formerDigests() []Digest {
 	return digests
 }
 
+// formerFiles has, by their digests, the files behind the rows from an earlier release that a copy or an undo brings.
+type formerFiles map[Digest][]probe
+
+func (f formerFiles) add(load Load) {
+	if !load.Former {
+		return
+	}
+	for i := range load.Files {
+		for _, p := range load.Files[i].probes(&load) {
+			p.likeness = formerContent // an alias too, since only files with rows will match it
+			f[p.digest] = append(f[p.digest], p)
+		}
+	}
+}
+
+// meetLaterLoads looks for such files among those that the table has loaded since. Those have no marks under the
+// former digests, which only their Loads list.
+func (j *judge) meetLaterLoads(ctx context.Context, files formerFiles) error {
+	if len(files) == 0 {
+		return nil
+	}
+	var probes []probe
+	var marks [][]mark
+	err := j.view(ctx, func(r *reader) error {
+		probes, marks = nil, nil
+		return scan(ctx, r, r.spreadRangeOf(kindLoad, nil), func(_ []byte, stored storedLoad) error {
+			for _, file := range stored.Load.Files {
+				for _, digest := range file.Former {
+					for _, p := range files[digest] {
+						probes, marks = append(probes, p), append(marks, []mark{{By: stored.By, Holding: stored.Load.Holding}})
+					}
+				}
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return j.meet(ctx, probes, marks)
+}
+
 // byTable was the digest of a copy's source.
 func byTable(t *schema.Table) Digest { return namelessDigest("table", t.Identity()) }
 

@@ -88,10 +88,21 @@ func (l Ledger) newJudge(a Attempt) *judge {
 
 func (j *judge) enter(ctx context.Context, produce func(add func(stamp, Load) error) error) error {
 	w := writer{Ledger: j.Ledger, job: j.Job, dry: j.DryRun, seeksFormer: j.State.Former}
-	if !j.Reloads {
-		w.met = j.meet
+	if j.Reloads {
+		return w.write(ctx, produce)
 	}
-	return w.write(ctx, produce)
+	w.met = j.meet
+	former := formerFiles{}
+	err := w.write(ctx, func(add func(stamp, Load) error) error {
+		return produce(func(by stamp, load Load) error {
+			former.add(load)
+			return add(by, load)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return j.meetLaterLoads(ctx, former)
 }
 
 // concerns reports whether a mark that a probe has found is of another job, and of rows that its file may have too.
@@ -166,7 +177,9 @@ func (j *judge) doubt(p probe, m mark) {
 	if own.Reading != 0 && own.Reading == held.Reading {
 		d.Relation.By = lineup.FirstKey
 	}
-	if own.Origins != held.Origins || own.Origins.First != own.Origins.Last && own.Since != held.Since {
+	// Within one origin first keys tell, but for those of an old table and of its restored backup: see Converter.Finish.
+	isRekeyed := own.Origins.First.IsOld() && !p.load.Former && own.Reading != held.Reading
+	if isRekeyed || own.Origins != held.Origins || own.Origins.First != own.Origins.Last && own.Since != held.Since {
 		j.add(own, Holding{Lo: held.Lo, Hi: held.Hi, Mingled: held.Mingled}, d)
 	}
 	if j.undone == 0 && j.Into.MayGenerateKey() && !held.Undone && (j.from == "" || held.Filter == 0) {

@@ -26,6 +26,17 @@ func (r *Recipe) checkOnDuplicate() error {
 	return nil
 }
 
+// WarningOfNewKeys is empty unless on_duplicate has had no key to compare. It is no error, since a feed's file of new rows may well give none.
+func (r *Recipe) WarningOfNewKeys(rows, generated uint64) string {
+	key := r.Table.Indexes[0].Columns
+	at := slices.IndexFunc(key, func(position int) bool { return r.Table.Columns[position].AutoIncrement })
+	if r.Options.OnDuplicate == "" || r.Options.Dialect.IsLoadData() || at < 0 || generated == 0 || generated < rows {
+		return ""
+	}
+	return "on_duplicate tells rows by their primary key, and no row of the input gave " + r.Table.Columns[key[at]].Name +
+		", so all were added under new keys: to correct rows, load that column or use replace_where"
+}
+
 // isNewInEachRow reports whether a column gets an AUTO_INCREMENT id or a UUID, whatever the input holds.
 func (r *Recipe) isNewInEachRow(position int) bool {
 	column := r.Table.Columns[position]

@@ -31,8 +31,12 @@ func (r *Recipe) Reading(typed bool) (uint64, error) {
 		settings["definitions"] = definitions
 	}
 	for _, position := range columns {
-		settings["key "+strings.ToLower(r.Table.Columns[position].Name)] = true
-		kind := r.Table.Columns[position].Type.Kind
+		column := r.Table.Columns[position]
+		name, kind := strings.ToLower(column.Name), column.Type.Kind
+		settings["key "+name] = true
+		if labels := column.Type.Labels; len(labels) > 0 { // a key has a label's number, so their order decides it
+			settings["labels "+name] = labels
+		}
 		if kind.HasDate() || kind == schema.Text && typed {
 			settings["zone"], settings["dates"] = r.TimeZone, r.Options.DateFormat
 		} else if kind != schema.Text {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
@@ -125,5 +126,8 @@ func (l *Load) CountCorrections() {
 		p.Rows, p.ReplacedRows = int64(l.Totals.Rows.Count), found.Replaced
 		p.DuplicateRows = int64(draft.Dropped.Count + found.Skipped.Count)
 		p.DeletedRows = int64(found.Removed.Have[schema.PrimaryID].Count) - found.Replaced
+		if warning := l.Plan.WarningOfNewKeys(draft.Rows.Count, draft.NeedIDs); !strings.Contains(p.Doubt, warning) { // the job may have begun again
+			p.Doubt = strings.TrimPrefix(p.Doubt+"; "+warning, "; ")
+		}
 	})
 }

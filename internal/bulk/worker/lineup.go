@@ -9,6 +9,7 @@ import (
 	"io"
 	"sync"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/lineup"
 	"bulkhead/internal/bulk/plan"
@@ -90,6 +91,7 @@ func (s *session) keepsAny(ctx context.Context, req KeepsAnyRequest) (bool, erro
 var bothSides = []lineup.Side{lineup.Added, lineup.Kept}
 
 func (s *session) countRows(ctx context.Context, req CountRowsRequest) (census lineup.Census, err error) {
+	testhook.Wait(ctx, "before-count")
 	err = s.withLineup(ctx, req.Lineup, req.Shard, func(rows *linedUp) (err error) {
 		for i := 0; i < len(bothSides) && err == nil; i++ {
 			count := census.Counter(req.Relations, bothSides[i])
@@ -106,6 +108,7 @@ func (s *session) countRows(ctx context.Context, req CountRowsRequest) (census l
 // serveEntries sends each entry after its length. The call's own end tells that they are all.
 func (w *Worker) serveEntries(ctx context.Context, req entriesRequest, out io.Writer) error {
 	_, err := inSession(w, func(s *session, ctx context.Context, req entriesRequest) (_ struct{}, err error) {
+		testhook.Wait(ctx, "before-entries")
 		buffered := bufio.NewWriterSize(out, 64<<10)
 		for i := 0; i < len(req.Shards) && err == nil; i++ {
 			err = s.withLineup(ctx, req.Lineup, req.Shards[i], func(rows *linedUp) error {

@@ -160,7 +160,7 @@ type Progress struct {
 	OutputFiles, FileBound int
 	// SkippedFiles were loaded before, and wildcards passed over IgnoredFiles. Neither are among Files.
 	SkippedFiles, IgnoredFiles int64
-	// Doubt names a check of the files that their store has not allowed.
+	// Doubt is the job's warning, such as of a check of the files that their store has not allowed.
 	Doubt string `cbor:",omitempty" since:"6"`
 	// Stored rows were replaced or deleted, and DuplicateRows of the input were left out.
 	ReplacedRows, DuplicateRows, DeletedRows int64
