@@ -37,29 +37,19 @@ func (f *fixture) await(sent ...chan error) {
 }
 
 func TestAReplacementWaitsForALoadThatRunsAsATransaction(t *testing.T) {
-	for name, way := range map[string]struct {
-		lines        string
-		duringItsJob bool
-	}{
+	for name, lines := range map[string]string{
 		// No job takes a file that gives one primary key two values of another unique key.
-		"that no job takes":         {lines: "0\t1\tother\n0\t1\t0\n-1\t1\told\n"},
-		"whose job was turned away": {lines: "0\t1\t0\n-1\t1\told\n"},
-		"whose job will be":         {lines: "0\t1\t0\n-1\t1\told\n", duringItsJob: true},
+		"that no job takes": "0\t1\tother\n0\t1\t0\n-1\t1\told\n",
+		// A job settles only the primary key, and this has the code of row 1.
+		"whose job fails": "0\t1\t0\n-1\t1\t9e3779b97f4a7c15\n",
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWith(t, nil, func(f *fixture) {
 				f.exec("SET GLOBAL bulk_rate_limit = DEFAULT", "ALTER TABLE t ADD UNIQUE (code)")
 				correction, publish := f.holdCorrection()
-				replacing := "IMPORT INTO t FROM " + f.file(firstBatchID, 1) + " WITH replace_where = 'night = 1'"
-				var replacement chan error
-				if way.duringItsJob {
-					replacement = f.sendDuringTriedJob(replacing)
-				}
-				mysql.RegisterReaderHandler(name, func() io.Reader { return strings.NewReader(way.lines) })
+				mysql.RegisterReaderHandler(name, func() io.Reader { return strings.NewReader(lines) })
 				load := f.send("LOAD DATA LOCAL INFILE 'Reader::" + name + "' REPLACE INTO TABLE t")
-				if !way.duringItsJob {
-					replacement = f.send(replacing)
-				}
+				replacement := f.send("IMPORT INTO t FROM " + f.file(firstBatchID, 1) + " WITH replace_where = 'night = 1'")
 				require.Empty(f.t, load)
 				publish()
 				f.await(correction, load, replacement)
