@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"time"
 
 	"bulkhead/internal/cluster/catalog/access"
@@ -21,7 +22,7 @@ func (c *Catalog) AtTurn(
 	ctx context.Context, role order.Role, what string, names []Name, permit access.Permit, wait time.Duration, use func(fence.Turn) error,
 ) (err error) {
 	request := c.request(fence.Turn(rand.Text()))
-	defer func() { c.LeaveQueue(request.Turn, err) }()
+	defer func() { c.LeaveQueue(err, request.Turn) }()
 	err = c.queue(ctx, &request, wait, func() (*order.Blocker, error) {
 		return result(ctx, c, func(tx *kv.Tx) (*order.Blocker, error) { return fence.TakeTurn(tx, request, role, what, names, permit) })
 	})
@@ -56,10 +57,19 @@ func (c *Catalog) CheckPlace(ctx context.Context, turn fence.Turn) error {
 	return c.update(ctx, func(tx *kv.Tx) error { return fence.CheckPlace(tx, turn) })
 }
 
-// LeaveQueue gives up the place of a statement that has ended with err.
-func (c *Catalog) LeaveQueue(turn fence.Turn, err error) {
-	c.withdraw(err, func(tx *kv.Tx) error {
-		fence.Leave(tx, string(turn))
-		return nil
-	})
+// HeldUpBy returns what waits for an upload, as far as this node knows.
+func (c *Catalog) HeldUpBy(turn fence.Turn) order.HeldUp {
+	return c.mirror.state.Load().Queue.HeldUpBy(string(turn))
+}
+
+// LeaveQueue gives up the places of a statement that has ended with err.
+func (c *Catalog) LeaveQueue(err error, turns ...fence.Turn) {
+	for some := range slices.Chunk(turns, submittedAtOnce) {
+		c.withdraw(err, func(tx *kv.Tx) error {
+			for _, turn := range some {
+				fence.Leave(tx, string(turn))
+			}
+			return nil
+		})
+	}
 }

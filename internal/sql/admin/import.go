@@ -47,15 +47,22 @@ func (a *Admin) runImport(call *statement.Call, requests []importRequest) (_ []c
 		}
 	}
 	defer func() { a.release(sent...) }()
-	jobs, err := a.submitImport(call, parts, func() bool { return false })
+	var jobs []catalog.Job
+	if err = clientOf(call).lend(parts); err == nil {
+		jobs, err = a.submitImport(call, parts)
+	}
 	// Without its files, a repeat of a refused statement would attach to the job that has the label.
 	if fault.Is(err, fault.BadInput) && parts[0].Options["label"] != "" && (len(jobs) == 0 || jobs[0].ID == 0) {
 		for _, file := range sent {
 			clientOf(call).sent[file.URL] = file
 		}
 		sent = nil
+		return jobs, err
 	}
-	return jobs, err
+	if clientOf(call).leaveFor(parts, err); err != nil {
+		return jobs, err
+	}
+	return a.awaitImport(call, parts[0], jobs, func() bool { return false })
 }
 
 // prepareImport checks the privileges, and reads the statement in its session.
@@ -105,16 +112,20 @@ func (a *Admin) prepareImport(call *statement.Call, request importRequest) (none
 	}, nil
 }
 
-// submitImport waits for the jobs unless they are detached. See statement.Await for cancels.
-func (a *Admin) submitImport(call *statement.Call, parts []imports.Import, cancels func() bool) ([]catalog.Job, error) {
+func (a *Admin) submitImport(call *statement.Call, parts []imports.Import) ([]catalog.Job, error) {
 	submitted, err := a.Bulk.Imports.ImportAll(call, parts)
 	for _, earlier := range submitted {
 		if err == nil && earlier.Attached && earlier.Ended() {
 			err = a.checkNotLost(call, earlier)
 		}
 	}
-	if err != nil || parts[0].Access.Detached {
-		return submitted, err
+	return submitted, err
+}
+
+// awaitImport waits for the jobs unless they are detached. See statement.Await for cancels.
+func (a *Admin) awaitImport(call *statement.Call, first imports.Import, submitted []catalog.Job, cancels func() bool) ([]catalog.Job, error) {
+	if first.Access.Detached {
+		return submitted, nil
 	}
 	return a.awaitAll(call, submitted, cancels)
 }

@@ -76,6 +76,8 @@ func (l *Load) receive(call *statement.Call, t *schema.Table) (source.Object, er
 	if l.received == nil {
 		fields, syntax := cmp.Or(len(l.request.columns), len(t.Writable())), l.syntax
 		syntax.KeepsReturns = syntax.KeepsReturns || l.endsInBytes(t)
+		stop, lost := clientOf(call).watch(PlaceOf(call))
+		defer stop()
 		file, err := clientOf(call).receive(call, l.file, l.name(), upload.ForWrite, func(out io.Writer, in io.Reader) error {
 			return syntax.Respell(out, io.TeeReader(in, &l.original), fields)
 		})
@@ -83,6 +85,7 @@ func (l *Load) receive(call *statement.Call, t *schema.Table) (source.Object, er
 			return file, err
 		}
 		l.received = &file
+		return file, lost()
 	}
 	return *l.received, nil
 }
@@ -124,6 +127,10 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 	if err != nil {
 		return none, err
 	}
+	place, _ := placeFor(prepared)
+	if err := PlaceOf(call).takeForUpload(call, place); err != nil {
+		return none, err
+	}
 	file, err := l.receive(call, prepared.Table)
 	if err != nil {
 		return none, err
@@ -150,7 +157,13 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 		prepared.Former = l.asFormerly(call, prepared)
 	}
 	cancels := func() bool { return call.Killed() && !l.admin.Bulk.Stopping() }
-	submitted, err := l.admin.submitImport(call, []imports.Import{prepared}, cancels)
+	submitted, err := l.admin.submitImport(call, []imports.Import{prepared})
+	if l.hasOptions { // it has no second try, and may have attached to a job that waits for its place
+		PlaceOf(call).Leave(err)
+	}
+	if err == nil {
+		submitted, err = l.admin.awaitImport(call, prepared, submitted, cancels)
+	}
 	if len(submitted) == 0 {
 		return none, err
 	}

@@ -98,7 +98,11 @@ func (l *Load) insert(call *statement.Call) (none types.OkResult, _ error) {
 	if err != nil {
 		return none, err
 	}
+	isFirst := l.received == nil
 	file, err := l.receive(call, recipe.Table)
+	if err == nil && isFirst { // the upload may have outlasted the place
+		err = PlaceOf(call).Check(call)
+	}
 	if err != nil {
 		return none, err
 	}

@@ -73,6 +73,7 @@ func (p *Place) Check(ctx context.Context) error {
 // Leave takes the outcome of the write.
 func (p *Place) Leave(outcome error) {
 	if p != nil && p.request.Turn != "" {
-		p.catalog.LeaveQueue(p.request.Turn, outcome)
+		p.catalog.LeaveQueue(outcome, p.request.Turn)
+		p.request.Turn = ""
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -12,6 +14,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/upload"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
@@ -27,13 +30,16 @@ type Client struct {
 	admin *Admin
 	read  FileReader
 	sent  map[string]source.Object
+	// places are those of the files in sent, until the connection writes to a table.
+	places  map[string]sentPlace
+	heardAt atomic.Pointer[time.Time]
 }
 
 type clientKey struct{}
 
 // WithClient returns the context for a connection's statements. The connection must Release its Client when it ends.
 func (a *Admin) WithClient(ctx context.Context, read FileReader) (*Client, context.Context) {
-	c := &Client{admin: a, read: read, sent: map[string]source.Object{}}
+	c := &Client{admin: a, read: read, sent: map[string]source.Object{}, places: map[string]sentPlace{}}
 	return c, context.WithValue(ctx, clientKey{}, c)
 }
 
@@ -41,6 +47,7 @@ func clientOf(call *statement.Call) *Client { return call.Value(clientKey{}).(*C
 
 // Release drops the files that no import has taken.
 func (c *Client) Release() {
+	c.leavePlaces()
 	c.admin.release(slices.Collect(maps.Values(c.sent))...)
 	clear(c.sent)
 }
@@ -69,11 +76,11 @@ func (c *Client) receive(call *statement.Call, theirs, ours string, use upload.U
 		return source.Object{}, fault.New(fault.BadInput, "the file's name is longer than %d bytes", longestSentName)
 	}
 	return c.admin.Uploads.Receive(call, ours, use, func(out io.Writer) error {
-		return c.read(call.Context, theirs, func(in io.Reader) error { return pass(out, in) })
+		return c.read(call.Context, theirs, func(in io.Reader) error { return pass(out, heard{c, in}) })
 	})
 }
 
-// readSend reads the rest of SEND LOCAL INFILE 'file' [AS 'name'] FOR TABLE table.
+// readSend reads the rest of SEND LOCAL INFILE 'file' [AS 'name'] FOR TABLE table, ... [WITHOUT option, ...].
 // Drivers answer one request for a file in a statement, and then take no rows. So each file has a statement before its import's.
 func (a *Admin) readSend(t *tokens) ast.Statement {
 	t.need("LOCAL", "INFILE")
@@ -83,25 +90,64 @@ func (a *Admin) readSend(t *tokens) ast.Statement {
 		ours = t.literal("the file's name in the import")
 	}
 	t.need("FOR", "TABLE")
-	table := t.table()
+	tables := []ast.TableName{t.table()}
+	for t.take(",") {
+		tables = append(tables, t.table())
+	}
+	without := readWithout(t)
 	return statement.As(session.Defines, statement.Exec("SEND LOCAL INFILE", func(call *statement.Call) error {
-		name, err := authorizeImport(call, table)
-		if err != nil {
-			return err
-		} else if _, err := call.Table(name); err != nil {
-			return err
+		names := make([]statement.Name, len(tables))
+		for i, table := range tables {
+			var err error
+			if names[i], err = authorizeImport(call, table); err != nil {
+				return err
+			} else if _, err := call.Table(names[i]); err != nil {
+				return err
+			}
 		}
-		client := clientOf(call)
-		if a.release(client.take([]string{source.LocalScheme + ours})...); len(client.sent) == mostSentFiles {
+		client, url := clientOf(call), source.LocalScheme+ours
+		client.leave(nil, url)
+		if a.release(client.take([]string{url})...); len(client.sent) == mostSentFiles {
 			return fault.New(fault.BadInput, "a connection can send %d files for one import", mostSentFiles)
+		}
+		announced := fence.Place{
+			Kind: fence.Import, Name: names[0], Also: names[1:], Corrects: !without["on_duplicate"], Replaces: !without["replace_where"],
+		}
+		if err := client.enqueue(call, url, announced); err != nil {
+			return err
 		}
 		file, err := client.receive(call, theirs, ours, upload.ForJob, func(out io.Writer, in io.Reader) error {
 			_, err := io.Copy(out, in)
 			return err
 		})
-		if err == nil {
-			client.sent[file.URL] = file
+		if err != nil {
+			client.leave(err, url)
+			return err
 		}
-		return err
+		client.sent[url] = file
+		return nil
 	}))
+}
+
+// readWithout reads the options that a file's import will not have, so that fewer jobs need wait for the file.
+func readWithout(t *tokens) map[string]bool {
+	without := map[string]bool{}
+	for more := t.take("WITHOUT"); more; more = t.take(",") {
+		switch {
+		case t.take("REPLACE_WHERE"):
+			without["replace_where"] = true
+		case t.take("ON_DUPLICATE"):
+			without["on_duplicate"] = true
+		default:
+			t.fail("replace_where or on_duplicate")
+		}
+	}
+	return without
+}
+
+// Precede is told of each statement that may change a table, before it runs.
+func (c *Client) Precede(stmt ast.Statement) {
+	if own, _ := stmt.(ast.InjectedStatement); !statement.Is(own, "SEND LOCAL INFILE", "IMPORT INTO") {
+		c.leavePlaces()
+	}
 }

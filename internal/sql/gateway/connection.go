@@ -190,6 +190,9 @@ func (c *connection) execute(ctx *sql.Context, stmt Statement, how reply) (err e
 	defer func() { c.unwatch() }() // readFile replaces it
 	started := time.Now()
 	if stmt, err = c.gateway.Resolve(ctx, stmt); err == nil {
+		if kind, _ := kindOf(stmt); kind.ChangesData() {
+			c.files.Precede(stmt.Parsed)
+		}
 		if stmt.is(session.Reads) || stmt.is(session.Writes) {
 			defer c.gateway.turnstile.enter(ctx)()
 		}

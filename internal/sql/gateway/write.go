@@ -134,12 +134,13 @@ func (g *Gateway) load(ctx *sql.Context, stmt Statement, target *admin.LoadData)
 	patiently := func() (sql.Schema, sql.RowIter, error) { return g.runAsJob(ctx, stmt, load.AsJob(false)) }
 	if !session.Autocommit(ctx) {
 		return g.tryInTurn(ctx, asInserts, session.Writes)
-	} else if load.NeedsJob() {
-		return patiently()
 	}
 	placed, place := g.admin.WithPlace(ctx.Context)
 	ctx = ctx.WithContext(placed)
 	defer func() { place.Leave(err) }()
+	if load.NeedsJob() {
+		return patiently()
+	}
 	heading, rows, err := g.runAsJob(session.WaitingFor(ctx, bulk.TriedWait), stmt, load.AsJob(true))
 	if !wasTurnedAway(ctx, err) {
 		return heading, rows, err

@@ -27,4 +27,5 @@ func (k Kind) CommitsFirst() bool { return k == Maintains || k == Defines || k =
 // NeedsView reports whether the statement always looks at the catalog.
 func (k Kind) NeedsView() bool { return k != Steers && k != Sets && k != Ends }
 
-func (k Kind) changesData() bool { return k == Writes || k == Defines || k == Apart }
+// ChangesData reports whether the statement may write.
+func (k Kind) ChangesData() bool { return k == Writes || k == Defines || k == Apart }

@@ -92,7 +92,7 @@ func StartStatement(ctx *sql.Context, kind Kind) error {
 		}
 		s.next, s.statement.alone = Characteristics{}, true
 	}
-	if kind.changesData() && *characteristics(ctx).ReadOnly {
+	if kind.ChangesData() && *characteristics(ctx).ReadOnly {
 		return sql.ErrReadOnlyTransaction.New()
 	}
 	return nil

@@ -4,6 +4,7 @@ package statement
 
 import (
 	"context"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -46,6 +47,12 @@ func As(kind session.Kind, stmt ast.Statement) ast.Statement {
 
 // KindOf tells what a statement of Query's or Exec's does to the transaction.
 func KindOf(stmt ast.InjectedStatement) session.Kind { return stmt.Statement.(node).kind }
+
+// Is reports whether a statement is of Query's or Exec's, and has one of the names.
+func Is(stmt ast.InjectedStatement, names ...string) bool {
+	n, isOwn := stmt.Statement.(node)
+	return isOwn && slices.Contains(names, n.name)
+}
 
 // IsAudited tells whether the audit log records a statement of Query's or Exec's.
 func IsAudited(stmt ast.InjectedStatement) bool {

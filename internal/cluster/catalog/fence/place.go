@@ -1,6 +1,8 @@
 package fence
 
 import (
+	"time"
+
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/receipts"
@@ -16,9 +18,19 @@ import (
 type Place struct {
 	Kind Kind
 	Name order.Name
-	// Corrects and Removes are as in the write's Job.
-	Corrects bool
-	Removes  *schema.Condition
+	// Also are the other tables of an upload for a joint load.
+	Also []order.Name
+	// Corrects, Replaces and Removes are as in the write's Job.
+	Corrects, Replaces bool
+	Removes            *schema.Condition
+}
+
+// Names are all its tables.
+func (p Place) Names() []order.Name { return append([]order.Name{p.Name}, p.Also...) }
+
+// Covers reports whether all who would wait for an import wait for an upload that has p, and no condition.
+func (p Place) Covers(part Place) bool {
+	return part.Name.Overlaps(p.Names()...) && (p.Replaces || !part.Replaces && (p.Corrects || !part.Corrects))
 }
 
 // enter makes a ticket that of a write which runs as a transaction. That never asks for its turn.
@@ -28,7 +40,9 @@ func (p Place) enter(tx *kv.Tx, ticket *order.Ticket) {
 		ticket.Enter(order.Waiting, tx.Revision())
 		return
 	}
-	ticket.Role = Job{Kind: Import, Shared: true, Corrects: p.Corrects}.role()
+	ticket.Role = Job{Kind: Import, Shared: true, Corrects: p.Corrects, Replaces: p.Replaces}.role()
+	ticket.Removes = forTicket(p.Removes, ticket.Number)
+	ticket.Since = time.Time{} // an upload is no wait, and must not use up its job's patience
 	ticket.Enter(order.Listing, tx.Revision())
 }
 
@@ -38,7 +52,7 @@ func Join(tx *kv.Tx, r Request, p Place) (mvcc.Timestamp, error) {
 	if checkUpgraded() != nil {
 		return 0, nil //nolint:nilerr // the write needs no place
 	}
-	ticket, err := r.ticket(tx, "", string(p.Kind), []order.Name{p.Name})
+	ticket, err := r.ticket(tx, "", string(p.Kind), p.Names())
 	if err != nil {
 		return 0, err
 	}
