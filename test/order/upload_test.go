@@ -190,6 +190,23 @@ func TestALoadThatEndsAsATransactionOverwritesNoRowThatCameDuringItsUpload(t *te
 	})
 }
 
+func TestALoadInsideATransactionOverwritesNoRowThatCameDuringItsUpload(t *testing.T) {
+	for _, isolation := range []string{"READ COMMITTED", "REPEATABLE READ"} {
+		t.Run(isolation, func(t *testing.T) {
+			runWith(t, nil, func(f *fixture) {
+				f.exec("SET GLOBAL bulk_rate_limit = DEFAULT")
+				u := f.upload(func(f *fixture, file io.Reader, _ map[string]string) error {
+					return f.onOneConnection("SET TRANSACTION ISOLATION LEVEL "+isolation, "BEGIN",
+						"LOAD DATA LOCAL INFILE "+f.reader("slow", file)+" REPLACE INTO TABLE t FIELDS TERMINATED BY ',' IGNORE 1 LINES", "COMMIT")
+				}, nil)
+				f.exec("IMPORT INTO t FROM " + f.file(firstBatchID, 1))
+				require.ErrorContains(f.t, u.end(fmt.Sprintf("%d,1,uploaded\n", firstBatchID)), "1213")
+				f.requireUploaded(0)
+			})
+		})
+	}
+}
+
 func TestALaterReplacementWaitsForASlowUploadAndTakesItsRows(t *testing.T) {
 	for name, options := range map[string]map[string]string{"plain": nil, "replacing": replacing} {
 		t.Run(name, func(t *testing.T) {
