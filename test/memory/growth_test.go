@@ -94,7 +94,7 @@ func TestANodeCatchesUpWithCollectionsWithinItsMemory(t *testing.T) {
 		}
 		w.WriteFile(fmt.Sprint(file, ".csv"), csv)
 	}
-	w.do("IMPORT INTO t FROM '" + w.URL("*.csv") + "'")
+	w.do("IMPORT INTO t FROM '" + w.URL("*.csv") + "' WITH binary_format = 'raw'")
 	for file := range shards {
 		w.do("UPDATE t SET n = 1 WHERE id % 40 = 0 AND id DIV ? = ?", rowsEach, file)
 	}

@@ -173,7 +173,10 @@ func TestLostRepliesRepeatNothing(t *testing.T) {
 		_, view, err := c.catalog.Now(ctx)
 		require.NoError(t, err)
 		table, _ = view.TableByID(table.ID)
-		require.Equal(t, job.Version, table.LastLoad)
+		published, err := c.catalog.Job(ctx, job.ID) // a load gets its version as it is published
+		require.NoError(t, err)
+		require.Greater(t, published.Version, job.Version)
+		require.Equal(t, published.Version, table.LastLoad)
 	}
 	mu.Lock()
 	defer mu.Unlock()

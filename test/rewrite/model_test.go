@@ -50,7 +50,7 @@ func (c *client) insist(ctx context.Context, statement string) error {
 			return nil
 		}
 		code := testcluster.ErrorCode(err)
-		lacksKey := code == 1062 && strings.Contains(statement, "on_duplicate") // which replaces only by the primary key
+		lacksKey := strings.Contains(err.Error(), "table t has none") // on_duplicate needs the primary key, which a rewrite brings back
 		if ctx.Err() != nil || !lacksKey && !slices.Contains([]int{-1, 1053, 1180, 1213, 1297}, code) {
 			return fmt.Errorf("%s: %w", statement, err)
 		}

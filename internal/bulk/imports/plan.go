@@ -61,8 +61,9 @@ func (c *importing) planFor(ctx context.Context, table *schema.Table) (*plan.Pla
 		}
 	}
 	listed, err := c.list(ctx, &recipe, func(page source.Batch) {
+		// Only a store lists files as they will be planned, so a folder's early tasks would have to be read again.
 		// An export's dialect is known only after the listing.
-		if len(page.Objects) == 0 || slices.ContainsFunc(page.Objects, export.Wrote) {
+		if len(page.Objects) == 0 || !page.Objects[0].Remote() || slices.ContainsFunc(page.Objects, export.Wrote) {
 			return
 		}
 		cutter.Listed(page.Objects)
