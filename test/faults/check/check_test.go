@@ -263,11 +263,6 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 				poll(12, base, h.Job{ID: 3, State: h.Running, Phase: "encode"}),
 				poll(13, base, h.Job{ID: 3, State: h.Running, Phase: "encode"}, h.Job{ID: 4, State: h.Running, Phase: "encode"}),
 				poll(16, base, h.Job{ID: 3, State: h.Running, Phase: "encode"}, h.Job{ID: 4, State: h.Running, Phase: "encode"})),
-			"a correction held the table beside an import": func(s *h.History) {
-				s.Corrections.Jobs = []h.Correction{{Removes: &h.Condition{}}}
-				correcting := h.Job{ID: 9, Night: h.FirstCorrection, State: h.Running, Phase: "encode"}
-				with(poll(12, base, running, correcting), poll(16, base, running, correcting))(s)
-			},
 			"an index was published under an import": with(
 				poll(12, base, running, h.Job{ID: 3, State: h.Running, Phase: "verify"}),
 				poll(13, base, running, h.Job{ID: 3, State: h.Succeeded}), poll(16, base, running)),

@@ -16,6 +16,8 @@ type correction struct {
 	history.Correction
 	winners map[int64][]string // of the input's rows with one id
 	repeats int                // the others
+	// accepted is a time by which it surely had its place, so that it is later than no statement sent from then on.
+	accepted history.Time
 }
 
 func newCorrection(job history.Correction, input [][]string) correction {
@@ -69,6 +71,7 @@ func (c *checker) corrections() error {
 			break
 		}
 		job := newCorrection(spec, c.inputs[n])
+		job.accepted = c.acceptedBy(history.FirstCorrection + n)
 		ids := maps.Clone(cold)
 		maps.Copy(ids, job.winners)
 		least := history.Job{Duplicates: job.repeats}
@@ -98,6 +101,22 @@ func (c *checker) corrections() error {
 		}
 	}
 	return nil
+}
+
+// acceptedBy returns when a client first knew of the job that loaded a night.
+func (c *checker) acceptedBy(night int) history.Time {
+	by, all := never, lives(c.History)
+	for _, job := range c.Audit.Jobs {
+		if l := all[job.ID]; l != nil && job.Night == night && job.State == history.Succeeded {
+			by = min(by, l.listed)
+		}
+	}
+	for _, op := range ops(c.History, history.Import, history.OK) {
+		if op.Night == night {
+			by = min(by, op.End)
+		}
+	}
+	return by
 }
 
 func (c *checker) isHot(id int64) bool { return id%c.Corrections.HotEvery == 0 }
@@ -220,24 +239,43 @@ func (c *checker) statementsOn(id int64) []history.Op {
 type hotState struct {
 	jobs int      // that have taken effect
 	row  []string // nil while there is none
+	// imported is when the import that brought the row was accepted, at the latest. It is 0 for an inserted row.
+	imported history.Time
+}
+
+// after returns what a job makes of the row.
+func (s hotState) after(job correction, id int64) hotState {
+	var did history.Job
+	if s.row = job.apply(id, s.row, &did); did.Rows > 0 {
+		s.imported = job.accepted
+	} else if s.row == nil {
+		s.imported = 0
+	}
+	return s
 }
 
 func hotRow(id int64, jobs []correction) porcupine.Model {
 	return porcupine.Model{
 		Init: func() any { return hotState{} },
 		Equal: func(a, b any) bool {
-			return a.(hotState).jobs == b.(hotState).jobs && slices.Equal(a.(hotState).row, b.(hotState).row)
+			x, y := a.(hotState), b.(hotState)
+			return x.jobs == y.jobs && x.imported == y.imported && slices.Equal(x.row, y.row)
 		},
 		Step: func(state, input, _ any) (bool, any) {
 			s, op := state.(hotState), input.(history.Op)
 			unanswered, rows := op.Outcome == history.Unknown, int64(min(len(s.row), 1))
+			changes := op.Kind == history.Amend || op.Kind == history.Erase
+			if changes && !unanswered && op.Changed == 0 && op.Start < s.imported {
+				return true, s // it has left the row of an import that was sent after it
+			}
 			switch op.Kind {
 			case history.Import:
-				row := jobs[op.Night].apply(id, s.row, new(history.Job))
+				next := s.after(jobs[op.Night], id)
 				if unanswered {
-					return s.jobs > op.Night, hotState{s.jobs, row}
+					return s.jobs > op.Night, next
 				}
-				return s.jobs == op.Night, hotState{s.jobs + 1, row}
+				next.jobs++
+				return s.jobs == op.Night, next
 			case history.Survey:
 				found := slices.DeleteFunc(slices.Clone(op.Rows), func(row []string) bool { return number(row[history.ID]) != id })
 				return s.jobs == op.Night && slices.Equal(slices.Concat(found...), s.row), s
@@ -254,7 +292,7 @@ func hotRow(id int64, jobs []correction) porcupine.Model {
 			if rows == 1 {
 				return op.Outcome != history.OK, s
 			}
-			return op.Code != duplicate, hotState{s.jobs, op.Row}
+			return op.Code != duplicate, hotState{jobs: s.jobs, row: op.Row}
 		},
 	}
 }

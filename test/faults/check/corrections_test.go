@@ -122,9 +122,15 @@ func job(s *h.History, night int) *h.Job {
 	return &s.Audit.Jobs[slices.IndexFunc(s.Audit.Jobs, func(j h.Job) bool { return j.Night == night })]
 }
 
+// missing is an UPDATE or DELETE of the hot row that changes nothing.
+func missing(kind h.Kind, start, end int) h.Op {
+	return lasting(end, at(start, h.Op{Kind: kind, Key: 700, Row: row(amended)}))
+}
+
 func TestSoundCorrectionsPass(t *testing.T) {
 	for name, vary := range map[string]func(*h.History){
 		"as they are": with(),
+		"statements that waited left a later import's row": with(missing(h.Amend, 109, 116), missing(h.Erase, 109, 116)),
 		"a DELETE that was sent twice ran twice": func(s *h.History) {
 			s.Audit.Jobs = append(s.Audit.Jobs, h.Job{ID: 14, Night: 103, State: h.Succeeded})
 			with(at(129, h.Op{Kind: h.Import, Night: 103, Outcome: h.Unknown}))(s)
@@ -166,7 +172,11 @@ func TestDoctoredCorrectionsFail(t *testing.T) {
 			"a job miscounts":                            func(s *h.History) { job(s, 101).Replaced = 3 },
 			"a DELETE returns another count":             func(s *h.History) { job(s, 103).Deleted = 2 },
 			"an insert overwrote a row":                  with(at(105, h.Op{Kind: h.Put, Key: 700, Row: row(hot0)})),
-			"a delete missed its row":                    with(at(105, h.Op{Kind: h.Erase, Key: 700})),
+			"an update left an earlier import's row":     with(missing(h.Amend, 119, 120)),
+			"a delete left the row of an import that a poll had shown": with(
+				poll(111, base, raced, h.Job{ID: 10, Night: 100, State: h.Succeeded}, h.Job{ID: 11, Night: 101, State: h.Running}), missing(h.Erase, 112, 116)),
+			"it left a row before the later import had brought one": with(missing(h.Erase, 109, 112)),
+			"a delete missed its row":                               with(at(105, h.Op{Kind: h.Erase, Key: 700})),
 		},
 		check.OneOutcome: {
 			"one DELETE ran twice": func(s *h.History) { s.Audit.Jobs = append(s.Audit.Jobs, h.Job{ID: 14, Night: 103, State: h.Succeeded}) },

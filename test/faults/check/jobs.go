@@ -59,8 +59,9 @@ func (c *checker) visibility() {
 // life is what the polls prove about a job.
 type life struct {
 	last history.Job
-	// It surely existed from listed on, held its table from held on, was still running at ran, and had ended by ended.
+	// It surely existed from listed on, had claimed its table by held, was still running at ran, and had ended by ended.
 	listed, held, ran, ended history.Time
+	holding                  []span // the polls that showed it with its claim
 }
 
 func lives(h *history.History) map[int64]*life {
@@ -78,7 +79,7 @@ func lives(h *history.History) map[int64]*life {
 			}
 			l.ran = max(l.ran, poll.Start)
 			if slices.Contains([]string{"encode", "build", "verify", "publish"}, job.Phase) {
-				l.held = min(l.held, poll.End)
+				l.held, l.holding = min(l.held, poll.End), append(l.holding, span{poll.Start, poll.End})
 			}
 		}
 	}
@@ -142,52 +143,4 @@ func (c *checker) onlyRefused(night int) bool {
 		return op.Kind != history.Import && op.Kind != history.Build || op.Night != night
 	})
 	return len(sent) > 0 && !slices.ContainsFunc(sent, func(op history.Op) bool { return op.Outcome != history.Refused })
-}
-
-// mayShare reports whether two jobs may have the table together: imports of files with no condition, and
-// one DELETE beside those that only add rows.
-func (c *checker) mayShare(a, b history.Job) bool {
-	if a.Night == 0 || b.Night == 0 {
-		return false
-	}
-	first, second := c.correctionOf(a), c.correctionOf(b)
-	imports := func(job history.Correction) bool { return job.Removes == nil && !job.FromTable && !job.Delete }
-	var adds history.Correction
-	return imports(first) && imports(second) || first.Delete && second == adds || second.Delete && first == adds
-}
-
-func (c *checker) correctionOf(job history.Job) history.Correction {
-	switch n := job.Night - history.FirstCorrection; {
-	case n < 0:
-		return history.Correction{}
-	case n >= len(c.Corrections.Jobs): // a DELETE that is no correction
-		return history.Correction{Delete: true}
-	default:
-		return c.Corrections.Jobs[n]
-	}
-}
-
-// changesWait looks for a schema change, or another job, inside the time that a job held the table.
-// Loads may run and publish beside an index build, and some beside each other. The build may not publish beside a load.
-func (c *checker) changesWait() {
-	all := lives(c.History)
-	for id, l := range all {
-		for _, op := range ops(c.History, history.Migrate, history.OK) {
-			if l.held < op.Start && op.End < l.ran {
-				c.broken(ChangesWait, "job %d held the table from %v to %v, and %s was migrated at %v", id, l.held, l.ran, op.Value, op.End)
-			}
-		}
-		for other, o := range all {
-			if c.mayShare(l.last, o.last) {
-				continue
-			}
-			builds, otherBuilds := l.last.Night == 0, o.last.Night == 0
-			if other < id && builds == otherBuilds && max(l.held, o.held) < min(l.ran, o.ran) {
-				c.broken(ChangesWait, "jobs %d and %d both held the table at %v", other, id, max(l.held, o.held))
-			}
-			if o.last.State == history.Succeeded && other != id && (otherBuilds || !builds) && l.held < o.ran && o.ended < l.ran {
-				c.broken(ChangesWait, "job %d held the table from %v to %v, and job %d published at %v", id, l.held, l.ran, other, o.ended)
-			}
-		}
-	}
 }
