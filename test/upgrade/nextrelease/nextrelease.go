@@ -46,8 +46,8 @@ var nextRelease = []struct{ file, old, new string }{
 		if err := s.catalog.Permit(`},
 	{"cluster/catalog/access/settings.go", "type Settings struct {", "type Settings struct {\nNext bool " + nextTag},
 	{"cluster/catalog/settings.go", "import (", importCompat},
-	{"cluster/catalog/settings.go", "fence.ChangeSettings(tx, edit)", `
-		fence.ChangeSettings(tx, func(s *Settings) {
+	{"cluster/catalog/settings.go", "access.ChangeSettings(tx, edit)", `
+		access.ChangeSettings(tx, func(s *Settings) {
 			edit(s)
 			if s.Next = ` + isNext + ` || s.RateLimit == ` + UngatedLimit + `; s.Next {
 				println("next release: a new field")
