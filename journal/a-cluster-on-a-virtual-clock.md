@@ -39,7 +39,7 @@ Each row has its true identity and its importer in the model alone. An import is
 | All orders of every round | 1 of 32 seeds used up its minute of processor time |
 | The first order, going back only if a later round fails | 2 of 60 did, in a mix that was heavy in copies and swaps |
 | Also remember each snapshot by itself, not each combination | 1 of 34 did. It had four unknown outcomes, whose rows went into truncated tables. |
-| Also try "it never happened" only at the end, and give up after 200,000 results | Kept. A seed that is given up is skipped, and does not count as passed. |
+| Also try "it never happened" only at the end, and give up after 200,000 results | Kept. Of 148 seeds of all operations it gave up 3, which are skipped and do not count as passed. One had seven unknown outcomes on one table, and one a backup among ten writers. |
 
 Two seeds in 100 then raised a false alarm: what a racing or interrupted backup had saved showed only rounds later, beyond what the search tries again. The round itself now reads that.
 
