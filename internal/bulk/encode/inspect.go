@@ -33,9 +33,7 @@ func Inspect(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, 
 		file.Stored, err = opener.Sum(ctx, o, source.Span{End: o.Size}, func(int) error { return yield.Pause(ctx) })
 		return file, err
 	}
-	for _, piece := range sink.reader.Contents() {
-		file.Append(piece)
-	}
+	file = sink.reader.Contents().Joined()
 	file.Rows += sink.badRows
 	return file, err
 }

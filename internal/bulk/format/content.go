@@ -3,6 +3,7 @@ package format
 import (
 	"context"
 	"io"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // Contents describes each of the pieces that the last Read has finished.
-func (r *Reader) Contents() []content.File { return r.contents }
+func (r *Reader) Contents() content.Files { return slices.Clone(r.contents) }
 
 // addStored sums the piece as it was cut. It fetches what the reading has left out, such as a row that began in its neighbour.
 func (r *Reader) addStored(ctx context.Context, piece Piece) error {

@@ -117,7 +117,7 @@ func (in input) read(t testing.TB, dir string) *transcript {
 			return s
 		}
 		require.NoError(t, err)
-		s.content.Append(reader.Contents()[0])
+		s.content.Append(reader.Contents().Joined())
 		end, s.lines, s.skips = extents[0].End, s.lines+extents[0].Lines, s.skips+extents[0].SkippedLines
 	}
 	require.EqualValues(t, len(in.content), end, "every byte is consumed")

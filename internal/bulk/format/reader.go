@@ -49,7 +49,7 @@ type Reader struct {
 	// ahead holds the requests that were sent for pieces not yet begun.
 	ahead     map[Piece]io.ReadCloser
 	sightings []Sighting
-	contents  []content.File
+	contents  content.Files
 	// factors are for sampleRows.
 	factors []uint64
 
@@ -120,7 +120,7 @@ func (r *Reader) Read(ctx context.Context, pieces []Piece, sink Sink) ([]Extent,
 		if err != nil {
 			return extents, err
 		}
-		r.contents = append(r.contents, r.content)
+		r.contents.Add(r.content)
 	}
 	return extents, nil
 }

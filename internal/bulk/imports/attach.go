@@ -152,7 +152,7 @@ func (s *Service) readAtHand(ctx context.Context, statement Import, state loaded
 	if err != nil {
 		return none, err
 	}
-	reads, err := recipe.Reads([]plan.FileContent{{Object: file, File: found}}, spec.Original)
+	reads, err := recipe.Reads(slices.Values([]plan.FileContent{{Object: file, File: found}}), spec.Original)
 	if err != nil {
 		return none, err
 	}

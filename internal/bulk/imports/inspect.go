@@ -2,6 +2,7 @@ package imports
 
 import (
 	"context"
+	"iter"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
@@ -84,11 +85,30 @@ func (c *importing) inspect(ctx context.Context, recipe *plan.Recipe, objects []
 }
 
 // checkUntouched fails an import whose tasks may have read a file while it was rewritten under its old size and time.
-func (c *importing) checkUntouched(ctx context.Context, recipe *plan.Recipe, contents []plan.FileContent) error {
+func (c *importing) checkUntouched(ctx context.Context, recipe *plan.Recipe, contents iter.Seq[plan.FileContent]) error {
 	testhook.Wait(ctx, "after-reading-files")
-	objects, read := make([]source.Object, len(contents)), map[string]content.Sum{}
-	for i, file := range contents {
-		objects[i], read[file.Object.URL] = file.Object, file.Stored
+	const checkedAtOnce = 2048 // so that no second list of all the files takes up memory
+	var objects []source.Object
+	read := map[string]content.Sum{}
+	for file := range contents {
+		if file.Object.Remote() { // each read has named its version
+			continue
+		}
+		if objects, read[file.Object.URL] = append(objects, file.Object), file.Stored; len(objects) < checkedAtOnce {
+			continue
+		}
+		if err := c.checkStillHold(ctx, recipe, objects, read); err != nil {
+			return err
+		}
+		objects, read = nil, map[string]content.Sum{}
+	}
+	return c.checkStillHold(ctx, recipe, objects, read)
+}
+
+// checkStillHold reads again those files that have been touched, and compares them with what was read, by URL.
+func (c *importing) checkStillHold(ctx context.Context, recipe *plan.Recipe, objects []source.Object, read map[string]content.Sum) error {
+	if len(objects) == 0 {
+		return nil
 	}
 	touched, err := job.AskSource(ctx, c.Coordinator, func(ctx context.Context, step func(func())) ([]source.Object, error) {
 		return source.Touched(ctx, objects, func() { step(c.Progress.Beat) })

@@ -3,6 +3,7 @@ package imports
 import (
 	"cmp"
 	"context"
+	"iter"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -135,21 +136,22 @@ func (g *reloadGuard) enterCopy(ctx context.Context, totals plan.Totals) (loaded
 	})
 }
 
-func (g *reloadGuard) enterFiles(ctx context.Context, contents []plan.FileContent, totals plan.Totals) (none loaded.Verdict, err error) {
+func (g *reloadGuard) enterFiles(ctx context.Context, contents iter.Seq[plan.FileContent], totals plan.Totals) (none loaded.Verdict, err error) {
 	p := g.plan
-	const checkedAtOnce = 8192 // so that no second list of all the files takes up memory
-	for some := range slices.Chunk(contents, checkedAtOnce) {
-		if err := g.checkUntouched(ctx, &p.Recipe, some); err != nil {
-			return none, err
-		}
+	if err := g.checkUntouched(ctx, &p.Recipe, contents); err != nil {
+		return none, err
 	}
 	if g.attempt.State.Former && !g.attempt.Reloads {
 		if contents, err = g.withFormerSums(ctx, contents); err != nil {
 			return none, err
 		}
 	}
+	count, anyTyped := 0, false
+	for file := range contents {
+		count, anyTyped = count+1, anyTyped || p.Options.Dialect.IsTyped(file.Object)
+	}
 	since := loaded.Moment{Space: g.Catalog.Origins(), Job: g.attempt.Job.ID, At: p.Origin}
-	in := loaded.Files{Count: len(contents), Since: since, Origin: p.RowOrigin, Rows: totals.Origins.Rows, Listing: p.Listing, LakeID: p.LakeID, Exported: p.Exported}
+	in := loaded.Files{Count: count, Since: since, Origin: p.RowOrigin, Rows: totals.Origins.Rows, Listing: p.Listing, LakeID: p.LakeID, Exported: p.Exported}
 	if in.Reads, err = p.Reads(contents, g.Spec.Original); err != nil {
 		return none, err
 	}
@@ -159,8 +161,7 @@ func (g *reloadGuard) enterFiles(ctx context.Context, contents []plan.FileConten
 		}
 	}
 	if !p.Options.MarkLoaded { // nothing is known of how those files were read
-		isTyped := func(file plan.FileContent) bool { return p.Options.Dialect.IsTyped(file.Object) }
-		if in.Reading, err = p.Reading(slices.ContainsFunc(contents, isTyped)); err != nil {
+		if in.Reading, err = p.Reading(anyTyped); err != nil {
 			return none, err
 		}
 	}
@@ -180,7 +181,9 @@ func (g *reloadGuard) markLoaded(ctx context.Context) error {
 	p.Skip(func(source.Object) bool { return true })
 	g.Progress.Measure(p)
 	if len(contents) > 0 {
-		g.enter = func(ctx context.Context) (loaded.Verdict, error) { return g.enterFiles(ctx, contents, plan.Totals{}) }
+		g.enter = func(ctx context.Context) (loaded.Verdict, error) {
+			return g.enterFiles(ctx, slices.Values(contents), plan.Totals{})
+		}
 		g.EnterAgain(ctx)
 	}
 	return nil

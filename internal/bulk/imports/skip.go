@@ -75,7 +75,7 @@ func (s skipping) byContent(ctx context.Context, objects []source.Object) (map[s
 	if err != nil {
 		return nil, err
 	}
-	reads, err := s.recipe.Reads(contents, s.Spec.Original)
+	reads, err := s.recipe.Reads(slices.Values(contents), s.Spec.Original)
 	if err != nil {
 		return nil, err
 	}

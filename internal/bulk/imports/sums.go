@@ -2,6 +2,7 @@ package imports
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"bulkhead/internal/bulk/plan"
@@ -13,13 +14,7 @@ import (
 
 // withSums has the nodes read the files that have no ETag.
 func (c *importing) withSums(ctx context.Context, objects []source.Object) ([]source.Object, error) {
-	var blocks []source.Block
-	for _, o := range objects {
-		for start := int64(0); o.NeedsSum() && start < o.Size; start += source.SumBlock {
-			blocks = append(blocks, source.Block{Object: o, Start: start})
-		}
-	}
-	sums, err := c.sumBlocks(ctx, blocks)
+	sums, err := c.sumsOf(ctx, slices.Values(objects))
 	objects = slices.Clone(objects)
 	for i, o := range objects {
 		objects[i].Sum = sums[o.URL]
@@ -27,25 +22,38 @@ func (c *importing) withSums(ctx context.Context, objects []source.Object) ([]so
 	return objects, err
 }
 
-// withFormerSums also fetches the heads of the files that were not read from their beginning.
-func (c *importing) withFormerSums(ctx context.Context, contents []plan.FileContent) ([]plan.FileContent, error) {
-	var objects []source.Object
+// sumsOf gives those sums by URL.
+func (c *importing) sumsOf(ctx context.Context, objects iter.Seq[source.Object]) (map[string]uint64, error) {
 	var blocks []source.Block
-	for _, file := range contents {
-		if objects = append(objects, file.Object); file.Head == 0 && file.Rows > 0 {
-			blocks = append(blocks, source.Block{Object: file.Object, IsHead: true})
+	for o := range objects {
+		for start := int64(0); o.NeedsSum() && start < o.Size; start += source.SumBlock {
+			blocks = append(blocks, source.Block{Object: o, Start: start})
 		}
 	}
-	objects, err := c.withSums(ctx, objects)
+	return c.sumBlocks(ctx, blocks)
+}
+
+// withFormerSums also fetches the heads of the files that were not read from their beginning.
+func (c *importing) withFormerSums(ctx context.Context, contents iter.Seq[plan.FileContent]) (iter.Seq[plan.FileContent], error) {
+	sums, err := c.sumsOf(ctx, func(yield func(source.Object) bool) {
+		contents(func(file plan.FileContent) bool { return yield(file.Object) })
+	})
 	if err != nil {
 		return nil, err
 	}
-	heads, err := c.sumBlocks(ctx, blocks)
-	contents = slices.Clone(contents)
-	for i, o := range objects {
-		contents[i].Object, contents[i].Head = o, contents[i].Head+heads[o.URL]
+	var blocks []source.Block
+	for file := range contents {
+		if file.Head == 0 && file.Rows > 0 {
+			blocks = append(blocks, source.Block{Object: file.Object, IsHead: true})
+		}
 	}
-	return contents, err
+	heads, err := c.sumBlocks(ctx, blocks)
+	return func(yield func(plan.FileContent) bool) {
+		contents(func(file plan.FileContent) bool {
+			file.Object.Sum, file.Head = sums[file.Object.URL], file.Head+heads[file.Object.URL]
+			return yield(file)
+		})
+	}, err
 }
 
 // sumBlocks has the nodes hash the blocks, and adds up those of each URL.

@@ -20,25 +20,31 @@ type FileContent struct {
 }
 
 // Contents joins the pieces of each file, in the plan's order. It is whole once every task is confirmed and none has failed.
-func (l *Results) Contents() (files []FileContent) {
-	pieces := 0
-	for _, task := range l.tasks {
-		pieces += len(task.Pieces)
-	}
-	files = make([]FileContent, 0, pieces)
-	for task, r := range l.confirmed {
-		for i, piece := range r.Contents {
-			if !l.continues(task) {
-				files = append(files, FileContent{Object: l.tasks[task].Pieces[i].Object, Number: l.tasks[task].Files[i]})
+// It goes by the results as they are now, and may be gone through several times.
+func (l *Results) Contents() iter.Seq[FileContent] {
+	l = l.Clone()
+	return func(yield func(FileContent) bool) {
+		var file FileContent
+		for task, r := range l.confirmed {
+			for i, piece := range r.Contents.All {
+				if l.continues(task) {
+					file.Append(piece)
+					continue
+				}
+				if file.Object.URL != "" && !yield(file) {
+					return
+				}
+				file = FileContent{Object: l.tasks[task].Pieces[i].Object, File: piece, Number: l.tasks[task].Files[i]}
 			}
-			files[len(files)-1].Append(piece)
+		}
+		if file.Object.URL != "" {
+			yield(file)
 		}
 	}
-	return files
 }
 
 // Reads adds what else a ledger knows files by. Original is as in Spec.
-func (r *Recipe) Reads(contents []FileContent, original *content.Sum) (iter.Seq[loaded.Read], error) {
+func (r *Recipe) Reads(contents iter.Seq[FileContent], original *content.Sum) (iter.Seq[loaded.Read], error) {
 	var set uint64
 	if r.Transform != nil && r.Transform.Set != nil {
 		encoded, err := wire.Marshal([]any{r.Transform.Set, r.Connection})
@@ -49,7 +55,7 @@ func (r *Recipe) Reads(contents []FileContent, original *content.Sum) (iter.Seq[
 	}
 	target := r.Target()
 	return func(yield func(loaded.Read) bool) {
-		for _, file := range contents {
+		for file := range contents {
 			values := target.ValuesTaken(file.Object.URL, file.FromFolders)
 			if !yield(loaded.Read{Object: file.Object, File: file.File, Number: file.Number, Set: set, Original: original, FolderValues: values}) {
 				return

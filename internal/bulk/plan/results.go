@@ -85,7 +85,7 @@ type Result struct {
 	// Unskippable is the first bad row of a dry run that would fail the import whatever max_bad_rows allows.
 	Unskippable *format.Error `cbor:",omitempty"`
 	// Contents has one for each of the task's pieces.
-	Contents []content.File `cbor:",omitempty" since:"7"`
+	Contents content.Files `cbor:",omitempty" since:"7"`
 	// Sightings are the writers' conventions that the task met.
 	Sightings []format.Sighting `cbor:",omitempty"`
 	// Failure is what stopped the task: a broken file, or one bad row too many.

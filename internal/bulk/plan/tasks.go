@@ -198,6 +198,9 @@ func (c *Cutter) cut(objects []source.Object, size, shortFrom int64) (tasks []Ta
 			last.Pieces, last.Files, room = append(last.Pieces, piece), append(last.Files, c.files), room-cost
 		}
 	}
+	for i := range tasks { // they last as long as the job, so the room that append has left would add up
+		tasks[i].Pieces = slices.Clone(tasks[i].Pieces)
+	}
 	return tasks, nil
 }
 

@@ -1,0 +1,80 @@
+package content
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// Files is a list of them, packed. A worker and the coordinator each keep one for every task until the job ends,
+// and as structs they would take three times the room, full of pointers for the collector to follow.
+type Files []byte
+
+// Add puts a file at the end.
+func (l *Files) Add(f File) {
+	b := binary.LittleEndian.AppendUint64(f.Expanded.pack(f.Stored.pack(*l)), f.Head)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(f.Rows)), f.FromFolders)
+	b = append(b, byte(len(f.Sample.First)), byte(len(f.Sample.Last)), byte(len(f.Sample.Least)))
+	for _, rows := range [][]uint32{f.Sample.First, f.Sample.Last, f.Sample.Least} {
+		for _, row := range rows {
+			b = binary.LittleEndian.AppendUint32(b, row)
+		}
+	}
+	*l = b
+}
+
+func (s Sum) pack(b []byte) []byte {
+	if b = binary.AppendUvarint(b, uint64(s.Size)); s.Size == 0 {
+		return b
+	}
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(b, s.CRC64), s.CRC32)
+}
+
+// All yields each file with its place.
+func (l Files) All(yield func(int, File) bool) {
+	for i := 0; len(l) > 0; i++ {
+		f := File{Stored: l.takeSum(), Expanded: l.takeSum(), Head: binary.LittleEndian.Uint64(l.take(8))}
+		f.Rows, f.FromFolders, f.Sample = int64(l.takeNumber()), l.takeNumber(), l.takeSample()
+		if !yield(i, f) {
+			return
+		}
+	}
+}
+
+func (l *Files) take(n int) (taken []byte) {
+	taken, *l = (*l)[:n], (*l)[n:]
+	return taken
+}
+
+func (l *Files) takeNumber() uint64 {
+	n, length := binary.Uvarint(*l)
+	l.take(length)
+	return n
+}
+
+func (l *Files) takeSum() (s Sum) {
+	if s.Size = int64(l.takeNumber()); s.Size != 0 {
+		s.CRC64, s.CRC32 = binary.LittleEndian.Uint64(l.take(8)), binary.LittleEndian.Uint32(l.take(4))
+	}
+	return s
+}
+
+func (l *Files) takeSample() Sample {
+	counts := l.take(3)
+	rows := make([]uint32, counts[0]+counts[1]+counts[2])
+	if len(rows) == 0 {
+		return Sample{}
+	}
+	for i := range rows {
+		rows[i] = binary.LittleEndian.Uint32(l.take(4))
+	}
+	first, last := counts[0], counts[0]+counts[1]
+	return Sample{First: slices.Clip(rows[:first]), Last: slices.Clip(rows[first:last]), Least: rows[last:]}
+}
+
+// Joined takes them for the pieces of one file.
+func (l Files) Joined() (file File) {
+	for _, piece := range l.All {
+		file.Append(piece)
+	}
+	return file
+}
