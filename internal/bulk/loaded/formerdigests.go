@@ -96,11 +96,12 @@ func (f formerFiles) add(load Load) {
 	if !load.Former {
 		return
 	}
+	e := &entry{Load: load}
 	for i := range load.Files {
-		for _, p := range load.Files[i].probes(&load) {
+		load.Files[i].eachProbe(e, func(p probe) {
 			p.likeness = formerContent // an alias too, since only files with rows will match it
 			f[p.digest] = append(f[p.digest], p)
-		}
+		})
 	}
 }
 

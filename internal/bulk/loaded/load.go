@@ -3,6 +3,7 @@ package loaded
 import (
 	"bytes"
 	"cmp"
+	"sync/atomic"
 
 	"bulkhead/internal/bulk/content"
 )
@@ -73,21 +74,31 @@ const (
 	alias
 )
 
+// entry is a Load on its way into a ledger.
+type entry struct {
+	Load
+	by stamp
+	// isNews is set once one of its marks has said more than those of other jobs. Otherwise it needs no record.
+	isNews atomic.Bool
+}
+
 // probe is one of a file's digests.
 type probe struct {
 	digest   Digest
 	likeness likeness
 	// marked is false for one that is only sought.
 	marked bool
-	file   *File
-	load   *Load
+	// place is its turn among those that a writer has gathered.
+	place int32
+	file  *File
+	load  *entry
 }
 
-func (f *File) probes(load *Load) (probes []probe) {
+func (f *File) eachProbe(load *entry, visit func(probe)) {
 	add := func(l likeness, marked bool, digests ...Digest) {
 		for _, d := range digests {
 			if d != (Digest{}) {
-				probes = append(probes, probe{d, l, marked, f, load})
+				visit(probe{digest: d, likeness: l, marked: marked, file: f, load: load})
 			}
 		}
 	}
@@ -98,7 +109,6 @@ func (f *File) probes(load *Load) (probes []probe) {
 	add(sameName, true, f.Name)
 	add(sameBeginning, true, f.Beginning)
 	add(alias, true, f.Aliases...)
-	return probes
 }
 
 // stamp names the attempt of a job that made an entry. The entry counts if that attempt is the one that was published.
@@ -119,8 +129,8 @@ type mark struct {
 	Size   int64          `cbor:"5,keyasint,omitempty"`
 }
 
-func (p probe) mark(by stamp) mark {
-	m := mark{By: by, Holding: p.load.Holding}
+func (p probe) mark() mark {
+	m := mark{By: p.load.by, Holding: p.load.Holding}
 	switch p.likeness {
 	case sameContent:
 		m.Name = p.file.nameHash()

@@ -31,19 +31,23 @@ type writer struct {
 	// met, unless nil, gets the marks that other jobs had left under some probes. Calls may overlap.
 	met func(context.Context, []probe, [][]mark) error
 
-	group    *goroutines.Group
 	hasEnded func(job uint64) bool
-	batch    batch
 	// begun is set once a batch has had the job's own record.
 	begun bool
 }
 
+const (
+	// gatheredDigests are sorted together. A batch of neighbouring digests goes to few shards, and those read few blocks to
+	// see that its keys are vacant. In the files' order, each batch would have all shards read all that the earlier ones wrote.
+	gatheredDigests = 16 * digestsAtOnce
+	// recordedAtOnce is how many files the Loads of one transaction may list.
+	recordedAtOnce = 1024
+)
+
 // batch is what one transaction enters.
 type batch struct {
-	loads  []*storedLoad
+	loads  []*entry
 	probes []probe
-	// by has the stamp of each probe's Load.
-	by map[*Load]stamp
 	// first is set if it also has the job's own record.
 	first bool
 }
@@ -51,64 +55,106 @@ type batch struct {
 // write enters the Loads that produce passes to add, and the job's own record.
 func (w *writer) write(ctx context.Context, produce func(add func(stamp, Load) error) error) error {
 	w.hasEnded = w.endedBefore(w.job.ID)
-	w.group, ctx = goroutines.NewGroup(ctx)
-	w.group.SetLimit(batchesAtOnce)
+	var gathered batch
 	err := produce(func(by stamp, load Load) error {
 		for files := range slices.Chunk(load.Files, filesInALoad) {
-			part := &storedLoad{By: by, Load: load}
-			part.Load.Files = files
-			if w.batch.add(part); len(w.batch.probes) >= digestsAtOnce {
-				w.flush(ctx)
+			part := &entry{Load: load, by: by}
+			part.Files = files
+			if w.gather(&gathered, part); max(len(gathered.probes), len(gathered.loads)) < gatheredDigests {
+				continue
 			}
+			if err := w.flush(ctx, gathered); err != nil {
+				return err
+			}
+			gathered = batch{probes: gathered.probes[:0]}
 		}
 		return ctx.Err()
 	})
-	if err == nil && (len(w.batch.loads) > 0 || !w.begun && w.job.ID != 0) {
-		w.flush(ctx)
+	if err != nil || len(gathered.loads) == 0 && (w.begun || w.job.ID == 0) {
+		return err
 	}
-	return cmp.Or(w.group.Wait(), err)
+	return w.flush(ctx, gathered)
 }
 
-func (b *batch) add(stored *storedLoad) {
-	if b.by == nil {
-		b.by = map[*Load]stamp{}
-	}
-	load := &stored.Load
-	b.loads, b.by[load] = append(b.loads, stored), stored.By
-	for i := range load.Files {
-		b.probes = append(b.probes, load.Files[i].probes(load)...)
+// gather leaves out the probes that are neither marked nor sought.
+func (w *writer) gather(into *batch, e *entry) {
+	into.loads = append(into.loads, e)
+	for i := range e.Files {
+		e.Files[i].eachProbe(e, func(p probe) {
+			p.marked, p.place = p.marked && !w.dry, int32(len(into.probes))
+			if p.marked || w.met != nil && p.likeness != alias && (p.likeness != formerContent || w.seeksFormer) {
+				into.probes = append(into.probes, p)
+			}
+		})
 	}
 }
 
-func (w *writer) flush(ctx context.Context) {
-	b := w.batch
-	b.first, w.batch, w.begun = !w.begun && w.job.ID != 0, batch{}, true
-	w.group.Go(func() error {
-		defer w.progressed()
-		var marked, sought []probe
-		for _, p := range b.probes {
-			if p.marked && !w.dry {
-				marked = append(marked, p)
-			} else if w.met != nil && p.likeness != alias && (p.likeness != formerContent || w.seeksFormer) {
-				sought = append(sought, p)
-			}
+// flush takes one transaction for a small job. A large one has its marks entered first, since they tell which Loads are news.
+func (w *writer) flush(ctx context.Context, gathered batch) error {
+	if max(len(gathered.probes), len(gathered.loads)) <= digestsAtOnce {
+		return w.enterAll(ctx, []batch{gathered})
+	}
+	// The marks under one digest stay in the order of their Loads.
+	slices.SortFunc(gathered.probes, func(a, b probe) int { return cmp.Or(compareDigests(a.digest, b.digest), cmp.Compare(a.place, b.place)) })
+	var marks, loads []batch
+	for probes := range slices.Chunk(gathered.probes, digestsAtOnce) {
+		marks = append(marks, batch{probes: probes})
+	}
+	if err := w.enterAll(ctx, marks); err != nil || w.dry || w.onlyMarks {
+		return err
+	}
+	files := 0
+	for _, e := range gathered.loads {
+		if !e.isNews.Load() {
+			continue
 		}
-		var found [][]mark
-		if !w.dry {
-			err := w.insert(ctx, func(r *reader) (err error) {
-				found, err = w.enter(ctx, r, b, marked)
-				return err
-			})
-			if err != nil {
-				return err
-			}
+		if files += len(e.Files); len(loads) == 0 || files > recordedAtOnce {
+			loads, files = append(loads, batch{}), len(e.Files)
 		}
-		more, err := w.readMarks(ctx, sought)
-		if err != nil || w.met == nil {
+		loads[len(loads)-1].loads = append(loads[len(loads)-1].loads, e)
+	}
+	return w.enterAll(ctx, loads)
+}
+
+func (w *writer) enterAll(ctx context.Context, batches []batch) error {
+	group, ctx := goroutines.NewGroup(ctx)
+	group.SetLimit(batchesAtOnce)
+	for _, b := range batches {
+		b.first, w.begun = !w.begun && w.job.ID != 0, true
+		group.Go(func() error { return w.enterBatch(ctx, b) })
+	}
+	return group.Wait()
+}
+
+func (w *writer) enterBatch(ctx context.Context, b batch) error {
+	defer w.progressed()
+	var marked, sought []probe
+	for _, p := range b.probes {
+		if p.marked {
+			marked = append(marked, p)
+		} else {
+			sought = append(sought, p)
+		}
+	}
+	var found [][]mark
+	if !w.dry {
+		var news map[*entry]bool
+		err := w.insert(ctx, func(r *reader) (err error) {
+			found, news, err = w.enter(ctx, r, b, marked)
+			return err
+		})
+		if err != nil {
 			return err
 		}
-		return w.met(ctx, append(marked, sought...), append(found, more...))
-	})
+		for e := range news {
+			e.isNews.Store(true)
+		}
+	}
+	more, err := w.readMarks(ctx, sought)
+	if err != nil || w.met == nil {
+		return err
+	}
+	return w.met(ctx, append(marked, sought...), append(found, more...))
 }
 
 func (l Ledger) readMarks(ctx context.Context, probes []probe) (marks [][]mark, _ error) {
@@ -131,11 +177,11 @@ func (r *reader) marksOf(ctx context.Context, probes []probe) ([][]mark, error) 
 	return get[[]mark](ctx, r, keys)
 }
 
-// enter writes a batch, and returns the marks that were under its probes before.
-func (w *writer) enter(ctx context.Context, r *reader, b batch, probes []probe) ([][]mark, error) {
+// enter writes a batch. It returns the marks that were under its probes before, and the Loads that it has found to be news.
+func (w *writer) enter(ctx context.Context, r *reader, b batch, probes []probe) ([][]mark, map[*entry]bool, error) {
 	if b.first {
 		if err := r.begin(ctx, w.job, attempt{}); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	stored, err := r.marksOf(ctx, probes)
@@ -143,11 +189,11 @@ func (w *writer) enter(ctx context.Context, r *reader, b batch, probes []probe) 
 		err = r.readFor(ctx, stored...)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	changed, isNews := map[Digest][]mark{}, map[*Load]bool{}
+	changed, isNews := make(map[Digest][]mark, len(probes)), map[*entry]bool{}
 	for i, p := range probes {
-		added := p.mark(b.by[p.load])
+		added := p.mark()
 		marks, again := changed[p.digest]
 		if !again {
 			marks = w.withoutFailed(r, stored[i], added.By)
@@ -161,18 +207,18 @@ func (w *writer) enter(ctx context.Context, r *reader, b batch, probes []probe) 
 	}
 	for digest, marks := range changed {
 		if err := r.put(r.key(kindMarks, digest[:]), marks); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	for _, load := range b.loads {
-		if !isNews[&load.Load] || w.onlyMarks {
+	for _, e := range b.loads {
+		if !isNews[e] && !e.isNews.Load() || w.onlyMarks {
 			continue
 		}
-		if err := r.putLoad(load); err != nil {
-			return nil, err
+		if err := r.putLoad(&storedLoad{By: e.by, Load: e.Load}); err != nil {
+			return nil, nil, err
 		}
 	}
-	return stored, nil
+	return stored, isNews, nil
 }
 
 func (r *reader) putLoad(stored *storedLoad) error {
