@@ -27,3 +27,5 @@ My first test had a correction of a stored row return during a bare SEND. It wai
 ## Cost
 
 A LOAD DATA writes to the catalog once more before its job, and that job is no longer recorded together with others. One with a WITH clause writes once more afterwards. SEND writes once for each file, and its import once for every 32.
+
+360 loads of 100 rows, sent by 12 clients to three nodes, took 8.9, 6.8 and 5.0 s. Without the early ticket they took 4.0, 4.1 and 8.0 s. The machine was overloaded and the runs did not alternate, so a loss is likely and its size unknown. If it matters, record the tickets and their jobs together with others, as is done for imports of files.
