@@ -218,20 +218,24 @@ func (w *workload) commit(clients, rows int) {
 	require.Equal(w, committed*rows, w.number("SELECT COUNT(*) FROM t"))
 }
 
-func (w *workload) importFiles(files int) {
+func (w *workload) importFiles(files, rowsEach int) {
 	for n := range files {
 		dir := filepath.Join(w.Local.FileRoot, fmt.Sprint(n/1000))
 		if n%1000 == 0 {
 			require.NoError(w, os.Mkdir(dir, 0o700))
 		}
-		require.NoError(w, os.WriteFile(filepath.Join(dir, fmt.Sprint(n, ".csv")), fmt.Appendf(nil, "id,n,s,u\n%d,0,x,\n", n), 0o600))
+		csv := []byte("id,n,s,u\n")
+		for row := range rowsEach {
+			csv = fmt.Appendf(csv, "%d,0,x,\n", n*rowsEach+row)
+		}
+		require.NoError(w, os.WriteFile(filepath.Join(dir, fmt.Sprint(n, ".csv")), csv, 0o600))
 	}
 	if _, err := w.dbs[0].ExecContext(w.ctx, "IMPORT INTO t FROM '"+w.URL("*/*.csv")+"'"); err != nil {
 		require.ErrorContains(w, err, "--memory")
 		w.refused.Add(1)
 		files = 0
 	}
-	require.Equal(w, files, w.number("SELECT COUNT(*) FROM t"))
+	require.Equal(w, files*rowsEach, w.number("SELECT COUNT(*) FROM t"))
 }
 
 var cases = []struct {
@@ -257,8 +261,8 @@ var cases = []struct {
 		require.Equal(w, 1, w.number("SELECT REPEAT('x', 2000000000) IS NULL"))
 		require.Equal(w, 1_000_000, w.number("SELECT LENGTH(SPACE(1000000))"))
 	}},
-	{"most-files", 200, func(w *workload) { w.importFiles(65_000) }},
-	{"too-many-files", 200, func(w *workload) { w.importFiles(500_000) }},
+	{"most-files", 200, func(w *workload) { w.importFiles(65_000, 8) }},
+	{"too-many-files", 200, func(w *workload) { w.importFiles(500_000, 1) }},
 }
 
 func TestLongRowsStayWithinMemory(t *testing.T) {
@@ -267,6 +271,14 @@ func TestLongRowsStayWithinMemory(t *testing.T) {
 	w.read(12, 6, "SELECT n, s, u FROM t ORDER BY n")
 	require.Zero(t, w.refused.Load())
 	require.Less(t, w.peak(), 256.0)
+}
+
+// One node is the coordinator, the worker and the ledger's store. Eight rows fill a file's sample.
+func TestManyFilesStayWithinMemory(t *testing.T) {
+	w := startWith(t, 200, 1, 4)
+	w.importFiles(50_000, 8)
+	require.Zero(t, w.refused.Load())
+	require.Less(t, w.peak(), 200.0)
 }
 
 func TestRowsTooLongForTheNodesAreRefusedAndCanBeDeleted(t *testing.T) {
