@@ -237,6 +237,20 @@ func TestAStalledUploadLosesItsPlaceToALaterReplacement(t *testing.T) {
 	})
 }
 
+func TestAnUploadWhoseNodeLostItsLeaseChangesNothing(t *testing.T) {
+	eachWay(t, func(f *fixture, way way) {
+		u := f.upload(way, replacing)
+		f.Cut(f.Nodes[0], f.Meta)
+		time.Sleep(time.Minute)
+		f.Heal()
+		f.AwaitServing()
+		f.exec("IMPORT INTO t FROM " + f.file(firstBatchID, 1))
+		require.ErrorContains(f.t, u.end("1,1,uploaded\n"), "1297")
+		f.finish(1)
+		require.Len(f.t, f.rows("SELECT id FROM t"), nightRows+1)
+	})
+}
+
 func TestASlowUploadHoldsUpNoMigration(t *testing.T) {
 	eachWay(t, func(f *fixture, way way) {
 		u := f.upload(way, nil)
