@@ -91,6 +91,8 @@ func TestEncodedBytesInDoubt(t *testing.T) {
 		{"base64 with no padding", table, "a.csv", "id,seal\n1,AP8Q\n2,qwAP8Qqw\n", "", nil, "binary_format = 'base64'"},
 		{"0x", table, "a.csv", "id,seal\n1,0x\n2,0x00ff\n", "", nil, "binary_format = 'hex'"},
 		{"capitals", table, "a.json", `{"id":1,"seal":"00FF10"}`, "", nil, "binary_format = 'hex'"},
+		{"base64 in lines", "id INT, seal BLOB", "a.csv", "id,seal\n1,\"" + strings.Repeat("AP8Q", 19) + "\nAP8Qqw==\"\n", "", nil, "binary_format = 'base64'"},
+		{"from pandas", table, "a.csv", "id,seal\n1,b'abc'\n2,b'\\x00\\xff'\n", "", nil, "Python"},
 		{"by chance", table, "a.csv", "id,seal\n1,AB12\n2,LF-1\n", "", []string{"1|AB12", "2|LF-1"}, ""},
 		{"raw", table, "a.csv", "id,seal\n1,0x00\n", "binary_format = 'raw'", []string{"1|0x00"}, ""},
 	})

@@ -11,7 +11,7 @@ import (
 // all that a piece has shown so far, and the first value that an encoding could not have made clears the column of it.
 type suspects struct {
 	// cleared has a flag for each of encodings.
-	cleared [3]bool
+	cleared [4]bool
 	// doubt refuses the column's values from then on.
 	doubt error
 }
@@ -20,6 +20,10 @@ var (
 	// SQL Server's clients and MySQL's put 0x before hexadecimal. Bcp, Snowflake and Oracle write bare capitals.
 	prefixedHex = regexp.MustCompile(`^0[xX]([[:xdigit:]]{2})*$`)
 	capitalHex  = regexp.MustCompile(`^([0-9A-F]{2})+$`)
+	// MySQL's TO_BASE64 and PostgreSQL's encode break their lines.
+	brokenBase64 = regexp.MustCompile(`^([A-Za-z0-9+/]{76}\n)+[A-Za-z0-9+/]*=*$`)
+	// printedBytes is what pandas and Python's csv module make of bytes.
+	printedBytes = regexp.MustCompile(`^b('[ -~]*'|"[ -~]*")$`)
 )
 
 // encodings says of a value whether each could have made it, and whether it would be an odd one otherwise.
@@ -34,7 +38,10 @@ var encodings = [...]struct {
 		return capitalHex.Match(text), len(text) > 2 && bytes.ContainsAny(text, "ABCDEF") || bytes.HasPrefix(text, []byte("00"))
 	}},
 	{format.MayBeBase64, func(t *binaryString, text []byte) (fits, tells bool) {
-		return t.mayBeBase64(text), !isWord(text)
+		return t.mayBeBase64(text) || brokenBase64.Match(text), !isWord(text)
+	}},
+	{format.MayBePrinted, func(_ *binaryString, text []byte) (fits, tells bool) {
+		return printedBytes.Match(text), true
 	}},
 }
 

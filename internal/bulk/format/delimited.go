@@ -24,7 +24,7 @@ func (r *Reader) readDelimited(ctx context.Context, l *layout, end int64) error 
 		if err := r.checkEscapes(l, data); err != nil {
 			return err
 		}
-		s.reset(l.syntax, data, w.final)
+		s.reset(l.syntaxOf(data), data, w.final)
 		r.grid.start(w, l.slots, l.delimiter)
 		cutter.origin = 0 // the window may have moved
 		r.screen.survey(r, l, data)

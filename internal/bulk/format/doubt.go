@@ -22,6 +22,7 @@ var (
 	MayBeHex     = &Doubt{"may be hexadecimal or the bytes themselves", "binary_format = 'hex' or 'raw'"}
 	MayBeBase64  = &Doubt{"may be base64 or the bytes themselves", "binary_format = 'base64' or 'raw'"}
 	MayBeEscaped = &Doubt{"may spell bytes as DuckDB does", "binary_format = 'raw', or export hex() of the column and give 'hex'"}
+	MayBePrinted = &Doubt{"may spell bytes as Python prints them", "binary_format = 'raw', or export hex() of the values and give 'hex'"}
 	TwoDates     = &Doubt{"has two readings as a date", "the option date_format, such as '%d/%m/%Y' or '%m/%d/%Y'"}
 	TwoNumbers   = &Doubt{"has two readings, with decimals or with thousands", "decimal_separator = ',' or '.'"}
 	TwoCenturies = &Doubt{"has a year that programs put in different centuries",
@@ -38,14 +39,15 @@ var (
 var (
 	mayBeMySQLsNull = &Doubt{"a field reads NULL, which is how MySQL writes NULL with no escape", `null = 'NULL', or null = '\\N' if it is text`}
 	mayBeEscapes    = &Doubt{"the file has a name like Snowflake's, whose backslashes are escapes",
-		"dialect = 'snowflake', with header = true if it has a header, and quote = '\"' if its fields are enclosed"}
+		`dialect = 'snowflake', with header = true if it has a header, and quote = '"' if its fields are enclosed; or null = '\\N' if they are text`}
 	mayBeShells = &Doubt{"the file may be MySQL Shell's, which writes binary columns in base64",
 		"binary_format = 'base64', or 'raw' if the fields are the bytes themselves"}
-	mayBeLoneValue = &Doubt{"this line repeats the header, but may be a value of the file's one column", "repeated_header = 'skip' or 'load'"}
-	mayBeNulls     = &Doubt{"this line has only delimiters, and may be a row of NULLs or a spreadsheet's empty row", "empty_rows = 'load' or 'skip'"}
-	mayBeRuler     = &Doubt{"this line of dashes may be a report's, and no row", "report_lines = 'skip' or 'load', or dialect = 'sqlcmd'"}
-	mayBeRowCount  = &Doubt{"this line may be a report's last words, and no row", "report_lines = 'skip' or 'load', or dialect = 'sqlcmd' or 'oracle'"}
-	mayBeLeftOut   = &Doubt{"the object lacks this column, which has a default, but Spark, BigQuery and Snowflake leave out NULLs",
+	mayBeLoneValue      = &Doubt{"this line repeats the header, but may be a value of the file's one column", "repeated_header = 'skip' or 'load'"}
+	mayBeNulls          = &Doubt{"this line has only delimiters, and may be a row of NULLs or a spreadsheet's empty row", "empty_rows = 'load' or 'skip'"}
+	mayBeRuler          = &Doubt{"this line of dashes may be a report's, and no row", "report_lines = 'skip' or 'load', or dialect = 'sqlcmd'"}
+	mayBeRulerOfSkipped = &Doubt{"this line of dashes may belong to the skipped header", "one more in skip_rows, or report_lines = 'load'"}
+	mayBeRowCount       = &Doubt{"this line may be a report's last words, and no row", "report_lines = 'skip' or 'load', or dialect = 'sqlcmd' or 'oracle'"}
+	mayBeLeftOut        = &Doubt{"the object lacks this column, which has a default, but Spark, BigQuery and Snowflake leave out NULLs",
 		"missing_member = 'null' or 'default'"}
 )
 
@@ -59,12 +61,12 @@ var (
 	shellChunk = regexp.MustCompile(`/[^/@]+@[^/@.]+(@@?\d+)?\.(tsv|csv|txt)(\.zst|\.gz)?$`)
 )
 
-// isNamedAsSnowflakes tells its three small numbers, as in data_0_1_0.csv.gz, from a date.
+// isNamedAsSnowflakes tells its three small numbers, as in data_0_1_0.csv.gz, from a date or a time.
 func isNamedAsSnowflakes(url string) bool {
 	return strings.Count(url, "_") >= 3 && snowflakePart.MatchString(url) && !datedName.MatchString(url)
 }
 
-var datedName = regexp.MustCompile(`(\d{4}_\d+_\d+|_0\d_\d+|_0\d|_\d{4,})\.(csv|json)(\.\w+)?$`)
+var datedName = regexp.MustCompile(`(\d{4}_\d+_\d+|(_\d\d){3}|_0\d_\d+|_0\d|_\d{4,})\.(csv|json)(\.\w+)?$`)
 
 // isNamedAsWarehouses reports whether a file's name is BigQuery's or Snowflake's.
 func isNamedAsWarehouses(url string) bool {

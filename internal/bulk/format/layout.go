@@ -27,6 +27,8 @@ type layout struct {
 	hasRulers, doubtsLastWords bool
 	// mayHaveEscapes is set if the file's name shows a writer whose backslashes are no text.
 	mayHaveEscapes bool
+	// mayQuoteNulls is set if Snowflake's marker counts in quotes too.
+	mayQuoteNulls bool
 	// size, lines and skipped describe what comes before the first row.
 	size           int64
 	lines, skipped int64
@@ -38,6 +40,12 @@ func (l *layout) name(field int) string {
 		return ""
 	}
 	return strings.TrimSpace(l.names[field])
+}
+
+// quotesHeader reports whether the file, which begins with top, has a header that begins with a quote.
+func (l *layout) quotesHeader(top []byte) bool {
+	header := bytes.TrimLeft(top[:l.size], blanks)
+	return len(header) > 0 && header[0] == l.quote
 }
 
 // readLayout consumes what comes before the first row.
@@ -110,8 +118,9 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 		}
 	}
 	result.nulls.doubted = r.doubtedMarkers(&result, top)
-	result.doubtsLastWords = len(result.slots) == 1 && r.dialect.heedsReports()
-	result.mayHaveEscapes = r.dialect.Exporter == "" && r.dialect.Escape == 0 && isNamedAsSnowflakes(r.columns.url)
+	result.doubtsLastWords = r.doubtsLastWords(&result, top)
+	result.mayHaveEscapes = r.mayHaveEscapes(&result, top)
+	result.mayQuoteNulls = r.mayQuoteNulls(&result, top)
 	result.hasRows = r.findFirstRow(&result, top[result.size:], final)
 	result.mayHaveRowOfNulls = r.mayHaveRowOfNulls(&result)
 	result.padding = r.paddingOf(&result, top)

@@ -64,7 +64,7 @@ func (r *Reader) doubtedMarkers(l *layout, top []byte) (doubted markers) {
 	if l.hasField(top, `\N`) { // its writer has that for NULL
 		return doubted
 	}
-	if header := bytes.TrimLeft(top[:l.size], blanks); len(header) > 0 && header[0] == l.quote {
+	if l.quotesHeader(top) {
 		doubted |= otherWords
 	}
 	return doubted | sqlWords | snowflakeMarker
@@ -149,6 +149,30 @@ func HintAtMarker(field *Field) string {
 		return "; it " + mayBeEmpty.sign + ": give dialect = 'bcp'"
 	}
 	return "; if it stands for NULL, give null = '" + string(field.Text) + "'"
+}
+
+// mayQuoteNulls reports whether the writer may be Snowflake with enclosed fields.
+func (r *Reader) mayQuoteNulls(l *layout, top []byte) bool {
+	if l.quote == 0 || l.escape != 0 {
+		return false
+	} else if l.nulls.doubted&snowflakeMarker == 0 {
+		return l.nulls.marker == snowflakeNull && r.dialect.Exporter == Snowflake
+	}
+	quote := string(rune(l.quote))
+	return l.quotesHeader(top) || l.hasField(top, quote+snowflakeNull+quote)
+}
+
+// syntaxOf returns the syntax for a window. Only one that has Snowflake's marker is searched for it in quotes, which is slow.
+func (l *layout) syntaxOf(data []byte) syntax {
+	s := l.syntax
+	s.nulls.inQuotes = l.mayQuoteNulls && bytes.Contains(data, append([]byte(snowflakeNull), l.quote))
+	return s
+}
+
+// mayHaveEscapes reports whether a file has Snowflake's kind of name, and nothing says that its writer is another.
+func (r *Reader) mayHaveEscapes(l *layout, top []byte) bool {
+	d := &r.dialect
+	return d.Exporter == "" && d.Escape == 0 && d.Null != `\N` && isNamedAsSnowflakes(r.columns.url) && !l.hasField(top, `\N`)
 }
 
 // checkEscapes refuses a window of a file with Snowflake's kind of name, if it has a backslash where Snowflake would put one.

@@ -115,6 +115,27 @@ func TestParquetRefusals(t *testing.T) {
 	}
 }
 
+func TestParquetWeighsTheListsOfAFooter(t *testing.T) {
+	// An empty struct is one byte of Thrift, and a hundred or more once decoded.
+	const count, listOfStructs, longList = 1 << 20, 9, 0xfc
+	list := func(field byte) string {
+		return string(binary.AppendUvarint([]byte{field<<4 | listOfStructs, longList}, count)) + strings.Repeat("\x00", count)
+	}
+	for name, footer := range map[string]string{
+		"the schema":       list(2),
+		"row groups":       list(4),
+		"a group's chunks": "\x49\x1c" + list(1) + "\x00",
+		"keys and values":  list(5),
+	} {
+		t.Run(name, func(t *testing.T) {
+			footer += strings.Repeat("\x00", 4*count) // or it would be too short for real structs
+			content := "PAR1" + footer + string(binary.LittleEndian.AppendUint32(nil, uint32(len(footer)))) + "PAR1"
+			in := input{name: "in.parquet", content: content, columns: "id", memory: 64 << 20}
+			requireEntries(t, []string{"0: fatal its footer is too long for this node's --memory..."}, in.read(t, t.TempDir()))
+		})
+	}
+}
+
 func TestParquetBoundsThePagesOfAllColumnsTogether(t *testing.T) {
 	// Each of 60 columns has one page of 1 MiB.
 	fields, names, row := parquet.Group{}, []string{}, map[string]any{}

@@ -6,28 +6,48 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"bulkhead/internal/data/schema"
 )
 
 // The clients of databases print reports: a ruler of dashes under the header, and a count of rows at the end.
 
-// lastWords matches the counts of psql, sqlcmd, SQL*Plus and Db2, and the command that ends a spool of SQL*Plus.
-var lastWords = regexp.MustCompile(`^ *(\(\d+ rows?( affected)?\)|\(\d+ row\(s\) affected\)|(\d[\d,]*|no) (rows?|record\(s\)) selected\.?|SQL> .*)\s*$`)
+// lastWords matches the counts of psql, sqlcmd, SQL*Plus and Db2, the timings after them, and the command that ends a spool.
+var lastWords = regexp.MustCompile(`^ *(\(\d+ rows?( affected)?\)|\(\d+ row\(s\) affected\)|(\d[\d,]*|no) (rows?|record\(s\)) selected\.?|SQL> .*|` +
+	`Completion time: \d{4}-\S+|Elapsed: \d\d:\d\d:\d\d\.\d+|Time: \d+\.\d{3} ms.*)\s*$`)
+
+// countsEnd is in SQLcl's count, whose commas may make it as wide as a row: 1,000 rows selected.
+const countsEnd, mostCountFields = "rows selected", 4
+
+// doubtsLastWords reports whether a report's last words would pass for a row. SQLcl quotes its header.
+func (r *Reader) doubtsLastWords(l *layout, top []byte) bool {
+	mayBeSQLcls := l.delimiter == ',' && (r.dialect.ReportLines == skipLines || l.quotesHeader(top))
+	return r.dialect.heedsReports() && (len(l.slots) == 1 || len(l.slots) <= mostCountFields && mayBeSQLcls)
+}
+
+// mayHaveLastWords is the quick test for a window's lines.
+func (l *layout) mayHaveLastWords(lines []byte) bool {
+	return l.doubtsLastWords && (len(l.slots) == 1 || bytes.Contains(lines, []byte(countsEnd)))
+}
 
 func isLastWords(line []byte) bool {
 	line = bytes.TrimRight(line, blanks)
-	if len(line) == 0 || !strings.ContainsRune(").d", rune(line[len(line)-1])) && line[0] != 'S' {
+	if len(line) == 0 || !strings.ContainsRune(").d", rune(line[len(line)-1])) && !strings.ContainsRune("SCET", rune(line[0])) {
 		return false
 	}
 	return lastWords.Match(line)
 }
 
+func (l *layout) isDashes(line []byte) bool {
+	return len(line) > 0 && line[0] == '-' && len(bytes.Trim(line, "-"+blanks+string(rune(l.delimiter)))) == 0
+}
+
 // isRuler reports whether a line has only dashes between its delimiters, and at least one for each character of the names.
 func (l *layout) isRuler(line []byte) bool {
-	line = bytes.TrimRight(line, blanks)
-	if len(line) == 0 || line[0] != '-' || len(bytes.Trim(line, "- "+string(rune(l.delimiter)))) > 0 {
+	if !l.isDashes(line) {
 		return false
 	}
-	parts := bytes.Split(line, []byte{l.delimiter})
+	parts := bytes.Split(bytes.TrimRight(line, blanks), []byte{l.delimiter})
 	if len(parts) != len(l.names) {
 		return false
 	}
@@ -42,14 +62,35 @@ func (l *layout) isRuler(line []byte) bool {
 // findRuler looks under the header. A report whose names are padded with spaces has its values padded too.
 func (r *Reader) findRuler(l *layout, rows []byte) *Error {
 	first, _, _ := bytes.Cut(rows, []byte{l.newline})
-	if r.dialect.NoHeader || !r.dialect.heedsReports() || !l.isRuler(first) {
+	switch d := &r.dialect; {
+	case !d.heedsReports():
 		return nil
-	} else if r.dialect.ReportLines == "" {
+	case d.NoHeader && d.SkipRows > 0 && l.isDashes(first) && bytes.Contains(first, []byte("---")):
+		return fatal(l.lines+1, "%v", mayBeRulerOfSkipped)
+	case d.NoHeader:
+		return nil
+	case r.isAligned(l, first):
+		return fatal(l.lines+1, "the file is a table as psql draws it, which pads its values: export it with --csv")
+	case !l.isRuler(first):
+		return nil
+	case d.ReportLines == "":
 		return fatal(l.lines+1, "%v", mayBeRuler)
 	}
 	l.hasRulers = true
 	l.trims = l.trims || slices.ContainsFunc(l.names, func(name string) bool { return strings.HasSuffix(name, " ") })
 	return nil
+}
+
+// crossedRuler is psql's, between the names and the values of several columns.
+var crossedRuler = regexp.MustCompile(`^-{3,}(\+-{3,})+\r?$`)
+
+// isAligned knows psql's default output, in which a space stands before each name and each text.
+func (r *Reader) isAligned(l *layout, second []byte) bool {
+	if len(l.slots) == 0 || !strings.HasPrefix(l.names[0], " ") {
+		return false
+	}
+	isOneText := len(l.slots) == 1 && l.slots[0] >= 0 && r.columns.Columns[l.slots[0]].Kind == schema.Text
+	return crossedRuler.Match(second) || isOneText && l.isRuler(second)
 }
 
 // heedsReports is false if the options say that every line is a row.

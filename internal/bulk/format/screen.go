@@ -27,7 +27,7 @@ func (c *screen) survey(r *Reader, l *layout, data []byte) {
 		return
 	}
 	c.valid = len(lines)
-	if l.doubtsLastWords || l.hasRulers || l.bareFeeds || l.sequences == postgresSequences && l.escape != 0 || r.doubtsLineEnds(l) || isDigit(l.delimiter) {
+	if l.mayHaveLastWords(lines) || l.hasRulers || l.bareFeeds || l.sequences == postgresSequences && l.escape != 0 || r.doubtsLineEnds(l) || isDigit(l.delimiter) {
 		return
 	}
 	c.plain = len(lines)

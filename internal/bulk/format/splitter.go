@@ -190,14 +190,20 @@ func (s *splitter) unquotedField(from int) (field []byte, null bool, stop int, r
 	}
 	null = s.nulls.spell(raw) || s.isEscapedNull(raw)
 	if len(raw) <= longestMarker && !null {
-		switch marker := markerOf(raw); {
-		case marker == nulMarker && s.nulls.nulIsEmpty:
+		marker := markerOf(raw)
+		if marker == nulMarker && s.nulls.nulIsEmpty {
 			return raw[:0], false, stop, gotRecord
-		case marker&s.nulls.doubted != 0 && len(s.fields) <= MaxFields:
-			s.marked = append(s.marked, markedField{len(s.fields), raw})
 		}
+		s.mark(marker, raw)
 	}
 	return s.join(text, end), null, stop, gotRecord
+}
+
+// mark notes the field being read if it is a doubted marker.
+func (s *splitter) mark(marker markers, raw []byte) {
+	if marker&s.nulls.doubted != 0 && len(s.fields) <= MaxFields {
+		s.marked = append(s.marked, markedField{len(s.fields), raw})
+	}
 }
 
 // isEscapedNull knows \N, which as a whole field is NULL wherever sequences are decoded.
@@ -225,7 +231,12 @@ func (s *splitter) quotedField(from int) (field []byte, null bool, stop int, res
 		default:
 			stop, result = s.afterQuote(at + 1)
 			raw := s.data[from+1 : at]
-			return s.join(text, at), len(raw) == 0 && s.nulls.quotedEmpty || s.isEscapedNull(raw), stop, result
+			null = len(raw) == 0 && s.nulls.quotedEmpty || s.isEscapedNull(raw)
+			if s.nulls.inQuotes && string(raw) == snowflakeNull {
+				null = s.nulls.marker == snowflakeNull
+				s.mark(snowflakeMarker, raw)
+			}
+			return s.join(text, at), null, stop, result
 		}
 	}
 }

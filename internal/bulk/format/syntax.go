@@ -37,6 +37,8 @@ type nulls struct {
 	quotedEmpty bool
 	// nulIsEmpty makes the empty string of a field that is one NUL.
 	nulIsEmpty bool
+	// inQuotes makes Snowflake's marker one in quotes too.
+	inQuotes bool
 	// doubted are the markers that the splitter notes.
 	doubted markers
 }
@@ -49,7 +51,7 @@ func isNull(text []byte) bool {
 func (n *nulls) spell(raw []byte) bool { return string(raw) == n.marker || !n.only && isNull(raw) }
 
 // cutsQuickly reports whether a field is just the text between its delimiters or quotes.
-func (s *syntax) cutsQuickly() bool { return !s.padded && !s.trims }
+func (s *syntax) cutsQuickly() bool { return !s.padded && !s.trims && !s.nulls.inQuotes }
 
 // syntaxes lists the ways in which a file with this top may be written, likeliest first.
 func (d Dialect) syntaxes(kind Kind, top []byte) []syntax {

@@ -3,10 +3,17 @@ package lake
 import (
 	"encoding/json"
 	"fmt"
+	"math"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/bulk/source"
 )
 
 func TestALogThatWouldOutgrowTheNodeIsRefused(t *testing.T) {
@@ -56,4 +63,36 @@ func TestALongCommitOfShortActionsIsRead(t *testing.T) {
 func TestAPartitionThatCouldNestIsRefusedUndecoded(t *testing.T) {
 	_, err := open(t, Iceberg, icebergOf(t, 0, icebergFile{name: "a", partitionType: `"int", {"type": "array", "items": "int"}`}))
 	require.ErrorContains(t, err, "nested values")
+}
+
+func TestDeletionsAreWeighedBeforeTheyAreRead(t *testing.T) {
+	for name, c := range map[string]struct{ rows, length int64 }{
+		"a long vector":       {1000, longestVector},
+		"a file of many rows": {math.MaxInt32, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sources := source.New(source.Config{Memory: 64 << 20})
+			entry := Entry{Deletions: []Deletion{{Length: c.length}}}
+			_, err := entry.Deleted(t.Context(), sources, sources.NewLease(), c.rows)
+			require.ErrorContains(t, err, "--memory")
+		})
+	}
+}
+
+func TestListedDeletionsPastAFilesRowsTakeNoMemory(t *testing.T) {
+	type deletion struct {
+		Path     string `parquet:"file_path"`
+		Position int64  `parquet:"pos"`
+	}
+	root := t.TempDir()
+	name := filepath.Join(root, "deletes.parquet")
+	require.NoError(t, parquet.WriteFile(name, []deletion{{"a", 0}, {"a", 9}, {"a", 10}, {"a", 1 << 40}, {"b", 5}}))
+	require.NoError(t, os.Chtimes(name, time.Time{}, time.Unix(1e9, 0)))
+	sources := source.New(source.Config{FileRoot: root, Memory: 64 << 20})
+	files, err := sources.List(t.Context(), "file://"+name, nil)
+	require.NoError(t, err)
+
+	deleted, err := Entry{Deletions: []Deletion{{File: files[0], Path: "a"}}}.Deleted(t.Context(), sources, sources.NewLease(), 10)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{0, 9}, deleted.ToArray())
 }
