@@ -35,8 +35,17 @@ and no database writes them, so they are doubted only from a writer that quotes 
 ## Encoded bytes
 
 One value proves little: four random bytes are base64 once in 256 times, so a large dump of raw bytes would always be refused. The top of the file misses a sparse column.
-So a column is suspected of each encoding until one value could not have come from it, and is refused if a whole batch fits and one value would be odd otherwise.
+So a column is suspected of each encoding until one value could not have come from it, and is refused if all fit and one would be odd otherwise.
 A column of raw bytes is cleared by its first values, and costs nothing after them.
+
+"All" first meant one batch of a piece. A sparse column of words was then refused if `iPad` stood alone in a piece's first batch, so the verdict changed with the cuts.
+Judging all of a file's values would let one torn value among millions clear base64. So it is the file's first 100: each piece reports its own, and the plan joins them in order.
+A first piece that holds all 100 refuses at once. Otherwise the refusal comes after the last task, which is the price.
+
+## Signs that were too weak
+
+A first object with one integer in quotes passed for BigQuery's, although `"007"` is not its spelling and it quotes every integer. A column must now have only such values in the first 100 objects,
+and a `null` among them shows a writer that leaves none out. Likewise a `\N` in a file's top shows that `\\N` and the file's name are not Snowflake's.
 
 ## Objects with no line breaks
 

@@ -2,6 +2,7 @@ package sources_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,7 +21,7 @@ func TestDefaultsOfExporters(t *testing.T) {
 		{"sqlcmd", "sqlcmd", "t.csv", "id;note ;seal    ;kg   ;seen\r\n--;-----;--------;-----;----\r\n 1;a, b\\;0x6F6B21;12.50;2027-01-05 13:05:06.250\r\n" +
 			" 2;NULL ;NULL    ; NULL;NULL\r\n\r\n(2 rows affected)\r\n", "report_lines"},
 		{"Oracle", "oracle", "t.csv", "\n\"ID\",\"NOTE\",\"SEAL\",\"KG\",\"SEEN\"\n1,\"a, b\\\",6F6B21,12.5,05-JAN-27 02.05.06.250000000 PM EUROPE/OSLO\n" +
-			"2,\"\",,,\n\n2 rows selected.\n\n", "binary_format"},
+			"2,\"\",,,\n\n2 rows selected.\n\n", "report_lines"},
 		{"Db2", "db2", "t.del", "1,\"a, b\\\",\"ok!\",+0012.50,\"2027-01-05-13.05.06.250000\"\n2,,,,\n", "dialect"},
 	} {
 		requireReadings(t, []reading{{e.name, table, e.file, e.content, "dialect = '" + e.dialect + "'", want, ""}})
@@ -93,6 +94,9 @@ func TestEncodedBytesInDoubt(t *testing.T) {
 		{"capitals", table, "a.json", `{"id":1,"seal":"00FF10"}`, "", nil, "binary_format = 'hex'"},
 		{"base64 in lines", "id INT, seal BLOB", "a.csv", "id,seal\n1,\"" + strings.Repeat("AP8Q", 19) + "\nAP8Qqw==\"\n", "", nil, "binary_format = 'base64'"},
 		{"from pandas", table, "a.csv", "id,seal\n1,b'abc'\n2,b'\\x00\\xff'\n", "", nil, "Python"},
+		{"too long for the column", "id INT, seal BINARY(4)", "a.csv", "id,seal\n1,00FF10AB\n", "", nil, "binary_format = 'hex'"},
+		{"no row to skip", table, "a.csv", "id,seal\n1,0x00\n", "max_bad_rows = 5", nil, "binary_format = 'hex'"},
+		{"a later batch clears it", "id INT, seal VARBINARY(20)", "a.csv", "id,seal\n1,iPad\n" + strings.Repeat("0,\n", 2000) + "2,LF-1\n", "", append(slices.Repeat([]string{"0|<null>"}, 2000), "1|iPad", "2|LF-1"), ""},
 		{"by chance", table, "a.csv", "id,seal\n1,AB12\n2,LF-1\n", "", []string{"1|AB12", "2|LF-1"}, ""},
 		{"raw", table, "a.csv", "id,seal\n1,0x00\n", "binary_format = 'raw'", []string{"1|0x00"}, ""},
 	})

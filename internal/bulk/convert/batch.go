@@ -141,6 +141,7 @@ func (c *Converter) convert(col *column, v *codec.Vector, from *format.Column, b
 	case from.Numbers != nil && col.taker != nil:
 		takeNumbers(col.taker, v.Ints, from, left)
 	case from.Numbers == nil && from.Same == nil && col.scanner != nil:
+		c.weigh(col, from)
 		col.scanner.scan(v, from, left)
 		if col.clues != nil {
 			c.sightScanned(col, from)

@@ -37,6 +37,8 @@ func (t *binaryString) parse(v *codec.Value, field *format.Field) (err error) {
 		}
 	}
 	switch missing := t.Length - int64(len(v.Bytes)); {
+	case missing < 0 && t.suspects != nil && t.suspects.first.Likenesses.Doubt() != nil:
+		return fmt.Errorf("%w for %s, and %w", ErrTooLong, t.Type, t.suspects.first.Likenesses.Doubt())
 	case missing < 0:
 		return fmt.Errorf("%w for %s: it has %d bytes", ErrTooLong, t.Type, len(v.Bytes))
 	case missing > 0 && t.Fixed:

@@ -38,7 +38,9 @@ func (s spelling) cluesOf(p parser) *clues {
 }
 
 // Sightings returns the conventions that Batch has met.
-func (c *Converter) Sightings() []format.Sighting { return c.sightings }
+func (c *Converter) Sightings() []format.Sighting {
+	return slices.Concat(c.sightings, c.withFirstBytes())
+}
 
 // sightScanned looks at the plain numbers that a scanner took, until they can show nothing new.
 func (c *Converter) sightScanned(col *column, from *format.Column) {

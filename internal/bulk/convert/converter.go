@@ -73,6 +73,11 @@ type Converter struct {
 	// batch is the one being converted.
 	batch     *format.Batch
 	sightings []format.Sighting
+	// firstBytes has those of the pieces that have ended, and doubtsFile is set if a whole file is among them.
+	firstBytes []format.Sighting
+	doubtsFile bool
+	// beginsFile and endsFile describe the piece being read.
+	beginsFile, endsFile bool
 
 	// Scratch space.
 	checked []codec.Value
@@ -174,10 +179,8 @@ func (c *Converter) Begin(piece uint64, file string) {
 	c.expressions.seed(piece)
 	for _, col := range c.all {
 		col.sighted = 0
-		if binary, ok := col.parser.(*binaryString); ok && binary.suspects != nil {
-			*binary.suspects = suspects{}
-		}
 	}
+	c.endSuspicions()
 	if c.transformer != nil {
 		c.transformer.file.Bytes = []byte(strings.ToValidUTF8(file, "\uFFFD"))
 	}

@@ -44,11 +44,8 @@ func (t *text) scan(v *codec.Vector, column *format.Column, left *rowList) {
 
 func (t *binaryString) scan(v *codec.Vector, column *format.Column, left *rowList) {
 	scanStrings(v, column, left, t.Length*int64(oneIf(t.Fixed)), t.Length)
-	if t.suspects != nil {
-		t.weigh(column)
-		if t.suspects.doubt != nil {
-			left.addAll(len(column.Cells))
-		}
+	if t.suspects != nil && t.suspects.doubt != nil {
+		left.addAll(len(column.Cells))
 	}
 	// A string of JSON's may be base64.
 	if t.spelling == "" && column.Delimiter == 0 && (column.Traits == nil || slices.Contains(column.Traits, 0)) {

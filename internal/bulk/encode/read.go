@@ -164,6 +164,9 @@ func (r *rows) begin(piece int) {
 		file = r.assignment.Pieces[piece].Object.URL
 	}
 	r.converter.Begin(uint64(r.assignment.ID)<<32|uint64(piece), file)
+	if piece < len(r.assignment.Pieces) {
+		r.converter.Locate(r.assignment.Pieces[piece])
+	}
 }
 
 // filler puts in the vectors the values of all of a batch's rows, or only of the one at first. See convert.Converter.Batch.

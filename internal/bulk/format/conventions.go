@@ -30,6 +30,9 @@ const (
 	// MemberPresent is an Input that some JSON object of a task has, and MemberMissing one that none has.
 	MemberPresent
 	MemberMissing
+
+	// FirstBytes is the first values that a piece has for a binary column.
+	FirstBytes
 )
 
 // IsDateOrder reports whether c is DayFirst, MonthFirst or YearFirst.
@@ -52,6 +55,8 @@ type Sighting struct {
 	Text string
 	// Files counts the files that show it, for a convention of whole files.
 	Files int
+	// Likenesses is for FirstBytes.
+	Likenesses Likenesses `cbor:",omitempty" since:"7"`
 }
 
 // Sightings returns the conventions of whole files that the last Read met.

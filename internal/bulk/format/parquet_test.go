@@ -117,7 +117,7 @@ func TestParquetRefusals(t *testing.T) {
 
 func TestParquetWeighsTheListsOfAFooter(t *testing.T) {
 	// An empty struct is one byte of Thrift, and a hundred or more once decoded.
-	const count, listOfStructs, longList = 1 << 20, 9, 0xfc
+	const count, listOfStructs, longList = 520_000, 9, 0xfc
 	list := func(field byte) string {
 		return string(binary.AppendUvarint([]byte{field<<4 | listOfStructs, longList}, count)) + strings.Repeat("\x00", count)
 	}
@@ -128,7 +128,7 @@ func TestParquetWeighsTheListsOfAFooter(t *testing.T) {
 		"keys and values":  list(5),
 	} {
 		t.Run(name, func(t *testing.T) {
-			footer += strings.Repeat("\x00", 4*count) // or it would be too short for real structs
+			footer += strings.Repeat("\x00", 3*count) // or it would be too short for real structs
 			content := "PAR1" + footer + string(binary.LittleEndian.AppendUint32(nil, uint32(len(footer)))) + "PAR1"
 			in := input{name: "in.parquet", content: content, columns: "id", memory: 64 << 20}
 			requireEntries(t, []string{"0: fatal its footer is too long for this node's --memory..."}, in.read(t, t.TempDir()))

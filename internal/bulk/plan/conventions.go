@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 
 	"bulkhead/internal/bulk/format"
 )
@@ -14,7 +15,7 @@ type conventions struct {
 	first map[scope]*sighting
 }
 
-// scope is a usage, and for the order of dates also its file: a date that loads has only one reading,
+// scope is a usage, and for the order of dates and for bytes also its file: a date that loads has only one reading,
 // so files of different writers may differ.
 type scope struct {
 	format.Usage
@@ -26,21 +27,26 @@ type sighting struct {
 	place Place
 	text  string
 	files int
+	// likenesses joins those of a file's pieces.
+	likenesses format.Likenesses
 }
 
 func (c *conventions) add(s format.Sighting, place Place) {
 	key := scope{Usage: s.Usage}
-	if s.Convention.IsDateOrder() {
+	if s.Convention.IsDateOrder() || s.Convention == format.FirstBytes {
 		key.file = place.File
 	}
 	if known := c.first[key]; known != nil {
 		known.files += s.Files
+		if !known.likenesses.Settled() {
+			known.likenesses = slices.Concat(known.likenesses, s.Likenesses)
+		}
 		return
 	}
 	if c.first == nil {
 		c.first = map[scope]*sighting{}
 	}
-	c.first[key] = &sighting{key, place, s.Text, s.Files}
+	c.first[key] = &sighting{key, place, s.Text, s.Files, s.Likenesses}
 	c.all = append(c.all, c.first[key])
 }
 
@@ -83,6 +89,10 @@ func (c *conventions) doubt(s *sighting) string {
 	case format.MemberMissing:
 		if c.beside(s, format.MemberPresent) == nil {
 			return "SET or WHERE reads this member, but no object has it: check its name, or give missing_member = 'null'"
+		}
+	case format.FirstBytes:
+		if doubt := s.likenesses.Doubt(); doubt != nil {
+			return s.text + " " + doubt.Error()
 		}
 	default:
 	}
