@@ -88,10 +88,21 @@ func (l Ledger) newJudge(a Attempt) *judge {
 
 func (j *judge) enter(ctx context.Context, produce func(add func(stamp, Load) error) error) error {
 	w := writer{Ledger: j.Ledger, job: j.Job, dry: j.DryRun, seeksFormer: j.State.Former}
-	if !j.Reloads {
-		w.met = j.meet
+	if j.Reloads {
+		return w.write(ctx, produce)
 	}
-	return w.write(ctx, produce)
+	w.met = j.meet
+	former := formerFiles{}
+	err := w.write(ctx, func(add func(stamp, Load) error) error {
+		return produce(func(by stamp, load Load) error {
+			former.add(load)
+			return add(by, load)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return j.meetLaterLoads(ctx, former)
 }
 
 // concerns reports whether a mark that a probe has found is of another job, and of rows that its file may have too.
@@ -166,7 +177,9 @@ func (j *judge) doubt(p probe, m mark) {
 	if own.Reading != 0 && own.Reading == held.Reading {
 		d.Relation.By = lineup.FirstKey
 	}
-	if own.Origins != held.Origins || own.Origins.First != own.Origins.Last && own.Since != held.Since {
+	// Within one origin first keys tell, but for those of an old table and of its restored backup: see Converter.Finish.
+	isRekeyed := own.Origins.First.IsOld() && !p.load.Former && own.Reading != held.Reading
+	if isRekeyed || own.Origins != held.Origins || own.Origins.First != own.Origins.Last && own.Since != held.Since {
 		j.add(own, Holding{Lo: held.Lo, Hi: held.Hi, Mingled: held.Mingled}, d)
 	}
 	if j.undone == 0 && j.Into.MayGenerateKey() && !held.Undone && (j.from == "" || held.Filter == 0) {
@@ -210,29 +223,33 @@ func (j *judge) causeOf(p probe, m mark) cause {
 	return otherName
 }
 
-// refuseTwins looks for two files of one import that have the same rows, or begin with them. It passes over files that
+// twinSearch looks for two files of one import that have the same rows, or begin with them. It passes over files that
 // only repeat a few rows: equal rows are meant there, and such files are alike by chance. So are an export's parts.
-func (j *judge) refuseTwins(loads []Load, exported bool) {
-	type twin struct {
-		digest Digest
-		part   string
+// The zero twinSearch finds none.
+type twinSearch struct {
+	names    map[twin]string
+	exported bool
+	refusal  string
+}
+
+type twin struct {
+	digest Digest
+	part   string
+}
+
+func (s *twinSearch) add(load Load) {
+	if s.names == nil || s.refusal != "" || !load.OneFile || load.Holding.Reading != 0 || load.Files[0].isRepetitive {
+		return
 	}
-	names := map[twin]string{}
-	for _, load := range loads {
-		if !load.OneFile || load.Holding.Reading != 0 || load.Files[0].isRepetitive {
-			continue
+	file, part := load.Files[0], ""
+	if s.exported {
+		part = path.Base(file.what)
+	}
+	for _, d := range []Digest{file.identity(), file.Beginning} {
+		if first, found := s.names[twin{d, part}]; found && first != file.what && d != (Digest{}) {
+			s.refusal = listedTwice(first, file.what)
 		}
-		file, part := load.Files[0], ""
-		if exported {
-			part = path.Base(file.what)
-		}
-		for _, d := range []Digest{file.identity(), file.Beginning} {
-			if first, found := names[twin{d, part}]; found && first != file.what && d != (Digest{}) {
-				j.verdict.Refusal = listedTwice(first, file.what)
-				return
-			}
-			names[twin{d, part}] = file.what
-		}
+		s.names[twin{d, part}] = file.what
 	}
 }
 

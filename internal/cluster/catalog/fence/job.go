@@ -141,6 +141,8 @@ type Job struct {
 	MostJobs int `cbor:"-"`
 	// Turn, for Submit, is a statement's ticket that the job takes over. It is not stored.
 	Turn Turn `cbor:"-"`
+	// Lender, for Submit, is a write that may go on in another way if the job fails. It is not stored.
+	Lender Request `cbor:"-"`
 	// Removes, for Submit, is the condition of a removal, or nil if that may take any row. Only its ticket keeps it.
 	Removes *schema.Condition `cbor:"-"`
 }
@@ -160,7 +162,7 @@ type Progress struct {
 	OutputFiles, FileBound int
 	// SkippedFiles were loaded before, and wildcards passed over IgnoredFiles. Neither are among Files.
 	SkippedFiles, IgnoredFiles int64
-	// Doubt names a check of the files that their store has not allowed.
+	// Doubt is the job's warning, such as of a check of the files that their store has not allowed.
 	Doubt string `cbor:",omitempty" since:"6"`
 	// Stored rows were replaced or deleted, and DuplicateRows of the input were left out.
 	ReplacedRows, DuplicateRows, DeletedRows int64
