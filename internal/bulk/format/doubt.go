@@ -17,6 +17,8 @@ type Doubt struct{ sign, remedy string }
 
 func (d *Doubt) Error() string { return d.sign + ": give " + d.remedy }
 
+const asSnowflake = `dialect = 'snowflake', with header = true if the file has a header, and quote = '"' if its fields are enclosed`
+
 // Doubts of a value, whose text comes before them in a message.
 var (
 	MayBeHex     = &Doubt{"may be hexadecimal or the bytes themselves", "binary_format = 'hex' or 'raw'"}
@@ -30,7 +32,7 @@ var (
 
 	mayBeNull = &Doubt{"may stand for NULL",
 		`the option null with that text, or null = '\\N' if it is a value, or the dialect that wrote it, such as 'sqlcmd'`}
-	mayBeSnowflakesNull = &Doubt{"is how Snowflake writes NULL", `dialect = 'snowflake', or null = '\\N' if it is a value`}
+	mayBeSnowflakesNull = &Doubt{"is how Snowflake writes NULL", asSnowflake + `; or null = '\\N' if it is a value`}
 	mayBeEmpty          = &Doubt{"is how SQL Server's bcp writes the empty string", "dialect = 'bcp', or nul_field = 'empty' or 'text'"}
 	folderMayBeNull     = &Doubt{"may stand for NULL", "null_folder = 'null' or 'text'"}
 )
@@ -39,15 +41,17 @@ var (
 var (
 	mayBeMySQLsNull = &Doubt{"a field reads NULL, which is how MySQL writes NULL with no escape", `null = 'NULL', or null = '\\N' if it is text`}
 	mayBeEscapes    = &Doubt{"the file has a name like Snowflake's, whose backslashes are escapes",
-		`dialect = 'snowflake', with header = true if it has a header, and quote = '"' if its fields are enclosed; or null = '\\N' if they are text`}
+		asSnowflake + `; or null = '\\N' if they are text`}
 	mayBeShells = &Doubt{"the file may be MySQL Shell's, which writes binary columns in base64",
 		"binary_format = 'base64', or 'raw' if the fields are the bytes themselves"}
 	mayBeLoneValue      = &Doubt{"this line repeats the header, but may be a value of the file's one column", "repeated_header = 'skip' or 'load'"}
 	mayBeNulls          = &Doubt{"this line has only delimiters, and may be a row of NULLs or a spreadsheet's empty row", "empty_rows = 'load' or 'skip'"}
 	mayBeRuler          = &Doubt{"this line of dashes may be a report's, and no row", "report_lines = 'skip' or 'load', or dialect = 'sqlcmd'"}
 	mayBeRulerOfSkipped = &Doubt{"this line of dashes may belong to the skipped header", "one more in skip_rows, or report_lines = 'load'"}
-	mayBeRowCount       = &Doubt{"this line may be a report's last words, and no row", "report_lines = 'skip' or 'load', or dialect = 'sqlcmd' or 'oracle'"}
-	mayBeLeftOut        = &Doubt{"the object lacks this column, which has a default, but Spark, BigQuery and Snowflake leave out NULLs",
+	mayBeHeader         = &Doubt{"this line has only names of columns, but the dialect has no header",
+		`header = true, with quote = '"' if its fields are enclosed; or repeated_header = 'load' if it is a row`}
+	mayBeRowCount = &Doubt{"this line may be a report's last words, and no row", "report_lines = 'skip' or 'load', or dialect = 'sqlcmd' or 'oracle'"}
+	mayBeLeftOut  = &Doubt{"the object lacks this column, which has a default, but Spark, BigQuery and Snowflake leave out NULLs",
 		"missing_member = 'null' or 'default'"}
 )
 

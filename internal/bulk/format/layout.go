@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"slices"
 	"strings"
 
 	"bulkhead/internal/data/schema"
@@ -122,6 +123,9 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 	result.mayHaveEscapes = r.mayHaveEscapes(&result, top)
 	result.mayQuoteNulls = r.mayQuoteNulls(&result, top)
 	result.hasRows = r.findFirstRow(&result, top[result.size:], final)
+	if result.hasRows && r.mayBeSnowflakesHeader() {
+		return layout{}, fatal(skipped+1, "%v", mayBeHeader)
+	}
 	result.mayHaveRowOfNulls = r.mayHaveRowOfNulls(&result)
 	result.padding = r.paddingOf(&result, top)
 	result.innerMarks, result.innerEnds = r.innerMarks(&result, top), r.innerEnds(&result, top, final)
@@ -144,6 +148,17 @@ func (r *Reader) findFirstRow(l *layout, rows []byte, final bool) bool {
 	}
 	r.split.fields = r.split.fields[:0]
 	return false
+}
+
+// mayBeSnowflakesHeader judges the first row, which is in the splitter. Snowflake writes a header if it is asked to.
+func (r *Reader) mayBeSnowflakesHeader() bool {
+	if d := &r.dialect; d.Exporter != Snowflake || !d.NoHeader || d.RepeatedHeader == loadLines {
+		return false
+	}
+	return !slices.ContainsFunc(r.split.fields, func(field Field) bool {
+		_, known := r.columns.slots[foldName(strings.Trim(string(field.Text), `"`))]
+		return !known
+	})
 }
 
 // returnsMayBeText reports whether the lines of top seem to end in CRLF only because each row's last value ends in CR.

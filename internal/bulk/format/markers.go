@@ -144,7 +144,7 @@ func HintAtMarker(field *Field) string {
 	case field.Delimiter == 0 || marker == 0 && len(field.Text) > 0:
 		return ""
 	case marker == snowflakeMarker:
-		return "; it " + mayBeSnowflakesNull.sign + ": give dialect = 'snowflake', or the option null"
+		return "; it " + mayBeSnowflakesNull.sign + ": give " + asSnowflake
 	case marker == nulMarker:
 		return "; it " + mayBeEmpty.sign + ": give dialect = 'bcp'"
 	}

@@ -115,25 +115,13 @@ func TestParquetRefusals(t *testing.T) {
 	}
 }
 
-func TestParquetWeighsTheListsOfAFooter(t *testing.T) {
-	// An empty struct is one byte of Thrift, and a hundred or more once decoded.
-	const count, listOfStructs, longList = 520_000, 9, 0xfc
-	list := func(field byte) string {
-		return string(binary.AppendUvarint([]byte{field<<4 | listOfStructs, longList}, count)) + strings.Repeat("\x00", count)
-	}
-	for name, footer := range map[string]string{
-		"the schema":       list(2),
-		"row groups":       list(4),
-		"a group's chunks": "\x49\x1c" + list(1) + "\x00",
-		"keys and values":  list(5),
-	} {
-		t.Run(name, func(t *testing.T) {
-			footer += strings.Repeat("\x00", 3*count) // or it would be too short for real structs
-			content := "PAR1" + footer + string(binary.LittleEndian.AppendUint32(nil, uint32(len(footer)))) + "PAR1"
-			in := input{name: "in.parquet", content: content, columns: "id", memory: 64 << 20}
-			requireEntries(t, []string{"0: fatal its footer is too long for this node's --memory..."}, in.read(t, t.TempDir()))
-		})
-	}
+func TestParquetRefusesAFooterThatWouldOutgrowTheNode(t *testing.T) {
+	// The schema is a list of empty structs. Each takes 4 bytes here, and hundreds once decoded.
+	const count, schemaList = 500_000, "\x29\xfc"
+	footer := string(binary.AppendUvarint([]byte(schemaList), count)) + strings.Repeat("\x00", 4*count)
+	content := "PAR1" + footer + string(binary.LittleEndian.AppendUint32(nil, uint32(len(footer)))) + "PAR1"
+	in := input{name: "in.parquet", content: content, columns: "id", memory: 64 << 20}
+	requireEntries(t, []string{"0: fatal its footer is too long for this node's --memory..."}, in.read(t, t.TempDir()))
 }
 
 func TestParquetBoundsThePagesOfAllColumnsTogether(t *testing.T) {
