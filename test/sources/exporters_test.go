@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/knownbug"
 )
 
 func TestDefaultsOfExporters(t *testing.T) {
@@ -129,6 +131,24 @@ func TestCenturiesInDoubt(t *testing.T) {
 		{"SQL's own", table, "a.csv", "id,built\n1,65-12-17\n", "", []string{"1|2065-12-17"}, ""},
 		{"Db2's time", "id INT, t TIME", "a.csv", "id,t\n1,13.05.06\n2,13.05\n", "", []string{"1|13:05:06", "2|00:00:13"}, ""},
 	})
+}
+
+func TestSignsThatRaiseNoDoubtYet(t *testing.T) {
+	for _, open := range []struct{ name, column, field string }{
+		{"padded-null-with-no-header-loads-as-text", "VARCHAR(9)", "NULL  "},
+		{"base64-for-urls-is-stored-as-its-spelling", "VARBINARY(20)", "AP8Q-_8Qqw=="},
+	} {
+		t.Run(open.name, func(t *testing.T) {
+			c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, v "+open.column+")")
+			c.load(c.write("a.csv", "1,"+open.field+"\n"), "header = false")
+			knownbug.Open(t, open.name, func() error {
+				if stored := c.lines("SELECT v FROM t"); slices.Equal(stored, []string{open.field}) {
+					return fmt.Errorf("%q was stored with no message", open.field)
+				}
+				return nil
+			})
+		})
+	}
 }
 
 func TestORCIsNamed(t *testing.T) {
