@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"slices"
 	"strings"
 
 	"bulkhead/internal/data/schema"
@@ -27,6 +28,8 @@ type layout struct {
 	hasRulers, doubtsLastWords bool
 	// mayHaveEscapes is set if the file's name shows a writer whose backslashes are no text.
 	mayHaveEscapes bool
+	// mayQuoteNulls is set if Snowflake's marker counts in quotes too.
+	mayQuoteNulls bool
 	// size, lines and skipped describe what comes before the first row.
 	size           int64
 	lines, skipped int64
@@ -38,6 +41,12 @@ func (l *layout) name(field int) string {
 		return ""
 	}
 	return strings.TrimSpace(l.names[field])
+}
+
+// quotesHeader reports whether the file, which begins with top, has a header that begins with a quote.
+func (l *layout) quotesHeader(top []byte) bool {
+	header := bytes.TrimLeft(top[:l.size], blanks)
+	return len(header) > 0 && header[0] == l.quote
 }
 
 // readLayout consumes what comes before the first row.
@@ -110,9 +119,13 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 		}
 	}
 	result.nulls.doubted = r.doubtedMarkers(&result, top)
-	result.doubtsLastWords = len(result.slots) == 1 && r.dialect.heedsReports()
-	result.mayHaveEscapes = r.dialect.Exporter == "" && r.dialect.Escape == 0 && isNamedAsSnowflakes(r.columns.url)
+	result.doubtsLastWords = r.doubtsLastWords(&result, top)
+	result.mayHaveEscapes = r.mayHaveEscapes(&result, top)
+	result.mayQuoteNulls = r.mayQuoteNulls(&result, top)
 	result.hasRows = r.findFirstRow(&result, top[result.size:], final)
+	if result.hasRows && r.mayBeSnowflakesHeader() {
+		return layout{}, fatal(skipped+1, "%v", mayBeHeader)
+	}
 	result.mayHaveRowOfNulls = r.mayHaveRowOfNulls(&result)
 	result.padding = r.paddingOf(&result, top)
 	result.innerMarks, result.innerEnds = r.innerMarks(&result, top), r.innerEnds(&result, top, final)
@@ -135,6 +148,17 @@ func (r *Reader) findFirstRow(l *layout, rows []byte, final bool) bool {
 	}
 	r.split.fields = r.split.fields[:0]
 	return false
+}
+
+// mayBeSnowflakesHeader judges the first row, which is in the splitter. Snowflake writes a header if it is asked to.
+func (r *Reader) mayBeSnowflakesHeader() bool {
+	if d := &r.dialect; d.Exporter != Snowflake || !d.NoHeader || d.RepeatedHeader == loadLines {
+		return false
+	}
+	return !slices.ContainsFunc(r.split.fields, func(field Field) bool {
+		_, known := r.columns.slots[foldName(strings.Trim(string(field.Text), `"`))]
+		return !known
+	})
 }
 
 // returnsMayBeText reports whether the lines of top seem to end in CRLF only because each row's last value ends in CR.
