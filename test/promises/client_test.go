@@ -208,6 +208,9 @@ func (c *cluster) checkSound(table string) answer {
 // follow polls a detached job to its end, through any node.
 func (c *cluster) follow(a answer) answer {
 	attached := a.Job != "" && a.records[0]["attached"] == "1"
+	if a.Job != "" {
+		a.Accepted = a.Back
+	}
 	for a.Job != "" && a.Outcome == Unknown && time.Since(a.Sent) < patience {
 		time.Sleep(100 * time.Millisecond)
 		poll := c.send("SHOW IMPORT JOB " + a.Job)

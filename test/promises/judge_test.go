@@ -59,16 +59,56 @@ func soundTable() *Table {
 	}
 }
 
-// deletionBesideImport has a DELETE that ends after an import, and leaves its rows.
-func deletionBesideImport(job string) *Table {
+// deletionBesideLoad has a DELETE that ends after an import or a transaction, and leaves its rows.
+func deletionBesideLoad(job string, writes bool) *Table {
 	deletion := during(3, 9, Done)
 	deletion.Job = job
 	return &Table{
 		Stories: []*Story{storyOf(NoRivalry, 1,
 			Step{Request: during(1, 2, Done), Verb: Add, Batch: 1},
-			Step{Request: during(4, 5, Done), Verb: Add, Batch: 2},
+			Step{Request: during(4, 5, Done), Verb: Add, Batch: 2, Writes: writes},
 			Step{Request: deletion, Verb: Delete})},
 		Snapshots: []Snapshot{seeing(6, 7, 1, 2), seeing(10, 11, 2)},
+	}
+}
+
+func TestTheLaterImportWins(t *testing.T) {
+	step := func(verb Verb, batch Set, job string, from, to int, outcome Outcome) Step {
+		request := during(from, to, outcome)
+		request.Job = job
+		return Step{Request: request, Verb: verb, Batch: batch}
+	}
+	deleting := func(job string, rows int) Step {
+		deletion := step(Delete, 0, job, 3, 9, Done)
+		deletion.Rows = rows
+		return deletion
+	}
+	later := step(Add, 2, "8", 4, 5, Done)
+	correction := step(Replace, 2, "6", 1, 5, Done)
+	correction.Accepted = time.Unix(2, 0)
+	for name, test := range map[string]struct {
+		slow, quick Step // the second batch is the quick one's, and is seen before the slow one ends
+		left        []int
+		sound       bool
+	}{
+		"a DELETE job spares a later import":    {deleting("7", 0), later, []int{2}, true},
+		"it takes it":                           {deleting("7", 10), later, nil, false},
+		"it leaves one that had not returned":   {deleting("9", 0), step(Add, 2, "6", 1, 5, Done), []int{2}, true},
+		"it leaves one that had":                {deleting("9", 0), step(Add, 2, "6", 1, 2, Done), []int{2}, false},
+		"it leaves an earlier correction":       {deleting("9", 0), correction, []int{2}, false},
+		"on_duplicate keeps a later import":     {step(Replace, 1, "7", 3, 9, Done), later, []int{2}, true},
+		"it overwrites it":                      {step(Replace, 1, "7", 3, 9, Done), later, []int{1}, false},
+		"it keeps an earlier one":               {step(Replace, 1, "9", 3, 9, Done), later, []int{2}, false},
+		"replace_where fails on a later import": {step(ReplaceWhere, 1, "7", 3, 9, Violation), later, []int{2}, true},
+		"it replaces it":                        {step(ReplaceWhere, 1, "7", 3, 9, Done), later, []int{1}, false},
+		"it fails on an earlier one":            {step(ReplaceWhere, 1, "9", 3, 9, Violation), later, []int{2}, false},
+		"it passes an earlier one":              {step(Add, 1, "7", 3, 9, Violation), step(ReplaceWhere, 2, "8", 4, 5, Done), []int{2}, false},
+	} {
+		record := Table{
+			Stories:   []*Story{storyOf(AllKeys, 1, test.slow, test.quick)},
+			Snapshots: []Snapshot{seeing(6, 7, 2), seeing(10, 11, test.left...)},
+		}
+		require.Equal(t, test.sound, len(record.Judge()) == 0, name)
 	}
 }
 
@@ -82,7 +122,8 @@ func requireVerdict(t *testing.T, record Record, want Verdict) {
 
 func TestDoctoredTablesAreCaught(t *testing.T) {
 	require.Empty(t, soundTable().Judge())
-	require.Empty(t, deletionBesideImport("").Judge())
+	require.Empty(t, deletionBesideLoad("", true).Judge())
+	require.Empty(t, deletionBesideLoad("7", false).Judge())
 	answer := func(story, step int, outcome Outcome) func(*Table) {
 		return func(r *Table) { r.Stories[story].Steps[step].Outcome = outcome }
 	}
@@ -106,7 +147,7 @@ func TestDoctoredTablesAreCaught(t *testing.T) {
 			"an undo brings nothing back":   read(seeing(28, 29, 1, 3, 5)),
 			"deleted rows come back":        read(seeing(40, 41, 1, 3, 5, 7)),
 			"a DELETE miscounts":            func(r *Table) { r.Stories[corrected].Steps[3].Rows = 9 },
-			"a DELETE job spares a new row": func(r *Table) { *r = *deletionBesideImport("7") },
+			"a DELETE job spares a new row": func(r *Table) { *r = *deletionBesideLoad("7", true) },
 			"both rivals lose":              func(r *Table) { r.Snapshots = nil; answer(contested, 0, Violation)(r) },
 			"a constraint over a bad row":   func(r *Table) { r.Stories[indexed].Rivalry = Heavy },
 		},

@@ -30,6 +30,7 @@ type Request struct {
 	Text       string
 	Node       string
 	Sent, Back time.Time
+	Accepted   time.Time `json:",omitzero"` // when a detached job's number came back
 	Outcome    Outcome
 	Error      string `json:",omitempty"`
 	Job        string `json:",omitempty"`
@@ -43,10 +44,12 @@ func (r Request) String() string {
 		r.Sent.Format(clock), r.Back.Format(clock), r.Node, r.Text, r.Outcome, r.Job, r.Rows, r.Error)
 }
 
+func (r Request) unknown() bool { return r.Outcome == Unknown || r.Outcome == Surprise }
+
 // operation is an event that took effect during the request or, if its outcome is not known, at any later time.
 func (r Request) operation(event any) porcupine.Operation {
 	back := r.Back.UnixNano()
-	if r.Outcome == Unknown || r.Outcome == Surprise {
+	if r.unknown() {
 		back = math.MaxInt64
 	}
 	return porcupine.Operation{Input: event, Call: r.Sent.UnixNano(), Return: back}

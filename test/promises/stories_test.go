@@ -145,7 +145,9 @@ func correct(r *round, random *rand.Rand) {
 			func() answer { return t.importFiles(i+1, Replace, "on_duplicate = 'replace'") },
 			func() answer { return t.importFiles(i+1, Replace, "on_duplicate = 'replace'") },
 			func() answer { return t.importFiles(i+1, AddIfFree, "on_duplicate = 'skip'") },
-			func() answer { return t.importFiles(i+1, Replace, fmt.Sprintf("replace_where = 'story = %d'", t.id)) },
+			func() answer {
+				return t.importFiles(i+1, ReplaceWhere, fmt.Sprintf("replace_where = 'story = %d'", t.id))
+			},
 			func() answer { return t.replaceInTransaction(i + 1) },
 			func() answer { return t.load(i + 1) },
 			t.delete,
@@ -192,7 +194,7 @@ func derive(r *round, random *rand.Rand) {
 			", tag = tag + %[2]d, kg = MOD(kg + 1, 1000), batch = batch + 1 WHERE batch = %[3]d"
 	}
 	text += pick(random, "", " AND story IN (SELECT %[3]d)") // which makes it a job from a query
-	t.keep(Step{Verb: verb, Batch: 1 << 1}, t.send(fmt.Sprintf(text, t.name, step, t.id)))
+	t.keep(Step{Verb: verb, Batch: 1 << 1, Writes: true}, t.send(fmt.Sprintf(text, t.name, step, t.id)))
 }
 
 // rewrite changes how rows are stored, but neither how their fields print nor which of them collide.

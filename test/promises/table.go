@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -60,12 +61,13 @@ type Verb string
 
 // The verbs.
 const (
-	Add       Verb = "add"
-	Replace   Verb = "replace"
-	AddIfFree Verb = "add if free"
-	Delete    Verb = "delete"
-	Undo      Verb = "undo" // takes Batch out, and brings Restores back
-	Constrain Verb = "constrain"
+	Add          Verb = "add"
+	Replace      Verb = "replace"
+	ReplaceWhere Verb = "replace where"
+	AddIfFree    Verb = "add if free"
+	Delete       Verb = "delete"
+	Undo         Verb = "undo" // takes Batch out, and brings Restores back
+	Constrain    Verb = "constrain"
 )
 
 // Step is a request that may change a story's rows.
@@ -74,6 +76,22 @@ type Step struct {
 	Verb            Verb
 	Batch, Restores Set
 	Once            bool // it has a label or skip_loaded
+	Writes          bool // its rows come from a transaction or a query, and not from an import
+}
+
+func (s Step) imports() bool { return s.Batch != 0 && s.Verb != Undo && !s.Writes }
+
+// precedes reports whether s surely has the earlier place. An import gets its place with its job's number, but a DELETE before that.
+func (s Step) precedes(other Step) bool {
+	job, unnumbered := strconv.Atoi(s.Job)
+	otherJob, otherUnnumbered := strconv.Atoi(other.Job)
+	if unnumbered == nil && otherUnnumbered == nil && other.imports() {
+		return job < otherJob
+	}
+	if !s.Accepted.IsZero() {
+		return s.Accepted.Before(other.Sent)
+	}
+	return !s.unknown() && s.Back.Before(other.Sent)
 }
 
 // Snapshot is a read of the whole table, which must show it as it was at one moment between Sent and Back.
@@ -143,7 +161,7 @@ func (t *Table) judgeWholeness(found *findings) {
 func (t *Table) judgeOrder(found *findings) {
 	var lasting []int
 	for _, story := range t.Stories {
-		removes := func(s Step) bool { return s.Verb == Replace || s.Verb == Delete || s.Verb == Undo }
+		removes := func(s Step) bool { return slices.Contains([]Verb{Replace, ReplaceWhere, Delete, Undo}, s.Verb) }
 		if !slices.ContainsFunc(story.Steps, removes) {
 			for _, batch := range story.Batches {
 				lasting = append(lasting, batch.ID)
@@ -170,6 +188,7 @@ func (t *Table) judgeOrder(found *findings) {
 type state struct {
 	stored      Set
 	loaded      Set // whose labels and files the table remembers
+	tried       Set // whose steps have had their moment
 	constrained bool
 }
 
@@ -209,7 +228,7 @@ func (s *Story) run(before state, step Step) (state, Outcome) {
 			return before, Violation
 		}
 		after.stored |= step.Batch
-	case Replace:
+	case Replace, ReplaceWhere:
 		after.stored = step.Batch
 	case AddIfFree:
 		if before.stored == 0 {
@@ -236,21 +255,33 @@ func (s *Story) next(current, event, _ any) (states []any) {
 	if !isStep {
 		return only(before, event.(Set) == before.stored)
 	}
+	if step.Outcome == Done && s.awaitedBy(step)&^before.tried != 0 {
+		return nil
+	}
+	before.tried |= step.Batch
 	after, outcome := s.run(before, step)
-	unknown := step.Outcome == Unknown || step.Outcome == Surprise
+	unknown := step.unknown()
+	later, maybeLater := s.laterThan(step)
 	switch {
 	case step.Verb == Delete:
-		missable := before.stored & s.missableBy(step)
+		spared, missable := before.stored&later, before.stored&(maybeLater|s.missableBy(step))
 		for missed := range missable + 1 {
 			after.stored = missed
 			fits := unknown || step.Outcome == Done && step.Rows == s.rows(before.stored&^missed)
-			states = append(states, only(after, fits && missed&^missable == 0)...)
+			states = append(states, only(after, fits && missed&^missable == 0 && spared&^missed == 0)...)
 		}
 		return states
 	case step.Outcome == Reloaded:
 		return only(before, before.loaded&step.Batch != 0)
+	case step.imports() && step.Verb == Replace && before.stored&maybeLater != 0:
+		kept := before
+		kept.loaded = after.loaded
+		states = only(kept, unknown || step.Outcome == Done)
+	case step.Verb == ReplaceWhere && before.stored&maybeLater != 0:
+		states = only(before, unknown || step.Outcome == Violation)
 	}
-	return only(after, unknown || step.Outcome == outcome)
+	harmsLater := outcome == Done && before.stored&later&^after.stored != 0
+	return append(states, only(after, !harmsLater && (unknown || step.Outcome == outcome))...)
 }
 
 func only(next state, possible bool) []any {
@@ -260,14 +291,40 @@ func only(next state, possible bool) []any {
 	return nil
 }
 
-// missableBy has the batches that may have come after a DELETE's snapshot. A job misses none, but a transaction does.
-func (s *Story) missableBy(deletion Step) (set Set) {
+// batchesOf returns the batches that some of the steps which meet a test may have stored.
+func (s *Story) batchesOf(test func(Step) bool) (set Set) {
 	for _, step := range s.Steps {
-		if deletion.Job == "" && (step.Back.After(deletion.Sent) || step.Outcome == Unknown) {
+		if step.Verb != Undo && (step.Outcome == Done || step.unknown()) && test(step) {
 			set |= step.Batch
 		}
 	}
 	return set
+}
+
+// laterThan returns the batches that surely came by an import that was sent after a step, and those that may have.
+func (s *Story) laterThan(step Step) (surely, maybe Set) {
+	maybe = s.batchesOf(func(other Step) bool { return other.imports() && !other.precedes(step) })
+	return maybe &^ s.batchesOf(func(other Step) bool { return !other.imports() || !step.precedes(other) }), maybe
+}
+
+// awaitedBy has the batches of the imports that must have ended before a removal's job takes effect.
+func (s *Story) awaitedBy(removal Step) (set Set) {
+	for _, step := range s.Steps {
+		awaited := removal.Verb == ReplaceWhere || removal.Verb == Delete && removal.Job != "" && step.Verb != Add
+		if awaited && step.imports() && step.precedes(removal) && (step.Outcome == Done || step.Outcome == Violation) {
+			set |= step.Batch
+		}
+	}
+	return set
+}
+
+// missableBy has the batches that may have come after a DELETE's snapshot. For a job those are only plain imports':
+// it waits for the earlier ones that correct rows, and keeps writers off its own.
+func (s *Story) missableBy(deletion Step) Set {
+	return s.batchesOf(func(step Step) bool {
+		overlaps := step.Back.After(deletion.Sent) || step.unknown()
+		return overlaps && (deletion.Job == "" || step.imports() && step.Verb == Add)
+	})
 }
 
 func (s *Story) judge(snapshots []Snapshot, found *findings) {

@@ -91,7 +91,7 @@ func (t *teller) replaceInTransaction(batch int) answer {
 }
 
 func (t *teller) loadInTransaction(batch int, verb Verb, mode string) answer {
-	return t.keep(Step{Verb: verb, Batch: 1 << batch}, t.transact("REPEATABLE READ", func(send func(string) answer) {
+	return t.keep(Step{Verb: verb, Batch: 1 << batch, Writes: true}, t.transact("REPEATABLE READ", func(send func(string) answer) {
 		for _, file := range t.files(batch) {
 			send(t.loadData(file, mode))
 		}
