@@ -115,6 +115,15 @@ func TestParquetRefusals(t *testing.T) {
 	}
 }
 
+func TestParquetRefusesAFooterThatWouldOutgrowTheNode(t *testing.T) {
+	// The schema is a list of empty structs. Each takes 4 bytes here, and hundreds once decoded.
+	const count, schemaList = 500_000, "\x29\xfc"
+	footer := string(binary.AppendUvarint([]byte(schemaList), count)) + strings.Repeat("\x00", 4*count)
+	content := "PAR1" + footer + string(binary.LittleEndian.AppendUint32(nil, uint32(len(footer)))) + "PAR1"
+	in := input{name: "in.parquet", content: content, columns: "id", memory: 64 << 20}
+	requireEntries(t, []string{"0: fatal its footer is too long for this node's --memory..."}, in.read(t, t.TempDir()))
+}
+
 func TestParquetBoundsThePagesOfAllColumnsTogether(t *testing.T) {
 	// Each of 60 columns has one page of 1 MiB.
 	fields, names, row := parquet.Group{}, []string{}, map[string]any{}
