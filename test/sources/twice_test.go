@@ -512,3 +512,24 @@ func TestRenamedPartsWithoutRowsKeepTheirLabel(t *testing.T) {
 	c.write("done-b.csv", numbered(0, 2))
 	c.refused(nightly, "as it is now")
 }
+
+func TestEqualFilesAreEachKnownHoweverManyTheyAre(t *testing.T) {
+	const files = 1500 // more than one transaction enters
+	c := connect(t, shared.Get(t), generatedKey)
+	writeAll := func(offset time.Duration) {
+		for n := range files {
+			c.writeAt(offset, fmt.Sprintf("in/%04d.csv", n), numbered(0, 4))
+		}
+	}
+	writeAll(-time.Hour)
+	c.load(c.url("in/*"), "reload")
+	writeAll(0)
+	require.Equal(t, fmt.Sprint(files), c.load(c.url("in/*"), "skip_loaded")["skipped_files"])
+
+	c.run(fmt.Sprint("DELETE FROM t WHERE k < ", 4*files)) // the last file keeps a row
+	other := c.write("other.csv", numbered(0, 4))
+	c.refused(importOf(other, ""), "under another name")
+	c.run("DELETE FROM t")
+	c.load(other, "")
+	c.requireCount(4)
+}

@@ -100,7 +100,8 @@ func (c *importing) checkUntouched(ctx context.Context, recipe *plan.Recipe, con
 		if err := c.checkStillHold(ctx, recipe, objects, read); err != nil {
 			return err
 		}
-		objects, read = nil, map[string]content.Sum{}
+		objects = objects[:0]
+		clear(read)
 	}
 	return c.checkStillHold(ctx, recipe, objects, read)
 }

@@ -105,7 +105,7 @@ func (l Ledger) NeverLoaded(ctx context.Context, state State, job uint64, sent t
 // HasHad reports whether the table has had a file's content under its name, and whether a job has read it under any, or may have skipped it.
 func (l Ledger) HasHad(ctx context.Context, state State, job catalog.Job, read Read) (byName, byJob bool, _ error) {
 	file := read.file()
-	digests := [][]Digest{slices.Concat(file.Same, formerByBytes(read.Object, read.FolderValues)), state.byName(read.Object, "")}
+	digests := [][]Digest{slices.Concat(file.namedContent(), formerByBytes(read.Object, read.FolderValues)), state.byName(read.Object, "")}
 	marks, err := l.lookUp(ctx, len(digests), func(i int) []Digest { return digests[i] })
 	byName = len(standing(marks[1])) > 0
 	for _, m := range standing(marks[0]) {

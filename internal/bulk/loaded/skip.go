@@ -117,7 +117,7 @@ func (l Ledger) Recognize(ctx context.Context, reads []Read, filters []uint64, r
 	for i, read := range reads {
 		files[i] = read.file()
 	}
-	marks, err := l.lookUp(ctx, len(files), func(i int) []Digest { return files[i].Same })
+	marks, err := l.lookUp(ctx, len(files), func(i int) []Digest { return files[i].namedContent() })
 	if errors.Is(err, ErrTableIsGone) {
 		return nil, nil
 	} else if err != nil {

@@ -201,8 +201,12 @@ func (r *reader) readJobs(ctx context.Context, jobs []uint64) error {
 // readFor fetches all that resolve needs for some marks.
 func (r *reader) readFor(ctx context.Context, marks ...[]mark) error {
 	var jobs []uint64
-	for _, m := range slices.Concat(marks...) {
-		jobs = append(jobs, m.By.Job)
+	for _, some := range marks {
+		for _, m := range some {
+			if len(jobs) == 0 || jobs[len(jobs)-1] != m.By.Job {
+				jobs = append(jobs, m.By.Job)
+			}
+		}
 	}
 	if len(jobs) == 0 {
 		return nil

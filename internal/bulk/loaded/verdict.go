@@ -116,9 +116,12 @@ func (j *judge) concerns(p probe, m mark) bool {
 func (j *judge) meet(ctx context.Context, probes []probe, marks [][]mark) error {
 	var jobs []uint64
 	for i, p := range probes {
-		marks[i] = slices.DeleteFunc(slices.Clone(marks[i]), func(m mark) bool { return !j.concerns(p, m) })
-		for _, m := range marks[i] {
-			jobs = append(jobs, m.By.Job)
+		found := marks[i] // which other probes may share
+		marks[i] = nil
+		for _, m := range found {
+			if j.concerns(p, m) {
+				marks[i], jobs = append(marks[i], m), append(jobs, m.By.Job)
+			}
 		}
 	}
 	if len(jobs) == 0 {

@@ -48,6 +48,7 @@ const (
 type batch struct {
 	loads  []*entry
 	probes []probe
+	crowds crowds
 	// first is set if it also has the job's own record.
 	first bool
 }
@@ -79,12 +80,16 @@ func (w *writer) write(ctx context.Context, produce func(add func(stamp, Load) e
 // gather leaves out the probes that are neither marked nor sought.
 func (w *writer) gather(into *batch, e *entry) {
 	into.loads = append(into.loads, e)
+	keep := func(p probe) {
+		if p.marked || w.met != nil && p.likeness != alias && (p.likeness != formerContent || w.seeksFormer) {
+			p.place = int32(len(into.probes))
+			into.probes = append(into.probes, p)
+		}
+	}
 	for i := range e.Files {
 		e.Files[i].eachProbe(e, func(p probe) {
-			p.marked, p.place = p.marked && !w.dry, int32(len(into.probes))
-			if p.marked || w.met != nil && p.likeness != alias && (p.likeness != formerContent || w.seeksFormer) {
-				into.probes = append(into.probes, p)
-			}
+			p.marked = p.marked && !w.dry
+			into.crowds.thin(p, keep)
 		})
 	}
 }
@@ -128,7 +133,8 @@ func (w *writer) enterAll(ctx context.Context, batches []batch) error {
 
 func (w *writer) enterBatch(ctx context.Context, b batch) error {
 	defer w.progressed()
-	var marked, sought []probe
+	marked := make([]probe, 0, len(b.probes))
+	var sought []probe
 	for _, p := range b.probes {
 		if p.marked {
 			marked = append(marked, p)
@@ -170,6 +176,9 @@ func (l Ledger) readMarks(ctx context.Context, probes []probe) (marks [][]mark, 
 
 // marksOf returns those under each probe, whether or not they count.
 func (r *reader) marksOf(ctx context.Context, probes []probe) ([][]mark, error) {
+	if r.blind {
+		return make([][]mark, len(probes)), nil
+	}
 	keys := make([][]byte, len(probes))
 	for i := range probes {
 		keys[i] = r.key(kindMarks, probes[i].digest[:])
