@@ -39,7 +39,7 @@ type writer struct {
 const (
 	// gatheredDigests are sorted together. A batch of neighbouring digests goes to few shards, and those read few blocks to
 	// see that its keys are vacant. In the files' order, each batch would have all shards read all that the earlier ones wrote.
-	gatheredDigests = 16 * digestsAtOnce
+	gatheredDigests = 8 * digestsAtOnce
 	// recordedAtOnce is how many files the Loads of one transaction may list.
 	recordedAtOnce = 1024
 )

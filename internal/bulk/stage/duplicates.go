@@ -236,10 +236,7 @@ func (l *Load) copiesOf(ctx context.Context, keys [][]byte) []worker.Copy {
 	group.SetLimit(callsAtOnce)
 	for i, source := range sources {
 		group.Go(func() error {
-			req := worker.LocateRequest{Order: l.Order, Source: source, Keys: keys}
-			if l.drafting != nil {
-				req.Tasks = l.tasksOf(source)
-			}
+			req := worker.LocateRequest{Order: l.Order, Source: source, Keys: keys, Tasks: l.tasksOf(source), Gone: l.drafting != nil}
 			answers[i], failures[i] = worker.Locate.Call(ctx, l.Client, layout.Nodes[source.Producer.Node].Addr, req)
 			return failures[i]
 		})
@@ -276,7 +273,7 @@ func (l *Load) rereadCopies(ctx context.Context, keys [][]byte, lost []plan.Outp
 	for _, output := range lost {
 		source := plan.Source{Outputs: []plan.OutputID{output}}
 		if tasks := l.tasksOf(source); len(tasks[output].Pieces) > 0 {
-			requests = append(requests, worker.LocateRequest{Order: l.Order, Source: source, Keys: keys, Tasks: tasks})
+			requests = append(requests, worker.LocateRequest{Order: l.Order, Source: source, Keys: keys, Tasks: tasks, Gone: true})
 		}
 	}
 	layout, _ := l.Catalog.Map()

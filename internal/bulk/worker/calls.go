@@ -167,8 +167,10 @@ type LocateRequest struct {
 	Order
 	Source plan.Source
 	Keys   [][]byte
-	// Tasks has those of the outputs if these are gone, as a draft's or a lost node's are. Any node can then answer.
+	// Tasks has those of the outputs, so that a worker need not keep the names of all its files.
 	Tasks map[plan.OutputID]plan.Assignment
+	// Gone is set if the outputs are, as a draft's or a lost node's. Any node can then answer.
+	Gone bool `cbor:",omitempty" since:"7"`
 }
 
 // Copy is a row of the input that has one of the keys.

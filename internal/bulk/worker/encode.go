@@ -93,7 +93,7 @@ func (s *session) shuffle(ctx context.Context, req EncodeRequest, run func(*task
 	result.Bytes, result.Shards = out.Seal(result.Output()), out.Shards()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.finished[result.Output()] = finishedTask{a, result}
+	s.finished[result.Output()] = result
 	return result, nil
 }
 

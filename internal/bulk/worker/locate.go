@@ -25,7 +25,7 @@ const MaxCopies = 10
 
 // locate finds the rows that gave some keys, in so many outputs at a time as the node has cores.
 func (s *session) locate(ctx context.Context, req LocateRequest) (copies []Copy, err error) {
-	if req.Source.Producer != s.producer && req.Tasks == nil {
+	if req.Source.Producer != s.producer && !req.Gone {
 		return nil, fault.New(fault.NotFound, "this worker restarted, and no longer has its output")
 	}
 	wanted, found := map[string]int{}, make([]int, len(req.Keys))
@@ -37,7 +37,7 @@ func (s *session) locate(ctx context.Context, req LocateRequest) (copies []Copy,
 		group, ctx := goroutines.NewGroup(ctx)
 		for i, output := range outputs {
 			group.Go(func() (err error) {
-				each[i], err = s.locateIn(yield.Fork(ctx), output, req.Tasks, wanted)
+				each[i], err = s.locateIn(yield.Fork(ctx), req, output, wanted)
 				return err
 			})
 		}
@@ -57,18 +57,15 @@ func (s *session) locate(ctx context.Context, req LocateRequest) (copies []Copy,
 
 // locateIn reads a task again only if its output has one of the keys. That is why entries
 // needn't carry their file and line through the shuffle. An index build's entries name their rows.
-func (s *session) locateIn(ctx context.Context, output plan.OutputID, tasks map[plan.OutputID]plan.Assignment, wanted map[string]int) (copies []Copy, err error) {
+func (s *session) locateIn(ctx context.Context, req LocateRequest, output plan.OutputID, wanted map[string]int) (copies []Copy, err error) {
 	release, err := s.reserve(ctx, readerMemory)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	s.advance(1)
-	s.mu.Lock()
-	a := s.finished[output].assignment
-	s.mu.Unlock()
 
-	namesRows := !s.recipe.WritesRows()
+	a, namesRows := req.Tasks[output], !s.recipe.WritesRows()
 	var key []byte
 	found := map[int]int{}
 	match := func(shard, stream int, entries *columns.Batch, row int) (i int, ok bool) {
@@ -86,10 +83,10 @@ func (s *session) locateIn(ctx context.Context, output plan.OutputID, tasks map[
 		}
 		return namesRows || len(found) == 0
 	}
-	if tasks != nil {
-		a = tasks[output]
-	} else if err = s.eachEntry(ctx, output, wanted, search); err != nil || namesRows || len(found) == 0 {
-		return copies, err
+	if !req.Gone {
+		if err = s.eachEntry(ctx, output, wanted, search); err != nil || namesRows || len(found) == 0 {
+			return copies, err
+		}
 	}
 
 	clear(found)

@@ -58,7 +58,7 @@ type session struct {
 	idle          []*encode.Partitioner
 	collector     *collector
 	wave          *wave
-	finished      map[plan.OutputID]finishedTask
+	finished      map[plan.OutputID]plan.Result
 	advances      map[*meter]Advance
 	manifests     map[manifestKey][]plan.Source
 	awaitingStage map[uint64]*unstaged
@@ -66,11 +66,6 @@ type session struct {
 	stageOutcomes sync.Map
 	// dryDrafts has, by shard, the paths of the files that a dry run's DraftPass has built.
 	dryDrafts sync.Map
-}
-
-type finishedTask struct {
-	assignment plan.Assignment
-	result     plan.Result
 }
 
 // inSession makes a handler that runs only while the request's job and epoch are current.
@@ -112,7 +107,7 @@ func (w *Worker) enter(order Order) *session {
 			shuffled:      order.Recipe.Shuffled(),
 			share:         w.shareFor(order.Recipe),
 			awaitingStage: map[uint64]*unstaged{},
-			finished:      map[plan.OutputID]finishedTask{},
+			finished:      map[plan.OutputID]plan.Result{},
 			advances:      map[*meter]Advance{},
 			manifests:     map[manifestKey][]plan.Source{},
 		}
@@ -298,7 +293,7 @@ func (s *session) inventory(context.Context, Order) (results []plan.Result, _ er
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, output := range slices.Sorted(maps.Keys(s.finished)) {
-		results = append(results, s.finished[output].result)
+		results = append(results, s.finished[output])
 	}
 	return results, nil
 }
