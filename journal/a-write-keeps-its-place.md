@@ -19,7 +19,9 @@ Only the last was built, in `a4c9f98c`. None was timed.
 | Join the queue before the job, and leave after it | Two more writes to the catalog for every small LOAD DATA, and those could no longer be accepted several to a write. A job's rivals would also see a second ticket with no claim, and give up their own. |
 | The job borrows the place, and the write that fails it gives that back | Chosen. A write whose job succeeds pays one more key in two writes that it makes anyway. |
 
-A ticket that changes hands must not begin to hold up more than it did, since those behind it have looked. So a waiting UPDATE again has its real condition if workers could run it, which takes back a part of `d18a1e75`, and a LOAD DATA with REPLACE or IGNORE counts as a correction from the start. Later removals may pass a backfill, so one that fails gives back a new number.
+A ticket that changes hands must not begin to hold up more than it did, since those behind it have looked. So a waiting UPDATE of over 10,000 rows has its real condition, and a LOAD DATA with REPLACE or IGNORE counts as a correction from the start. Later removals may pass a backfill, so one that fails gives back a new number.
+
+My wrong guess was that every waiting UPDATE could have its condition. One of two rows then held up a correction, which `TestAnUpdateThatWaitsHoldsUpNoImport` forbids. A small one holds up no import, as in `d18a1e75`. If it becomes the workers' job after all, it takes a new place, and a `replace_where` that was behind it goes first.
 
 ## Still wrong: a DELETE that has no ticket yet
 

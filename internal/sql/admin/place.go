@@ -53,6 +53,9 @@ func (p *Place) noteJob(job catalog.Job) {
 	}
 }
 
+// IsTaken reports whether the write has its place.
+func (p *Place) IsTaken() bool { return p.request.Queued }
+
 // Take queues the write, unless it has its place already.
 func (p *Place) Take(ctx context.Context, place fence.Place) (err error) {
 	if !p.request.Queued {
@@ -74,6 +77,6 @@ func (p *Place) Check(ctx context.Context) error {
 func (p *Place) Leave(outcome error) {
 	if p != nil && p.request.Turn != "" {
 		p.catalog.LeaveQueue(outcome, p.request.Turn)
-		p.request.Turn = ""
+		p.request = fence.Request{}
 	}
 }

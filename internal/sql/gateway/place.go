@@ -25,6 +25,8 @@ type removal struct {
 	target backend.Target
 	// job is nil if the statement has no condition that others can apply.
 	job workersJob
+	// spares is set while the place is that of an UPDATE for which no import waits.
+	spares bool
 }
 
 type removalKey struct{}
@@ -52,16 +54,26 @@ func keepPlace(ctx *sql.Context, loss error) error {
 
 func takePlace(ctx *sql.Context) error {
 	r, found := ctx.Value(removalKey{}).(*removal)
-	if !found || r.target.Table == nil {
+	if !found || r.target.Table == nil || admin.PlaceOf(ctx).IsTaken() {
 		return nil
 	}
 	place := fence.Place{Kind: r.kind, Name: order.NameOf(r.target.Table)}
-	if r.job != nil {
-		place.Removes = r.job.Condition(session.Of(ctx).Line())
-	} else if r.kind == fence.Update { // it spares any row that an import replaces meanwhile, and so need hold up none
+	// As a transaction or a job from a query, an UPDATE spares any row that an import replaces meanwhile.
+	r.spares = r.kind == fence.Update && (r.job == nil || !r.job.HasRows(ctx, manyRows))
+	if r.spares {
 		place.Removes = schema.NoRow()
+	} else if r.job != nil {
+		place.Removes = r.job.Condition(session.Of(ctx).Line())
 	}
 	return unlessInterrupted(ctx, admin.PlaceOf(ctx).Take(ctx, place))
+}
+
+// leaveSparingPlace comes before the workers' job, which cannot have a place that imports have passed without a look at its condition.
+func leaveSparingPlace(ctx *sql.Context) {
+	if r, found := ctx.Value(removalKey{}).(*removal); found && r.spares {
+		admin.PlaceOf(ctx).Leave(nil)
+		r.spares = false
+	}
 }
 
 func checkPlace(ctx *sql.Context) error { return unlessInterrupted(ctx, admin.PlaceOf(ctx).Check(ctx)) }
