@@ -95,6 +95,7 @@ func TestEncodedBytesInDoubt(t *testing.T) {
 		{"0x", table, "a.csv", "id,seal\n1,0x\n2,0x00ff\n", "", nil, "binary_format = 'hex'"},
 		{"capitals", table, "a.json", `{"id":1,"seal":"00FF10"}`, "", nil, "binary_format = 'hex'"},
 		{"base64 in lines", "id INT, seal BLOB", "a.csv", "id,seal\n1,\"" + strings.Repeat("AP8Q", 19) + "\nAP8Qqw==\"\n", "", nil, "binary_format = 'base64'"},
+		{"base64 for URLs", table, "a.csv", "id,seal\n1,AP8Q-_8Qqw==\n", "", nil, "base64 for URLs"},
 		{"from pandas", table, "a.csv", "id,seal\n1,b'abc'\n2,b'\\x00\\xff'\n", "", nil, "Python"},
 		{"too long for the column", "id INT, seal BINARY(4)", "a.csv", "id,seal\n1,00FF10AB\n", "", nil, "binary_format = 'hex'"},
 		{"no row to skip", table, "a.csv", "id,seal\n1,0x00\n", "max_bad_rows = 5", nil, "binary_format = 'hex'"},
@@ -133,22 +134,15 @@ func TestCenturiesInDoubt(t *testing.T) {
 	})
 }
 
-func TestSignsThatRaiseNoDoubtYet(t *testing.T) {
-	for _, open := range []struct{ name, column, field string }{
-		{"padded-null-with-no-header-loads-as-text", "VARCHAR(9)", "NULL  "},
-		{"base64-for-urls-is-stored-as-its-spelling", "VARBINARY(20)", "AP8Q-_8Qqw=="},
-	} {
-		t.Run(open.name, func(t *testing.T) {
-			c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, v "+open.column+")")
-			c.load(c.write("a.csv", "1,"+open.field+"\n"), "header = false")
-			knownbug.Open(t, open.name, func() error {
-				if stored := c.lines("SELECT v FROM t"); slices.Equal(stored, []string{open.field}) {
-					return fmt.Errorf("%q was stored with no message", open.field)
-				}
-				return nil
-			})
-		})
-	}
+func TestAPaddedNullWithNoHeaderIsInDoubt(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, note VARCHAR(9))")
+	c.load(c.write("a.csv", "  1,NULL  \r\n"), "header = false")
+	knownbug.Open(t, "padded-null-with-no-header-loads-as-text", func() error {
+		if stored := c.lines("SELECT note FROM t"); !slices.Equal(stored, []string{"<null>"}) {
+			return fmt.Errorf("%q was stored with no message", stored)
+		}
+		return nil
+	})
 }
 
 func TestORCIsNamed(t *testing.T) {

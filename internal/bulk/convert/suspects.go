@@ -22,7 +22,8 @@ var (
 	prefixedHex = regexp.MustCompile(`^0[xX]([[:xdigit:]]{2})*$`)
 	capitalHex  = regexp.MustCompile(`^([0-9A-F]{2})+$`)
 	// MySQL's TO_BASE64 and PostgreSQL's encode break their lines.
-	brokenBase64 = regexp.MustCompile(`^([A-Za-z0-9+/]{76}\n)+[A-Za-z0-9+/]*=*$`)
+	brokenBase64  = regexp.MustCompile(`^([A-Za-z0-9+/]{76}\n)+[A-Za-z0-9+/]*=*$`)
+	base64ForURLs = regexp.MustCompile(`^[A-Za-z0-9_-]+={0,2}$`)
 	// printedBytes is what pandas and Python's csv module make of bytes.
 	printedBytes = regexp.MustCompile(`^b('[ -~]*'|"[ -~]*")$`)
 )
@@ -40,6 +41,7 @@ func (t *binaryString) likenessOf(text []byte) (l format.Likeness) {
 	note(format.CapitalHex, capitalHex.Match(text), len(text) > 2 && bytes.ContainsAny(text, "ABCDEF") || bytes.HasPrefix(text, []byte("00")))
 	note(format.InBase64, t.mayBeBase64(text) || brokenBase64.Match(text), !isWord(text))
 	note(format.PrintedByPython, printedBytes.Match(text), true)
+	note(format.InBase64ForURLs, len(text)%4 == 0 && base64ForURLs.Match(text), bytes.HasSuffix(text, []byte("=")))
 	return l
 }
 

@@ -24,6 +24,7 @@ var (
 	MayBeHex     = &Doubt{"may be hexadecimal or the bytes themselves", "binary_format = 'hex' or 'raw'"}
 	MayBeBase64  = &Doubt{"may be base64 or the bytes themselves", "binary_format = 'base64' or 'raw'"}
 	MayBeEscaped = &Doubt{"may spell bytes as DuckDB does", "binary_format = 'raw', or export hex() of the column and give 'hex'"}
+	MayBeForURLs = &Doubt{"may be base64 for URLs", "binary_format = 'raw', or write + and / for - and _ and give 'base64'"}
 	MayBePrinted = &Doubt{"may spell bytes as Python prints them", "binary_format = 'raw', or export hex() of the values and give 'hex'"}
 	TwoDates     = &Doubt{"has two readings as a date", "the option date_format, such as '%d/%m/%Y' or '%m/%d/%Y'"}
 	TwoNumbers   = &Doubt{"has two readings, with decimals or with thousands", "decimal_separator = ',' or '.'"}

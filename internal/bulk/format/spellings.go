@@ -15,6 +15,7 @@ const (
 	CapitalHex
 	InBase64
 	PrintedByPython
+	InBase64ForURLs
 )
 
 // Likeness has the spellings that could have made a value, and those of them without which it would be an odd one.
@@ -44,6 +45,8 @@ func (l Likenesses) Doubt() *Doubt {
 		return MayBeBase64
 	case likely&PrintedByPython != 0:
 		return MayBePrinted
+	case likely&InBase64ForURLs != 0:
+		return MayBeForURLs
 	}
 	return nil
 }
