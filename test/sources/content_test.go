@@ -179,3 +179,17 @@ func TestFilesThatOnlyRepeatAFewRowsMayBeAlikeInOneImport(t *testing.T) {
 	require.Equal(t, "8", c.load(c.url("*.csv"), "")["rows"])
 	c.refused(importOf(c.write("c.csv", "id\n1\n1\n1\n2\n"), ""), "under another name")
 }
+
+func TestAFileIsKnownOnceSetGivesTheValueOfItsFolder(t *testing.T) {
+	const rows = "id\n1\n2\n"
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, day INT, hour INT, note TEXT)")
+	for _, folder := range []string{"day=1/hour=1", "day=1/hour=2"} {
+		c.run("IMPORT INTO t SET note = 'n' FROM '" + c.write(folder+"/a.csv", rows) + "'")
+	}
+	for folder, set := range map[string]string{"archive": "day = 1, hour = 1", "derived": "day = 1, hour = id DIV 9 + 1", "day=1": "hour = '02'"} {
+		for _, options := range []string{"", " WITH skip_loaded"} {
+			c.refused("IMPORT INTO t SET "+set+" FROM '"+c.write(folder+"/a.csv", rows)+"'"+options, "under another name", "reload")
+		}
+	}
+	c.requireCount(4)
+}

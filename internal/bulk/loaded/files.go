@@ -24,6 +24,8 @@ type Read struct {
 	FolderValues string
 	// Set stands for the statement's SET, or is 0.
 	Set uint64
+	// SetValues spell its constants as FolderValues would, had folders given them.
+	SetValues []string
 	// Original, for a file that was stored in another spelling, sums the bytes that its client sent.
 	Original *content.Sum
 	// Number is its own among its job's: see schema.Origin.File.
@@ -54,6 +56,11 @@ func byContent(held Digest, values string) Digest {
 	return digestOf("content "+string(held[:])+values, 0)
 }
 
+// byMoreFolders stands for a file whose folders have filled more than so many columns.
+func byMoreFolders(held Digest, than int) Digest {
+	return digestOf("content in folders "+string(held[:]), int64(than))
+}
+
 // partitionOf spells all the folders that could fill a column, since a migration may change which of them do.
 func partitionOf(o source.Object) string {
 	if !strings.Contains(o.URL, "=") {
@@ -80,6 +87,14 @@ func (r Read) file() File {
 	}
 	if r.FolderValues != "" {
 		f.Sought = append(f.Sought, byContent(held, ""))
+	}
+	// Once it has left a folder, SET may give that folder's value, in any spelling or by any expression.
+	folders := strings.Count(r.FolderValues, `="`)
+	for fewer := range folders {
+		f.Aliases = append(f.Aliases, byMoreFolders(held, fewer))
+	}
+	if r.Set != 0 {
+		f.Sought = append(f.Sought, byMoreFolders(held, folders))
 	}
 	if partition := partitionOf(r.Object); partition != "" {
 		f.Same = append(f.Same, byContent(held, partition))

@@ -74,6 +74,9 @@ func formerByBytes(o source.Object, values string) []Digest {
 func (r Read) formerDigests() []Digest {
 	o := r.Object
 	digests := formerByBytes(o, r.FolderValues)
+	for _, values := range r.SetValues {
+		digests = append(digests, formerByBytes(o, values)...)
+	}
 	if r.Head == 0 {
 		return digests
 	}
@@ -82,7 +85,7 @@ func (r Read) formerDigests() []Digest {
 		if summed && o.NeedsSum() && o.IsSummed() {
 			continue
 		}
-		for _, values := range slices.Compact([]string{r.FolderValues, ""}) {
+		for _, values := range append(slices.Compact([]string{r.FolderValues, ""}), r.SetValues...) {
 			digests = append(digests, namelessDigest(fmt.Sprintf("head %x %t %s", r.Head, summed, values), o.Size))
 		}
 	}

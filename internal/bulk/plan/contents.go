@@ -2,11 +2,16 @@ package plan
 
 import (
 	"iter"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/content"
+	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/source"
 )
@@ -47,13 +52,35 @@ func (r *Recipe) Reads(contents []FileContent, original *content.Sum) (iter.Seq[
 		}
 		set = xxh3.Hash(encoded)
 	}
-	target := r.Target()
+	target, constants := r.Target(), r.constantsAsFolders()
 	return func(yield func(loaded.Read) bool) {
 		for _, file := range contents {
 			values := target.ValuesTaken(file.Object.URL, file.FromFolders)
-			if !yield(loaded.Read{Object: file.Object, File: file.File, Number: file.Number, Set: set, Original: original, FolderValues: values}) {
+			if !yield(loaded.Read{Object: file.Object, File: file.File, Number: file.Number, Set: set, SetValues: constants, Original: original, FolderValues: values}) {
 				return
 			}
 		}
 	}, nil
+}
+
+var plainConstant = regexp.MustCompile(`^(-?[0-9.]+|'[^']*')$`)
+
+// constantsAsFolders spells each of SET's constants, and all of them together, as the values of a file's folders.
+func (r *Recipe) constantsAsFolders() (spellings []string) {
+	if r.Transform == nil {
+		return nil
+	}
+	var target format.Target
+	var all string
+	for _, a := range r.Transform.Set {
+		if plainConstant.MatchString(a.Value.Text) {
+			folder := url.PathEscape(a.Column) + "=" + url.PathEscape(strings.Trim(a.Value.Text, "'")) + "/"
+			target.Columns, all = append(target.Columns, format.TargetColumn{Name: a.Column}), all+folder
+			spellings = append(spellings, target.FolderValues(folder))
+		}
+	}
+	if all == "" {
+		return nil
+	}
+	return slices.Compact(append(spellings, target.FolderValues(all)))
 }
