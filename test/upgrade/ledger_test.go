@@ -63,6 +63,19 @@ func TestTheLastReleasesRecordsOfFilesKeepCounting(t *testing.T) {
 	const relabelled = "IMPORT INTO billed FROM TABLE typed WITH label = 'n'"
 	run("INSERT INTO typed VALUES (1, 1)", relabelled, "DELETE FROM typed", "INSERT INTO typed VALUES (2, 2)")
 	run("CREATE TABLE keyed LIKE kept", "IMPORT INTO keyed (id, night) FROM TABLE source", "DELETE FROM source", load("source", 2))
+	const reranged = "IMPORT INTO billed FROM TABLE ranged WITH label = 'ranged'"
+	const untouched = "IMPORT INTO billed FROM TABLE steady WITH label = 'steady'"
+	run("CREATE TABLE ranged LIKE kept", "INSERT INTO ranged VALUES (3, 3)", reranged, "INSERT INTO ranged VALUES (4, 4)", "DELETE FROM ranged WHERE night = 3")
+	run("CREATE TABLE steady LIKE kept", "INSERT INTO steady VALUES (5, 5)", untouched, "INSERT INTO steady VALUES (6, 6)")
+	// The second night has the keys of the first, so 0.7.0 saw no sign that the first had gone.
+	run("CREATE TABLE reused LIKE kept", load("reused", 1), "INSERT INTO reused VALUES (1, 0)", "DELETE FROM reused WHERE night = 1",
+		"INSERT INTO reused VALUES (10, 2)", "CREATE TABLE omitting LIKE numbered", "IMPORT INTO omitting FROM TABLE reused")
+	write := func(name, rows string) { c.WriteFile(name, []byte("id\n"+rows)) }
+	from := func(table, name string) string { return "IMPORT INTO " + table + " FROM '" + c.URL(name) + "'" }
+	for table, name := range map[string]string{"standing": "in/a.csv", "unmet": "unmet/a.csv", "daily": "latest.csv", "parted": "night=5/a.csv"} {
+		write(name, "1\n2\n")
+		run("CREATE TABLE "+table+" LIKE numbered", from(table, strings.Replace(name, "a.csv", "*", 1)))
+	}
 
 	c.Stop(names(c.Cluster)...)
 	for _, name := range names(c.Cluster) {
@@ -113,24 +126,42 @@ func TestTheLastReleasesRecordsOfFilesKeepCounting(t *testing.T) {
 		isRefused("IMPORT INTO all_"+table+" FROM TABLE restored_"+table, "already copied")
 	}
 
-	t.Run("relabelled", func(t *testing.T) {
-		knownbug.Open(t, "label-from-before-an-upgrade-attaches-over-inserted-rows", func() error {
-			if _, err := db.Exec(relabelled); err == nil {
-				return errors.New("it attached, and the second night is missing")
-			}
-			return nil
-		})
-	})
+	isRefused(relabelled, "other rows since")
+	isRefused(reranged, "other rows since")
+	assert.Equal(t, "1", run(untouched)["attached"])
+	isRefused(load("omitting", 1)+" WITH skip_loaded", "never copied")
+	run(load("omitting", 1) + " WITH reload")
+
+	write("archive/a.csv", "1\n2\n")
+	isRefused(from("parted SET night = 5", "archive/a.csv"), "already loaded")
+
+	standing := from("standing", "in/*") + " WITH skip_loaded"
+	write("in/b.csv", "3\n")
+	assert.Equal(t, "1", run(standing)["rows"])
+	write("in/a.csv", "1\n2\n4\n")
+	isRefused(standing, "grown or changed")
+
+	daily := from("daily", "latest.csv") + " WITH "
+	write("latest.csv", "3\n")
+	isRefused(daily+"skip_loaded", "reload this once")
+	run(daily + "reload")
+	write("latest.csv", "4\n")
+	run(daily + "skip_loaded")
+	expect(t, db, "SELECT COUNT(*) FROM daily", 4)
+
+	c.WriteFile("1.csv", []byte("id,night\n10,1\n11,1\n12,1\n"))
+	isRefused(load("grown", 1), "before 0.8.0")
+
 	t.Run("staged", func(t *testing.T) {
 		knownbug.Open(t, "night-staged-before-an-upgrade-needs-reload", func() error {
 			_, err := db.Exec("IMPORT INTO keyed (id, night) FROM TABLE source")
 			return err
 		})
 	})
-	t.Run("grown", func(t *testing.T) {
-		c.WriteFile("1.csv", []byte("id,night\n10,1\n11,1\n12,1\n"))
+	t.Run("unmet", func(t *testing.T) {
+		write("unmet/a.csv", "1\n2\n3\n")
 		knownbug.Open(t, "file-from-before-an-upgrade-loads-twice-once-it-has-changed", func() error {
-			if _, err := db.Exec(load("grown", 1)); err == nil {
+			if _, err := db.Exec(from("unmet", "unmet/*") + " WITH skip_loaded"); err == nil {
 				return errors.New("its first rows were stored again")
 			}
 			return nil

@@ -66,6 +66,11 @@ func (s skipping) byContent(ctx context.Context, objects []source.Object) (map[s
 			return nil, err
 		}
 		maps.Copy(skipped, summed)
+		objects = append(slices.DeleteFunc(slices.Clone(objects), func(o source.Object) bool { return summed[o.URL] }),
+			slices.DeleteFunc(rest, func(o source.Object) bool { return !summed[o.URL] })...)
+	}
+	if err := s.renewFormer(ctx, objects, skipped); err != nil {
+		return nil, err
 	}
 	suspects, err := s.ledger.MayBeLoaded(ctx, without(objects, skipped))
 	if err != nil || len(suspects) == 0 {

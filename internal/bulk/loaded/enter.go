@@ -133,6 +133,9 @@ func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (Verdict, e
 	if err := j.doubtUnknown(ctx, withRows); err != nil {
 		return j.verdict, err
 	}
+	if err := j.doubtChanged(ctx, in); err != nil {
+		return j.verdict, err
+	}
 	return j.conclude(ctx)
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -26,6 +27,7 @@ const (
 	kindFormerSpan      = 's' // + its id
 	kindFormerConverted = 'v' // the marks include those of the heads
 	kindFormerDeclared  = 'w' // + a job under mark_loaded
+	kindFormerEmptied   = 'z' // + a timestamp
 	// A note is followed by the version of the last load that it covers, and its writer's snapshot.
 	noteMoved, noteCopied, noteRecopied = 'n', 'q', 'y'
 
@@ -182,8 +184,16 @@ type formerJob struct {
 	ChangedKeys bool
 	Gap
 	LossSeen int64
+	// Source, if known, is how a copy found that.
+	Source *formerSource
 	// These are of no use any more.
-	StageReading, DeclaredEmpty, Source any
+	StageReading, DeclaredEmpty any
+}
+
+// formerSource has the span of a source's primary keys. The rest is of no use any more.
+type formerSource struct {
+	Keys                                                               txn.Span
+	Table, FirstID, Snapshot, Columns, Watchers, Edits, Moves, Queries any
 }
 
 // formerHead is the record of a job before 0.6.
@@ -203,6 +213,7 @@ type formerHead struct {
 // formerLedger is a table's old records, but for their marks.
 type formerLedger struct {
 	*reader
+	catalog *catalog.Catalog
 	records map[uint64]formerJob
 	spans   map[uint64]*txn.Span
 	// heads has those of published jobs, unless a release has turned them into marks.
@@ -213,7 +224,7 @@ type formerLedger struct {
 }
 
 func (l Ledger) readFormer(ctx context.Context, r *reader) (f formerLedger, err error) {
-	f = formerLedger{reader: r, records: map[uint64]formerJob{}, spans: map[uint64]*txn.Span{}}
+	f = formerLedger{reader: r, catalog: l.Catalog, records: map[uint64]formerJob{}, spans: map[uint64]*txn.Span{}}
 	for _, read := range []func(context.Context) error{
 		f.readRecords, f.readNotes, func(ctx context.Context) error { return f.readHeads(ctx, l) },
 	} {
@@ -364,6 +375,9 @@ func (f formerLedger) eachLoad(ctx context.Context, visit func(job uint64, load 
 			}
 		}
 	}
+	if err := f.eachNameOf(ctx, take); err != nil {
+		return Summary{}, err
+	}
 	if err := scan(ctx, f.reader, f.spreadRangeOf(kindFormerMarks, nil), take); err != nil {
 		return Summary{}, err
 	}
@@ -422,8 +436,9 @@ func (f formerLedger) convert(c *Converter, digest Digest, m formerMark, all []f
 func (f formerLedger) isPartial(m formerMark, all []formerMark, undos []undo) bool {
 	record := f.records[m.job]
 	replaced := func(s schema.Source) bool { return s.Replaced && s.ID == record.From }
+	// A copy took the marks of all its source's files, and could not always tell those whose rows had been deleted.
 	if m.lost || f.isUndone(m.job) || f.tx.View().Losses.LostJob(f.id, m.job) ||
-		m.absent && record.From != 0 && !slices.ContainsFunc(f.table.Lineage.Sources, replaced) {
+		(m.absent || m.loader != 0) && record.From != 0 && !slices.ContainsFunc(f.table.Lineage.Sources, replaced) {
 		return true
 	}
 	return slices.ContainsFunc(undos, func(u undo) bool {

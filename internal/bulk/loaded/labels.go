@@ -211,6 +211,11 @@ func (l Ledger) CheckCopyAttach(ctx context.Context, job catalog.Job, from *sche
 		return err
 	}
 	covered := len(rows.Counts) > 0 || keepsInserted || rows.Inserted == schema.OriginRange{}
+	if covered && len(own) == 0 && rows.Counts[from.OldOrigin()] > 0 {
+		if covered, err = l.sourceKeptItsRows(ctx, job, from.ID); err != nil {
+			return err
+		}
+	}
 	if covered {
 		covered, err = l.labelCovers(ctx, label, len(own) == 0, l.of(from.ID), at, rows)
 	}

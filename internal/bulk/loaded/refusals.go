@@ -22,6 +22,7 @@ const (
 	otherEdition
 	copied
 	queriedSince
+	formerName
 )
 
 const (
@@ -68,6 +69,9 @@ func (v Verdict) explain(d Doubt, t *schema.Table) string {
 	case otherEdition:
 		return fmt.Sprintf("job %d already loaded some rows of %s into %s, from a file that has since grown or changed: "+
 			"load it with replace_where in place of those rows, or with reload beside them, or with mark_loaded to leave it out", d.Job, d.What, into)
+	case formerName:
+		return fmt.Sprintf("job %d already loaded a file named %s into %s, before 0.8.0, and its record cannot tell whether this one has some of those rows: "+
+			"add the option reload this once if its rows are all new, or else load it with replace_where, or with mark_loaded to leave it out", d.Job, d.What, t.Name)
 	case queriedSince:
 		return fmt.Sprintf("job %d already loaded %s into %s, and a query has since inserted rows under new keys, which may be that file's: %s",
 			d.Job, d.What, into, remedies)
