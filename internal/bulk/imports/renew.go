@@ -23,7 +23,7 @@ func (s skipping) renewFormer(ctx context.Context, objects []source.Object, skip
 		if err != nil { // a loaded file may have been archived or cleared away, which must not stop the new ones
 			return ctx.Err()
 		}
-		reads, err := s.recipe.Reads(contents, s.Spec.Original)
+		reads, err := s.recipe.Reads(slices.Values(contents), s.Spec.Original)
 		if err != nil {
 			return err
 		}
