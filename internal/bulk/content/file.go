@@ -17,7 +17,7 @@ type File struct {
 	Sample Sample
 	// FromFolders has a bit for each of the target's columns that some row took from a folder's name: see FolderBit.
 	FromFolders uint64
-	// Head is the hash of its first HeadBytes, by which earlier releases knew it. It is 0 unless those were read in order.
+	// Head is the hash of its first HeadBytes, by which earlier releases knew it. It is 0 unless those were read in order, or the file is local.
 	Head uint64
 }
 

@@ -34,6 +34,14 @@ func (r *Reader) addStored(ctx context.Context, piece Piece) error {
 	return err
 }
 
+// addHead is for a local file that is not read in order. Having no ETag, it matches an earlier release's records only by its head.
+func (r *Reader) addHead(ctx context.Context, piece Piece) (err error) {
+	if r.tap == nil && piece.Start == 0 && !piece.Object.Remote() {
+		r.content.Head, err = r.opener.Hash(ctx, source.Block{Object: piece.Object, IsHead: true}, func(int) error { return yield.Pause(ctx) })
+	}
+	return err
+}
+
 // expanded sums a compressed file's text as it is read.
 func (r *Reader) expanded(text io.Reader) io.Reader { return io.TeeReader(text, &r.content.Expanded) }
 

@@ -110,6 +110,9 @@ func (r *Reader) Read(ctx context.Context, pieces []Piece, sink Sink) ([]Extent,
 		r.piece, r.extent, r.holding = i, Extent{Start: piece.Start, End: piece.Start}, r.holding[:0]
 		r.before, r.size, r.position = r.before+r.size, piece.End-piece.Start, func() int64 { return r.window.offset - piece.Start }
 		err := r.readPiece(ctx, piece)
+		if err == nil {
+			err = r.addHead(ctx, piece)
+		}
 		r.releaseMemory()
 		extents = append(extents, r.extent)
 		if fromSink, ok := errors.AsType[sinkError](err); ok {
