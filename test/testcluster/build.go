@@ -42,6 +42,14 @@ func Binary(t testing.TB) string {
 	return path
 }
 
+// HookedBinary is Binary with hooks.
+func HookedBinary(t testing.TB) string {
+	t.Helper()
+	path, err := hookedBinary()
+	require.NoError(t, err)
+	return path
+}
+
 // Variant is Binary, built under a name with more flags.
 func Variant(t testing.TB, name string, flags ...string) string {
 	t.Helper()

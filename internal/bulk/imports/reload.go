@@ -96,13 +96,21 @@ func (g *reloadGuard) Enter(ctx context.Context, l *stage.Load) {
 		contents := l.Results.Contents()
 		g.enter = func(ctx context.Context) (loaded.Verdict, error) { return g.enterFiles(ctx, contents, totals) }
 	}
-	g.EnterAgain(ctx)
+	g.startEntering(ctx, false)
 }
 
 // EnterAgain is as in stage.Input.
-func (g *reloadGuard) EnterAgain(ctx context.Context) {
+func (g *reloadGuard) EnterAgain(ctx context.Context) { g.startEntering(ctx, true) }
+
+func (g *reloadGuard) startEntering(ctx context.Context, again bool) {
 	g.entering.Go(func() (err error) {
-		if err = g.opening.Wait(); err == nil && g.enter != nil {
+		err = g.opening.Wait()
+		if err == nil && again && !g.attempt.State.Former { // a rival may have brought an earlier release's digests
+			var state loaded.State
+			state, err = g.ledger.Open(ctx)
+			g.attempt.State.Former = state.Former
+		}
+		if err == nil && g.enter != nil {
 			g.verdict, err = g.enter(ctx)
 		}
 		return err
@@ -184,7 +192,7 @@ func (g *reloadGuard) markLoaded(ctx context.Context) error {
 		g.enter = func(ctx context.Context) (loaded.Verdict, error) {
 			return g.enterFiles(ctx, slices.Values(contents), plan.Totals{})
 		}
-		g.EnterAgain(ctx)
+		g.startEntering(ctx, false)
 	}
 	return nil
 }

@@ -116,6 +116,13 @@ func (l Ledger) EnterCopy(ctx context.Context, a Attempt, in Copy) (verdict Verd
 		if err != nil || a.Reloads {
 			return err
 		}
+		if brought.Former { // an import that began before the event seeks no such digests until it has met a rival
+			sharers, err := j.sharers(ctx)
+			if err != nil {
+				return err
+			}
+			j.verdict.Rivals = append(j.verdict.Rivals, sharers...)
+		}
 		if bringsFiles && a.State.Gap != (Gap{}) {
 			j.State.Converted = false // its files' names are not known
 			if err := j.doubtUnknown(ctx, []source.Object{aFileOf(in.From)}); err != nil {

@@ -155,6 +155,7 @@ func (r *reader) readState(ctx context.Context) error {
 		if e.Job == 0 || r.jobs[e.Job].published {
 			state.apply(e)
 		}
+		state.Former = state.Former || e.Summary.Former // a copy that is still running has entered such digests too
 	}
 	state.seeLoss(r.lossAt())
 	r.state, r.hasState = state, true
