@@ -74,6 +74,9 @@ func formerByBytes(o source.Object, values string) []Digest {
 func (r Read) formerDigests() []Digest {
 	o := r.Object
 	digests := formerByBytes(o, r.FolderValues)
+	for _, values := range r.SetValues {
+		digests = append(digests, formerByBytes(o, values)...)
+	}
 	if r.Head == 0 {
 		return digests
 	}
@@ -82,7 +85,7 @@ func (r Read) formerDigests() []Digest {
 		if summed && o.NeedsSum() && o.IsSummed() {
 			continue
 		}
-		for _, values := range slices.Compact([]string{r.FolderValues, ""}) {
+		for _, values := range append(slices.Compact([]string{r.FolderValues, ""}), r.SetValues...) {
 			digests = append(digests, namelessDigest(fmt.Sprintf("head %x %t %s", r.Head, summed, values), o.Size))
 		}
 	}
@@ -96,11 +99,12 @@ func (f formerFiles) add(load Load) {
 	if !load.Former {
 		return
 	}
+	e := &entry{Load: load}
 	for i := range load.Files {
-		for _, p := range load.Files[i].probes(&load) {
+		load.Files[i].eachProbe(e, func(p probe) {
 			p.likeness = formerContent // an alias too, since only files with rows will match it
 			f[p.digest] = append(f[p.digest], p)
-		}
+		})
 	}
 }
 
