@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/imports"
 	"bulkhead/internal/bulk/plan"
@@ -71,7 +72,8 @@ func (c *Client) watch(p *Place) (stop func(), lost func() error) {
 	var reason atomic.Value
 	turn := p.request.Turn
 	watching.Go(func() {
-		if err := c.awaitNuisance(ctx, turn); err != nil {
+		_, err := goroutines.Try("watching an upload", func() (any, error) { return nil, c.awaitNuisance(ctx, turn) })
+		if err != nil {
 			reason.Store(err)
 			c.admin.Catalog.LeaveQueue(nil, turn)
 		}
