@@ -101,7 +101,7 @@ func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (Verdict, e
 	// Files with given keys collide if they are alike, and a lake's log knows best what its files are.
 	var twins twinSearch
 	if !a.AllowsTwins && in.FileReading == 0 && in.LakeFolder == "" {
-		twins = twinSearch{names: map[twin]string{}, exported: in.Exported}
+		twins = twinSearch{seen: map[Digest]int32{}, exported: in.Exported}
 	}
 	err := j.enter(ctx, func(add func(stamp, Load) error) error {
 		return in.eachLoad(a, func(load Load) (err error) {

@@ -230,29 +230,30 @@ func (j *judge) causeOf(p probe, m mark) cause {
 // only repeat a few rows: equal rows are meant there, and such files are alike by chance. So are an export's parts.
 // The zero twinSearch finds none.
 type twinSearch struct {
-	names    map[twin]string
+	// seen has, for each digest, the place in names of the last file with it.
+	seen     map[Digest]int32
+	names    []string
 	exported bool
 	refusal  string
 }
 
-type twin struct {
-	digest Digest
-	part   string
-}
-
 func (s *twinSearch) add(load Load) {
-	if s.names == nil || s.refusal != "" || !load.OneFile || load.Holding.Reading != 0 || load.Files[0].isRepetitive {
+	if s.seen == nil || s.refusal != "" || !load.OneFile || load.Holding.Reading != 0 || load.Files[0].isRepetitive {
 		return
 	}
-	file, part := load.Files[0], ""
-	if s.exported {
-		part = path.Base(file.what)
-	}
+	file := load.Files[0]
+	s.names = append(s.names, file.what)
 	for _, d := range []Digest{file.identity(), file.Beginning} {
-		if first, found := s.names[twin{d, part}]; found && first != file.what && d != (Digest{}) {
-			s.refusal = listedTwice(first, file.what)
+		if d == (Digest{}) {
+			continue
 		}
-		s.names[twin{d, part}] = file.what
+		if s.exported {
+			d = digestOf(string(d[:])+path.Base(file.what), 0)
+		}
+		if first, found := s.seen[d]; found && s.names[first] != file.what {
+			s.refusal = listedTwice(s.names[first], file.what)
+		}
+		s.seen[d] = int32(len(s.names) - 1)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/mvcc"
@@ -40,6 +41,8 @@ const (
 	// gatheredDigests are sorted together. A batch of neighbouring digests goes to few shards, and those read few blocks to
 	// see that its keys are vacant. In the files' order, each batch would have all shards read all that the earlier ones wrote.
 	gatheredDigests = 8 * digestsAtOnce
+	// digestBytes is about what each of those takes, with its part of a File.
+	digestBytes = 256
 	// recordedAtOnce is how many files the Loads of one transaction may list.
 	recordedAtOnce = 1024
 )
@@ -99,6 +102,7 @@ func (w *writer) flush(ctx context.Context, gathered batch) error {
 	if max(len(gathered.probes), len(gathered.loads)) <= digestsAtOnce {
 		return w.enterAll(ctx, []batch{gathered})
 	}
+	pool.SweepAfter(len(gathered.probes) * digestBytes) // a small node needs the room of the readers' idle buffers
 	// The marks under one digest stay in the order of their Loads.
 	slices.SortFunc(gathered.probes, func(a, b probe) int { return cmp.Or(compareDigests(a.digest, b.digest), cmp.Compare(a.place, b.place)) })
 	var marks, loads []batch
