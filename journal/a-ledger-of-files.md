@@ -43,7 +43,7 @@ A copy of 2,000 batches took 1.0 s and its backup 0.4 s, against 0.4 s each befo
 A repeated night is refused only after it has been read and staged, where 0.7.0 refused it at once in a table with no key. `mark_loaded` reads whole files. The label of a copy is checked by one node, which scans the source if that has changed.
 A batch enters its files after it has been encoded, and no longer beside that. Its latency and the main job's CPU were not measured here, since the machine was overloaded.
 
-**Very many small files cost more, and the cause is not known.** One node of 256 MiB loaded 80,000 local files of 20 rows, once with each build, on that machine:
+**Very many small files cost more at first.** One node of 256 MiB loaded 80,000 local files of 20 rows, once with each build, on that machine:
 
 | | CPU, s | Peak memory, MB |
 |---|--:|--:|
@@ -51,4 +51,4 @@ A batch enters its files after it has been encoded, and no longer beside that. I
 | With all of the job's records in memory at once | 95 | 402 |
 | With them made as they are entered | 93 | 363 |
 
-The suspects are the collector at the memory limit, the samples that both a worker and the coordinator keep for each file, and the reading ahead of local files, which their sums used to prevent.
+[What many files cost](what-many-files-cost.md) has the causes and the remedies.
