@@ -51,3 +51,10 @@ A property test draws queues at random and requires that they can empty. `test/o
 | To submit them behind a waiting ALTER | 5.0, 2.3, 3.2 | 4.2, 3.5, 4.7 |
 | To clear that backlog | 8.6, 4.3, 5.1 | 6.5, 4.8, 5.0 |
 | To submit and load them into a free table | 7.2, 7.3, 6.9 | 8.8, 6.4, 8.0 |
+
+## A script that counts groups as imports
+
+`one-crash-beside-a-queue-of-imports-stops-the-cluster` reports one or two aborted imports at `308913c6`, in four runs of four. It counts
+the log's lines that say "aborting". Those were all of hidden groups, which end when a member's coordinator is lost, and whose members
+then join another. The script's `replace_where` used to hold all batches back until the crash, so no group was under way. They now pass it.
+In one run of a copy that leaves groups out of the count, all 1,200 imports were published 12 s after the crash, and none was aborted.
