@@ -58,6 +58,8 @@ func importOf(loads ...load) *step {
 		s.refusals = append(s.refusals, refusedIf(`\breload\b`, l.mayRepeatRows))
 		if l.source != "" {
 			s.tables, s.readsEarlier = append(s.tables, l.source), true
+		} else {
+			s.batches = append(s.batches, l.batch.name)
 		}
 		s.reloads = s.reloads || l.again == "reload"
 		if l.replaces != nil {

@@ -22,6 +22,8 @@ type step struct {
 	place    place
 	// reloads says that it may store rows a second time.
 	reloads bool
+	// batches names the files that it imports.
+	batches []string
 
 	number    int
 	operation string
