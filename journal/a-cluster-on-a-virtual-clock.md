@@ -68,3 +68,12 @@ and a `skip_loaded` that replaced a rival's rows instead of skipping its file. I
 
 The model was wrong more often than the product. It had to learn that a reload may be published before the plain import that it repeats, that a label attaches without waiting,
 that an import may be refused for one key while a DELETE has another, and that a removal may leave the rows of a later INSERT's job.
+
+## What the lock cost
+
+`wait.Mutex` was thought to be free, since it is without a rival. But it hands the lock to its first waiter, and all others queue while that
+one wakes. On 32 cores at `6baf66cb`, a night of 20 million rows took 3.3 to 3.6 s against 1.8 to 2.4 at `40f03082`, and an index on two
+nights 2.7 s against 0.9 to 1.1, in three alternating runs. All of the loss was in encoding, with little more CPU. In one run of 3 million rows, a
+`sync.Mutex` in its place took that phase from 0.48 s to 0.19. So the lock now hands over only in a test's process.
+
+The watchdog once took the checker's own search for a member that spins. The search now lets the clock move as it goes, within the same bounds.

@@ -16,9 +16,13 @@ type checker struct {
 	// starts[i] has some of the states that histories[i] may begin in. They differ only in what no query shows.
 	starts    [][]state
 	histories [][]*step
+	// rest is called now and then during a long search.
+	rest func()
 }
 
-func newChecker(start state) *checker { return &checker{starts: [][]state{{start}}} }
+func newChecker(start state) *checker {
+	return &checker{starts: [][]state{{start}}, rest: func() {}}
+}
 
 // state is one that the tables may be in now.
 func (c *checker) state() state { return c.starts[len(c.histories)][0] }
@@ -43,10 +47,10 @@ func (c *checker) add(history []*step) error {
 func (c *checker) addFrom(first int, history []*step, how mode) error {
 	starts := slices.Clone(c.starts[:first+1])
 	for i := first; i < len(c.histories); i++ {
-		ends, _ := explain(starts[i], c.histories[i], manyOrders) // those that were found before stay good
+		ends, _ := c.explain(starts[i], c.histories[i], manyOrders) // those that were found before stay good
 		starts = append(starts, append(ends, c.starts[i+1]...))
 	}
-	ends, err := explain(starts[len(c.histories)], history, how)
+	ends, err := c.explain(starts[len(c.histories)], history, how)
 	if err == nil {
 		c.starts, c.histories = append(starts, ends), append(slices.Clip(c.histories), history)
 	}
@@ -56,8 +60,8 @@ func (c *checker) addFrom(first int, history []*step, how mode) error {
 // explain looks for the orders of some steps that explain every answer, and returns the states that they end in.
 // Each step takes effect at one moment between its sending and its end. This is a search for linearizations, but for
 // two things that keep Porcupine out: a step may read an earlier state than it changes, and may have to wait for another.
-func explain(starts []state, steps []*step, how mode) ([]state, error) {
-	s := &search{steps: steps, mode: how, placed: make([]byte, len(steps)), seen: map[visit]bool{}, ends: map[uint64]state{}}
+func (c *checker) explain(starts []state, steps []*step, how mode) ([]state, error) {
+	s := &search{rest: c.rest, steps: steps, mode: how, placed: make([]byte, len(steps)), seen: map[visit]bool{}, ends: map[uint64]state{}}
 	for _, start := range starts {
 		s.path = []stop{{state: start}}
 		s.explore()
@@ -80,6 +84,7 @@ type search struct {
 	ends   map[uint64]state
 	// results counts the work done.
 	results int
+	rest    func()
 	// deadEnd describes the longest path that led nowhere.
 	deadEnd string
 	longest int
@@ -118,6 +123,9 @@ func (s *search) isTired() bool {
 	const mostResults, mostSpareResults = 200_000, 5000
 	return s.results > mostResults || s.mode != anyOrder && s.results > mostSpareResults
 }
+
+// restEvery results take a few seconds of processor time at most.
+const restEvery = 4000
 
 // errUndecided is for a rare round with too many orders, of which those that were tried do not fit.
 var errUndecided = errors.New("the checker has given up")
@@ -290,6 +298,9 @@ func (s *search) try(next *step) (afters []state, objections []string) {
 		}
 		for _, r := range next.effect(m) {
 			s.results++
+			if s.results%restEvery == 0 {
+				s.rest()
+			}
 			switch {
 			case r.wrong != "":
 				objections = append(objections, r.wrong)

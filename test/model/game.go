@@ -64,6 +64,7 @@ func play(t *testing.T, cluster *virtual.Cluster, s settings, checked func(befor
 	director := &client{Rand: rand.New(rand.NewPCG(s.seed, 2))}
 	g.setUp(t, director)
 	judge := newChecker(g.audited)
+	judge.rest = func() { time.Sleep(time.Second) } // or the watchdog would take its search for a member that spins
 	for n := range s.rounds + 1 {
 		r := &round{game: g, began: clock(), faultAt: noTime, unsteadyAt: noTime}
 		director.round = r

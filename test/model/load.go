@@ -59,7 +59,7 @@ func importOf(loads ...load) *step {
 		if l.source != "" {
 			s.tables, s.readsEarlier = append(s.tables, l.source), true
 		} else {
-			s.batches = append(s.batches, l.batch.name)
+			s.batches = append(s.batches, l.batch.name+" into "+l.table)
 		}
 		s.reloads = s.reloads || l.again == "reload"
 		if l.replaces != nil {

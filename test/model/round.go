@@ -245,7 +245,7 @@ func (r *round) checkBatches() {
 	for _, s := range r.newBatches.all() {
 		// Its keys are new no longer once another import has brought the same files.
 		isTwin := func(other *step) bool {
-			return other != s && other.outcome != refused && other.sent < s.ended && slices.Contains(other.batches, s.batches[0])
+			return other != s && other.outcome != refused && other.sent < s.sent+batchWithin && slices.Contains(other.batches, s.batches[0])
 		}
 		if r.batchesPass && s.ended-s.sent > batchWithin && !slices.ContainsFunc(r.steps.all(), isTwin) {
 			r.report("a batch of new keys has waited: %v", s)

@@ -22,7 +22,7 @@ type step struct {
 	place    place
 	// reloads says that it may store rows a second time.
 	reloads bool
-	// batches names the files that it imports.
+	// batches names the files that it imports, each with its table.
 	batches []string
 
 	number    int

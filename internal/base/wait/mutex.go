@@ -3,12 +3,17 @@ package wait
 import (
 	"sync"
 	"sync/atomic"
+	"testing"
 )
 
 // Mutex is for a lock that is held across a call to another member, a sleep or any other wait. Use sync.Mutex for all
 // others. A virtual clock moves only while every goroutine waits, and waiting for a sync.Mutex does not count,
-// so the holder's wait would never end. Without a rival it costs what sync.Mutex does. The zero value is unlocked.
+// so the holder's wait would never end. The zero value is unlocked.
+//
+// Only a test's process can have such a clock. In any other this is a sync.Mutex, because handing the lock from each
+// waiter to the next made an import twice as slow: see journal/a-cluster-on-a-virtual-clock.md.
 type Mutex struct {
+	plain sync.Mutex
 	// users counts the holder and those who wait.
 	users atomic.Int32
 	once  sync.Once
@@ -17,16 +22,27 @@ type Mutex struct {
 
 // Lock waits for the lock.
 func (m *Mutex) Lock() {
-	if m.users.Add(1) > 1 {
+	if !testing.Testing() {
+		m.plain.Lock()
+	} else if m.users.Add(1) > 1 {
 		<-m.handOver()
 	}
 }
 
 // TryLock takes the lock if it is free.
-func (m *Mutex) TryLock() bool { return m.users.CompareAndSwap(0, 1) }
+func (m *Mutex) TryLock() bool {
+	if !testing.Testing() {
+		return m.plain.TryLock()
+	}
+	return m.users.CompareAndSwap(0, 1)
+}
 
 // Unlock gives it back.
 func (m *Mutex) Unlock() {
+	if !testing.Testing() {
+		m.plain.Unlock()
+		return
+	}
 	switch waiters := m.users.Add(-1); {
 	case waiters > 0:
 		m.handOver() <- struct{}{}
