@@ -58,3 +58,14 @@ A property test draws queues at random and requires that they can empty. `test/o
 the log's lines that say "aborting". Those were all of hidden groups, which end when a member's coordinator is lost, and whose members
 then join another. The script's `replace_where` used to hold all batches back until the crash, so no group was under way. They now pass it.
 In one run of a copy that leaves groups out of the count, all 1,200 imports were published 12 s after the crash, and none was aborted.
+
+## Claims that void each other
+
+`TestABacklogCostsTheMetasAFewCallsForEachJob` allows 750 calls for 150 jobs, and failed in five runs of eleven on a busy machine. Its jobs used to
+claim one at a time. Now they share, and a node's claims lost to each other. So a node sends four at once. Calls in nine runs of each:
+
+| Claims at once | 100 | 4 | 2 | 1 |
+|---|---|---|---|---|
+| Calls | 637 to 795 | 556 to 638 | 477 to 504 | 405 to 420 |
+
+All took about 4 s. Four leaves the meta some claims to put in the queue's order. No backlog of real batches was timed.

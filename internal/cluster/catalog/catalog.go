@@ -116,6 +116,8 @@ type Catalog struct {
 	// Every call of commitRehearsed passes rehearsed, since each holds its own copy of the latest changes. Those that a
 	// whole backlog may make at once first pass joining or reporting, and so leave room for the jobs that are at work.
 	rehearsed, joining, reporting line
+	// claiming is for queued jobs. All loads share their table, so many come free at once, and their claims void each other.
+	claiming line
 	// silence ticks while no news comes.
 	silence *time.Ticker
 
@@ -142,6 +144,7 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	noted := metas.witness.get()
 	c := &Catalog{metas: metas, mirror: newMirror(), tableIDs: make(line, 1), jobIDs: make(line, 1), silence: time.NewTicker(patience)}
 	c.rehearsed, c.joining, c.reporting = make(line, 24), make(line, 1), make(line, 4)
+	c.claiming = make(line, 4)
 	c.stamps.Serve, c.submissions.Serve = c.fetchStamps, c.recordSubmissions
 	c.current, c.outdated = context.WithCancelCause(context.Background())
 	c.confirmed, c.marks = confirmed.New(), config.Marks

@@ -88,7 +88,7 @@ func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(
 		case got.Blocker == nil && !state.IsQueued(job): // all behind one that is queued would wait for this line too
 			err = c.inLine(ctx, c.joining, ask)
 		default:
-			err = ask()
+			err = c.inLine(ctx, c.claiming, ask)
 		}
 		return got.Blocker, err
 	})
