@@ -56,6 +56,7 @@ func (c *call) connect(k kind, name string, req any) ([]byte, error) {
 		return nil, c.outcome()
 	}
 	s.add(c.stream, 0)
+	sent.calls.Add(1)
 	if k == kindDownload {
 		s.expectData(c.stream)
 	}

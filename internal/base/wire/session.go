@@ -144,6 +144,8 @@ func (s *session) queue(k kind, call uint64, payload []byte) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.wroteAt.Store(int64(time.Since(s.born)))
+	sent.messages.Add(1)
+	sent.bytes.Add(int64(headerSize + len(payload)))
 	head := header{k, call, len(payload)}.appendTo(s.scratch[:0])
 	// The socket takes every write, and a broken connection shows in the reader.
 	if len(head)+len(payload) <= len(s.scratch) {

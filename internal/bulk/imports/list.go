@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/lake"
@@ -38,6 +39,7 @@ func (c *importing) refuseLakeFiles(ctx context.Context, files []source.Object) 
 
 // list also applies expect_files. It gives the recipe the columns of a table in a lake.
 func (c *importing) list(ctx context.Context, recipe *plan.Recipe, found func(source.Batch)) ([]source.Object, error) {
+	defer timeline.Begin(ctx, "list")()
 	list := c.Sources.ListAll
 	var table lake.Table
 	if c.Spec.Options.Dialect.Kind.IsLake() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/bulk/export"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/plan"
@@ -21,6 +22,7 @@ func (c *importing) planImport(ctx context.Context) (*plan.Plan, error) {
 		return p, nil
 	}
 	c.Progress.Enter(job.PhasePlan)
+	defer timeline.Begin(ctx, "plan")()
 	table, err := c.Table(ctx)
 	if err != nil {
 		return nil, err

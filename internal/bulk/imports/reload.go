@@ -10,6 +10,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/lake"
@@ -104,6 +105,7 @@ func (g *reloadGuard) EnterAgain(ctx context.Context) { g.startEntering(ctx, tru
 
 func (g *reloadGuard) startEntering(ctx context.Context, again bool) {
 	g.entering.Go(func() (err error) {
+		defer timeline.Begin(ctx, "enter files")()
 		err = g.opening.Wait()
 		if err == nil && again && !g.attempt.State.Former { // a rival may have brought an earlier release's digests
 			var state loaded.State

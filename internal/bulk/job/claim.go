@@ -8,6 +8,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog"
@@ -21,6 +22,7 @@ import (
 func (c *Coordinator) Claim(ctx context.Context, p *plan.Plan, replan func(*schema.Table) error) error {
 	testhook.Wait(ctx, "before-claim")
 	c.Progress.Enter(PhaseClaim)
+	defer timeline.Begin(ctx, "claim")()
 	for !c.Job.Claimed {
 		if !p.WritesRows() && p.Table.ID != c.Job.Table && !c.Spec.Change.OnlyIndexes() {
 			return fault.New(fault.SchemaChanged, "another table has taken the name %s, so the statement must be read again", c.Job.Name())

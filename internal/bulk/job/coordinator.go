@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/plan"
@@ -63,6 +64,9 @@ func (s *Service) newCoordinator(record *catalog.Job) *Coordinator {
 func (c *Coordinator) coordinate(life context.Context) {
 	ctx, cancel := context.WithCancelCause(life)
 	defer cancel(nil)
+	steps := new(timeline.Timeline)
+	defer steps.Close(c.Log, "coordinator")
+	ctx = steps.Attach(ctx)
 	hold := c.Hold
 	reporting, stopReports := context.WithCancel(ctx)
 	defer stopReports()

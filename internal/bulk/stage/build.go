@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/job"
@@ -48,6 +49,7 @@ func (l *Load) byLeader(todo []shardWork) (joined []shardWork) {
 // early, with no error, if tasks must run again first.
 func (l *Load) Build(ctx context.Context) error {
 	l.Progress.Enter(job.PhaseBuild)
+	defer timeline.Begin(ctx, "builds")()
 	sources, mayFill := l.Results.Sources(), l.Results.MayFill()
 	if l.Plan.Options.DryRun { // each shard's part of its draft needs a keeper, even if it is empty
 		mayFill = func(int) bool { return l.Totals.Bytes > 0 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
@@ -75,6 +76,10 @@ func FeedOf(tasks []plan.Assignment) <-chan []plan.Assignment {
 func (c *Pipeline) RunTasks(ctx context.Context, order worker.Order, feed <-chan []plan.Assignment, accept func(plan.Result) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if !order.Batch {
+		timeline.Watch(ctx)
+	}
+	defer timeline.Begin(ctx, "tasks")()
 	go c.watchTasks(ctx, order)
 	layout, _ := c.Catalog.Map()
 	var keepers map[int]placement.NodeID // an attempt may outlast the try whose draft they have

@@ -6,6 +6,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog"
@@ -15,6 +16,7 @@ import (
 func (c *Pipeline) Publish(ctx context.Context, p catalog.Publication) (err error) {
 	defer func() { c.mayHaveRivals = fault.Is(err, fault.Conflict) }()
 	c.Progress.Enter(job.PhasePublish)
+	defer timeline.Begin(ctx, "publish")()
 	testhook.Wait(ctx, "before-publish")
 	p = c.Completed(p)
 	if c.Job.IsJoint() {
@@ -32,6 +34,7 @@ func (c *Pipeline) checkStaged(ctx context.Context) error {
 	if !c.stagedOnDisk {
 		return nil
 	}
+	defer timeline.Begin(ctx, "hash staged files")()
 	layout, _ := c.Catalog.Map()
 	var shards []int
 	for shard := range layout.Shards {

@@ -12,6 +12,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/bulk/build"
 	"bulkhead/internal/bulk/exchange"
 	"bulkhead/internal/bulk/plan"
@@ -72,6 +73,11 @@ func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err
 		return built, err
 	}
 	defer release()
+	if req.Owner == s.Node {
+		defer timeline.Begin(ctx, "build")()
+	} else {
+		defer timeline.Begin(ctx, "guest build")()
+	}
 	if !req.IsInline() { // or a batch would make the night beside it spill
 		s.building.Add(1)
 		defer s.building.Add(-1)
@@ -222,7 +228,9 @@ func (b *builder) finish(ctx context.Context, claimed *codec.Table) (Built, erro
 	if err := b.buildDeletions(ctx); err != nil {
 		return Built{}, err
 	}
+	written := timeline.Begin(ctx, "sort and write")
 	repeated, err := b.buildEntries(ctx, claimed)
+	written()
 	if err = errors.Join(err, b.shard.Close()); err != nil {
 		return Built{}, err
 	}
@@ -236,6 +244,7 @@ func (b *builder) finish(ctx context.Context, claimed *codec.Table) (Built, erro
 	case len(repeated) == plan.MaxDuplicates || len(b.unstaged.files) == 0 && !b.req.KeepsDraft:
 		return Built{Repeated: repeated}, nil
 	}
+	defer timeline.Begin(ctx, "read back")()
 	var files []verify.File
 	_, restored := b.req.Recipe.Input.Kind.(plan.RestoreRows)
 	for _, file := range b.unstaged.files {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/exchange"
@@ -73,7 +74,7 @@ func (c *collector) peer(id placement.NodeID) *peer {
 // duringTask notes that a task runs, until the function that it returns is called.
 func (c *collector) duringTask(peers []placement.NodeID) (ended func()) {
 	if len(c.inbox.Shards()) > 0 {
-		c.begin.Do(func() { c.calls.Go(func() { c.run(c.yielding(c.ended), peers) }) })
+		c.begin.Do(func() { c.calls.Go(func() { c.run(c.timeline.Attach(c.yielding(c.ended)), peers) }) })
 	}
 	return func() { wait.Nudge(c.ending) }
 }
@@ -81,6 +82,7 @@ func (c *collector) duringTask(peers []placement.NodeID) (ended func()) {
 func (c *collector) run(ctx context.Context, peers []placement.NodeID) {
 	width, round := make(chan struct{}, pullsAtOnce), min(max(int64(len(peers))*goodPull, leastRound), mostRound)
 	callAll := func(call func(context.Context, placement.NodeID)) {
+		defer timeline.Begin(ctx, "collect")()
 		// Each node begins after itself, so that few pairs dial each other at once.
 		for i, first := 1, slices.Index(peers, c.Node); i < len(peers) && !c.stopped.Load() && ctx.Err() == nil; i++ {
 			width <- struct{}{}

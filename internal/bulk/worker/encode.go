@@ -6,6 +6,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/plan"
@@ -73,6 +74,7 @@ func (s *session) shuffle(ctx context.Context, req EncodeRequest, run func(*task
 		return result, err
 	}
 	defer release()
+	defer timeline.Begin(ctx, "task")()
 	if !req.Batch { // or each of its readers would call every node
 		defer s.collectorOf(req.Owned).duringTask(req.Peers)()
 	}

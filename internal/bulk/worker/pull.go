@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
@@ -72,6 +73,7 @@ func (s *session) gather(ctx context.Context, req BuildRequest, wave *collector,
 		return err
 	}
 	defer delay.Begin(ctx, delay.Peers)()
+	defer timeline.Begin(ctx, "gather")()
 	c, outputs := s.collectorOf(req.Owned), 0
 	c.stopped.Store(true)
 	for _, source := range sources {

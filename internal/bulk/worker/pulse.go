@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"bulkhead/internal/base/delay"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 )
@@ -19,8 +21,9 @@ const Delays = wire.Method[uint64, delay.Totals]("bulk.delays")
 
 // pulse counts the work that a node does for one job. While it rises, the job is not taken for stalled.
 type pulse struct {
-	work   atomic.Uint64
-	delays delay.Ledger
+	work     atomic.Uint64
+	delays   delay.Ledger
+	timeline timeline.Timeline
 	// largeSorts has a place for each of the job's that is under way. See awaitRoomToSort.
 	largeSorts     chan struct{}
 	makeLargeSorts sync.Once
@@ -48,7 +51,7 @@ func (w *Worker) workingFor(ctx context.Context, p *pulse, r rank) (_ context.Co
 		}
 	})
 	layout, _ := w.Catalog.Map()
-	return p.delays.Run(ctx, layout.OwnCores(w.Node))
+	return p.delays.Run(p.timeline.Attach(ctx), layout.OwnCores(w.Node))
 }
 
 // pulses has the pulse of each job that the node has worked for, until the job ends.
@@ -78,8 +81,12 @@ func (ps *pulses) jobs() []uint64 {
 
 func (ps *pulses) forget(job uint64) {
 	ps.mu.Lock()
-	defer ps.mu.Unlock()
+	p := ps.byJob[job]
 	delete(ps.byJob, job)
+	ps.mu.Unlock()
+	if p != nil {
+		p.timeline.Close(slog.With("job", job), "worker")
+	}
 }
 
 // heartbeat also moves while the job waits for memory or for loads, on a node whose other jobs move.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/encode"
@@ -86,6 +87,8 @@ func inSession[Req interface{ order() Order }, Resp any](w *Worker, handle func(
 		defer ended()
 		if req.order().Batch {
 			ctx = yield.Exempt(ctx)
+		} else {
+			timeline.Watch(ctx)
 		}
 		if resp, err = handle(s, ctx, req); err != nil && s.ended.Err() != nil {
 			err = fault.New(fault.Fenced, "job %d has ended", s.job) // which its coordinator may not know yet

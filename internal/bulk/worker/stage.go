@@ -12,6 +12,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/plan"
@@ -168,6 +169,7 @@ func (d *unstaged) load(ctx context.Context, order Order) (load store.Load, err 
 		IndexBuild: !order.Recipe.WritesRows(), Shared: order.Shared,
 		Draft: order.Recipe.Pass == plan.DraftPass, KeepsDraft: d.keeps,
 	}
+	defer timeline.Begin(ctx, "replicate")()
 	for _, file := range d.files {
 		if err := file.Durable(ctx); err != nil {
 			return load, err
@@ -221,6 +223,7 @@ func (s *session) logAndCheck(ctx context.Context, req StageRequest) (built Buil
 	if err != nil {
 		return built, err
 	}
+	defer timeline.Begin(ctx, "prepare and check")()
 	testhook.Wait(ctx, "before-prepare")
 	if _, err := withShard(ctx, shardPatience, func(ctx context.Context) (store.Load, error) { return s.Store.Prepare(ctx, req.Shard, load) }); err != nil {
 		return built, err
@@ -263,6 +266,7 @@ func (s *session) checkLoad(ctx context.Context, req StageRequest, load *store.L
 		return built, err
 	}
 	built = Built{Report: logged.Report, Repeated: logged.Repeated, Files: len(load.Files)}
+	defer timeline.Begin(ctx, "check keys")()
 	testhook.Wait(ctx, "before-conflict-check")
 	if err := s.checkUnwritten(ctx, req, load); err != nil {
 		return built, err
