@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
 )
 
@@ -71,16 +72,7 @@ func (c *Coordinator) coordinate(life context.Context) {
 			cancel(err)
 		}
 	}()
-	go func() {
-		c.Catalog.WhileRunning(ctx, hold.Job)
-		_, err := c.Catalog.Await(ctx, hold.Job)
-		for fault.Is(err, fault.Unavailable) && ctx.Err() == nil {
-			_, err = c.Catalog.Await(ctx, hold.Job)
-		}
-		if err == nil {
-			cancel(fault.New(fault.Fenced, "job %d has ended", hold.Job))
-		}
-	}()
+	go c.cancelAtEnd(ctx, cancel)
 
 	switch err := c.runWatched(ctx); {
 	case err == nil:
@@ -94,6 +86,25 @@ func (c *Coordinator) coordinate(life context.Context) {
 	default:
 		layout, _ := c.Catalog.Map()
 		c.Abort(ctx, ExplainOutage(layout, c.blameDisks(ctx, err)))
+	}
+}
+
+// ErrPublished is why a coordinator's context ends when its node learns of its own publication, which may be before the reply to that.
+var ErrPublished = fault.New(fault.Fenced, "the job has been published")
+
+// cancelAtEnd stops the coordinator once its job has ended, whoever ended it.
+func (c *Coordinator) cancelAtEnd(ctx context.Context, cancel context.CancelCauseFunc) {
+	c.Catalog.WhileRunning(ctx, c.Hold.Job)
+	ended, err := c.Catalog.Await(ctx, c.Hold.Job)
+	for fault.Is(err, fault.Unavailable) && ctx.Err() == nil {
+		ended, err = c.Catalog.Await(ctx, c.Hold.Job)
+	}
+	switch {
+	case err != nil:
+	case ended.State == fence.Succeeded && ended.Epoch == c.Hold.Epoch:
+		cancel(ErrPublished)
+	default:
+		cancel(fault.New(fault.Fenced, "job %d has ended", c.Hold.Job))
 	}
 }
 

@@ -2,6 +2,7 @@ package stage
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -16,7 +17,14 @@ func (c *Pipeline) Publish(ctx context.Context, p catalog.Publication) (err erro
 	defer func() { c.mayHaveRivals = fault.Is(err, fault.Conflict) }()
 	c.Progress.Enter(job.PhasePublish)
 	testhook.Wait(ctx, "before-publish")
-	p = c.Completed(p)
+	err = c.commit(ctx, c.Completed(p))
+	if errors.Is(context.Cause(ctx), job.ErrPublished) {
+		return nil
+	}
+	return err
+}
+
+func (c *Pipeline) commit(ctx context.Context, p catalog.Publication) error {
 	if c.Job.IsJoint() {
 		return c.Catalog.PublishJointly(ctx, c.Hold, p, c.checkStaged)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
@@ -151,6 +152,10 @@ func (c *Catalog) ReserveIDs(ctx context.Context, hold Hold, count, above uint64
 func (c *Catalog) Publish(ctx context.Context, hold Hold, p Publication) error {
 	store := &prefetcher{Catalog: c, insists: len(p.Members) > 0}
 	_, err := c.commitThrough(ctx, store, func(tx *kv.Tx) error { return fence.Publish(tx, hold, p, time.Now()) })
+	if testhook.On("lose-publish-reply") {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	if err == nil {
 		_ = c.keepAllSeen(ctx) // it is published either way, and Await tries again
 	}
