@@ -26,9 +26,12 @@ EXEC     = $(shell $(SESSION) true 2>/dev/null && echo "-exec '$(SESSION)'")
 # One package's clusters fill the machine. With all packages at once, members wait for a core for most of a job's 30 s.
 PACKAGES_AT_ONCE := 5
 
+# Packages begin in the order given. These two would otherwise run on alone at the end.
+LONGEST := ./test/sources ./test/simulation
+
 test: bin/versitygw bin/goose bin/migrate
 	go build -tags $(TAGS),testhooks ./...
-	go test $(EXEC) -p $(PACKAGES_AT_ONCE) -vet=off -ldflags=-w -tags $(TAGS),testhooks -timeout 20m ./...
+	go test $(EXEC) -p $(PACKAGES_AT_ONCE) -vet=off -ldflags=-w -tags $(TAGS),testhooks -timeout 20m $(LONGEST) ./...
 
 lint: bin/golangci-lint
 	bin/golangci-lint run ./...
