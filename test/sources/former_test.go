@@ -2,7 +2,6 @@ package sources_test
 
 import (
 	"archive/zip"
-	"fmt"
 	"os"
 	"slices"
 	"strconv"
@@ -19,14 +18,26 @@ import (
 // The test plays a coordinator that was paused before it saved its job's record.
 func TestAFormerCoordinatorLeavesTheRecordOfFilesAlone(t *testing.T) {
 	t.Parallel()
-	cluster, ctx := testcluster.Start(t, testcluster.Options{Hooks: true}), t.Context()
-	c := connect(t, cluster, generatedKey)
+	cluster := testcluster.Start(t, testcluster.Options{Hooks: true})
+	c, again, first, _ := reloadBesideAFormerCoordinator(t, cluster)
+	c.lines("DELETE FROM t WHERE k > 2")
+	c.refused(again, "job "+first)
+
+	c, again, _, second := reloadBesideAFormerCoordinator(t, cluster)
+	c.lines("DELETE FROM t WHERE k <= 2")
+	c.refused(again, "job "+second)
+}
+
+// reloadBesideAFormerCoordinator loads a file twice, and returns the statement and both jobs.
+func reloadBesideAFormerCoordinator(t *testing.T, cluster *testcluster.Cluster) (_ *client, again, first, second string) {
+	c, ctx := connect(t, cluster, generatedKey), t.Context()
 	url := c.write("a.csv", "k,id\n1,1\n2,2\n")
-	c.load(url, "")
-	again := "IMPORT INTO t (id) FROM '" + url + "'"
+	first = c.load(url, "")["job_id"]
+	again = "IMPORT INTO t (id) FROM '" + url + "'"
 
 	recorded := cluster.Hook("before-publish")
-	id, err := strconv.ParseUint(c.job("%s WITH reload, detached", again)["job_id"], 10, 64)
+	second = c.job("%s WITH reload, detached", again)["job_id"]
+	id, err := strconv.ParseUint(second, 10, 64)
 	require.NoError(t, err)
 	recorded.Reached()
 	metas, txns := c.asMember()
@@ -39,14 +50,16 @@ func TestAFormerCoordinatorLeavesTheRecordOfFilesAlone(t *testing.T) {
 	require.NoError(t, enter())
 	_, err = metas.Adopt(ctx, id, job.Epoch, job.Coordinator%3+1)
 	require.NoError(t, err)
+	if err := enter(); err != nil { // it is fenced only once its successor has entered the files too
+		require.True(t, fault.Is(err, fault.Fenced), err)
+	}
 	recorded.Release()
 	_, err = metas.Await(ctx, id)
 	require.NoError(t, err)
 	require.True(t, fault.Is(enter(), fault.Fenced))
 
 	c.requireCount(4)
-	c.lines("DELETE FROM t WHERE k <= 2")
-	c.refused(again, fmt.Sprint("job ", id))
+	return c, again, first, second
 }
 
 // 0.6.0 ran these statements, and made the backup.
