@@ -7,3 +7,16 @@ Fleets differ by up to 1.6 times, so only figures of one fleet compare.
 
 On 32 cores no node has a tunnel on its only core, and the coordinator has cores to spare. So only a fleet can say how far the night is from its floor,
 in which seconds the nodes idle, and what two shards a node cost against eight.
+
+The floor was 15.8 s. Each row is a new cluster on the same machines, in this order. Sums and CHECK TABLE passed for the first two nights of each.
+
+| | Nights, s | Their CPU s | Index on two nights, s | CHECK TABLE, s |
+|---|---|---|--:|--:|
+| `c056199a` | 28.5, 34.8, 24.6; 28.1 in 80,000 files | 1,050, 995 | 16.3 | 19.4 |
+| The same with two shards a node | 28.1, 28.9 | 862, 818 | 17.6 | 18.8 |
+| 0.7.0 | 29.9, 29.4 | 868, 868 | 17.7 | 20.0 |
+
+My guess was that reading each file once had brought back 0.6.0's 1.8 floors and a clear lead over 0.7.0. The best night took 1.56 floors, but the worst 2.2, and the processes used more CPU than 0.7.0's.
+
+A worker was busy for 21 to 22 s, of which its process had 9 to 10. The rest went to the tunnel and the hypervisor. It idled at the start, for 1 to 1.5 s between tasks and builds, and for 2.5 to 4 s behind the slowest machine's last build.
+Hashing the staged files again before the publication took 1 to 6 s, with all but the slowest machine idle. Entering 80,000 files in the ledger took the coordinator 13.5 s, which was longer than the builds.
