@@ -23,18 +23,9 @@ A ticket that changes hands must not begin to hold up more than it did, since th
 
 My wrong guess was that every waiting UPDATE could have its condition. One of two rows then held up a correction, which `TestAnUpdateThatWaitsHoldsUpNoImport` forbids. A small one holds up no import, as in `d18a1e75`. If it becomes the workers' job after all, it takes a new place, and a `replace_where` that was behind it goes first.
 
-## Still wrong: a DELETE that has no ticket yet
+## A DELETE that has no ticket yet
 
-A DELETE takes no ticket until it meets a job or becomes one. An import that skips can come meanwhile. Let it bring a stored key and a new one, both within the DELETE's condition. With the DELETE first both stay, and with the import first neither does. Here only the new one stays, so no serial order explains it. `TestAnImportSkipsNoRowOfADeleteThatHasNoPlace` is the expected failure.
-
-| Option, none built | Why not |
-|---|---|
-| Every DELETE takes a ticket | Two writes to the catalog for the smallest. |
-| The draft goes on guarding its skipped keys | The DELETE runs again, and removes the row then. |
-| The skip moves the stored row's ticket | A night that is sent again would be written again. The old content would outlive a confirmed DELETE, and UNDO of its own import would fail. |
-| A ticket after some time as a transaction | It only narrows the gap, and a fault would give 1297 to DELETEs that now get through. |
-| 1213 if any import has skipped a row since the line | Right, but a slow DELETE would never end beside a feed that repeats itself. |
-| 1213 if one has skipped one of the DELETE's own rows | The most promising. The skipped keys must be kept, and checked by commits and by workers. |
+An import that skips can come before a DELETE has its place: see [a skip beside a removal](a-skip-beside-a-removal.md).
 
 ## `skip_loaded` and UNDO
 

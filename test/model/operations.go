@@ -34,6 +34,7 @@ var operations = []operation{
 	{name: "transaction", play: transaction},
 	{name: "insert-select", play: insertSelect},
 	{name: "delete", play: deleteRows()},
+	{name: "slow-delete", play: deleteSlowly},
 	{name: "delete-job", play: deleteRows("delete-as-job")},
 	{name: "delete-from-query", play: deleteFromQuery},
 	{name: "update", play: updateRows()},

@@ -1,6 +1,9 @@
 package model
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // This file has the rules for the order of a table's work. The later import wins: nothing removes or overwrites
 // the rows of an import that was sent after it.
@@ -13,6 +16,8 @@ type place struct {
 	// removes is the table of a DELETE or a replace_where, which takes the rows that fit.
 	removes string
 	fits    func(row) bool
+	// unqueued marks a removal that takes no ticket. No import waits for it, but it must not succeed after one has skipped its rows.
+	unqueued bool
 	// undoes is the job that an UNDO takes back, in whichever tables have its change.
 	undoes *step
 	// empties are the names whose tables a TRUNCATE or a RENAME takes away.
@@ -21,6 +26,11 @@ type place struct {
 
 // precedes reports whether s surely had its place before other was sent.
 func (s *step) precedes(other *step) bool { return s.placed < other.sent }
+
+// skips reports whether the step is an import that leaves out the rows whose keys are stored.
+func (s *step) skips() bool {
+	return strings.Contains(s.text, "'skip'") || strings.Contains(s.text, " IGNORE INTO ")
+}
 
 // notLater returns each set of the rows that a step may see, when it removes or changes rows. There are several
 // if an import was sent at about the same time, since its rows are then all later or all not.
@@ -54,6 +64,9 @@ func (s *step) doomed(name string, t *table) []row {
 // waitsFor reports whether s must let an earlier step end first, which is yet to take effect.
 // A label that attaches only repeats what was sent before.
 func (s *step) waitsFor(earlier *step, now state) bool {
+	if earlier.place.unqueued && !s.skips() {
+		return false
+	}
 	return s.answer != attachedAnswer && slices.ContainsFunc(s.place.imports, func(name string) bool {
 		hasItsKey := func(r row) bool {
 			return s.answer != skippedAnswer && now[name].keyed && slices.Contains(s.place.keys, r.id)
@@ -66,6 +79,9 @@ func (s *step) waitsFor(earlier *step, now state) bool {
 
 // spared returns a state without the rows that an import must not be refused for, since an earlier step is yet to take them.
 func (s *step) spared(earlier *step, now state) state {
+	if earlier.place.unqueued {
+		return now
+	}
 	for _, name := range s.place.imports {
 		gone := earlier.doomed(name, now[name])
 		if slices.Contains(earlier.place.empties, name) {

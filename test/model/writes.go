@@ -39,6 +39,7 @@ func commit(m moment, name string, c change, answer string) result {
 
 func (e edit) step(text string) *step {
 	s := &step{text: text, tables: []string{e.table}, readsEarlier: true, effect: e.effect}
+	s.refusals = []refusal{refusedIf(`^Error 1213\b.*may have skipped`, s.overlapsASkip)}
 	if e.set == nil {
 		s.place = place{removes: e.table, fits: e.picks.fits}
 	}
@@ -50,6 +51,21 @@ func deleteRows(hooks ...string) func(*client) {
 		e := edit{table: c.table, picks: c.newCondition()}
 		c.write(e.step(fmt.Sprintf("DELETE FROM %s WHERE %s", e.table, e.picks.text)), hooks...)
 	}
+}
+
+// deleteSlowly runs as a transaction, and so with no ticket, for as long as a few imports take.
+func deleteSlowly(c *client) {
+	e := edit{table: c.table, picks: c.newCondition()}
+	s := e.step(fmt.Sprintf("DELETE FROM %s WHERE %s AND IFNULL(@slept%d, @slept%[3]d := SLEEP(2)) = 0", e.table, e.picks.text, c.fresh()))
+	s.place.unqueued = true
+	c.write(s)
+}
+
+// overlapsASkip reports whether the table has had an import that skips rows, and may have been sent after the step.
+func (s *step) overlapsASkip(m moment) bool {
+	return slices.ContainsFunc(m.now[s.tables[0]].changes, func(c pastChange) bool {
+		return c.by != nil && !c.by.precedes(s) && c.by.skips()
+	})
 }
 
 // raising returns an UPDATE that changes every row that it picks, and its SET clause. One in four also moves them to another night.

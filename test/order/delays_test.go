@@ -90,15 +90,3 @@ func TestAWriteOfMiddleSizeLeavesNoFailedJob(t *testing.T) {
 		knownbug.Open(f.t, "tried-job-is-listed-as-failed", shows(len(failed) > 0, "its job was turned away"))
 	})
 }
-
-func TestAnImportSkipsNoRowOfADeleteThatHasNoPlace(t *testing.T) {
-	runWith(t, nil, func(f *fixture) {
-		f.exec("SET GLOBAL bulk_rate_limit = DEFAULT")
-		deletion := f.send("DELETE FROM t WHERE id = 5 AND SLEEP(10) = 0")
-		batch := f.send("IMPORT INTO t FROM " + f.file(5, 1) + " WITH on_duplicate = 'skip'")
-		require.Empty(f.t, deletion)
-		f.await(deletion, batch)
-		left := f.rows("SELECT id FROM t WHERE id = 5")
-		knownbug.Open(f.t, "import-skips-a-row-of-a-running-delete", shows(len(left) == 0, "neither row is left"))
-	})
-}

@@ -52,6 +52,9 @@ func (c *changing) runChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkChangesUnskipped(ctx); err != nil {
+		return err
+	}
 	l, err := c.stageWrite(ctx, p)
 	if fault.Is(err, fault.Corrupt) && fault.From(err).Code == shard.CodeRowChanged {
 		return store.ErrRowWritten
@@ -77,24 +80,12 @@ func (c *changing) mayWrite(ctx context.Context, places locklog.Set) bool {
 	if err != nil || c.Spec.Changes == nil || t.Generation != c.Spec.Changes.Generation {
 		return true
 	}
-	file := c.Spec.Sent[0]
-	stored, err := c.Sources.Open(ctx, file, source.Span{End: file.Size})
-	if err != nil {
-		return true
-	}
-	defer stored.Close()
-	rows, errFound := codec.New(t), errors.New("found")
-	err = changes.ReadRows(stored, file.Size, rows, func(_ changes.Op, rowKey []byte, row []codec.Value) error {
-		for i, index := range t.Indexes {
-			key := rowKey
-			if i > 0 {
-				key, _ = rows.AppendEntry(nil, nil, i, row, rowKey)
-			}
-			if places.Has(locklog.PlaceOf(index.ID, key[codec.PrefixLen:])) {
-				return errFound
-			}
+	errFound := errors.New("found")
+	err = c.eachChangedKey(ctx, codec.New(t), func(_ changes.Op, index int, key []byte) error {
+		if places.Has(locklog.PlaceOf(t.Indexes[index].ID, key[codec.PrefixLen:])) {
+			return errFound
 		}
-		return ctx.Err()
+		return nil
 	})
 	return err != nil
 }

@@ -103,6 +103,9 @@ func (c *changing) runDelete(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkSelectionUnskipped(ctx, p.Table); err != nil {
+		return err
+	}
 	l, err := c.StageAndVerify(ctx, p.Correcting())
 	if err != nil {
 		return err

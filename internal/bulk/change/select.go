@@ -81,6 +81,9 @@ func (c *changing) runSelection(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkSelectionUnskipped(ctx, p.Table); err != nil {
+		return err
+	}
 	if err := c.ReadSourceAt(ctx, p, c.Job.Version); err != nil {
 		return err
 	}
@@ -104,15 +107,9 @@ func CountUpdated(progress *job.Progress, picked, changed int64) {
 	progress.Update(func(p *catalog.Progress) { p.ReplacedRows, p.DuplicateRows = picked, picked-changed })
 }
 
-// MayChangeKeys reports whether an UPDATE may give rows other primary keys. One that writes a row anew changes a hidden key too.
+// MayChangeKeys reports whether an UPDATE may give rows other primary keys.
 func MayChangeKeys(spec plan.Spec, t *schema.Table) bool {
-	var changes func(position int) bool
-	changes = func(position int) bool {
-		c := t.Columns[position]
-		return spec.Transform.Assigns(c.Name) || c.OnUpdate != "" || c.Type.Kind == schema.RowID ||
-			c.Generated != nil && slices.ContainsFunc(c.Generated.Columns, changes)
-	}
-	return slices.ContainsFunc(t.Indexes[0].Columns, changes)
+	return t.MayChangeKey(0, spec.Transform.Assigns)
 }
 
 // suitsBackfill reports whether an UPDATE picks at least half of a large table. In place, it would write each of those

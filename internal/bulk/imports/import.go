@@ -82,7 +82,7 @@ func (c *importing) conclude(ctx context.Context, l *stage.Load, guard *reloadGu
 	}
 	provenance, err := c.provenance(ctx, l)
 	provenance.Sealed, provenance.Keys = guard.records, spanOf(keys)
-	return catalog.Publication{MaxID: l.Totals.MaxID, Provenance: provenance}, err
+	return catalog.Publication{MaxID: l.Totals.MaxID, Provenance: provenance, Skipped: l.Totals.Corrected.SkippedKeys}, err
 }
 
 // spanOf tells the rows of a group's member from the others'.

@@ -22,6 +22,8 @@ type Changes struct {
 	Edits []int `cbor:",omitempty" since:"6"`
 	// MaxID is the highest AUTO_INCREMENT value of a table that the statement creates.
 	MaxID uint64
+	// Line is the statement's, or 0 if it frees no key.
+	Line mvcc.Timestamp `cbor:",omitempty" since:"7"`
 	// Reads are the statement's, or nil if they are not known.
 	Reads *txn.Watched `cbor:",omitempty" since:"6"`
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/cluster/catalog/skips"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
@@ -125,6 +126,8 @@ type Corrected struct {
 	Picked, Changed int64 `cbor:",omitempty"`
 	// Skipped digests the rows of the draft that are left out.
 	Skipped verify.Digest
+	// SkippedKeys are theirs.
+	SkippedKeys skips.Keys `cbor:",omitzero"`
 	// Edits are of the draft's rows that the builder had not given the origins of those that they replace.
 	Edits verify.Edits `cbor:",omitzero"`
 	// Keeping are the shards from whose draft nothing more must be taken out. Their tasks send only its unique entries.
@@ -138,6 +141,7 @@ func (c *Corrected) Merge(o Corrected) {
 	c.Picked += o.Picked
 	c.Changed += o.Changed
 	c.Skipped.Merge(o.Skipped)
+	c.SkippedKeys.Merge(o.SkippedKeys)
 	c.Edits.Merge(o.Edits)
 	c.Keeping = append(c.Keeping, o.Keeping...)
 }

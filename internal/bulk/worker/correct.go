@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/cluster/catalog/skips"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
@@ -152,9 +153,9 @@ func (c *corrector) applyDraft(ctx context.Context, keeper placement.NodeID, out
 		}
 	}
 	rows, aside := splitAside(draft.Rows)
-	skips, dryRun := c.recipe.Options.OnDuplicate == plan.Skip, c.recipe.Options.DryRun
+	skipping, dryRun := c.recipe.Options.OnDuplicate == plan.Skip, c.recipe.Options.DryRun
 	var unchanged bool
-	if skips {
+	if skipping {
 		unchanged, err = c.applySkips(ctx, rows, aside)
 	} else {
 		unchanged, err = c.applyReplacements(ctx, rows, built.Inherited.Legacies)
@@ -165,11 +166,11 @@ func (c *corrector) applyDraft(ctx context.Context, keeper placement.NodeID, out
 		return c.keep(ctx, rows, built, out)
 	}
 	add := c.addDraft
-	if skips || c.metLater {
+	if skipping || c.metLater {
 		add = c.addUnstored
 	}
 	for i := 0; i < len(rows) && err == nil; i++ {
-		if skips || dryRun {
+		if skipping || dryRun {
 			err = add(ctx, rows[i], asTheyAre)
 		} else {
 			err = c.addReplacing(ctx, rows[i], aside, add)
@@ -245,9 +246,9 @@ func (c *corrector) eachStored(
 	ctx context.Context, file shard.DraftFile, want []bool, visit func(key, payload []byte, stays bool) error,
 ) error {
 	lo, hi := codec.IndexBounds(c.shard, c.table.Schema.ID, schema.PrimaryID)
-	skips := c.recipe.Options.OnDuplicate == plan.Skip
+	skipping := c.recipe.Options.OnDuplicate == plan.Skip
 	row, ticket := make([]codec.Value, len(want)), make([]bool, len(want))
-	if p, ok := c.table.Schema.Provenance(); ok && !skips {
+	if p, ok := c.table.Schema.Provenance(); ok && !skipping {
 		want = slices.Clone(want)
 		want[p.Ticket], ticket[p.Ticket] = true, true
 	}
@@ -263,7 +264,7 @@ func (c *corrector) eachStored(
 		if err := c.table.CheckOldKey(key, payload); err != nil {
 			return err
 		}
-		if skips {
+		if skipping {
 			return visit(key[codec.PrefixLen:], payload, true)
 		}
 		if err := c.table.DecodeRow(row, key, payload, ticket); err != nil {
@@ -346,6 +347,9 @@ func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile, edit 
 	var hasher verify.Hasher
 	var one columns.Batch
 	var skipped []int
+	// A shard may have a few times its share of the keys.
+	listedBytes := max(min(4*skips.MostBytes/c.table.Schema.Shards, skips.MostBytes), 1<<10)
+	key := codec.AppendPrefix(nil, c.shard, c.table.Schema.ID, schema.PrimaryID)
 	stored, more := next()
 	err := c.addDraft(ctx, file, func(rows *columns.Batch) error {
 		if !more {
@@ -357,6 +361,8 @@ func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile, edit 
 			if bytes.Equal(keys.Cells[i].In(keys.Text), stored) {
 				rows.Slice(&one, i, i+1)
 				c.result.Corrected.Skipped.Merge(hasher.Rows(&one))
+				key = append(key[:codec.PrefixLen], stored...)
+				c.result.Corrected.SkippedKeys.Add(key, listedBytes)
 				skipped = append(skipped, i)
 				stored, more = next()
 			}

@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/skips"
 	"bulkhead/internal/data/mvcc"
 )
 
@@ -71,7 +72,18 @@ func (h *housekeeper) collectGarbage(state *fence.State) error {
 	// Nodes may still go by the Floor before this one.
 	compactTo := min(min(floor, state.SafePoints.Floor).Revision(), ago(min(lag, historyAge)))
 	return errors.Join(h.compact(compactTo), h.dropReceipts(ago(receiptAge)),
-		h.trimHistory(), h.trimBadRows(), h.trimLabels(now), h.trimPast(now, reach))
+		h.trimHistory(), h.trimBadRows(), h.trimLabels(now), h.trimPast(now, reach), h.trimSkips(floor))
+}
+
+func (h *housekeeper) trimSkips(floor mvcc.Timestamp) error {
+	keys, err := result(h.term, func(tx *kv.Tx) []string { return fence.OldSkips(tx, floor) })
+	if err != nil {
+		return err
+	}
+	return inBatches(h.term, keys, func(tx *kv.Tx, key string) error {
+		skips.Forget(tx, key)
+		return nil
+	})
 }
 
 // giveUpBases lets go of the backups that no other will follow. It reports whether room is short, on a node since a

@@ -27,6 +27,9 @@ func AppendPrefix(dst []byte, shard int, table schema.TableID, index schema.Inde
 // ShardOf returns the shard that holds key.
 func ShardOf(key []byte) int { return int(binary.BigEndian.Uint16(key)) }
 
+// WithoutShard returns the rest of a key, by which the keys of different shards compare.
+func WithoutShard(key []byte) []byte { return key[2:] }
+
 // TableOf returns the table that key belongs to.
 func TableOf(key []byte) schema.TableID { return schema.TableID(binary.BigEndian.Uint32(key[2:])) }
 

@@ -43,6 +43,8 @@ type Table struct {
 	LastImportKeys KeySpan `json:"last_import_keys,omitzero"`
 	// EarlierImports were published before the LastImport, and their records do not say so yet.
 	EarlierImports []Import `json:"earlier_imports,omitempty"`
+	// LastSkip is the highest ticket of an import that has skipped stored rows: see package skips.
+	LastSkip mvcc.Timestamp `json:"last_skip,omitempty" since:"7"`
 	// RestoredAt is when a dump created the table, in nanoseconds since 1970, or 0. A dump has no such history.
 	RestoredAt int64 `json:"restored_at,omitempty"`
 	// Removing is set while a job removes the rows that meet a condition. Nobody may write such a row meanwhile.
@@ -174,6 +176,28 @@ func (t *Table) Snapshot(at mvcc.Timestamp) mvcc.Snapshot {
 	return mvcc.Snapshot{At: at, LastLoad: t.LastLoad, Overtaken: t.Overtaken}
 }
 
+// MayChangeKey reports whether an UPDATE that assigns some columns may give a row another key in an index.
+// One that writes a row anew changes a hidden key too.
+func (t *Table) MayChangeKey(index int, assigns func(column string) bool) bool {
+	var changes func(position int) bool
+	changes = func(position int) bool {
+		c := t.Columns[position]
+		return assigns(c.Name) || c.OnUpdate != "" || c.Type.Kind == RowID || c.Generated != nil && slices.ContainsFunc(c.Generated.Columns, changes)
+	}
+	return slices.ContainsFunc(t.Indexes[index].Columns, changes)
+}
+
+// MayFreeKeys reports whether such an UPDATE may give up a key for which another row would be skipped.
+func (t *Table) MayFreeKeys(assigns func(column string) bool) bool {
+	_, hidden := t.RowIDColumn()
+	for i, index := range t.Indexes {
+		if (i == 0 && !hidden || i > 0 && index.Unique) && t.MayChangeKey(i, assigns) {
+			return true
+		}
+	}
+	return false
+}
+
 // SameButForLoads reports whether publishing loads could have turned one table into the other.
 func (t *Table) SameButForLoads(other *Table) bool {
 	return t == other || reflect.DeepEqual(t.withoutLoads(), other.withoutLoads())
@@ -181,7 +205,7 @@ func (t *Table) SameButForLoads(other *Table) bool {
 
 func (t *Table) withoutLoads() Table {
 	bare := *t
-	bare.Closing = nil
+	bare.Closing, bare.LastSkip = nil, 0
 	bare.LastLoad, bare.Overtaken, bare.Lineage.LastChange = 0, "", 0
 	bare.LastImport, bare.LastImportKeys, bare.EarlierImports = 0, KeySpan{}, nil
 	return bare

@@ -56,6 +56,14 @@ func (p *Place) noteJob(job catalog.Job) {
 // IsTaken reports whether the write has its place.
 func (p *Place) IsTaken() bool { return p.request.Queued }
 
+// Number is that of the place, or 0 unless it IsTaken.
+func (p *Place) Number() mvcc.Timestamp {
+	if !p.IsTaken() {
+		return 0
+	}
+	return p.number
+}
+
 // Take queues the write, unless it has its place already.
 func (p *Place) Take(ctx context.Context, place fence.Place) (err error) {
 	if !p.request.Queued {

@@ -120,6 +120,7 @@ func (g *Gateway) tryDiverted(ctx *sql.Context, stmt Statement, kind fence.Kind,
 		ctx = session.WaitingFor(ctx, session.LockWaitTimeout(ctx))
 	}
 	insertID := ctx.GetLastQueryInfo().LastInsertId.Load()
+	d.Line = lineOfFreed(ctx)
 	diverted := change.Changes{Changes: d.Changes, File: file, Kind: kind, Target: d.Target}
 	heading, rows, err := g.runAsJob(ctx, stmt, g.admin.ChangesJob(diverted, func(ctx *sql.Context) sql.Row {
 		ctx.GetLastQueryInfo().LastInsertId.Store(insertID)

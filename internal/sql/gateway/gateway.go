@@ -76,6 +76,7 @@ type Gateway struct {
 	admin     *admin.Admin
 	memory    *memory.Budget
 	slowLog   slowLog
+	refused   refusedRemovals
 	// connections holds each open *mysql.Conn by its id.
 	connections sync.Map
 

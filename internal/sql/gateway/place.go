@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -11,6 +12,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/gateway/backend"
@@ -23,10 +25,19 @@ import (
 type removal struct {
 	kind   fence.Kind
 	target backend.Target
+	// sets are those of an UPDATE.
+	sets sqlparser.AssignmentExprs
 	// job is nil if the statement has no condition that others can apply.
 	job workersJob
 	// spares is set while the place is that of an UPDATE for which no import waits.
 	spares bool
+}
+
+// mayFreeKeys needs the target.
+func (r *removal) mayFreeKeys() bool {
+	return r.kind == fence.Delete || r.target.Table.MayFreeKeys(func(column string) bool {
+		return slices.ContainsFunc(r.sets, func(set *sqlparser.AssignmentExpr) bool { return set.Name.Name.EqualString(column) })
+	})
 }
 
 type removalKey struct{}
@@ -34,8 +45,8 @@ type removalKey struct{}
 // withPlace returns the context for all the tries and jobs of a write. The caller must leave the place.
 func (g *Gateway) withPlace(ctx *sql.Context, stmt sqlparser.Statement, job workersJob) (*sql.Context, *admin.Place) {
 	r := &removal{kind: fence.Delete, job: job}
-	if isA[*sqlparser.Update](stmt) {
-		r.kind = fence.Update
+	if update, ok := stmt.(*sqlparser.Update); ok {
+		r.kind, r.sets = fence.Update, update.Exprs
 	} else if !isA[*sqlparser.Delete](stmt) {
 		return ctx, nil
 	}
@@ -59,13 +70,30 @@ func takePlace(ctx *sql.Context) error {
 	}
 	place := fence.Place{Kind: r.kind, Name: order.NameOf(r.target.Table)}
 	// As a transaction or a job from a query, an UPDATE spares any row that an import replaces meanwhile.
-	r.spares = r.kind == fence.Update && (r.job == nil || !r.job.HasRows(ctx, manyRows))
+	// But an import must not skip a row whose key it is about to free.
+	r.spares = !r.mayFreeKeys() && (r.job == nil || !r.job.HasRows(ctx, manyRows))
 	if r.spares {
 		place.Removes = schema.NoRow()
 	} else if r.job != nil {
 		place.Removes = r.job.Condition(session.Of(ctx).Line())
 	}
+	defer notePlace(ctx)
 	return unlessInterrupted(ctx, admin.PlaceOf(ctx).Take(ctx, place))
+}
+
+// notePlace tells the write's next tries of the place that it has taken, or that a job has given back.
+func notePlace(ctx *sql.Context) {
+	if r, found := ctx.Value(removalKey{}).(*removal); found && r.target.Table != nil && r.target.Ticket == 0 && !r.spares {
+		r.target.Ticket, r.target.Queued = admin.PlaceOf(ctx).Number(), order.NameOf(r.target.Table)
+	}
+}
+
+// lineOfFreed returns that of the running write if it may have freed a key, and otherwise 0.
+func lineOfFreed(ctx *sql.Context) mvcc.Timestamp {
+	if r, found := ctx.Value(removalKey{}).(*removal); found && r.target.Table != nil && r.mayFreeKeys() {
+		return session.Of(ctx).Line()
+	}
+	return 0
 }
 
 // leaveSparingPlace comes before the workers' job, which cannot have a place that imports have passed without a look at its condition.

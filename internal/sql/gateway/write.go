@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	bulk "bulkhead/internal/bulk/job"
+	"bulkhead/internal/cluster/catalog/skips"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/admin"
@@ -78,7 +79,13 @@ func (g *Gateway) workersJobOf(ctx *sql.Context, stmt Statement) (_ workersJob, 
 func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (_ sql.Schema, _ sql.RowIter, err error) {
 	job, forced := g.workersJobOf(ctx, stmt)
 	ctx, place := g.withPlace(ctx, stmt.Parsed, job)
-	defer func() { place.Leave(err) }()
+	defer func() {
+		place.Leave(err)
+		g.refused.note(ctx, stmt, err)
+	}()
+	if err := g.refused.queueFirst(ctx, stmt); err != nil {
+		return nil, nil, err
+	}
 	if testhook.On("divert-writes") {
 		return g.asJob(ctx, stmt, nil)
 	} else if forced {
@@ -110,6 +117,7 @@ func (g *Gateway) preferJob(ctx *sql.Context, stmt Statement, job workersJob, is
 		trying = session.WaitingFor(ctx, bulk.TriedWait)
 	}
 	heading, rows, err := g.asJob(trying, stmt, job)
+	notePlace(ctx)
 	waited := fault.Is(err, fault.LockWait)
 	if !wasTurnedAway(ctx, err) || waited && isLarge() {
 		return heading, rows, err
@@ -228,7 +236,7 @@ func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.S
 	heading, rows, err := g.runAsJob(ctx, stmt, job.Statement())
 	// The workers' job goes by all of its source. A diverted statement knows what it has read, and runs again if it loses.
 	// None can be SERIALIZABLE.
-	if !hasFailed(ctx, err) || !fault.Is(err, fault.Conflict, fault.Unsupported) || job.IsSerializable() {
+	if !hasFailed(ctx, err) || !fault.Is(err, fault.Conflict, fault.Unsupported) || job.IsSerializable() || skips.IsRefusal(err) {
 		return heading, rows, err
 	}
 	return g.divert(ctx, stmt, ddl.Definition{})

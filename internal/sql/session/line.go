@@ -3,6 +3,7 @@ package session
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
@@ -42,6 +43,7 @@ func DrawLine(ctx *sql.Context) (_ mvcc.Timestamp, err error) {
 	if s.first.at == 0 {
 		s.first.at, s.first.view, err = s.catalog.Now(ctx)
 	}
+	testhook.Wait(ctx, "after-line")
 	return s.Line(), err
 }
 

@@ -17,6 +17,8 @@ import (
 // Duplicate says that a row cannot be written, because another has its value in a published unique index.
 type Duplicate struct {
 	Index int
+	// Key is the one that is taken.
+	Key []byte
 	// Last is set if no other unique index is checked after this one.
 	Last     bool
 	Existing []codec.Value
@@ -265,7 +267,7 @@ func (w *Writer) delete(index int, record Record) error {
 }
 
 func (w *Writer) duplicate(ctx context.Context, index int, holder Record, row []codec.Value) error {
-	s := w.Codec.Schema
+	s, key := w.Codec.Schema, holder.Key
 	if s.Indexes[index].WriteOnly {
 		return fault.New(fault.Conflict, "another row has the value '%.192s' in index %s, which is being built", w.Codec.DescribeRow(index, row), s.Indexes[index].Name)
 	} else if index != 0 && w.Txn.Moving && w.overtaken(index, holder) {
@@ -277,7 +279,7 @@ func (w *Writer) duplicate(ctx context.Context, index int, holder Record, row []
 		}
 		holder = rows[0]
 	}
-	d := &Duplicate{Index: index, Last: index == w.checkOrder[len(w.checkOrder)-1], Existing: make([]codec.Value, len(s.Columns))}
+	d := &Duplicate{Index: index, Key: key, Last: index == w.checkOrder[len(w.checkOrder)-1], Existing: make([]codec.Value, len(s.Columns))}
 	d.message = fmt.Sprintf("Duplicate entry '%.192s' for key '%s.%s'", w.Codec.DescribeRow(index, row), s.Name, s.Indexes[index].Name)
 	if err := w.Codec.DecodeRow(d.Existing, holder.Key, holder.Value, nil); err != nil {
 		return err

@@ -110,6 +110,9 @@ func (t *Txn) decide(ctx context.Context, p *Protocol) (decision remote.Proposal
 		}
 	}
 	if err == nil {
+		err = t.checkSkips(ctx, p, TablesOf(view))
+	}
+	if err == nil {
 		decision, err = p.Decision(at, TablesOf(view))
 	}
 	for i := 0; err == nil && i < len(t.lastSteps); i++ {

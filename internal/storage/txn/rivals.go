@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/locklog"
+	"bulkhead/internal/cluster/catalog/skips"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -183,5 +184,5 @@ func appendSpans(spans []locklog.Span, r Range) []locklog.Span {
 
 // LostToRival tells a conflict with another's work from any other failure, such as that of a commit which stalled or gave way.
 func LostToRival(err error) bool {
-	return fault.Is(err, fault.Conflict) && !strings.Contains(err.Error(), shard.Abandoned) && !errors.Is(err, errReserved)
+	return fault.Is(err, fault.Conflict) && !strings.Contains(err.Error(), shard.Abandoned) && !errors.Is(err, errReserved) && !skips.IsRefusal(err)
 }

@@ -87,6 +87,8 @@ type progress struct {
 	mu     sync.Mutex
 	writes buffer
 	ended  bool
+	// orders are what KeepOrder was given.
+	orders []statementOrder
 	// passed is as in Protocol.
 	passed []passedLoad
 	// unstampedSteps and lastSteps are what BeforeStamp and BeforeDecision were given.

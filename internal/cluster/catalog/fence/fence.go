@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/cluster/catalog/evidence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/skips"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
@@ -174,6 +175,8 @@ type Publication struct {
 	Removes *schema.Condition `cbor:",omitempty" since:"7"`
 	// OnlyAfter, unless nil, is the LastLoad that the table must still have. Publish is Conflict otherwise.
 	OnlyAfter *mvcc.Timestamp `cbor:",omitempty" since:"7"`
+	// Skipped are the stored rows for which an import has left out its own.
+	Skipped skips.Keys `cbor:",omitzero" since:"7"`
 	// Undoes is the load that a job of the kind Undo takes back.
 	Undoes *PastLoad
 	// Members are all the jobs whose rows a Group has staged.
@@ -285,6 +288,7 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication, now time.Time) error {
 // recordLoad notes what the table must remember of the job whose rows it gets.
 func recordLoad(tx *kv.Tx, job *Job, table *schema.Table, p Publication) error {
 	p.Provenance.addTo(table, job)
+	skips.Put(tx, table, job.Ticket, p.Skipped)
 	undoLineage(tx, table, p.Undoes)
 	tables.RaiseIDs(tx, job.Table, p.MaxID)
 	return logLoad(tx, *job, p)

@@ -303,7 +303,7 @@ func SwapRewritten(tx *kv.Tx, hold Hold, swap RewriteSwap) error {
 
 	// Its history of loaded files is a copy of the old one's, which these fields complete.
 	hidden.LastImport, hidden.LastImportKeys, hidden.EarlierImports = old.LastImport, old.LastImportKeys, old.EarlierImports
-	hidden.Lineage = old.Lineage.Rewriting(old.ID, hidden.LastLoad)
+	hidden.Lineage, hidden.LastSkip = old.Lineage.Rewriting(old.ID, hidden.LastLoad), old.LastSkip
 	if r.Backfill {
 		hidden.Lineage.SameKeysSince = cmp.Or(old.Lineage.SameKeysSince, old.ID)
 		r.logBackfill(tx, job)

@@ -4,7 +4,9 @@ import (
 	"strings"
 
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/past"
+	"bulkhead/internal/cluster/catalog/skips"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 )
@@ -18,6 +20,16 @@ const QuerySource = "QUERY"
 // AdvanceSafePoint is past.Advance with all the jobs that are claimed or unsettled.
 func AdvanceSafePoint(tx *kv.Tx, limits past.Limits, members *placement.Map) mvcc.Timestamp {
 	return past.Advance(tx, limits, members, jobsWithVersions(tx))
+}
+
+// OldSkips is skips.Old for the writes that began after the floor, or that are in the queue.
+func OldSkips(tx *kv.Tx, floor mvcc.Timestamp) []string {
+	for _, ticket := range peekQueue(tx) {
+		if ticket.Role == order.Remove && ticket.Removes != nil {
+			floor = min(floor, ticket.Removes.Line)
+		}
+	}
+	return skips.Old(tx, floor)
 }
 
 func jobsWithVersions(tx *kv.Tx) (jobs []past.JobVersion) {

@@ -3,6 +3,7 @@ package kv
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -148,6 +149,11 @@ func (tx *Tx) PeekDecoded(prefix string) ([]Entry, any) {
 func (tx *Tx) PeekSince(prefix string, revision int64) []Entry {
 	entries := tx.ask(Query{Span: Span{Key: prefix, Prefix: true}, Known: revision})
 	return slices.DeleteFunc(entries, func(e Entry) bool { return e.Revision <= revision })
+}
+
+// PeekKeys is Peek without the values.
+func (tx *Tx) PeekKeys(prefix string) []Entry {
+	return tx.ask(Query{Span: Span{Key: prefix, Prefix: true}, Known: math.MaxInt64})
 }
 
 // Seek is Peek for the first entry under a prefix whose key, without the prefix, is not below from.

@@ -8,6 +8,8 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/changes"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/table"
 	"bulkhead/internal/storage/txn"
@@ -100,13 +102,26 @@ func (o Outgrown) With(ctx context.Context) context.Context {
 }
 
 // Target learns the table whose stored rows a write changes.
-type Target struct{ Table *schema.Table }
+type Target struct {
+	Table *schema.Table
+	// Ticket is set while the write has a place in the queue of the table named Queued, which imports wait behind.
+	Ticket mvcc.Timestamp
+	Queued order.Name
+}
 
 type targetKey struct{}
 
 // With returns the context for a statement.
 func (t *Target) With(ctx context.Context) context.Context {
 	return context.WithValue(ctx, targetKey{}, t)
+}
+
+// awaitedTicket is that of a txn.Order.
+func awaitedTicket(ctx context.Context, t *schema.Table) mvcc.Timestamp {
+	if target, ok := ctx.Value(targetKey{}).(*Target); ok && target.Queued == order.NameOf(t) {
+		return target.Ticket
+	}
+	return 0
 }
 
 func (e *editor) countStoredRow(ctx context.Context) error {

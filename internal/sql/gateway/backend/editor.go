@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/table"
+	"bulkhead/internal/storage/txn"
 )
 
 const erCheckViolated = 3819
@@ -55,6 +56,7 @@ func (t *Table) editor(ctx *sql.Context, ignore bool) (*editor, error) {
 		tx = tx.Locking()
 	}
 	e := &editor{Table: t, ignore: ignore, line: session.Of(ctx).Line()}
+	tx.KeepOrder(t.stored.ID, txn.Order{Line: e.line, Ticket: awaitedTicket(ctx, t.stored)})
 	e.writer = session.Local(ctx, key(t.stored.ID), func() *table.Writer { return table.NewWriter(table.Table{Codec: t.codec, Txn: tx}) })
 	if d := diversionOf(ctx); d != nil {
 		return e, d.attach(e)

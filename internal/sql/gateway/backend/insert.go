@@ -2,6 +2,7 @@ package backend
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,7 +36,9 @@ type insertion struct {
 	// ticket and takers are set if the statement is an import.
 	ticket mvcc.Timestamp
 	takers *encode.Takers
-	batch  []newRow
+	// skipped are the stored keys for which an import has left rows out.
+	skipped [][]byte
+	batch   []newRow
 	// unread counts the rows of VALUES that have yet to join a batch.
 	unread int
 	ids    idSupply
@@ -255,7 +258,7 @@ func (i *insertion) add(ctx *sql.Context, row newRow) error {
 		case !i.plan.IsReplace && i.takers != nil && i.takers.Of(i.codec.AppendRow(nil, nil, duplicate.Existing)) != 0:
 			return fault.New(fault.Conflict, "an earlier statement %s %s", table.BeingRemoved, i.stored.Name)
 		case !i.plan.IsReplace:
-			return i.refuseDuplicate(ctx, duplicate)
+			return cmp.Or(i.refuseDuplicate(ctx, duplicate), i.noteSkipped(ctx, duplicate.Key))
 		case duplicate.Index == 0 && i.codec.IsLater(duplicate.Existing, i.ticket): // it counts as replaced by that row
 			i.added++
 			i.deleted++

@@ -70,6 +70,18 @@ func (n *Inserter) Add(ctx *sql.Context, row []codec.Value) error {
 
 // Finish writes the last rows, and counts those that were added and those that they replaced.
 func (n *Inserter) Finish(ctx *sql.Context) (added, deleted int, err error) {
-	err = n.insertion.flush(ctx)
-	return n.insertion.added, n.insertion.deleted, err
+	i := &n.insertion
+	if err = i.flush(ctx); err == nil && i.skipped != nil {
+		err = i.writer.Txn.NoteSkipped(ctx, i.stored.ID, i.ticket, i.skipped)
+	}
+	return i.added, i.deleted, err
+}
+
+// noteSkipped takes a key that was in a row's way. An earlier row of the same input may have it.
+func (i *insertion) noteSkipped(ctx *sql.Context, key []byte) error {
+	if i.ticket == 0 || i.writer.Txn.WroteKey(key) {
+		return nil
+	}
+	i.skipped = append(i.skipped, key)
+	return session.Reserve(ctx, len(key)+valueBytes)
 }
