@@ -56,7 +56,7 @@ func deleteRows(hooks ...string) func(*client) {
 // deleteSlowly runs as a transaction, and so with no ticket, for as long as a few imports take.
 func deleteSlowly(c *client) {
 	e := edit{table: c.table, picks: c.newCondition()}
-	s := e.step(fmt.Sprintf("DELETE FROM %s WHERE %s AND IFNULL(@slept%d, @slept%[3]d := SLEEP(2)) = 0", e.table, e.picks.text, c.fresh()))
+	s := e.step(fmt.Sprintf("DELETE FROM %s WHERE %s AND SLEEP(IF(SYSDATE(6) < NOW(6) + INTERVAL 2 SECOND, 2, 0)) = 0", e.table, e.picks.text))
 	s.place.unqueued = true
 	c.write(s)
 }

@@ -8,7 +8,7 @@ var statements = []Mutation{
 	{"no-line-for-on-duplicate", "bulk/worker/correct.go", "c.table.IsLater(row, c.recipe.Ticket)", "c.table.IsLater(row, c.recipe.Ticket) && !MUTATED"},
 	{"no-wait-for-takers", "bulk/worker/rivals.go", "!load.Draft ||", "!load.Draft || MUTATED ||"},
 	{"no-log-of-locks", "cluster/meta/oracle.go", "o.locks.Add(locks.Spans, at)", "if !MUTATED { o.locks.Add(locks.Spans, at) }"},
-	{"no-locks-on-entries", "bulk/change/changes.go", "if places.Has(", "if (i == 0 || !MUTATED) && places.Has("},
+	{"no-locks-on-entries", "bulk/change/changes.go", "if places.Has(", "if (index == 0 || !MUTATED) && places.Has("},
 	{"no-reserved-rows", "storage/txn/commit.go", "== metarpc.Reserved", "== metarpc.Reserved && !MUTATED"},
 	{"no-serializable-copy", "sql/admin/select.go", "case j.serializable:", "case j.serializable && !MUTATED:"},
 	{"no-refusal-of-locking-reads", "sql/gateway/backend/table.go", "Diverts(ctx)", "Diverts(ctx) && !MUTATED"},
