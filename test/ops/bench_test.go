@@ -25,7 +25,7 @@ func TestDemo(t *testing.T) {
 
 func TestBench(t *testing.T) {
 	t.Parallel()
-	result := decode[bench.Result](start(t, "bench", "run", "--rows", "20000", "--files", "30", "--traffic", "50", "--race", "--meta", "1", "--shards", "6").exits(0))
+	result := decode[bench.Result](start(t, "bench", "run", "--rows", "20000", "--files", "30", "--traffic", "50", "--race", "--store", "--meta", "1", "--shards", "6").exits(0))
 	require.True(t, result.OK && result.SumsChecked && result.DuplicatesRefused)
 	require.EqualValues(t, 40_000, result.Sums.Rows)
 	require.Len(t, result.Jobs, 3)
@@ -33,6 +33,10 @@ func TestBench(t *testing.T) {
 		require.Positive(t, job.CPUSeconds, job.Name)
 		require.NotEmpty(t, job.Phases, job.Name)
 	}
+	second := result.Jobs[1]
+	require.InDelta(t, float64(second.Bytes)/float64(second.Rows), second.Costs.StoreBytes, 0.01, "each byte is read once")
+	require.InDelta(t, 1.2, second.Costs.RequestsPerFile, 0.2)
+	require.Positive(t, second.Costs.MessagesPerMillion)
 	require.Positive(t, result.Idle.Inserts.Count)
 	require.Zero(t, result.Idle.Inserts.Errors+result.Idle.Reads.Errors)
 }

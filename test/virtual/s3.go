@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"os"
 	"path"
 	"path/filepath"
@@ -20,6 +21,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/app/bucket"
 )
 
 // Bucket is the object store's only one. It has the same files as Cluster.Files.
@@ -32,6 +35,15 @@ type objectStore struct {
 	root string
 	// stalls has, by folder, the time until which its listings or its objects get no answer.
 	stalls sync.Map
+	// read is the bytes of objects that were asked for.
+	requests, read int64
+}
+
+// Served counts the object store's requests so far, and the bytes that they have read.
+func (c *Cluster) Served() (requests, read int64) {
+	c.objects.mu.Lock()
+	defer c.objects.mu.Unlock()
+	return c.objects.requests, c.objects.read
 }
 
 type stall struct {
@@ -65,21 +77,22 @@ func (s *objectStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
-	bucket, key, _ := strings.Cut(path.Clean(r.URL.Path)[1:], "/")
+	name, key, _ := strings.Cut(path.Clean(r.URL.Path)[1:], "/")
 	if until, stalled := s.stalls.Load(stall{path.Dir(cmp.Or(key, r.URL.Query().Get("prefix"))), key == ""}); stalled {
 		time.Sleep(time.Until(until.(time.Time)))
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.requests++
 	file := filepath.Join(s.root, key)
 	stored, missing := os.ReadFile(file)
 	switch {
-	case bucket != Bucket:
-		refuse(w, http.StatusNotFound, "NoSuchBucket")
+	case name != Bucket:
+		bucket.Refuse(w, http.StatusNotFound, "NoSuchBucket")
 	case key == "":
-		err = xml.NewEncoder(w).Encode(s.list(r))
+		err = xml.NewEncoder(w).Encode(s.list(r.URL.Query()))
 	case r.Method == http.MethodPut && missing == nil && r.Header.Get("If-None-Match") == "*":
-		refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
+		bucket.Refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
 	case r.Method == http.MethodPut:
 		w.Header().Set("ETag", etag(body))
 		err = cmp.Or(os.MkdirAll(filepath.Dir(file), 0o700), os.WriteFile(file, body, 0o600))
@@ -87,13 +100,16 @@ func (s *objectStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_ = os.Remove(file) // S3 does not say whether it was there
 		w.WriteHeader(http.StatusNoContent)
 	case missing != nil:
-		refuse(w, http.StatusNotFound, "NoSuchKey")
+		bucket.Refuse(w, http.StatusNotFound, "NoSuchKey")
 	default:
 		w.Header().Set("ETag", etag(stored))
 		http.ServeContent(w, r, key, uploaded, bytes.NewReader(stored))
+		if sent, err := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64); err == nil && r.Method == http.MethodGet {
+			s.read += sent
+		}
 	}
 	if err != nil {
-		refuse(w, http.StatusInternalServerError, "InternalError")
+		bucket.Refuse(w, http.StatusInternalServerError, "InternalError")
 	}
 }
 
@@ -102,51 +118,19 @@ var uploaded = Epoch.Add(-time.Hour)
 
 func etag(content []byte) string { return fmt.Sprintf(`"%x"`, md5.Sum(content)) }
 
-func refuse(w http.ResponseWriter, status int, code string) {
-	w.WriteHeader(status)
-	fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
-}
-
-type listing struct {
-	XMLName               xml.Name `xml:"ListBucketResult"`
-	Contents              []object
-	CommonPrefixes        []struct{ Prefix string }
-	IsTruncated           bool
-	NextContinuationToken string `xml:",omitempty"`
-}
-
-type object struct {
-	Key, ETag    string
-	Size         int
-	LastModified time.Time
-}
-
-func (s *objectStore) list(r *http.Request) (l listing) {
-	const pageSize = 1000
-	query := r.URL.Query()
-	prefix, delimiter := query.Get("prefix"), query.Get("delimiter")
-	limit, _ := strconv.Atoi(query.Get("max-keys")) // 0 if there is none
-	var names []string
-	_ = fs.WalkDir(os.DirFS(s.root), path.Dir(prefix+"x"), func(key string, entry fs.DirEntry, err error) error { // a missing folder has no keys
-		if rest, matches := strings.CutPrefix(key, prefix); err == nil && matches && !entry.IsDir() && key > query.Get("start-after") {
-			if folder, _, nested := strings.Cut(rest, delimiter); nested && delimiter != "" {
-				key = prefix + folder + delimiter
-			}
-			names = append(names, key)
+func (s *objectStore) list(query url.Values) bucket.Listing {
+	var objects []bucket.Object
+	_ = fs.WalkDir(os.DirFS(s.root), path.Dir(query.Get("prefix")+"x"), func(key string, entry fs.DirEntry, err error) error { // a missing folder has no keys
+		if err == nil && !entry.IsDir() {
+			objects = append(objects, bucket.Object{Key: key, LastModified: uploaded})
 		}
 		return nil
 	})
-	slices.Sort(names)
-	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name <= query.Get("continuation-token") })
-	if limit = cmp.Or(limit, pageSize); len(names) > limit {
-		names, l.IsTruncated, l.NextContinuationToken = names[:limit], true, names[limit-1]
+	slices.SortFunc(objects, func(a, b bucket.Object) int { return strings.Compare(a.Key, b.Key) })
+	page := bucket.List(objects, query)
+	for i := range page.Contents {
+		content, _ := os.ReadFile(filepath.Join(s.root, page.Contents[i].Key)) // one that has just gone fails its read
+		page.Contents[i].ETag, page.Contents[i].Size = etag(content), int64(len(content))
 	}
-	for _, name := range names {
-		if content, err := os.ReadFile(filepath.Join(s.root, name)); err == nil {
-			l.Contents = append(l.Contents, object{name, etag(content), len(content), uploaded})
-		} else {
-			l.CommonPrefixes = append(l.CommonPrefixes, struct{ Prefix string }{name})
-		}
-	}
-	return l
+	return page
 }

@@ -17,6 +17,7 @@ import (
 	"math"
 	"time"
 
+	"bulkhead/internal/app/bucket"
 	"bulkhead/internal/app/console"
 	"bulkhead/internal/app/shipments"
 	"bulkhead/internal/app/sqlclient"
@@ -31,6 +32,8 @@ type Config struct {
 	Console *console.Client
 	Shape   shipments.Shape
 	Nights  []Night
+	// Store, unless nil, serves the nights that lie in folders. The cluster's nodes must have it for their S3.
+	Store *bucket.Server
 	// Race leaves by_tracking out of the new table, and adds it while job A lists its files.
 	Race bool
 	// Corrections times those of CorrectedNights in the place of B and what follows it.
@@ -81,6 +84,7 @@ type Job struct {
 	RowsPerCPUSecond int64    `json:"rows_per_cpu_second,omitempty"`
 	PeakMemory       int64    `json:"peak_node_memory_bytes,omitempty"`
 	Traffic          *Latency `json:"traffic,omitempty"`
+	Costs            Costs    `json:"costs"`
 
 	ReplacedRows  int64 `json:"replaced_rows,omitempty"`
 	DuplicateRows int64 `json:"duplicate_rows,omitempty"`
@@ -247,14 +251,14 @@ func (r *run) measure(ctx context.Context, name, kind string, statement func(con
 	}
 	job.Rows, job.Files, job.Bytes, job.Replans = record.Rows, record.Files, record.Bytes, record.Replans
 	job.ReplacedRows, job.DuplicateRows, job.DeletedRows = record.ReplacedRows, record.DuplicateRows, record.DeletedRows
-	job.Phases = phasesOf(record)
+	job.Phases, job.Costs = phasesOf(record), costsOf(job, before, after)
 	job.CPUSeconds, job.MetaCPUSeconds = round(after.cpu-before.cpu), round(after.metaCPU-before.metaCPU)
 	job.LaterCPUSeconds, job.PeakMemory = round(settled.cpu-after.cpu), settled.peakMemory
 	if job.CPUSeconds > 0 {
 		job.RowsPerCPUSecond = int64(float64(job.Rows) / job.CPUSeconds)
 	}
 	r.result.Jobs = append(r.result.Jobs, job)
-	fmt.Fprintf(r.Log, "%-4s  %d rows in %.2f s, %.1f CPU s  %v  %s\n", name, cmp.Or(job.Rows, job.DeletedRows), job.Seconds, job.CPUSeconds, job.Phases, job.Traffic)
+	fmt.Fprintf(r.Log, "%-4s  %d rows in %.2f s, %.1f CPU s  %v  %s  %s\n", name, cmp.Or(job.Rows, job.DeletedRows), job.Seconds, job.CPUSeconds, job.Phases, job.Costs, job.Traffic)
 	return job, nil
 }
 

@@ -4,8 +4,10 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
+	"bulkhead/internal/app/bucket"
 	"bulkhead/internal/app/shipments"
 	"bulkhead/internal/base/fault"
 )
@@ -68,6 +70,21 @@ func Folder(dir string) Night {
 // Remote is files that only the cluster reads.
 func Remote(url string, sums *shipments.Sums) Night {
 	return func(context.Context) (Files, error) { return Files{URL: url, Sums: sums}, nil }
+}
+
+// InStore has the cluster read a night's folder from the store.
+func InStore(night Night, store *bucket.Server) Night {
+	return func(ctx context.Context) (Files, error) {
+		files, err := night(ctx)
+		path, isLocal := strings.CutPrefix(files.URL, "file://")
+		if err != nil || !isLocal {
+			return files, err
+		}
+		dir, pattern := filepath.Split(path)
+		url, err := store.Add(dir)
+		files.URL = url + pattern
+		return files, err
+	}
 }
 
 func filesIn(dir, ending string) string { return "file://" + filepath.Join(dir, "*."+ending) }

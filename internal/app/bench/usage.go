@@ -6,15 +6,23 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"bulkhead/internal/base/wire"
 )
 
 // usage is the members' together.
 type usage struct {
 	cpu, metaCPU float64
 	peakMemory   int64 // of the largest node
+	sent         wire.Traffic
+	// These are Config.Store's.
+	requests, storeBytes int64
 }
 
 func (r *run) usage(ctx context.Context) (total usage, err error) {
+	if r.Store != nil {
+		total.requests, total.storeBytes = r.Store.Served()
+	}
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(64)
@@ -23,7 +31,7 @@ func (r *run) usage(ctx context.Context) (total usage, err error) {
 			member, err := r.Console.Usage(ctx, addr)
 			mu.Lock()
 			defer mu.Unlock()
-			total.cpu += member.CPUSeconds
+			total.cpu, total.sent = total.cpu+member.CPUSeconds, total.sent.Plus(1, member.Sent)
 			if member.Role == "meta" {
 				total.metaCPU += member.CPUSeconds
 			} else {

@@ -7,14 +7,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"bulkhead/internal/app/bench"
+	"bulkhead/internal/app/bucket"
 	"bulkhead/internal/app/console"
 	"bulkhead/internal/app/local"
 	"bulkhead/internal/app/shipments"
@@ -74,6 +78,7 @@ type benchRun struct {
 	scratch local.Config
 	conn    connection
 	certs   string
+	store   string
 }
 
 func benchRunCommand() *cobra.Command {
@@ -105,6 +110,8 @@ func (b *benchRun) addFlags(cmd *cobra.Command) {
 	flags.StringArrayVar(&b.sums, "sums", nil, "for each URL in turn, a file of the lines that bench data printed")
 	flags.DurationVar(&b.config.Settle, "settle", 0, "after each job, wait up to this long for compaction, and report its CPU")
 	flags.StringVar(&b.work, "work", "", "where generated data and the throwaway cluster go (default: the temporary folder, or the file root of --dir)")
+	flags.StringVar(&b.store, "store", "", "serve the nights as an object store with S3's delays; --store=`HOST:PORT` is for a running cluster that has that as its S3")
+	flags.Lookup("store").NoOptDefVal = "127.0.0.1:0"
 	flags.StringSliceVar(&b.config.Members, "members", nil, "with --addr: the members' HTTP addresses, for CPU time and memory")
 	flags.StringVar(&b.certs, "certs", "", "with --members: the folder of ca.crt and monitor.password")
 	cmd.MarkFlagsRequiredTogether("members", "certs")
@@ -121,6 +128,13 @@ func (b *benchRun) start(cmd *cobra.Command, args []string) error {
 }
 
 func (b *benchRun) run(cmd *cobra.Command, work string, args []string) (err error) {
+	if b.store != "" {
+		stop, err := b.serveStore(cmd.Context())
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
 	if !b.conn.named() {
 		// The cluster is on loopback with a new password, and the nights may lie anywhere.
 		b.scratch.FileRoot = "/"
@@ -139,10 +153,34 @@ func (b *benchRun) run(cmd *cobra.Command, work string, args []string) (err erro
 	return b.measure(cmd, c, work, args)
 }
 
+// serveStore also names the store to a throwaway cluster.
+func (b *benchRun) serveStore(ctx context.Context) (stop func(), _ error) {
+	if b.conn.named() && strings.HasSuffix(b.store, ":0") {
+		return nil, usagef("for a running cluster, give --store=HOST:PORT the address in its nodes' AWS_ENDPOINT_URL")
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", b.store)
+	if err != nil {
+		return nil, err
+	}
+	b.config.Store = new(bucket.Server)
+	server := &http.Server{Handler: b.config.Store, ReadHeaderTimeout: time.Minute}
+	go func() { _ = server.Serve(listener) }() // an import says so if it has stopped
+	b.scratch.Env = []string{
+		"AWS_ENDPOINT_URL_S3=http://" + listener.Addr().String(), "AWS_ACCESS_KEY_ID=bench", "AWS_SECRET_ACCESS_KEY=bench",
+		"AWS_EC2_METADATA_DISABLED=true", "NO_PROXY=*",
+	}
+	return func() { _ = server.Close() }, nil
+}
+
 // measure runs the benchmark. The cluster is nil unless it is a local one.
 func (b *benchRun) measure(cmd *cobra.Command, c *local.Cluster, work string, args []string) (err error) {
 	if b.config.Nights, err = b.listNights(work, args); err != nil {
 		return err
+	}
+	for i, night := range b.config.Nights {
+		if b.config.Store != nil {
+			b.config.Nights[i] = bench.InStore(night, b.config.Store)
+		}
 	}
 	removeExtras, err := writeExtras(cmd.Context(), b.config.Season, work)
 	defer removeExtras()
