@@ -46,6 +46,14 @@ func TestSeason(t *testing.T) {
 	require.GreaterOrEqual(t, result.Sums.Rows, int64(6000+100*whole.Batches.Count))
 }
 
+func TestSeasonAtRushHour(t *testing.T) {
+	t.Parallel()
+	result := season(t, 0, "--nights", "3", "--meta", "1", "--shards", "3", "--rush-hour", "--bad-files", "0.2", "--quiet", "1s")
+	require.True(t, result.OK && result.SumsChecked)
+	require.Equal(t, 30, result.Season.Whole.Batches.Count)
+	require.Empty(t, result.Season.Whole.Batches.FirstError)
+}
+
 // This is how a fleet is timed: the client reads and writes none of the files.
 func TestSeasonFromFilesThatOnlyTheClusterReads(t *testing.T) {
 	c := shared.Get(t)
@@ -72,5 +80,5 @@ func TestSeasonFromFilesThatOnlyTheClusterReads(t *testing.T) {
 	args = append(args, "--resent", "file://"+root+"/3"+first)
 	season(t, 0, append(args, "--database", "resent")...)
 	require.NoError(t, os.WriteFile(root+"/extras/batch-000000.csv", []byte(shipments.Shape{}.Header()), 0o600))
-	require.Contains(t, season(t, 1, append(args, "--database", "short_batch")...).Error, "the table has")
+	require.Contains(t, season(t, 1, append(args, "--database", "short_batch")...).Error, "a wrong answer: batch-000000.csv")
 }

@@ -23,19 +23,32 @@ var extrasTime = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 // Their bytes depend on these fields alone.
 type Extras struct {
 	// Night is the season's last.
-	Night        shipments.Night
-	Batches      int
-	LargestBatch int64
+	Night   shipments.Night
+	Batches int
+	// Partners needs no Lag.
+	Partners shipments.Partners
 }
 
 // Check refuses sizes that make no sense.
 func (e Extras) Check() error {
 	const mostBatchRows = 1 << 40 // in all
-	if e.Batches < 0 || e.LargestBatch < shipments.SmallestBatch || int64(e.Batches) > mostBatchRows/e.LargestBatch {
+	if e.Batches < 0 || e.Partners.MostRows < shipments.SmallestBatch || int64(e.Batches) > mostBatchRows/e.Partners.MostRows {
 		return fault.New(fault.BadInput, "there must be 0 or more batches, of at least %d rows each and at most %d in all",
 			shipments.SmallestBatch, int64(mostBatchRows))
 	}
+	for _, share := range []float64{e.Partners.RandomKeys, e.Partners.Resending, e.Partners.Bad} {
+		if share < 0 || share > 1 {
+			return fault.New(fault.BadInput, "a share of the batches is from 0 to 1")
+		}
+	}
 	return e.Night.Check()
+}
+
+func (e Extras) batch(number int) shipments.Batch {
+	// A correction waits for what it corrects. This is five seconds of a rush hour, so it seldom has to.
+	const mostLag = 250
+	e.Partners.Lag = min(1+e.Batches/10, mostLag)
+	return e.Night.Batch(number, e.Partners)
 }
 
 func (e Extras) batchName(number int) string {
@@ -79,6 +92,6 @@ func (e Extras) sumBatches(ctx context.Context, count int, write func(int, shipm
 		if err := ctx.Err(); err != nil {
 			return shipments.Sums{}, err
 		}
-		return write(number, e.Night.Batch(number, e.LargestBatch))
+		return write(number, e.batch(number))
 	})
 }

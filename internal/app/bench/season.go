@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -77,6 +78,9 @@ func (s Step) String() string {
 			continue
 		}
 		text += fmt.Sprintf("  %s %.0f", []string{"batches", "reads", "inserts", "updates"}[i], p.P99)
+		if p.Refusals > 0 {
+			text += fmt.Sprintf(" (%d refusals)", p.Refusals)
+		}
 		if p.Errors > 0 {
 			text += fmt.Sprintf(" (%d failed)", p.Errors)
 		}
@@ -92,11 +96,10 @@ type season struct {
 	oldest, yesterday storedNight
 	tonight           Files
 	timetable         *timetable
-	batchesSent       int
+	partners          *partners
 
-	mu            sync.Mutex
-	failedBatches []int
-	outcome       SeasonResult
+	mu      sync.Mutex
+	outcome SeasonResult
 }
 
 // playSeason takes the place of jobs A, B and C.
@@ -114,6 +117,15 @@ func (r *run) playSeason(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	pools, err := connectToNodes(s.Target, 0)
+	if err != nil {
+		return err
+	}
+	defer pools.close()
+	for _, db := range pools {
+		db.SetMaxOpenConns(0) // no batch waits for another's connection
+	}
+	s.partners = &partners{nodes: pools, extras: s.Extras, url: s.ExtrasURL, unsettled: map[int]bool{}}
 	if err := s.play(ctx); err != nil {
 		return err
 	}
@@ -126,7 +138,9 @@ func (r *run) playSeason(ctx context.Context) (err error) {
 		return err
 	}
 	s.outcome.CPUSeconds, s.outcome.LaterCPUSeconds = round(after.cpu-before.cpu), round(settled.cpu-after.cpu)
-	return s.countBatches(ctx)
+	batches, err := s.partners.settle(ctx)
+	s.want.Add(batches)
+	return err
 }
 
 // age loads every night but the last.
@@ -153,31 +167,23 @@ func (s *season) age(ctx context.Context) error {
 // play runs the jobs beside the timetable.
 func (s *season) play(ctx context.Context) error {
 	// Each kind has its own connections, so that writes which wait for a job cannot make the reads look late.
-	readers, err := connectToNodes(s.Target)
+	readers, err := connectToNodes(s.Target, s.ReadRate)
 	if err != nil {
 		return err
 	}
 	defer readers.close()
-	partners, err := connectToNodes(s.Target)
-	if err != nil {
-		return err
-	}
-	defer partners.close()
-	for _, db := range partners {
-		db.SetMaxOpenConns(0) // no batch waits for another's connection
-	}
-	writers, err := connectToNodes(s.Target)
+	writers, err := connectToNodes(s.Target, s.WriteRate)
 	if err != nil {
 		return err
 	}
 	s.traffic = &traffic{nodes: writers}
 
 	s.timetable = newTimetable()
-	batches := s.timetable.add(ctx, s.BatchRate, func() statement { return s.nextBatch(partners) })
-	reads := s.timetable.add(ctx, s.ReadRate, readers.each(read, s.skewedIDs(1)))
-	inserts := s.timetable.add(ctx, s.WriteRate/2, writers.each(s.traffic.insert, s.traffic.newID))
+	batches := s.timetable.add(ctx, s.BatchRate, s.nextBatch)
+	reads := s.timetable.add(ctx, s.ReadRate, readers.reads(s.skewedIDs(1)))
+	inserts := s.timetable.add(ctx, s.WriteRate/2, s.traffic.inserts())
 	// With the reads' skew, one row would get an eighth of the updates, and its queue would be all that is measured.
-	updates := s.timetable.add(ctx, s.WriteRate/2, writers.each(s.traffic.update, s.skewedIDs(100)))
+	updates := s.timetable.add(ctx, s.WriteRate/2, s.traffic.updates(s.skewedIDs(100)))
 	err = s.runJobs(ctx)
 	s.timetable.stop()
 
@@ -194,7 +200,16 @@ func (s *season) play(ctx context.Context) error {
 	}
 	s.outcome.Whole = Step{Name: "whole", period: period{0, s.timetable.elapsed()}}
 	describe(&s.outcome.Whole)
-	return err
+	return errors.Join(err, batches.wrongAnswer(), reads.wrongAnswer(), inserts.wrongAnswer(), updates.wrongAnswer())
+}
+
+func (s *season) nextBatch() statement {
+	send := s.partners.next()
+	if send == nil {
+		s.outcome.BatchesRanOut = true
+		fmt.Fprintln(s.Log, "the batches have run out: give more --batches")
+	}
+	return send
 }
 
 // skewedIDs draws from yesterday's, the highest most often. About so many of them are nearly as likely as that one.
@@ -297,42 +312,4 @@ func (s *season) migrate(ctx context.Context) error {
 	return s.step(ctx, name, func(ctx context.Context) (sqlclient.Job, error) {
 		return sqlclient.Job{}, sqlclient.Exec(ctx, s.db, statement)
 	})
-}
-
-func (s *season) nextBatch(partners nodes) statement {
-	number := s.batchesSent
-	if number == s.Extras.Batches {
-		s.outcome.BatchesRanOut = true
-		fmt.Fprintln(s.Log, "the batches have run out: give more --batches")
-		return nil
-	}
-	s.batchesSent++
-	return func(ctx context.Context) error {
-		err := s.importBatch(ctx, partners[number%len(partners)], number)
-		if err != nil {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.failedBatches = append(s.failedBatches, number)
-		}
-		return err
-	}
-}
-
-func (s *season) importBatch(ctx context.Context, db *sql.DB, number int) error {
-	name := s.Extras.batchName(number)
-	_, err := importFrom(ctx, db, s.ExtrasURL+"/"+name, name, "fail")
-	return err
-}
-
-// countBatches adds the batches to the rows that the table must have. One that failed may have been loaded
-// all the same, so it is sent again under its label, as a partner would.
-func (s *season) countBatches(ctx context.Context) error {
-	for _, number := range s.failedBatches {
-		if err := s.importBatch(ctx, s.db, number); err != nil {
-			return fmt.Errorf("batch %d: %w", number, err)
-		}
-	}
-	sums, err := s.Extras.sums(ctx, s.batchesSent)
-	s.want.Add(sums)
-	return err
 }

@@ -3,14 +3,15 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
 	"time"
 )
 
-// statement is one piece of work on a timetable.
-type statement func(context.Context) error
+// statement is one piece of work on a timetable. It counts the refusals after which it was sent again.
+type statement func(context.Context) (refusals int, err error)
 
 // timetable starts statements at a fixed rate, whether or not earlier ones have ended. It times each
 // from when it was due, so a stall shows in every statement that it holds up, and not just in one.
@@ -38,8 +39,8 @@ func (t *timetable) add(ctx context.Context, perSecond float64, next func() stat
 				return
 			}
 			t.running.Go(func() {
-				err := send(ctx)
-				into.add(sample{due, t.elapsed() - due, err})
+				refusals, err := send(ctx)
+				into.add(sample{due, t.elapsed() - due, refusals, err})
 			})
 		}
 	})
@@ -54,10 +55,11 @@ func (t *timetable) stop() {
 	t.running.Wait()
 }
 
-// Percentiles are in milliseconds, and include the statements that failed.
+// Percentiles are in milliseconds, and include the statements that failed and the pauses after refusals.
 type Percentiles struct {
 	Count      int     `json:"count"`
 	Errors     int     `json:"errors"`
+	Refusals   int     `json:"refusals"`
 	FirstError string  `json:"first_error,omitempty"`
 	P50        float64 `json:"p50_ms"`
 	P99        float64 `json:"p99_ms"`
@@ -68,6 +70,7 @@ type Percentiles struct {
 
 type sample struct {
 	due, took time.Duration
+	refusals  int
 	err       error
 }
 
@@ -80,6 +83,16 @@ func (s *samples) add(one sample) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.all = append(s.all, one)
+}
+
+// wrongAnswer returns the first, if there was one.
+func (s *samples) wrongAnswer() error {
+	for _, one := range s.all {
+		if errors.Is(one.err, errWrongAnswer) {
+			return one.err
+		}
+	}
+	return nil
 }
 
 // period is a part of a timetable, without its end.
@@ -98,6 +111,7 @@ func (s *samples) summary(in period) (p Percentiles) {
 		half := int(2 * (one.due - in.from).Seconds())
 		p.Worst = append(p.Worst, make([]int64, max(half+1-len(p.Worst), 0))...)
 		p.Worst[half] = max(p.Worst[half], one.took.Milliseconds())
+		p.Refusals += one.refusals
 		if one.err != nil {
 			p.Errors++
 			p.FirstError = cmp.Or(p.FirstError, one.err.Error())

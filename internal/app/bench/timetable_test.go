@@ -15,12 +15,12 @@ func TestAStallCountsAgainstEveryStatementThatWasDue(t *testing.T) {
 		plan := newTimetable()
 		stall := period{time.Second, 3 * time.Second}
 		got := plan.add(t.Context(), 10, func() statement {
-			return func(context.Context) error {
+			return func(context.Context) (int, error) {
 				if now := plan.elapsed(); now >= stall.from && now < stall.to {
 					time.Sleep(stall.to - now)
-					return errors.New("stalled")
+					return 0, errors.New("stalled")
 				}
-				return nil
+				return 0, nil
 			}
 		})
 		time.Sleep(4*time.Second - time.Millisecond)

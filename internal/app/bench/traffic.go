@@ -15,11 +15,13 @@ import (
 
 const (
 	firstLiveID = 1 << 50 // above every night's ids
-	// A kind of statement has so many connections in all, or leastConnections to each node of a large cluster.
+	// A kind of statement has at least so many connections in all, and leastConnections to each node of a large cluster.
 	connections      = 128
 	leastConnections = 8
-	skew             = 1.1 // Zipf's exponent
-	statementLimit   = time.Minute
+	// It has more if these would be too few for statements of this length, so that the client is not what is measured.
+	slowStatement  = 100 * time.Millisecond
+	skew           = 1.1 // Zipf's exponent
+	statementLimit = time.Minute
 	// aftermath covers the linking of a load's files, which follows the job's reply and holds writers up.
 	aftermath = 250 * time.Millisecond
 )
@@ -41,8 +43,8 @@ func (l *Latency) String() string {
 type nodes []*sql.DB
 
 // connectToNodes uses every address, since a few nodes that carry all of a fleet's clients are all that is measured.
-func connectToNodes(target sqlclient.Target) (pools nodes, err error) {
-	each := max(connections/len(target.Addrs), leastConnections)
+func connectToNodes(target sqlclient.Target, perSecond float64) (pools nodes, err error) {
+	each := max(max(connections, int(perSecond*slowStatement.Seconds()))/len(target.Addrs), leastConnections)
 	for _, addr := range target.Addrs {
 		target.Addrs = []string{addr}
 		db, err := target.Open()
@@ -62,16 +64,23 @@ func (n nodes) close() {
 	}
 }
 
-// each makes statements for a timetable, which go to the nodes in turn.
-func (n nodes) each(send func(context.Context, *sql.DB, int64) error, nextID func() int64) func() statement {
+// reads makes statements for a timetable, which go to the nodes in turn.
+func (n nodes) reads(nextID func() int64) func() statement {
+	return n.each(read, sqlclient.Retryable, func(int64, error) {}, nextID)
+}
+
+// each makes statements that are sent again while they are refused. It tells ended what became of each.
+func (n nodes) each(send func(context.Context, *sql.DB, int64) error, refused func(error) bool, ended func(int64, error), nextID func() int64) func() statement {
 	sent := 0
 	return func() statement {
-		db, id := n[sent%len(n)], nextID()
+		first, id := sent, nextID()
 		sent++
-		return func(ctx context.Context) error {
+		return func(ctx context.Context) (int, error) {
 			ctx, cancel := context.WithTimeout(ctx, statementLimit)
 			defer cancel()
-			return send(ctx, db, id)
+			refusals, err := n.repeat(ctx, first, statementLimit, refused, func(db *sql.DB) error { return send(ctx, db, id) })
+			ended(id, err)
+			return refusals, err
 		}
 	}
 }
@@ -93,7 +102,7 @@ type traffic struct {
 }
 
 func newTraffic(ctx context.Context, config Config, rows int64) (*traffic, error) {
-	pools, err := connectToNodes(config.Target)
+	pools, err := connectToNodes(config.Target, float64(config.Traffic))
 	if err != nil {
 		return nil, err
 	}
@@ -109,8 +118,8 @@ func newTraffic(ctx context.Context, config Config, rows int64) (*traffic, error
 // start sends inserts and as many reads of skewed keys until shortly after stop, which waits for those under way.
 func (t *traffic) start(ctx context.Context) (stop func() *Latency) {
 	plan := newTimetable()
-	inserts := plan.add(ctx, t.perSecond/2, t.each(t.insert, t.newID))
-	reads := plan.add(ctx, t.perSecond/2, t.each(read, func() int64 { return t.firstID + t.idStep*int64(t.keys.Uint64()) }))
+	inserts := plan.add(ctx, t.perSecond/2, t.inserts())
+	reads := plan.add(ctx, t.perSecond/2, t.reads(func() int64 { return t.firstID + t.idStep*int64(t.keys.Uint64()) }))
 	return func() *Latency {
 		time.Sleep(aftermath)
 		plan.stop()
@@ -125,34 +134,58 @@ func (t *traffic) newID() int64 {
 
 func liveKey(id int64) string { return fmt.Sprintf("LIVE%d", id) }
 
-func (t *traffic) insert(ctx context.Context, db *sql.DB, id int64) error {
-	_, err := db.ExecContext(ctx, insert, id, liveKey(id), liveKey(id))
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (t *traffic) inserts() func() statement {
+	send := func(ctx context.Context, db *sql.DB, id int64) error {
+		return writeOne(ctx, db, insert, id, liveKey(id), liveKey(id))
+	}
+	return t.each(send, changedNothing, func(id int64, err error) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if err == nil {
+			t.confirmed.Add(insertedSums(liveKey(id)))
+		} else if !changedNothing(err) {
+			t.unknown = append(t.unknown, id)
+		}
+	}, t.newID)
+}
+
+// updates add a cent to a stored row's charge.
+func (t *traffic) updates(nextID func() int64) func() statement {
+	send := func(ctx context.Context, db *sql.DB, id int64) error {
+		return writeOne(ctx, db, "UPDATE shipments SET charge = charge + 0.01 WHERE id = ?", id)
+	}
+	return t.each(send, changedNothing, func(_ int64, err error) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if err == nil {
+			t.confirmed.ChargeCents++
+		} else if !changedNothing(err) {
+			t.unknownCents++
+		}
+	}, nextID)
+}
+
+// writeOne runs a statement that must change one row.
+func writeOne(ctx context.Context, db *sql.DB, statement string, args ...any) error {
+	result, err := db.ExecContext(ctx, statement, args...)
 	if err != nil {
-		t.unknown = append(t.unknown, id)
-	} else {
-		t.confirmed.Add(insertedSums(liveKey(id)))
+		return sqlclient.Classify(err)
+	}
+	rows, err := result.RowsAffected()
+	if err == nil && rows != 1 {
+		return fmt.Errorf("%w: %d rows were changed by %s with %v", errWrongAnswer, rows, statement, args)
 	}
 	return err
 }
 
-// update adds a cent to a stored row's charge.
-func (t *traffic) update(ctx context.Context, db *sql.DB, id int64) error {
-	_, err := db.ExecContext(ctx, "UPDATE shipments SET charge = charge + 0.01 WHERE id = ?", id)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if err != nil {
-		t.unknownCents++
-	} else {
-		t.confirmed.ChargeCents++
-	}
-	return err
-}
-
+// read fetches a row that must exist.
 func read(ctx context.Context, db *sql.DB, id int64) error {
 	var tracking, status string
-	return db.QueryRowContext(ctx, "SELECT tracking_number, status FROM shipments WHERE id = ?", id).Scan(&tracking, &status)
+	err := db.QueryRowContext(ctx, "SELECT tracking_number, status FROM shipments WHERE id = ?", id).Scan(&tracking, &status)
+	if errors.Is(err, sql.ErrNoRows) {
+		return fmt.Errorf("%w: read the id %d: %w", errWrongAnswer, id, err)
+	}
+	return sqlclient.Classify(err)
 }
 
 // stored is the sums of the rows that the traffic must have left in the table.

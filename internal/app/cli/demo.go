@@ -118,7 +118,7 @@ func (d demo) race(ctx context.Context, url string) error {
 
 func (d demo) writeBatch(night shipments.Night) (url string, _ shipments.Sums, _ error) {
 	var text bytes.Buffer
-	sums, err := night.Batch(0, shipments.SmallestBatch).Write(&text)
+	sums, err := night.Batch(0, shipments.Partners{MostRows: shipments.SmallestBatch}).Write(&text)
 	if err != nil {
 		return "", sums, err
 	}

@@ -9,15 +9,35 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"bulkhead/internal/app/bench"
 	"bulkhead/internal/app/shipments"
 )
 
+var rushHourFlags = map[string]string{
+	"batch-rate": "50", "batches": "6000", "batch-rows": "10000", "random-keys": "0.3", "resending": "0.3", "bad-files": "0.02",
+	"reads": "10000", "writes": "5000",
+}
+
+func setUnlessGiven(flags *pflag.FlagSet, values map[string]string) error {
+	for name, value := range values {
+		if flags.Changed(name) {
+			continue
+		}
+		if err := flags.Set(name, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func benchSeasonCommand() *cobra.Command {
 	season := new(bench.Season)
 	b := benchRun{config: bench.Config{Season: season}, night: shipments.Night{Rows: 2_000_000, Files: 800}}
 	var writeTo string
+	var rushHour bool
+	var scale float64
 	cmd := &cobra.Command{
 		Use:   "season [NIGHT...]",
 		Short: "Age a table, and time a night's jobs on it beside batches, reads and writes",
@@ -25,6 +45,12 @@ func benchSeasonCommand() *cobra.Command {
 			"index, beside timetabled batches, reads and writes. It checks sums, indexes and uniqueness, and prints one line of JSON.\n" +
 			"NIGHT and the choice of a cluster are as in bench run.",
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if rushHour {
+				if err := setUnlessGiven(cmd.Flags(), rushHourFlags); err != nil {
+					return err
+				}
+			}
+			season.BatchRate, season.ReadRate, season.WriteRate = scale*season.BatchRate, scale*season.ReadRate, scale*season.WriteRate
 			season.Extras.Night = b.night
 			season.Extras.Night.Number = cmp.Or(len(args), b.nights)
 			if season.Extras.Night.Number < bench.LeastSeasonNights {
@@ -49,7 +75,12 @@ func benchSeasonCommand() *cobra.Command {
 	flags.IntVar(&b.nights, "nights", 31, "nights to generate, of which the last is timed")
 	flags.Float64Var(&season.BatchRate, "batch-rate", 5, "batches per second")
 	flags.IntVar(&season.Extras.Batches, "batches", 600, "batches to make beforehand, which should outlast the jobs")
-	flags.Int64Var(&season.Extras.LargestBatch, "batch-rows", 100_000, "rows in the largest batch; the smallest has 100")
+	flags.Int64Var(&season.Extras.Partners.MostRows, "batch-rows", 100_000, "rows in the largest batch; the smallest has 100")
+	flags.Float64Var(&season.Extras.Partners.RandomKeys, "random-keys", 0, "the `share` of batches whose ids are random")
+	flags.Float64Var(&season.Extras.Partners.Resending, "resending", 0, "the `share` of batches in which a tenth of the rows replace an earlier batch's")
+	flags.Float64Var(&season.Extras.Partners.Bad, "bad-files", 0, "the `share` of batches that have a bad value or repeat rows, and must be refused")
+	flags.BoolVar(&rushHour, "rush-hour", false, "default to 50 batches a second of all those kinds, 10,000 reads and 5,000 writes; --write-extras needs it too")
+	flags.Float64Var(&scale, "scale", 1, "multiply the rates of batches, reads and writes")
 	flags.Float64Var(&season.ReadRate, "reads", 2000, "point reads per second")
 	flags.Float64Var(&season.WriteRate, "writes", 2000, "single-row writes per second: half inserts, half updates")
 	flags.DurationVar(&season.Quiet, "quiet", 5*time.Second, "how long batches, reads and writes run before the first job")

@@ -31,6 +31,9 @@ type Night struct {
 	surcharge uint64
 	// batchStart is the serial number of a Batch's first row, or 0.
 	batchStart uint64
+	randomIDs  bool
+	// badPosition, unless 0, is that of a row with a value that is too long.
+	badPosition int64
 }
 
 // ResentCents tells a row that was sent again from the one that it corrects.
@@ -117,6 +120,13 @@ func (n Night) writeRows(file io.Writer, start, end int64) (sums Sums, err error
 	if err != nil {
 		return sums, err
 	}
+	if sums, err = n.appendRows(out, start, end); err != nil {
+		return sums, err
+	}
+	return sums, out.Close()
+}
+
+func (n Night) appendRows(out rowWriter, start, end int64) (sums Sums, err error) {
 	rows := n.newRowMaker(start)
 	for position := start; position < end; position++ {
 		row := rows.next(position)
@@ -126,7 +136,7 @@ func (n Night) writeRows(file io.Writer, start, end int64) (sums Sums, err error
 			return sums, err
 		}
 	}
-	return sums, out.Close()
+	return sums, nil
 }
 
 // Ending is how the files' names end, without the first dot.

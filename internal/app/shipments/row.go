@@ -48,6 +48,7 @@ type rowMaker struct {
 	Night
 	random                   *rand.Rand
 	order, tracking, invoice permutation
+	ids                      permutation
 	earlier                  uint64 // rows of the nights before
 	midnight                 uint64
 	columns                  []column
@@ -56,10 +57,13 @@ type rowMaker struct {
 
 func (n Night) newRowMaker(start int64) *rowMaker {
 	earlier, columns := cmp.Or(n.batchStart, uint64(n.Number-1)*uint64(n.Rows)), n.Shape.columns()
+	// A batch's sums are the same beside any night.
+	shuffle := cmp.Or(n.batchStart, uint64(n.Number)<<32)
 	return &rowMaker{
 		Night:    n,
 		random:   rand.New(rand.NewPCG(n.Seed, earlier+uint64(start))),
-		order:    newPermutation(uint64(n.Rows), n.Seed+uint64(n.Number)<<32),
+		order:    newPermutation(uint64(n.Rows), n.Seed+shuffle),
+		ids:      newPermutation(randomIDs, n.Seed),
 		tracking: newPermutation(1e16, n.Seed),
 		invoice:  newPermutation(maxID, ^n.Seed),
 		earlier:  earlier,
@@ -77,6 +81,9 @@ func (m *rowMaker) next(position int64) []cell {
 	if m.Shape.interleaved && m.batchStart == 0 {
 		row[idColumn].number = FirstID + inNight*interleavedNights + uint64(m.Number-1)
 	}
+	if m.randomIDs {
+		row[idColumn].number = firstRandomID + m.ids.at(serial)
+	}
 	row[trackingColumn].text = m.appendTracking(row[trackingColumn].text[:0], m.tracking.at(serial))
 	row[invoiceColumn].text = appendDigits(append(row[invoiceColumn].text[:0], "BH-INV-"...), m.invoice.at(serial), 14)
 	// The nights may come from another generator, which shuffles its numbers otherwise. A UUID has no letter to spare.
@@ -91,6 +98,9 @@ func (m *rowMaker) next(position int64) []cell {
 	}
 	row[customerColumn].number = 1_000_000 + rank*738_349%customers
 	row[originColumn].set(m.pick(ports))
+	if position == m.badPosition && position > 0 {
+		row[originColumn].set(BadOrigin)
+	}
 	row[destinationColumn].set(m.pick(ports))
 	row[statusColumn].set(m.pick(statuses))
 	grams := 50 + m.random.Uint64N(1+m.random.Uint64N(400_000))

@@ -23,8 +23,8 @@ var kindOfCode = map[uint16]fault.Kind{
 	1297: fault.Unavailable,
 }
 
-// classify gives the driver's errors the kinds that tell whether to try again.
-func classify(err error) error {
+// Classify gives the driver's errors the kinds that tell whether to try again.
+func Classify(err error) error {
 	if refusal, ok := errors.AsType[*mysql.MySQLError](err); ok {
 		kind, known := kindOfCode[refusal.Number]
 		if !known {

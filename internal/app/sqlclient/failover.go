@@ -85,7 +85,7 @@ func (f *failover) Connect(ctx context.Context) (conn driver.Conn, err error) {
 		if err == nil {
 			return nodeConn{conn.(mysqlConn), f, current}, nil
 		}
-		if _, refused := errors.AsType[*mysql.MySQLError](err); refused && !fault.Is(classify(err), fault.Unavailable) {
+		if _, refused := errors.AsType[*mysql.MySQLError](err); refused && !fault.Is(Classify(err), fault.Unavailable) {
 			return nil, err
 		}
 		if _, foreign := errors.AsType[*tls.CertificateVerificationError](err); !foreign {

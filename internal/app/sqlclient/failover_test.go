@@ -88,6 +88,6 @@ func TestANodeWithNoConnectionLeftIsPassedOver(t *testing.T) {
 }
 
 func TestALackOfRoomIsWorthAnotherTry(t *testing.T) {
-	require.True(t, Retryable(classify(&mysql.MySQLError{Number: 1021})))
+	require.True(t, Retryable(Classify(&mysql.MySQLError{Number: 1021})))
 	require.True(t, Retryable(Job{State: "failed", ErrorKind: "no_space"}.Err()))
 }

@@ -88,7 +88,7 @@ const (
 func sendAndSubmit(ctx context.Context, db *sql.DB, request Import, statement string) (_ Job, _ stage, _ error) {
 	conn, err := db.Conn(ctx)
 	if err != nil {
-		return Job{}, notConnected, classify(err)
+		return Job{}, notConnected, Classify(err)
 	}
 	defer conn.Close()
 	err = watched(ctx, db, func(ctx context.Context) error {
@@ -133,5 +133,5 @@ func send(ctx context.Context, conn *sql.Conn, target string, file File) error {
 	mysql.RegisterReaderHandler(handler, func() io.Reader { return from })
 	defer mysql.DeregisterReaderHandler(handler)
 	_, err = conn.ExecContext(ctx, fmt.Sprintf("SEND LOCAL INFILE 'Reader::%s' AS %s FOR TABLE %s", handler, sqlexpr.QuoteText(file.Name), target))
-	return classify(err)
+	return Classify(err)
 }

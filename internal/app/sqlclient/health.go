@@ -14,7 +14,7 @@ func Status(ctx context.Context, db *sql.DB) (report health.Report, err error) {
 	var text []byte
 	if err := db.QueryRowContext(ctx, "SHOW CLUSTER STATUS").Scan(&text); err != nil {
 		moveOn(db) // for a caller that waits, since this node may be the one that is cut off
-		return report, classify(err)
+		return report, Classify(err)
 	}
 	err = json.Unmarshal(text, &report)
 	return report, err

@@ -35,7 +35,7 @@ func reach(ctx context.Context, db *sql.DB) error {
 	defer cancel()
 	conn, err := db.Conn(ctx)
 	if err != nil {
-		return classify(err)
+		return Classify(err)
 	}
 	return conn.Close()
 }
@@ -44,7 +44,7 @@ func queryWatched(ctx context.Context, db *sql.DB, statement string, args ...any
 	err = watched(ctx, db, func(ctx context.Context) error {
 		session, err := db.Conn(ctx)
 		if err != nil {
-			return classify(err)
+			return Classify(err)
 		}
 		defer session.Close()
 		result, err = QueryWithWarnings(ctx, session, statement, args...)
@@ -57,7 +57,7 @@ func queryWatched(ctx context.Context, db *sql.DB, statement string, args ...any
 func watched(ctx context.Context, db *sql.DB, run func(context.Context) error) error {
 	watch, err := db.Conn(ctx)
 	if err != nil {
-		return classify(err)
+		return Classify(err)
 	}
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)

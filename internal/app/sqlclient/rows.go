@@ -37,7 +37,7 @@ func Query(ctx context.Context, db Querier, statement string, args ...any) (Resu
 	result := Result{Rows: []Row{}}
 	rows, err := db.QueryContext(ctx, statement, args...)
 	if err != nil {
-		return result, classify(err)
+		return result, Classify(err)
 	}
 	defer rows.Close()
 	columns, err := rows.ColumnTypes()
@@ -57,7 +57,7 @@ func Query(ctx context.Context, db Querier, statement string, args ...any) (Resu
 			values[i] = new(any)
 		}
 		if err := rows.Scan(values...); err != nil {
-			return result, classify(err)
+			return result, Classify(err)
 		}
 		row := Row{}
 		for i, column := range columns {
@@ -73,7 +73,7 @@ func Query(ctx context.Context, db Querier, statement string, args ...any) (Resu
 		}
 		result.Rows = append(result.Rows, row)
 	}
-	return result, classify(rows.Err())
+	return result, Classify(rows.Err())
 }
 
 // QueryWithWarnings is Query, followed by SHOW WARNINGS. It leaves out mere notes.
@@ -97,7 +97,7 @@ func QueryWithWarnings(ctx context.Context, session *sql.Conn, statement string,
 // Exec runs a statement that returns no rows.
 func Exec(ctx context.Context, db *sql.DB, statement string, args ...any) error {
 	_, err := db.ExecContext(ctx, statement, args...)
-	return classify(err)
+	return Classify(err)
 }
 
 // Decode fills a struct from the row, by its json tags.
