@@ -21,7 +21,23 @@ Only the last was built, in `a4c9f98c`. None was timed.
 
 A ticket that changes hands must not begin to hold up more than it did, since those behind it have looked. So a waiting UPDATE of over 10,000 rows has its real condition, and a LOAD DATA with REPLACE or IGNORE counts as a correction from the start. Later removals may pass a backfill, so one that fails gives back a new number.
 
-My wrong guess was that every waiting UPDATE could have its condition. One of two rows then held up a correction, which `TestAnUpdateThatWaitsHoldsUpNoImport` forbids. A small one holds up no import, as in `d18a1e75`. If it becomes the workers' job after all, it takes a new place, and a `replace_where` that was behind it goes first.
+My wrong guess was that every waiting UPDATE could have its condition. One of two rows then held up a correction, which `TestAnUpdateThatWaitsHoldsUpNoImport` forbids. A small one holds up no import, as in `d18a1e75`.
+
+## Three more ways to lose the order
+
+All three were found by reading, and `test/order/lapse_test.go` then showed each.
+
+**A small UPDATE that starved took a new place for its job,** and a `replace_where` behind it removed all 2,000 rows that it was to move. Its old place had no condition, so later corrections had gone on without a look at it.
+
+| Option | Outcome |
+|---|---|
+| Stay a transaction, or a job from a query, while anyone waits behind | Not built. Both lose to the writers that starved it. |
+| Keep the old place, and take a new one too | The job would wait for the `replace_where`, which waits for the old place. |
+| The job borrows the place, and waits for the corrections that claimed before it asked | Chosen (`Ticket.Passed`). It waits only for claims, so no circle forms, and later corrections see its condition. |
+
+**A commit did not notice that its place had lapsed.** It now looks once it has its locks and its timestamp, so whoever goes on after the lapse meets those locks. That is one read of the catalog, for writes that have a place.
+
+**A job under SERIALIZABLE missed a LOAD DATA that committed as a transaction after its last look.** So it did an UPDATE that moved a later import's row into the condition, which nobody had thought of. Its claim now keeps transactions off every row that meets the condition, whatever its ticket.
 
 ## A DELETE that has no ticket yet
 

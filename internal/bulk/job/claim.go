@@ -33,6 +33,10 @@ func (c *Coordinator) Claim(ctx context.Context, p *plan.Plan, replan func(*sche
 		}
 		claim := catalog.Claim{Table: p.Table.ID, Generation: p.Generation, Removes: p.Removes, Permit: access.Granted(c.Permit), Wait: c.LockWait()}
 		claim.Bytes, claim.Throttled = p.Bytes, c.isThrottled(p)
+		if c.Spec.Serializable { // transactions must keep off the later rows too, since its publication can only wait for loads
+			claim.Removes = new(*p.Removes)
+			claim.Removes.Line = 0
+		}
 		if !p.WritesRows() {
 			claim.During, claim.Ranges = p.Table, p.Ranges()
 		}

@@ -96,12 +96,21 @@ func lineOfFreed(ctx *sql.Context) mvcc.Timestamp {
 	return 0
 }
 
-// leaveSparingPlace comes before the workers' job, which cannot have a place that imports have passed without a look at its condition.
-func leaveSparingPlace(ctx *sql.Context) {
-	if r, found := ctx.Value(removalKey{}).(*removal); found && r.spares {
-		admin.PlaceOf(ctx).Leave(nil)
-		r.spares = false
+// requirePlace ends a try. Those behind a place that has lapsed have gone on, so it must outlast the commit's locks and timestamp.
+func requirePlace(ctx *sql.Context) error {
+	place := admin.PlaceOf(ctx)
+	if place == nil || !place.IsTaken() {
+		return nil
 	}
+	testhook.Wait(ctx, "before-placed-commit")
+	tx, err := session.Txn(ctx)
+	if err != nil {
+		return err
+	} else if tx.Size() == 0 { // there will be no commit, but the rows may be missing for that reason
+		return place.Check(ctx)
+	}
+	tx.BeforeDecision(place.Check)
+	return nil
 }
 
 func checkPlace(ctx *sql.Context) error { return unlessInterrupted(ctx, admin.PlaceOf(ctx).Check(ctx)) }

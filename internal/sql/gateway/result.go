@@ -21,6 +21,7 @@ type result struct {
 	held     []sql.Row
 	rows     sql.RowIter
 	finished bool
+	writes   bool
 	// strict makes errors of the warnings about bad values.
 	strict bool
 }
@@ -65,6 +66,9 @@ func (r *result) finish(err error) error {
 		err = sqltype.Strictly(r.ctx.Warnings())
 	} else if r.strict && fault.From(err).Code == sqlexpr.ErrWrongValue { // strict mode has failed on the warning before it
 		err = fault.New(fault.BadInput, "%s", err.Error()).WithCode(mysql.ERTruncatedWrongValue)
+	}
+	if err == nil && r.writes {
+		err = requirePlace(r.ctx)
 	}
 	if err = session.FinishStatement(r.ctx, err); session.Of(r.ctx).Undone() {
 		return err

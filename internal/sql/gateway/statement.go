@@ -174,7 +174,7 @@ func (g *Gateway) try(ctx *sql.Context, stmt Statement, kind session.Kind, blind
 		session.Of(ctx).Account().SetIdle(true)
 	}
 	writing := kind == session.Writes
-	r := &result{ctx: ctx, strict: writing && !ignores(stmt.Parsed)}
+	r := &result{ctx: ctx, writes: writing, strict: writing && !ignores(stmt.Parsed)}
 	defer r.recover(&err)
 	if err := g.admit(ctx, kind, blind); err != nil {
 		return nil, nil, r.finish(err)

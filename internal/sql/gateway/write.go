@@ -232,7 +232,6 @@ func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.S
 	if job == nil {
 		return g.divert(ctx, stmt, ddl.Definition{})
 	}
-	leaveSparingPlace(ctx)
 	heading, rows, err := g.runAsJob(ctx, stmt, job.Statement())
 	// The workers' job goes by all of its source. A diverted statement knows what it has read, and runs again if it loses.
 	// None can be SERIALIZABLE.

@@ -51,6 +51,17 @@ func TestWhichLoadsWaitForWhich(t *testing.T) {
 	}
 }
 
+func TestAJobThatWasPassedWaitsOnlyForTheCorrectionsThatClaimedBeforeItAsked(t *testing.T) {
+	q := queueOf(Ticket{Role: Remove, Stage: Planning, Passed: true}, ticket(Correct, Claimed))
+	require.NotNil(t, q.Blocker(q[0]))
+	q[0].Stage = Waiting
+	require.Nil(t, q.Blocker(q[0]))
+	q[0].Entered = q[1].Entered
+	require.NotNil(t, q.Blocker(q[0]))
+	q[1].Stage = Waiting
+	require.Nil(t, q.Blocker(q[0]))
+}
+
 func TestWhoWaitsForAMigration(t *testing.T) {
 	night, building := ticket(Append, Claimed), ticket(Build, Reserved)
 	for name, test := range map[string]struct {

@@ -38,6 +38,8 @@ type Ticket struct {
 	Joint bool `cbor:",omitempty"`
 	// Backfill marks a build that is an UPDATE.
 	Backfill bool `cbor:",omitempty"`
+	// Passed marks a job whose place had no condition before it. Later imports may have gone on without a look at its own.
+	Passed bool `cbor:",omitempty"`
 	// AwaitsBuild marks a load that an unfinished index has stood in the way of.
 	AwaitsBuild bool `cbor:",omitempty"`
 	// Rivals are the earlier tickets that want one of a load's keys or files, or may remove a row that has such a key.

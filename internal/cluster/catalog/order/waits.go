@@ -90,6 +90,8 @@ func (q Queue) waits(t, other *Ticket) bool {
 		return other.Stage == Claimed
 	case !t.Role.IsLoad():
 		return other.HasBegun() || earlier && other.Stage != Listing
+	case t.wasPassedBy(other):
+		return true
 	case other.Role.IsLoad():
 		return earlier && t.Role.follows(other.Role)
 	case t.Role == Replace && other.Backfill && earlier: // which may move rows out of its condition
@@ -101,6 +103,12 @@ func (q Queue) waits(t, other *Ticket) bool {
 	}
 	// A step goes before earlier loads too, or each would wait for a whole backlog.
 	return (earlier || other.Role == Step) && !q.passes(t, other)
+}
+
+// wasPassedBy reports whether a correction, or a group that may have one, has claimed before the ticket asked for its turn.
+// It may not have seen the ticket's condition, and could then publish rows that the ticket's job has already read.
+func (t *Ticket) wasPassedBy(load *Ticket) bool {
+	return t.Passed && (load.Role == Correct || load.Batch) && load.Stage == Claimed && (t.Stage != Waiting || load.Entered <= t.Entered)
 }
 
 // follows says which earlier loads a load waits for, whatever their keys are. It needs no others to end first, since
