@@ -41,6 +41,9 @@ func (r *round) plots(random *rand.Rand) (plots []plot) {
 	if r.rewrites {
 		plots = append(plots, rewrite, rewrite)
 	}
+	if !r.keyless && !r.flooded {
+		plots = append(plots, overtake)
+	}
 	if r.flooded {
 		plots = append(plots, slices.Repeat([]plot{flood}, floodClients)...)
 	}
@@ -152,6 +155,38 @@ func correct(r *round, random *rand.Rand) {
 			func() answer { return t.load(i + 1) },
 			t.delete,
 		)()
+	})
+}
+
+// jobRows are so many that a DELETE of them is a job which waits its turn.
+const jobRows = 130_000
+
+// overtake holds a correction back, so that DELETEs wait for it while later imports pass them all.
+func overtake(r *round, random *rand.Rand) {
+	isDeleted := random.IntN(3) == 0
+	rows := 900
+	if isDeleted {
+		rows = jobRows
+	}
+	corrected, expired := r.newStory(random, AllKeys, 2, rows), r.newStory(fork(random), NoRivalry, 2, jobRows)
+	expired.load(0)
+	if isDeleted {
+		corrected.load(0)
+	}
+	corrected.correctSlowly(1, func() {
+		expired.together(3, func(t *teller, i int) {
+			switch {
+			case i == 0:
+				t.delete()
+			case i == 1:
+				time.Sleep(2 * time.Second) // by when the DELETE usually has its place
+				t.importFiles(1, Add, "")
+			case isDeleted:
+				corrected.delete()
+			default:
+				corrected.importFiles(0, Add, "")
+			}
+		})
 	})
 }
 

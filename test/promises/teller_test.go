@@ -126,6 +126,30 @@ func (t *teller) importFiles(batch int, verb Verb, option string) answer {
 	return t.keep(step, t.follow(a))
 }
 
+// correctSlowly uploads a batch, which gives it its place, and imports it as a correction a few seconds after others have begun.
+func (t *teller) correctSlowly(batch int, others func()) {
+	s := t.connect()
+	defer s.conn.Close()
+	var urls []string
+	var sent []answer
+	for _, file := range t.files(batch) {
+		mysql.RegisterLocalFile(file)
+		a := s.send(fmt.Sprintf("SEND LOCAL INFILE '%s' AS '%s' FOR TABLE %s WITHOUT replace_where", file, filepath.Base(file), t.name))
+		t.note(a)
+		if a.Outcome != Done {
+			return
+		}
+		urls, sent = append(urls, "'local://"+filepath.Base(file)+"'"), append(sent, a)
+	}
+	var meanwhile sync.WaitGroup
+	defer meanwhile.Wait()
+	meanwhile.Go(others)
+	time.Sleep(5 * time.Second)
+	a := s.send("IMPORT INTO " + t.name + " FROM " + strings.Join(urls, ", ") + " WITH format = 'csv', on_duplicate = 'replace'")
+	a.Sent, a.Accepted, a.Job = sent[0].Sent, sent[0].Back, "" // the job's number is later than its place
+	t.keep(Step{Verb: Replace, Batch: 1 << batch}, a)
+}
+
 // importLocal sends the files by the command, which may send them again and then attach to its own job.
 func (t *teller) importLocal(batch int) answer {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)

@@ -137,10 +137,28 @@ func (c *checker) rivalsEnds(p place, all map[int64]place) (ends []span) {
 	for _, op := range c.Ops {
 		// A DELETE that waits has a place without a job. Only this one's LIMIT makes it fit every row.
 		if meetsRows && op.Kind == history.Erase && op.Start < p.listed {
-			ends = append(ends, span{op.Start, overBy(op)})
+			ends = append(ends, span{op.Start, c.placeLeftBy(op)})
 		}
 	}
 	return ends
+}
+
+// placeLeftBy returns a time after which a statement surely has no place in a queue. If its client has gone or its node
+// is lost, it leaves once the faults of that time have ended and the cluster has noticed.
+func (c *checker) placeLeftBy(op history.Op) history.Time {
+	if op.Outcome != history.Unknown {
+		return op.End
+	}
+	by := op.End.Add(DelayAtMost)
+	for _, f := range c.Faults {
+		switch mayDelay := f.Start <= op.End || !f.Bearable && f.Start <= by; {
+		case mayDelay && f.End == 0:
+			return never
+		case mayDelay:
+			by = max(by, f.End.Add(DelayAtMost))
+		}
+	}
+	return by
 }
 
 func shareKeys(a, b int) bool {

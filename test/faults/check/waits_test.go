@@ -2,6 +2,7 @@ package check
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -81,4 +82,16 @@ func TestWhoMayHaveTheTable(t *testing.T) {
 		c.changesWait()
 		require.Equal(t, test.sound, len(c.found) == 0, "%s: %v", name, c.found)
 	}
+}
+
+func TestAnUnansweredDeleteIsARivalOnlyUntilItsFaultIsOver(t *testing.T) {
+	at := func(seconds int) history.Time { return history.Time(0).Add(time.Duration(seconds) * time.Second) }
+	erase := history.Op{Kind: history.Erase, Start: at(10), End: at(20), Outcome: history.Unknown}
+	leftBy := func(faults ...history.Fault) history.Time {
+		return (&checker{History: &history.History{Faults: faults}}).placeLeftBy(erase)
+	}
+	require.Equal(t, at(50), leftBy(history.Fault{Start: at(25), End: at(90), Bearable: true}))
+	require.Equal(t, at(70), leftBy(history.Fault{Start: at(15), End: at(40), Bearable: true}))
+	require.Equal(t, at(120), leftBy(history.Fault{Start: at(25), End: at(90)}))
+	require.Equal(t, never, leftBy(history.Fault{Start: at(15), Bearable: true}))
 }
