@@ -163,7 +163,7 @@ const jobRows = 130_000
 
 // overtake holds a correction back, so that DELETEs wait for it while later imports pass them all.
 func overtake(r *round, random *rand.Rand) {
-	isDeleted := random.IntN(3) == 0
+	isDeleted := random.IntN(2) == 0
 	rows := 900
 	if isDeleted {
 		rows = jobRows
@@ -177,12 +177,12 @@ func overtake(r *round, random *rand.Rand) {
 		expired.together(3, func(t *teller, i int) {
 			switch {
 			case i == 0:
-				t.delete()
+				t.deleteWith("")
 			case i == 1:
 				time.Sleep(2 * time.Second) // by when the DELETE usually has its place
 				t.importFiles(1, Add, "")
 			case isDeleted:
-				corrected.delete()
+				corrected.deleteWith("")
 			default:
 				corrected.importFiles(0, Add, "")
 			}

@@ -197,10 +197,11 @@ func (t *teller) alter(clause string) {
 	t.keep(Step{Verb: Constrain}, t.send("ALTER TABLE "+t.name+" "+clause))
 }
 
-func (t *teller) delete() answer {
+// With a LIMIT a DELETE can only be a job from a query. That has no mark, and reads a snapshot as a transaction does.
+func (t *teller) delete() answer { return t.deleteWith(pick(t.random, "", "", " LIMIT 1000000")) }
+
+func (t *teller) deleteWith(limit string) answer {
 	mark := fmt.Sprint(span + t.random.IntN(span)) // by which its job is found, if it had one
-	// With a LIMIT it can only be a job from a query. That has no mark, and reads a snapshot as a transaction does.
-	limit := pick(t.random, "", "", " LIMIT 1000000")
 	a := t.send(fmt.Sprintf("DELETE FROM %s WHERE story IN (%d, %s)%s", t.name, t.id, mark, limit))
 	jobs := t.must("SHOW IMPORT JOBS WHERE kind = 'delete' AND state = 'succeeded' AND source LIKE '%" + mark + "%'")
 	for _, job := range jobs.records {
