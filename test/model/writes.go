@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -53,11 +54,18 @@ func deleteRows(hooks ...string) func(*client) {
 	}
 }
 
-// deleteSlowly runs as a transaction, and so with no ticket, for as long as a few imports take.
+// deleteSlowly runs as a transaction, and so with no ticket, while an import that skips comes and goes.
 func deleteSlowly(c *client) {
 	e := edit{table: c.table, picks: c.newCondition()}
 	s := e.step(fmt.Sprintf("DELETE FROM %s WHERE %s AND SLEEP(IF(SYSDATE(6) < NOW(6) + INTERVAL 2 SECOND, 2, 0)) = 0", e.table, e.picks.text))
 	s.place.unqueued = true
+	var feed sync.WaitGroup
+	defer feed.Wait()
+	sender := c.fork()
+	feed.Go(func() {
+		time.Sleep(2 * placeWithin)
+		importCorrections("skip")(sender)
+	})
 	c.write(s)
 }
 
