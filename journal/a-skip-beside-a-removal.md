@@ -32,3 +32,5 @@ Records go once the floor has passed them and no queued removal has an older lin
 A refused statement would be refused again beside a feed that repeats the same rows. So its node remembers its text, and has it take a ticket before its first try the next time. Moving the line on the server was no option: the DELETE would then remove the rows of an import that was sent after it.
 
 An UPDATE that may free a key now waits with its real condition at any size. One with a place that imports pass could be overtaken by a skip at any time up to its job's publication.
+
+A backfill is no removal, and imports pass it. One that may change unique values is refused if an import has skipped by one since its line. Once it has its ticket, such an import waits. Leaving those UPDATEs to the workers would have been one line, but would hold all their rows.

@@ -161,3 +161,23 @@ func TestWhatWasSkippedOutlastsARewrite(t *testing.T) {
 		f.requireRefused(<-deletion)
 	})
 }
+
+func TestABackfillOfUniqueValuesAndALoadThatSkipsByThemGoInOrder(t *testing.T) {
+	runUnhurried(t, func(f *fixture) {
+		const backfill = "UPDATE t SET code = CONCAT(code, '+')"
+		testhook.Set("write-as-job")
+		testhook.Set("backfill-any-rows")
+		goOn := testhook.Set("after-line")
+		unqueued := f.send(backfill)
+		f.skipByCode()
+		goOn()
+		f.requireRefused(<-unqueued)
+
+		goOn = testhook.Set("after-rewrite-copy")
+		queued := f.send(backfill + " WHERE id >= 0")
+		time.AfterFunc(10*time.Second, goOn)
+		f.skipByCode()
+		f.await(queued)
+		require.Len(f.t, f.rows("SELECT id FROM t WHERE id = -1"), 1)
+	})
+}

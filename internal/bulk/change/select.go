@@ -56,7 +56,7 @@ func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) 
 	}
 	job.Removes = spec.Removes
 	if job.Kind == fence.Update && !w.Serializable && s.suitsBackfill(ctx, spec, w.Table) {
-		job.Kind, job.AdmitsLoads = fence.Rewrite, true
+		job.Kind, job.AdmitsLoads, job.FreesEntries = fence.Rewrite, true, w.Table.MayFreeKeys(spec.Transform.Assigns)
 		return s.Submit(ctx, job, w.Table, spec)
 	}
 	return s.submitWrite(ctx, job, w.Table, spec)

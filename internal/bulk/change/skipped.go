@@ -3,7 +3,6 @@ package change
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"bulkhead/internal/bulk/changes"
 	"bulkhead/internal/bulk/encode"
@@ -50,9 +49,8 @@ func (c *changing) checkSelectionUnskipped(ctx context.Context, t *schema.Table)
 	}
 	lo, hi := selection.Span(0)
 	for _, r := range skipped.Unlisted {
-		hasEntries := codec.IndexOf(slices.Concat(lo[:2], r.Keys.Most)) != schema.PrimaryID
 		overlaps := bytes.Compare(codec.WithoutShard(lo), r.Keys.Most) <= 0 && bytes.Compare(r.Keys.Least, codec.WithoutShard(hi)) < 0
-		if hasEntries || overlaps && mayFree(0) {
+		if r.Keys.HasEntries() || overlaps && mayFree(0) {
 			return skips.ErrSkipped
 		}
 	}

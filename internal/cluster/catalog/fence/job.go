@@ -99,6 +99,8 @@ type Job struct {
 	Group uint64 `cbor:",omitempty"`
 	// Corrects marks a sharer that replaces or skips the stored rows which have its keys.
 	Corrects bool `cbor:",omitempty"`
+	// FreesEntries marks a backfill that may change unique values.
+	FreesEntries bool `cbor:",omitempty" since:"7"`
 	// Replaces marks an import with replace_where.
 	Replaces bool `cbor:",omitempty" since:"6"`
 	// Staged is as in the Publication of a sharer, until it is settled.

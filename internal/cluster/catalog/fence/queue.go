@@ -108,7 +108,10 @@ func (j *Job) issueTicket(tx *kv.Tx, table *schema.Table) error {
 	if err := j.borrowPlace(tx, ticket); err != nil {
 		return err
 	}
-	ticket.Backfill = j.AdmitsLoads && j.Removes != nil
+	if err := j.checkEntriesUnskipped(tx, table); err != nil {
+		return err
+	}
+	ticket.Backfill, ticket.FreesEntries = j.AdmitsLoads && j.Removes != nil, j.FreesEntries
 	if ticket.Role.IsRemoval() {
 		ticket.Removes = forTicket(j.Removes, j.Ticket)
 	}

@@ -38,6 +38,8 @@ type Ticket struct {
 	Joint bool `cbor:",omitempty"`
 	// Backfill marks a build that is an UPDATE.
 	Backfill bool `cbor:",omitempty"`
+	// FreesEntries is as in the job of a Backfill.
+	FreesEntries bool `cbor:",omitempty"`
 	// AwaitsBuild marks a load that an unfinished index has stood in the way of.
 	AwaitsBuild bool `cbor:",omitempty"`
 	// Rivals are the earlier tickets that want one of a load's keys or files, or may remove a row that has such a key.

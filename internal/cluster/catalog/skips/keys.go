@@ -6,6 +6,7 @@ import (
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
 
 // MostBytes bounds the keys that one import lists. That is some thousands, so a batch's all fit.
@@ -24,6 +25,11 @@ type Keys struct {
 
 // IsZero reports whether there are none.
 func (k *Keys) IsZero() bool { return k.Size == 0 }
+
+// HasEntries reports whether any is of a unique index. Those follow the rows.
+func (k *Keys) HasEntries() bool {
+	return !k.IsZero() && codec.IndexOf(append([]byte{0, 0}, k.Most...)) != schema.PrimaryID
+}
 
 // Add keeps a copy of a key, while all take no more than limit bytes.
 func (k *Keys) Add(key []byte, limit int) {
@@ -66,6 +72,8 @@ type Set struct {
 	Listed map[string]mvcc.Timestamp
 	// Unlisted stand for any key within their bounds.
 	Unlisted []Record
+	// HasEntries is that of any of the Keys.
+	HasEntries bool
 }
 
 // IsEmpty reports whether no key was skipped.
@@ -81,6 +89,7 @@ func (s *Set) MayHave(key []byte, line mvcc.Timestamp) bool {
 
 // add takes records in the order of their tickets.
 func (s *Set) add(r Record) {
+	s.HasEntries = s.HasEntries || r.Keys.HasEntries()
 	if r.Keys.Listed == nil {
 		s.Unlisted = append(s.Unlisted, r)
 	} else if s.Listed == nil {

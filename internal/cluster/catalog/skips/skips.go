@@ -9,6 +9,7 @@
 package skips
 
 import (
+	"bytes"
 	"strings"
 
 	"github.com/klauspost/compress/s2"
@@ -44,15 +45,21 @@ type Record struct {
 
 func recordsOf(t *schema.Table) string { return recordPrefix + kv.Number(t.FirstID()) + "/" }
 
-// Put records an import's keys, if it has any. The caller stores the table.
-func Put(tx *kv.Tx, t *schema.Table, ticket mvcc.Timestamp, keys Keys) {
+// Put records an import's keys, and reports whether there were any that are not recorded yet. The caller stores the table.
+func Put(tx *kv.Tx, t *schema.Table, ticket mvcc.Timestamp, keys Keys) bool {
 	if keys.IsZero() {
-		return
+		return false
 	}
 	encoded, err := wire.Marshal(Record{ticket, t.ID, keys})
 	tx.Fail(err)
-	tx.Put(recordsOf(t)+kv.Number(ticket), s2.Encode(nil, encoded))
+	key, compressed := recordsOf(t)+kv.Number(ticket), s2.Encode(nil, encoded)
+	var stored []byte
+	if tx.Get(key, &stored) && bytes.Equal(stored, compressed) {
+		return false
+	}
+	tx.Put(key, compressed)
 	t.LastSkip = max(t.LastSkip, ticket)
+	return true
 }
 
 // Between returns what the imports with tickets above a line and below another ticket have skipped.
