@@ -32,6 +32,7 @@ overloaded machine. Hashing row by row, as at first, took 141 to 214.
 My first plan was the first rows alone. An export that puts its newest rows first defeats that.
 
 The sample can miss: a small file that reappears in the middle of a far larger one under its own name.
+So it only ever says yes. [The name itself](names-in-doubt.md) now keeps the doubt.
 
 ## Checksums
 

@@ -11,6 +11,8 @@ var reloads = []Mutation{
 	{"no-repeat-in-the-way-of-an-undo", "bulk/loaded/copy.go", "; !load.concerns(origins) {", "; !load.concerns(origins) || MUTATED {"},
 	{"no-doubt-of-a-query", "bulk/loaded/verdict.go", "j.Into.MayGenerateKey()", "j.Into.MayGenerateKey() && !MUTATED"},
 	{"no-doubt-of-an-edition", "bulk/loaded/verdict.go", "m.Sample.Overlaps(p.file.Sample)", "m.Sample.Overlaps(p.file.Sample) && !MUTATED"},
+	{"no-doubt-of-a-name", "bulk/loaded/verdict.go", "!j.KeysNotice && !j.ReusesNames", "!j.KeysNotice && !j.ReusesNames && !MUTATED"},
+	{"no-doubt-of-other-folders", "bulk/loaded/verdict.go", "mayGiveSameRows(p.file.Folders)", "mayGiveSameRows(p.file.Folders) && !MUTATED"},
 	{"no-notice-of-two-links", "bulk/loaded/enter.go", "if !a.AllowsTwins &&", "if !a.AllowsTwins && !MUTATED &&"},
 	{"no-mark-of-a-lake", "bulk/loaded/enter.go", "if in.LakeFolder != \"\" &&", "if !MUTATED && in.LakeFolder != \"\" &&"},
 	{"no-older-rows-of-a-correction", "bulk/loaded/holding.go", "if h.Mingled && !h.Undone {", "if h.Mingled && !h.Undone && !MUTATED {"},

@@ -65,7 +65,7 @@ func TestANameMayBeUsedAgainForOtherRows(t *testing.T) {
 	const nights = 20 // more than a name remembers
 	c := connect(t, shared.Get(t), keyless)
 	for night := range nights {
-		c.load(c.write("latest.csv", numbered(10*night, 10*night+10)), "skip_loaded")
+		c.load(c.write("latest.csv", numbered(10*night, 10*night+10)), "skip_loaded, reused_names")
 	}
 	require.Equal(t, "1", c.load(c.write("latest.csv", numbered(0, 10)), "skip_loaded")["skipped_files"])
 	c.requireCount(10 * nights)
@@ -145,7 +145,7 @@ func TestANightlyStagingTableStopsOnlyANightThatComesAgain(t *testing.T) {
 		c := connect(t, shared.Get(t), table, keyedStaging)
 		for run, night := range []int{5, 6, 7, 6} {
 			url := c.write("tonight.csv", fmt.Sprintf("id,note\n%[1]d0,0\n1,%[1]d\n2,%[1]d\n", night))
-			publish := "IMPORT INTO t " + strings.Replace(set, "RUN", fmt.Sprint(run), 1) + " FROM TABLE staging WHERE note > 0"
+			publish := "IMPORT INTO t " + strings.Replace(set, "RUN", fmt.Sprint(run), 1) + " FROM TABLE staging WHERE note > 0 WITH reused_names"
 			c.run("DELETE FROM staging", intoStaging(url))
 			if run < 3 {
 				c.run(publish)

@@ -74,6 +74,7 @@ func TestTheLastReleasesLoadsOfAClientsFilesStillCount(t *testing.T) {
 	c.refused("LOAD DATA"+file("6", "2\n")+labelled, "another source")
 	c.requireCount(1)
 
-	c.run("LOAD DATA" + file("6", "2\n") + skipping)
+	c.refused("LOAD DATA"+file("6", "2\n")+skipping, "reused_names") // the backup has no file's name
+	c.run("LOAD DATA" + file("6", "2\n") + skipping + ", reused_names")
 	c.refused("LOAD DATA"+file("7", "2\n")+skipping, "under another name")
 }

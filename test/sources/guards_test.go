@@ -124,7 +124,15 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 		},
 		"no-doubt-of-an-edition": func(c *client) string {
 			c.run(keyless, importOf(c.write("a.csv", numbered(1, 2)), ""))
-			return importOf(c.write("a.csv", numbered(1, 3)), "")
+			return importOf(c.write("a.csv", numbered(1, 3)), "reused_names")
+		},
+		"no-doubt-of-a-name": func(c *client) string {
+			c.run(keyless, importOf(c.write("a.csv", "id,note\n1,wrong\n"), ""))
+			return importOf(c.write("a.csv", "id,note\n1,mended\n"), "")
+		},
+		"no-doubt-of-other-folders": func(c *client) string {
+			c.run(keyless, importOf(c.write("a.csv", "id\n1\n"), ""))
+			return importOf(c.write("note=late/a.csv", "id\n1\n"), "")
 		},
 		"no-older-rows-of-a-correction": func(c *client) string {
 			load := importOf(c.write("a.csv", numbered(1, 2)), "on_duplicate = 'replace'")

@@ -170,7 +170,7 @@ func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
 	c.lines("IMPORT INTO aside FROM TABLE t")
 	inherited := c.recordBytes("aside")
 	t.Log(once/files, "bytes of values for each file")
-	require.LessOrEqual(t, max(once, inherited), files*bytesEach*11/10)
+	require.LessOrEqual(t, max(once, inherited), files*(bytesEach*11/10+len(c.url("1000.csv"))))
 	c.lines("IMPORT INTO t FROM TABLE aside WITH replace_where = 'id >= 0'")
 	returned := c.recordBytes("t")
 	require.InEpsilon(t, once, returned, 0.01)

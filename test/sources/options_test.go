@@ -100,7 +100,7 @@ func TestReloadGuard(t *testing.T) {
 			c.refused(importOf(c.url("*.csv"), ""), "job "+first["job_id"], "reload")
 			c.requireCount(5)
 			c.load(url, "reload")
-			c.load(c.write("a.csv", numbered(5, 11)), "")
+			c.load(c.write("a.csv", numbered(5, 11)), "reused_names")
 			c.requireCount(16)
 			c.lines("TRUNCATE t")
 			c.load(url, "")

@@ -36,7 +36,7 @@ func TestFileAmongOthersIsNotLoadedTwice(t *testing.T) {
 			require.Equal(t, "0 files, 3 skipped, 0 ignored, 0 rows", fileCounts(c.load(all, "skip_loaded")))
 			c.requireCount(10)
 			c.write("b.csv", numbered(10, 16))
-			require.Equal(t, "1 files, 2 skipped, 0 ignored, 6 rows", fileCounts(c.load(all, "skip_loaded")))
+			require.Equal(t, "1 files, 2 skipped, 0 ignored, 6 rows", fileCounts(c.load(all, "skip_loaded, reused_names")))
 
 			// Deleted rows do not come back by themselves, but can be asked for.
 			c.lines("DELETE FROM t")

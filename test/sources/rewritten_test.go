@@ -51,7 +51,7 @@ func TestAListingWhoseOnlyFileWasRewrittenIsNew(t *testing.T) {
 	url := c.write("a.csv", "id,note\n1,a\n")
 	c.load(url, "")
 	c.rewrite(url, "id,note\n2,b\n")
-	c.load(url, "")
+	c.load(url, "reused_names")
 	require.Equal(t, []string{"1", "2"}, c.lines("SELECT id FROM t ORDER BY id"))
 	c.refused(importOf(url, ""), "already loaded")
 }
@@ -97,7 +97,7 @@ func TestALinkToAnotherFileOfTheSameTickIsNew(t *testing.T) {
 	link := strings.TrimPrefix(c.url("current"), "file://")
 	for i := range batches {
 		require.NoError(t, os.Symlink(fmt.Sprint(i), link))
-		c.load(c.url("current/rows.csv"), "skip_loaded")
+		c.load(c.url("current/rows.csv"), "skip_loaded, reused_names")
 		require.NoError(t, os.Remove(link))
 	}
 	c.requireCount(batches)

@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -72,7 +71,7 @@ func TestTheLastReleasesRecordsOfFilesKeepCounting(t *testing.T) {
 		"INSERT INTO reused VALUES (10, 2)", "CREATE TABLE omitting LIKE numbered", "IMPORT INTO omitting FROM TABLE reused")
 	write := func(name, rows string) { c.WriteFile(name, []byte("id\n"+rows)) }
 	from := func(table, name string) string { return "IMPORT INTO " + table + " FROM '" + c.URL(name) + "'" }
-	for table, name := range map[string]string{"standing": "in/a.csv", "unmet": "unmet/a.csv", "daily": "latest.csv", "parted": "night=5/a.csv"} {
+	for table, name := range map[string]string{"standing": "in/a.csv", "daily": "latest.csv", "parted": "night=5/a.csv"} {
 		write(name, "1\n2\n")
 		run("CREATE TABLE "+table+" LIKE numbered", from(table, strings.Replace(name, "a.csv", "*", 1)))
 	}
@@ -143,10 +142,10 @@ func TestTheLastReleasesRecordsOfFilesKeepCounting(t *testing.T) {
 
 	daily := from("daily", "latest.csv") + " WITH "
 	write("latest.csv", "3\n")
-	isRefused(daily+"skip_loaded", "reload this once")
-	run(daily + "reload")
+	isRefused(daily+"skip_loaded", "reused_names")
+	run(daily + "reused_names")
 	write("latest.csv", "4\n")
-	run(daily + "skip_loaded")
+	run(daily + "skip_loaded, reused_names")
 	expect(t, db, "SELECT COUNT(*) FROM daily", 4)
 
 	c.WriteFile("1.csv", []byte("id,night\n10,1\n11,1\n12,1\n"))
@@ -156,15 +155,6 @@ func TestTheLastReleasesRecordsOfFilesKeepCounting(t *testing.T) {
 		knownbug.Open(t, "night-staged-before-an-upgrade-needs-reload", func() error {
 			_, err := db.Exec("IMPORT INTO keyed (id, night) FROM TABLE source")
 			return err
-		})
-	})
-	t.Run("unmet", func(t *testing.T) {
-		write("unmet/a.csv", "1\n2\n3\n")
-		knownbug.Open(t, "file-from-before-an-upgrade-loads-twice-once-it-has-changed", func() error {
-			if _, err := db.Exec(from("unmet", "unmet/*") + " WITH skip_loaded"); err == nil {
-				return errors.New("its first rows were stored again")
-			}
-			return nil
 		})
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/app/sqlclient"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/source"
 )
 
 // localFiles finds the files of `import --local`, each once, before any is sent.
@@ -16,7 +17,7 @@ func localFiles(paths []string, stdin io.Reader) (files []sqlclient.File, err er
 	var infos []os.FileInfo
 	for _, path := range paths {
 		var info os.FileInfo
-		file := sqlclient.File{Name: "stdin", Once: true, Open: func() (io.ReadCloser, error) { return io.NopCloser(stdin), nil }}
+		file := sqlclient.File{Name: source.StandardInput, Once: true, Open: func() (io.ReadCloser, error) { return io.NopCloser(stdin), nil }}
 		if path != "-" {
 			if file, info, err = localFile(path); err != nil {
 				return nil, err

@@ -159,7 +159,7 @@ func (c *changing) takeBack(ctx context.Context, undone fence.PastLoad) error {
 			undone.Job, undone.Added, undone.Removed, removed, restored))
 	}
 	if restored > 0 && !c.Spec.Options.Reload && !undone.IsUpdate() {
-		c.Input = &undoGuard{changing: c, load: l, undone: undone.Job}
+		c.Input = &undoGuard{changing: c, load: l, undone: undone}
 		c.Input.EnterAgain(ctx)
 	}
 	publication := catalog.Publication{Undoes: &undone}

@@ -5,13 +5,14 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/stage"
+	"bulkhead/internal/cluster/catalog/fence"
 )
 
 // undoGuard is the stage.Input that fails an undo whose staged rows the table holds again, under whatever keys.
 type undoGuard struct {
 	*changing
 	load   *stage.Load
-	undone uint64
+	undone fence.PastLoad
 
 	rivals  []uint64
 	refusal error
@@ -39,5 +40,5 @@ func (g *undoGuard) judge(ctx context.Context) error {
 		example = ", such as the one with primary key " + clash.Key
 	}
 	return fault.New(fault.BadInput, "job %d cannot be undone: the table holds rows that the job removed again%s: "+
-		"undo the job that brought them, delete them, or undo this one WITH reload", g.undone, example)
+		"undo the job that brought them, delete them, or undo this one WITH reload", g.undone.Job, example)
 }

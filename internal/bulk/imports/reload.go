@@ -66,6 +66,7 @@ func (g *reloadGuard) open(ctx context.Context, job catalog.Job) (err error) {
 	a := loaded.Attempt{
 		Job: job, Into: g.plan.Table, DryRun: options.DryRun, AllowsTwins: options.Reload || options.MarkLoaded, Declares: options.MarkLoaded,
 		Reloads: options.Reload || options.MarkLoaded || g.plan.Removes != nil, SkipsLoaded: options.SkipLoaded, ResolvesDuplicates: g.plan.NeedsDraft(),
+		ReusesNames: options.ReusedNames || options.Reload,
 	}
 	if a.Filters, err = g.plan.Filters(); err != nil {
 		return err

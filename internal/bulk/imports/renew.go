@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -19,7 +20,7 @@ func (s skipping) renewFormer(ctx context.Context, objects []source.Object, skip
 	}
 	const renewedAtOnce = 2048
 	for some := range slices.Chunk(old, renewedAtOnce) {
-		contents, err := s.inspect(ctx, s.recipe, some)
+		contents, err := s.inspectFormer(ctx, some)
 		if err != nil { // a loaded file may have been archived or cleared away, which must not stop the new ones
 			return ctx.Err()
 		}
@@ -32,4 +33,22 @@ func (s skipping) renewFormer(ctx context.Context, objects []source.Object, skip
 		}
 	}
 	return nil
+}
+
+// inspectFormer also sums local files as those releases did, so that every record of each is accounted for.
+func (s skipping) inspectFormer(ctx context.Context, objects []source.Object) (contents []plan.FileContent, _ error) {
+	objects, err := s.withSums(ctx, objects)
+	if err != nil {
+		return nil, err
+	}
+	isEmpty := func(o source.Object) bool { return o.Size == 0 }
+	if filled := slices.DeleteFunc(slices.Clone(objects), isEmpty); len(filled) > 0 {
+		contents, err = s.inspect(ctx, s.recipe, filled)
+	}
+	for _, o := range objects {
+		if isEmpty(o) {
+			contents = append(contents, plan.FileContent{Object: o})
+		}
+	}
+	return contents, err
 }

@@ -123,6 +123,7 @@ func fingerprints(spec plan.Spec, given map[string]string) (current, former stri
 		err = cmp.Or(err, failure)
 		return hex.EncodeToString(hash[:])
 	}
+	spec.Options.ReusedNames = false // it changes no row, and a pipeline adds it at an upgrade
 	earlier := spec
 	earlier.Options.Dialect = spec.Options.Dialect.AsFormerlyDerived(given)
 	former = sum(earlier)

@@ -3,9 +3,11 @@ package loaded
 import (
 	"context"
 	"math"
+	"slices"
 
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -83,6 +85,9 @@ func (l Ledger) EnterCopy(ctx context.Context, a Attempt, in Copy) (verdict Verd
 			visit := func(load Load) error {
 				step()
 				isBrought, whole := load.concerns(origins), in.Rows.hasWhole(load)
+				if a.ReusesNames {
+					load = load.withReusedNames()
+				}
 				var taken []Load
 				if isBrought {
 					taken, bringsFiles = append(taken, load.copied(a.Filters[0], whole)), true
@@ -146,6 +151,14 @@ func (load Load) copied(filter uint64, whole bool) Load {
 	return load
 }
 
+func (load Load) withReusedNames() Load {
+	load.Files = slices.Clone(load.Files)
+	for i := range load.Files {
+		load.Files[i].Reused = load.Files[i].URL != ""
+	}
+	return load
+}
+
 // inherited returns a Load as it counts once a copy has taken the name of its source.
 func (load Load) inherited(filter uint64, from *schema.Table) Load {
 	h := &load.Holding
@@ -156,7 +169,7 @@ func (load Load) inherited(filter uint64, from *schema.Table) Load {
 }
 
 // JudgeReturn says what stands in the way of the rows that the undo of a job brings back.
-func (l Ledger) JudgeReturn(ctx context.Context, job catalog.Job, undone uint64, origins schema.OriginSet) (verdict Verdict, _ error) {
+func (l Ledger) JudgeReturn(ctx context.Context, job catalog.Job, undone fence.PastLoad, origins schema.OriginSet) (verdict Verdict, _ error) {
 	state, err := l.Open(ctx)
 	if err != nil {
 		return verdict, err
@@ -164,7 +177,7 @@ func (l Ledger) JudgeReturn(ctx context.Context, job catalog.Job, undone uint64,
 	from := leastConcerned(origins, l.Catalog.Origins())
 	err = l.PersistMoving(ctx, func(quiet Ledger, step func()) error {
 		j := quiet.newJudge(Attempt{Job: job, State: state, DryRun: true})
-		j.undone = undone
+		j.undone = undone.Job
 		err := j.enter(ctx, func(add func(stamp, Load) error) error {
 			return quiet.within(ctx, l.Txns.Begin, func(r *reader) error {
 				return r.eachLoad(ctx, from, func(load Load) error {
@@ -175,6 +188,9 @@ func (l Ledger) JudgeReturn(ctx context.Context, job catalog.Job, undone uint64,
 				})
 			})
 		})
+		if err == nil {
+			err = j.doubtFormerRepeats(ctx, undone.Version, origins)
+		}
 		if err != nil {
 			return err
 		}

@@ -21,11 +21,12 @@ type crowd struct {
 	digest  Digest
 	by      stamp
 	holding Holding
+	folders uint32
 }
 
 // thin passes on a probe, or those that take its place.
 func (c *crowds) thin(p probe, visit func(probe)) {
-	if !p.marked || p.load.Former || p.likeness != sameContent && p.likeness != sameBeginning {
+	if !p.marked || p.load.Former || p.likeness != sameContent && p.likeness != bareContent && p.likeness != sameBeginning {
 		visit(p)
 		return
 	}
@@ -36,13 +37,13 @@ func (c *crowds) thin(p probe, visit func(probe)) {
 		visit(p)
 		return
 	}
-	key := crowd{p.digest, p.load.by, p.load.Holding}
+	key := crowd{p.digest, p.load.by, p.load.Holding, p.mark().Folders.Columns}
 	key.holding.Origins = schema.OriginRange{}
 	shared, found := c.shared[key]
 	if !found {
 		shared = &entry{Load: Load{Holding: p.load.Holding}, by: p.load.by}
 		c.shared[key] = shared
-		visit(probe{digest: p.digest, likeness: alias, marked: true, file: &File{}, load: shared})
+		visit(probe{digest: p.digest, likeness: alias, marked: true, file: &File{Folders: folders{Columns: key.folders}}, load: shared})
 	}
 	shared.Holding.Origins = shared.Holding.Origins.Union(p.load.Holding.Origins)
 	if named := p; p.likeness == sameContent {

@@ -25,7 +25,7 @@ type Attempt struct {
 	// so that counts only for a file of which the ledger knows nothing.
 	KeysNotice bool
 	// These are its options. Reloads is also set by those that imply it.
-	DryRun, Reloads, AllowsTwins, Declares, SkipsLoaded, ResolvesDuplicates bool
+	DryRun, Reloads, AllowsTwins, Declares, SkipsLoaded, ResolvesDuplicates, ReusesNames bool
 }
 
 func (a Attempt) stamp() stamp { return stamp{Job: a.Job.ID, Epoch: a.Job.Epoch} }
@@ -67,6 +67,8 @@ func (in Files) eachLoad(a Attempt, visit func(Load) error) (err error) {
 	sharing, anyApart := 0, false
 	for read := range in.Reads {
 		file, own := read.file(), in.Origin.File(read.Number)
+		// A lake has a mark of its own, and standard input has no name.
+		file.Reused = a.ReusesNames || in.LakeFolder != "" || file.URL == source.LocalScheme+source.StandardInput
 		if a.State.Former && read.Rows > 0 {
 			file.Former = append(file.Former, a.State.byName(read.Object, in.Listing)[1:]...)
 		}
@@ -101,7 +103,7 @@ func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (Verdict, e
 	// Files with given keys collide if they are alike, and a lake's log knows best what its files are.
 	var twins twinSearch
 	if !a.AllowsTwins && in.FileReading == 0 && in.LakeFolder == "" {
-		twins = twinSearch{seen: map[Digest]int32{}, exported: in.Exported}
+		twins = twinSearch{seen: map[Digest]twin{}, exported: in.Exported}
 	}
 	err := j.enter(ctx, func(add func(stamp, Load) error) error {
 		return in.eachLoad(a, func(load Load) (err error) {
@@ -131,9 +133,6 @@ func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (Verdict, e
 		}
 	}
 	if err := j.doubtUnknown(ctx, withRows); err != nil {
-		return j.verdict, err
-	}
-	if err := j.doubtChanged(ctx, in); err != nil {
 		return j.verdict, err
 	}
 	return j.conclude(ctx)

@@ -56,11 +56,6 @@ func byContent(held Digest, values string) Digest {
 	return digestOf("content "+string(held[:])+values, 0)
 }
 
-// byMoreFolders stands for a file whose folders have filled more than so many columns.
-func byMoreFolders(held Digest, than int) Digest {
-	return digestOf("content in folders "+string(held[:]), int64(than))
-}
-
 // partitionOf spells all the folders that could fill a column, since a migration may change which of them do.
 func partitionOf(o source.Object) string {
 	if !strings.Contains(o.URL, "=") {
@@ -75,7 +70,7 @@ func partitionOf(o source.Object) string {
 
 // file leaves out the content of one without rows. Those are often alike, and do no harm.
 func (r Read) file() File {
-	f := File{Version: byVersion(r.Object), what: r.Object.URL, isRepetitive: r.IsRepetitive()}
+	f := File{Version: byVersion(r.Object), URL: r.Object.URL, isRepetitive: r.IsRepetitive()}
 	if r.Rows == 0 {
 		return f
 	}
@@ -86,15 +81,7 @@ func (r Read) file() File {
 		f.Size = -1
 	}
 	if r.FolderValues != "" {
-		f.Sought = append(f.Sought, byContent(held, ""))
-	}
-	// Once it has left a folder, SET may give that folder's value, in any spelling or by any expression.
-	folders := strings.Count(r.FolderValues, `="`)
-	for fewer := range folders {
-		f.Aliases = append(f.Aliases, byMoreFolders(held, fewer))
-	}
-	if r.Set != 0 {
-		f.Sought = append(f.Sought, byMoreFolders(held, folders))
+		f.Bare, f.Folders = byContent(held, ""), foldersOf(r.FolderValues)
 	}
 	if partition := partitionOf(r.Object); partition != "" {
 		f.Same = append(f.Same, byContent(held, partition))
@@ -111,7 +98,7 @@ func (r Read) file() File {
 
 // lakeFile stands for a table in a lake, whichever files have its rows by now. Its id outlasts a move, and may be missing.
 func lakeFile(id, folder string) File {
-	f := File{what: folder, isLake: true}
+	f := File{URL: folder, isLake: true}
 	if id != "" {
 		f.Same = append(f.Same, digestOf("lake id "+id, 0))
 	}

@@ -27,6 +27,7 @@ const (
 	kindFormerSpan      = 's' // + its id
 	kindFormerConverted = 'v' // the marks include those of the heads
 	kindFormerDeclared  = 'w' // + a job under mark_loaded
+	kindFormerRepeat    = 'r' // + a job that has loaded an input again
 	kindFormerEmptied   = 'z' // + a timestamp
 	// A note is followed by the version of the last load that it covers, and its writer's snapshot.
 	noteMoved, noteCopied, noteRecopied = 'n', 'q', 'y'
@@ -66,6 +67,8 @@ type Converter struct {
 	// waiting counts the files in open.
 	waiting int
 	any     bool
+	// anyNamed is set once Add has had a digest that names a file.
+	anyNamed bool
 }
 
 type formerKey struct {
@@ -92,7 +95,23 @@ func (c *Converter) Add(e Entry) error {
 		c.spans[e.Span] = cmp.Or(e.Keys, c.spans[e.Span])
 		e.Keys = c.spans[e.Span]
 	}
+	if !notedAllMoves(c.table) {
+		e.Reading, e.Keys = 0, nil
+	}
+	if namesAFile(e.Digest) && !c.anyNamed { // a backup has no file's name
+		c.anyNamed = true
+		if err := c.add(0, Entry{Digest: byFormerPrefix(""), Job: e.Job}, true); err != nil {
+			return err
+		}
+	}
 	return c.add(0, e, true)
+}
+
+// notedAllMoves is false if a release before 0.7.0 may have given other keys to rows of the table, or of one that it has copied.
+// That did not always leave a note.
+func notedAllMoves(t *schema.Table) bool {
+	isOlder := func(s schema.Source) bool { return !schema.IsDrawn(s.TableIdentity()) }
+	return schema.IsDrawn(t.Identity()) && !slices.ContainsFunc(t.Lineage.Sources, isOlder)
 }
 
 // add takes an entry that counts for as long as a job does.
@@ -186,6 +205,8 @@ type formerJob struct {
 	LossSeen int64
 	// Source, if known, is how a copy found that.
 	Source *formerSource
+	// sawSource stays set when that is dropped. Only 0.7.0 recorded it.
+	sawSource bool
 	// These are of no use any more.
 	StageReading, DeclaredEmpty any
 }
@@ -248,7 +269,7 @@ func (l Ledger) readFormer(ctx context.Context, r *reader) (f formerLedger, err 
 
 func (f *formerLedger) readRecords(ctx context.Context) error {
 	err := scan(ctx, f.reader, f.rangeOf(kindFormerJob, nil), func(job []byte, record formerJob) error {
-		record.Source = nil
+		record.Source, record.sawSource = nil, record.Source != nil
 		f.records[binary.BigEndian.Uint64(job)] = record
 		return nil
 	})
@@ -355,8 +376,12 @@ func (f formerLedger) undos() (undos []undo) {
 // eachLoad visits each with the job whose undo would free it, or 0.
 func (f formerLedger) eachLoad(ctx context.Context, visit func(job uint64, load Load) error) (Summary, error) {
 	c, undos := newConverter(f.table, visit), f.undos()
+	readers := map[formerMark]bool{} // of files
 	take := func(digest []byte, marks []formerMark) error {
 		for _, m := range marks {
+			if namesAFile(Digest(digest)) {
+				readers[formerMark{job: m.job, loader: m.loader, folded: m.folded}] = true
+			}
 			if err := f.convert(c, Digest(digest), m, marks, undos); err != nil {
 				return err
 			}
@@ -375,10 +400,10 @@ func (f formerLedger) eachLoad(ctx context.Context, visit func(job uint64, load 
 			}
 		}
 	}
-	if err := f.eachNameOf(ctx, take); err != nil {
+	if err := scan(ctx, f.reader, f.spreadRangeOf(kindFormerMarks, nil), take); err != nil {
 		return Summary{}, err
 	}
-	if err := scan(ctx, f.reader, f.spreadRangeOf(kindFormerMarks, nil), take); err != nil {
+	if err := f.eachPrefixOf(ctx, slices.Collect(maps.Keys(readers)), take); err != nil {
 		return Summary{}, err
 	}
 	return c.Finish(f.summary)
@@ -418,7 +443,9 @@ func (f formerLedger) convert(c *Converter, digest Digest, m formerMark, all []f
 		return nil
 	}
 	e := Entry{Digest: digest, Job: cmp.Or(m.loader, m.job), Filter: m.filter, OfRows: m.ofRows, Moved: m.moved, Lost: f.isPartial(m, all, undos)}
-	if record.Version >= f.strayedUntil {
+	// A copy by 0.7.0 has compared its source with what the earlier copies saw.
+	isRecentCopy := func(m formerMark) bool { return m.loader == 0 && f.records[m.job].sawSource && f.stands(m.job) }
+	if record.Version >= f.strayedUntil && (notedAllMoves(f.table) || m.loader == 0 && slices.ContainsFunc(all, isRecentCopy)) {
 		if !record.Generated && (m.loader == 0 || !record.ChangedKeys) {
 			e.Reading = m.reading
 		}

@@ -125,6 +125,16 @@ func (j *judge) meetLaterLoads(ctx context.Context, files formerFiles) error {
 						probes, marks = append(probes, p), append(marks, []mark{{By: stored.By, Holding: stored.Load.Holding}})
 					}
 				}
+				if file.Name == (Digest{}) || j.KeysNotice {
+					continue
+				}
+				named := mark{By: stored.By, Holding: stored.Load.Holding, Reused: file.Reused || stored.Load.Holding.Reading != 0}
+				for prefix := range prefixesOf(file.URL) {
+					for _, p := range files[byFormerPrefix(prefix)] {
+						p.likeness = sameName
+						probes, marks = append(probes, p), append(marks, []mark{named})
+					}
+				}
 			}
 			return nil
 		})

@@ -34,20 +34,24 @@ type File struct {
 	Version Digest `cbor:"1,keyasint,omitzero"`
 	// Same stand for what it holds, the surest first. Another file with one of them has the same rows.
 	Same []Digest `cbor:"2,keyasint,omitempty"`
-	// Sought are digests that it does not get, but that the same file may have got in another folder. Former are those of earlier releases.
-	Sought []Digest `cbor:"3,keyasint,omitempty"`
+	// Bare, if folders have given its rows values, stands for its content without those.
+	Bare    Digest  `cbor:"10,keyasint,omitzero"`
+	Folders folders `cbor:"11,keyasint,omitzero"`
+	// Former are the digests of earlier releases. It does not get them.
 	Former []Digest `cbor:"9,keyasint,omitempty"`
 	// Aliases are digests that it gets, and that say too little to be sought.
 	Aliases []Digest `cbor:"4,keyasint,omitempty"`
-	// Name and Beginning find its other editions. The Sample tells those from other rows under the same name.
+	// Name and Beginning find its other editions. The Sample can show that one has some of its rows, but not that it has none.
 	Name      Digest         `cbor:"5,keyasint,omitzero"`
 	Beginning Digest         `cbor:"6,keyasint,omitzero"`
 	Sample    content.Sample `cbor:"7,keyasint,omitzero"`
 	// Size is that of its text, or -1 if it is compressed. For a label it counts rows.
 	Size int64 `cbor:"8,keyasint,omitempty"`
+	// URL names it in messages, and is compared with the patterns of earlier releases' jobs.
+	URL string `cbor:"12,keyasint,omitempty"`
+	// Reused is set if its name is known not to make it an edition of an earlier file.
+	Reused bool `cbor:"13,keyasint,omitempty"`
 
-	// what names it in the messages of the job that has read it.
-	what   string
 	isLake bool
 	// isRepetitive is as in content.File.
 	isRepetitive bool
@@ -67,6 +71,7 @@ type likeness uint8
 const (
 	sameVersion likeness = iota
 	sameContent
+	bareContent
 	formerContent
 	sameName
 	sameBeginning
@@ -78,6 +83,8 @@ const (
 type entry struct {
 	Load
 	by stamp
+	// keysNotice is as in the Attempt of its job.
+	keysNotice bool
 	// isNews is set once one of its marks has said more than those of other jobs. Otherwise it needs no record.
 	isNews atomic.Bool
 }
@@ -104,7 +111,7 @@ func (f *File) eachProbe(load *entry, visit func(probe)) {
 	}
 	add(sameVersion, true, f.Version)
 	add(sameContent, true, f.Same...)
-	add(sameContent, false, f.Sought...)
+	add(bareContent, true, f.Bare)
 	add(formerContent, false, f.Former...)
 	add(sameName, true, f.Name)
 	add(sameBeginning, true, f.Beginning)
@@ -127,6 +134,10 @@ type mark struct {
 	// Sample and Size are the File's, under the digest of its name.
 	Sample content.Sample `cbor:"4,keyasint,omitzero"`
 	Size   int64          `cbor:"5,keyasint,omitempty"`
+	// Reused is there too. It is also set if a key would notice the rows of another edition.
+	Reused bool `cbor:"6,keyasint,omitempty"`
+	// Folders is the File's, under its Bare digest.
+	Folders folders `cbor:"7,keyasint,omitzero"`
 }
 
 func (p probe) mark() mark {
@@ -134,10 +145,12 @@ func (p probe) mark() mark {
 	switch p.likeness {
 	case sameContent:
 		m.Name = p.file.nameHash()
+	case bareContent:
+		m.Folders = p.file.Folders
 	case sameName:
-		m.Sample, m.Size = p.file.Sample, p.file.Size
+		m.Sample, m.Size, m.Reused = p.file.Sample, p.file.Size, p.file.Reused || p.load.keysNotice
 	case alias:
-		m.Size = p.file.Size
+		m.Size, m.Folders = p.file.Size, p.file.Folders
 	default:
 	}
 	return m

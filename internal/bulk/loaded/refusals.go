@@ -22,11 +22,13 @@ const (
 	otherEdition
 	copied
 	queriedSince
+	reusedName
 	formerName
 )
 
 const (
 	remedies     = "import such files with the option reload to add their rows, or with mark_loaded if the table has them"
+	ifReused     = "add the option reused_names if its rows are all new, or else load it with replace_where in place of the earlier rows"
 	declareFirst = "first import all the files that it holds with the option mark_loaded, or add the option reload to load this one anyway"
 )
 
@@ -69,9 +71,12 @@ func (v Verdict) explain(d Doubt, t *schema.Table) string {
 	case otherEdition:
 		return fmt.Sprintf("job %d already loaded some rows of %s into %s, from a file that has since grown or changed: "+
 			"load it with replace_where in place of those rows, or with reload beside them, or with mark_loaded to leave it out", d.Job, d.What, into)
+	case reusedName:
+		return fmt.Sprintf("job %d already loaded another file with the name of %s into %s, and no key would notice if this one had some of those rows: %s",
+			d.Job, d.What, t.Name, ifReused)
 	case formerName:
-		return fmt.Sprintf("job %d already loaded a file named %s into %s, before 0.8.0, and its record cannot tell whether this one has some of those rows: "+
-			"add the option reload this once if its rows are all new, or else load it with replace_where, or with mark_loaded to leave it out", d.Job, d.What, t.Name)
+		return fmt.Sprintf("job %d loaded files into %s before 0.8.0, and its record cannot tell whether %s is one of them that has grown or changed: %s",
+			d.Job, t.Name, d.What, ifReused)
 	case queriedSince:
 		return fmt.Sprintf("job %d already loaded %s into %s, and a query has since inserted rows under new keys, which may be that file's: %s",
 			d.Job, d.What, into, remedies)

@@ -128,7 +128,7 @@ func (l Ledger) Recognize(ctx context.Context, reads []Read, filters []uint64, r
 	for i, file := range files {
 		for _, m := range slices.Backward(marks[i]) {
 			if m.Name == file.nameHash() && m.Holding.covers(filters) {
-				urls[file.what] = true
+				urls[file.URL] = true
 				renewed = append(renewed, &storedLoad{By: m.By, Load: Load{Holding: m.Holding, Files: []File{{Version: file.Version}}}})
 				break
 			}

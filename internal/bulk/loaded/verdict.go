@@ -1,6 +1,7 @@
 package loaded
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"path"
@@ -87,19 +88,23 @@ func (l Ledger) newJudge(a Attempt) *judge {
 }
 
 func (j *judge) enter(ctx context.Context, produce func(add func(stamp, Load) error) error) error {
-	w := writer{Ledger: j.Ledger, job: j.Job, dry: j.DryRun, seeksFormer: j.State.Former}
+	w := writer{Ledger: j.Ledger, job: j.Job, dry: j.DryRun, seeksFormer: j.State.Former, keysNotice: j.KeysNotice}
 	if j.Reloads {
 		return w.write(ctx, produce)
 	}
 	w.met = j.meet
-	former := formerFiles{}
+	former, named := formerFiles{}, []namedFile{}
 	err := w.write(ctx, func(add func(stamp, Load) error) error {
 		return produce(func(by stamp, load Load) error {
 			former.add(load)
+			named = j.appendNamed(named, load)
 			return add(by, load)
 		})
 	})
 	if err != nil {
+		return err
+	}
+	if err := j.doubtChanged(ctx, named); err != nil {
 		return err
 	}
 	return j.meetLaterLoads(ctx, former)
@@ -108,8 +113,27 @@ func (j *judge) enter(ctx context.Context, produce func(add func(stamp, Load) er
 // concerns reports whether a mark that a probe has found is of another job, and of rows that its file may have too.
 func (j *judge) concerns(p probe, m mark) bool {
 	own, none := p.load.Holding, schema.OriginRange{}
-	return m.By.Job != j.Job.ID && own.Origins != none && own.HeirOf == 0 && m.Holding.Origins != none &&
-		p.likeness != alias && (p.likeness != sameName || m.Sample.Overlaps(p.file.Sample))
+	if m.By.Job == j.Job.ID || own.Origins == none || own.HeirOf != 0 || m.Holding.Origins == none {
+		return false
+	}
+	switch p.likeness {
+	case alias:
+		return false
+	case bareContent:
+		return m.Folders.mayGiveSameRows(p.file.Folders)
+	case sameName:
+		return sharesRow(p, m) || j.doubtsName(p.file) && (j.undone == 0 || m.By.Job > j.undone && !m.Reused)
+	default:
+		return true
+	}
+}
+
+func sharesRow(p probe, m mark) bool { return m.Sample.Overlaps(p.file.Sample) }
+
+// doubtsName reports whether a file's name alone puts it in doubt. No sample proves that it lacks an earlier edition's
+// rows, nor would a comparison of all of them, since a correction may have changed each.
+func (j *judge) doubtsName(file *File) bool {
+	return !j.KeysNotice && !j.ReusesNames && (!file.Reused || j.undone != 0)
 }
 
 // meet takes the marks under some probes. Nearly always there are none, and it makes no call.
@@ -163,14 +187,17 @@ func (j *judge) doubt(p probe, m mark) {
 		own.Mingled = own.Mingled && !held.Since.precedes(own.Since)
 		held.Mingled = held.Mingled && !own.Since.precedes(held.Since) && m.By.Job != j.undone
 	}
-	d := Doubt{Cause: j.causeOf(p, m), What: p.file.what, Job: held.Since.Job, Exact: !held.Mingled}
-	if j.from != "" {
+	d := Doubt{Cause: j.causeOf(p, m), What: p.file.URL, Job: held.Since.Job, Exact: !held.Mingled}
+	switch {
+	case d.Cause == reusedName:
+		d.What = cmp.Or(d.What, "a file of "+j.from)
+	case j.from != "":
 		d.What = j.from
-	} else if !p.file.isLake {
+	case !p.file.isLake:
 		j.known[d.What] = true
 	}
 	// Only on_duplicate can tell skip_loaded what to do with the rows of a file that has changed.
-	if j.SkipsLoaded && !held.Undone && (d.Cause != otherEdition || !j.ResolvesDuplicates) {
+	if j.SkipsLoaded && !held.Undone && (d.Cause != otherEdition && d.Cause != reusedName || !j.ResolvesDuplicates) {
 		if j.skipRefusal == nil || j.skipRefusal.What == d.What && d.Cause < j.skipRefusal.Cause {
 			j.skipRefusal = new(d)
 		}
@@ -187,7 +214,7 @@ func (j *judge) doubt(p probe, m mark) {
 	}
 	if j.undone == 0 && j.Into.MayGenerateKey() && !held.Undone && (j.from == "" || held.Filter == 0) {
 		d.Relation = lineup.Relation{Added: own.rows(), Stored: held.Since.Space.QueriesSince(held.Since.At)}
-		if d.Exact = false; j.from == "" {
+		if d.Exact = false; j.from == "" && d.Cause != reusedName {
 			d.Cause = queriedSince
 		}
 		j.add(own, Holding{Partial: true}, d)
@@ -208,6 +235,8 @@ func (j *judge) add(own, kind Holding, d Doubt) {
 
 func (j *judge) causeOf(p probe, m mark) cause {
 	switch {
+	case p.likeness == sameName && !sharesRow(p, m):
+		return reusedName
 	case j.from != "":
 		return copied
 	case p.file.isLake:
@@ -230,11 +259,17 @@ func (j *judge) causeOf(p probe, m mark) cause {
 // only repeat a few rows: equal rows are meant there, and such files are alike by chance. So are an export's parts.
 // The zero twinSearch finds none.
 type twinSearch struct {
-	// seen has, for each digest, the place in names of the last file with it.
-	seen     map[Digest]int32
+	// seen has the last file with each digest.
+	seen     map[Digest]twin
 	names    []string
 	exported bool
 	refusal  string
+}
+
+type twin struct {
+	// place is in names. Folders is its Columns, under its Bare digest.
+	place   int32
+	folders uint32
 }
 
 func (s *twinSearch) add(load Load) {
@@ -242,18 +277,22 @@ func (s *twinSearch) add(load Load) {
 		return
 	}
 	file := load.Files[0]
-	s.names = append(s.names, file.what)
-	for _, d := range []Digest{file.identity(), file.Beginning} {
+	s.names = append(s.names, file.URL)
+	for _, d := range []Digest{file.identity(), file.Beginning, file.Bare} {
 		if d == (Digest{}) {
 			continue
 		}
+		own := twin{place: int32(len(s.names) - 1)}
+		if d == file.Bare {
+			own.folders = file.Folders.Columns
+		}
 		if s.exported {
-			d = digestOf(string(d[:])+path.Base(file.what), 0)
+			d = digestOf(string(d[:])+path.Base(file.URL), 0)
 		}
-		if first, found := s.seen[d]; found && s.names[first] != file.what {
-			s.refusal = listedTwice(s.names[first], file.what)
+		if first, found := s.seen[d]; found && s.names[first.place] != file.URL && (own.folders == 0 || own.folders != first.folders) {
+			s.refusal = listedTwice(s.names[first.place], file.URL)
 		}
-		s.seen[d] = int32(len(s.names) - 1)
+		s.seen[d] = own
 	}
 }
 

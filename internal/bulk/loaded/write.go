@@ -29,6 +29,8 @@ type writer struct {
 	onlyMarks bool
 	// seeksFormer has it look for the digests that are not marked, which costs a read.
 	seeksFormer bool
+	// keysNotice is as in the job's Attempt.
+	keysNotice bool
 	// met, unless nil, gets the marks that other jobs had left under some probes. Calls may overlap.
 	met func(context.Context, []probe, [][]mark) error
 
@@ -62,7 +64,7 @@ func (w *writer) write(ctx context.Context, produce func(add func(stamp, Load) e
 	var gathered batch
 	err := produce(func(by stamp, load Load) error {
 		for files := range slices.Chunk(load.Files, filesInALoad) {
-			part := &entry{Load: load, by: by}
+			part := &entry{Load: load, by: by, keysNotice: w.keysNotice}
 			part.Files = files
 			if w.gather(&gathered, part); max(len(gathered.probes), len(gathered.loads)) < gatheredDigests {
 				continue
@@ -214,7 +216,7 @@ func (w *writer) enter(ctx context.Context, r *reader, b batch, probes []probe) 
 		if !slices.ContainsFunc(marks, func(m mark) bool { return m.By != added.By && r.saysAll(m, added) }) {
 			isNews[p.load] = true
 			if !slices.ContainsFunc(marks, added.equals) {
-				changed[p.digest] = append(r.makeRoom(marks, p.likeness), added)
+				changed[p.digest] = append(r.makeRoom(marks, added.Folders.Columns), added)
 			}
 		}
 	}
@@ -244,7 +246,8 @@ func (r *reader) putLoad(stored *storedLoad) error {
 }
 
 func (m mark) equals(other mark) bool {
-	return m.By == other.By && m.Holding == other.Holding && m.Name == other.Name && m.Size == other.Size
+	return m.By == other.By && m.Holding == other.Holding && m.Name == other.Name && m.Size == other.Size &&
+		slices.Equal(m.Folders.Values, other.Folders.Values) && m.Folders.Columns == other.Folders.Columns
 }
 
 // saysAll reports whether a stored mark makes another needless, as when a table is copied again.
@@ -279,21 +282,19 @@ func (l Ledger) endedBefore(job uint64) func(other uint64) bool {
 	return func(other uint64) bool { return runs(job) && other < job && !runs(other) }
 }
 
-// makeRoom joins the two oldest marks that count. A name only forgets its oldest edition, whose content stays known.
-func (r *reader) makeRoom(marks []mark, l likeness) []mark {
+// makeRoom joins the two oldest marks that count, of those whose folders have filled some columns.
+func (r *reader) makeRoom(marks []mark, columns uint32) []mark {
 	var places []int
 	var holdings []Holding
 	for i, m := range marks {
-		if holding, counts := r.resolve(m.By, m.Holding); counts {
+		if holding, counts := r.resolve(m.By, m.Holding); counts && m.Folders.Columns == columns {
 			places, holdings = append(places, i), append(holdings, holding)
 		}
 	}
 	if len(places) < maxMarks {
 		return marks
 	}
-	if l != sameName {
-		marks[places[1]] = mark{Holding: holdings[0].join(holdings[1])}
-	}
+	marks[places[1]] = mark{Holding: holdings[0].join(holdings[1]), Folders: folders{Columns: columns}}
 	return slices.Delete(marks, places[0], places[0]+1)
 }
 

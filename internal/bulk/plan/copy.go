@@ -36,7 +36,9 @@ func (s CopyRows) Imports() bool { return s.Where == nil && s.Rewrites == nil }
 func (s CopyRows) KeepsRows() bool { return s.Where == nil || s.Updates }
 
 // copyOptions are those that do not speak of files.
-var copyOptions = []string{"detached", "dry_run", "ignore_unknown_columns", "label", "max_bad_rows", "on_duplicate", "reload", "replace_where"}
+var copyOptions = []string{
+	"detached", "dry_run", "ignore_unknown_columns", "label", "max_bad_rows", "on_duplicate", "reload", "replace_where", "reused_names",
+}
 
 // CheckCopyOptions refuses those that mean nothing for a table.
 func CheckCopyOptions(given map[string]string) error {

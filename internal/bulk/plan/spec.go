@@ -118,6 +118,8 @@ type Options struct {
 	Manifest   bool `cbor:",omitempty"`
 	SkipLoaded bool `cbor:",omitempty"`
 	MarkLoaded bool `cbor:",omitempty"`
+	// ReusedNames says that a file with a loaded one's name and other content has other rows.
+	ReusedNames bool `cbor:",omitempty" since:"7"`
 
 	OnDuplicate  OnDuplicate `cbor:",omitempty"`
 	ReplaceWhere string      `cbor:",omitempty"`
@@ -204,6 +206,8 @@ func (o *Options) set(name, value string) (err error) {
 		o.SkipLoaded, err = format.ParseSwitch(value)
 	case "mark_loaded":
 		o.MarkLoaded, err = format.ParseSwitch(value)
+	case "reused_names":
+		o.ReusedNames, err = format.ParseSwitch(value)
 	case "on_duplicate":
 		if o.OnDuplicate = OnDuplicate(strings.ToLower(value)); o.OnDuplicate == "fail" {
 			o.OnDuplicate = ""

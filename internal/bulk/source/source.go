@@ -23,6 +23,8 @@ const (
 	s3Scheme   = "s3://"
 	// LocalScheme begins the URL of a file that a client has sent.
 	LocalScheme = "local://"
+	// StandardInput is the name under which the import command sends that.
+	StandardInput = "stdin"
 )
 
 // Config says which local files may be read. Object stores are set up by the

@@ -34,6 +34,12 @@ type Lineage struct {
 // A table from before cluster version 6 has only its first id.
 func (t *Table) Identity() int64 { return cmp.Or(t.Lineage.Identity, int64(t.FirstID())) }
 
+// LeastDrawnIdentity is above all ids, and twice as much is still exact as a JSON number.
+const LeastDrawnIdentity = 1 << 52
+
+// IsDrawn is false for the Identity of a table from before cluster version 6.
+func IsDrawn(identity int64) bool { return identity >= LeastDrawnIdentity }
+
 // Doubting returns the lineage of a table that is no longer known to be as fresh as any of its sources.
 func (l Lineage) Doubting() Lineage {
 	l.Sources = slices.Clone(l.Sources)

@@ -30,7 +30,7 @@ type LoadData struct {
 }
 
 // loadOptions are the options of an import that say nothing which LOAD DATA's own clauses do.
-var loadOptions = strings.Fields(`label dry_run detached max_bad_rows replace_where reload skip_loaded
+var loadOptions = strings.Fields(`label dry_run detached max_bad_rows replace_where reload skip_loaded reused_names
 	date_format decimal_separator binary_format two_digit_years`)
 
 // loadEncodings has the character sets in which no byte of a longer character can be a terminator or an escape.

@@ -8,8 +8,8 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// NewIdentity is above all ids, and exact as a JSON number. The simulation replaces it, since its seeds must repeat.
-var NewIdentity = func(schema.TableID) int64 { return 1<<52 + rand.Int64N(1<<52) }
+// NewIdentity draws one. The simulation replaces it, since its seeds must repeat.
+var NewIdentity = func(schema.TableID) int64 { return schema.LeastDrawnIdentity + rand.Int64N(schema.LeastDrawnIdentity) }
 
 // MayMoveFormerCopy reports whether one of the moved tables may have been filled by a release that kept no lineage.
 func (v *View) MayMoveFormerCopy(moves []Move) bool {

@@ -1,0 +1,35 @@
+package loaded
+
+import (
+	"regexp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// folders stands for the values that a file's rows have got from its folders. It is zero if they have got none.
+type folders struct {
+	// Columns is a hash of all the columns' names.
+	Columns uint32 `cbor:"1,keyasint,omitempty"`
+	// Values has, for each column, a hash of its name and one of its value. A mark for several files lacks them.
+	Values [][2]uint32 `cbor:"2,keyasint,omitempty"`
+}
+
+var folderValue = regexp.MustCompile(`/?(.*?)=("(?:\\.|[^"\\])*")`)
+
+// foldersOf takes a Read's FolderValues.
+func foldersOf(values string) (f folders) {
+	for _, match := range folderValue.FindAllStringSubmatch(values, -1) {
+		column := uint32(xxh3.HashString(match[1]))
+		f.Columns, f.Values = (f.Columns+column<<1)|1, append(f.Values, [2]uint32{column, uint32(xxh3.HashString(match[2]))})
+	}
+	return f
+}
+
+// mayGiveSameRows is for files with one content. They have other rows only if some column has got a value in both, and another.
+// If they have filled the same columns, their digests of content have settled that.
+func (f folders) mayGiveSameRows(other folders) bool {
+	return f.Columns != other.Columns && !slices.ContainsFunc(f.Values, func(own [2]uint32) bool {
+		return slices.ContainsFunc(other.Values, func(value [2]uint32) bool { return own[0] == value[0] && own[1] != value[1] })
+	})
+}
