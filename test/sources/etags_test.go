@@ -62,7 +62,7 @@ func TestBytesUnderAnotherETagAreNotLoadedTwice(t *testing.T) {
 			require.Equal(t, "1", c.load("s3://nights/a.csv", "skip_loaded")["skipped_files"])
 			c.refused(importOf("s3://nights/b.csv", "skip_loaded"), "under another name", "mark_loaded")
 			c.requireCount(rows)
-			c.load(put.whole("a.csv", numbered(2*rows, 3*rows)), "") // only its size is the same
+			c.load(put.whole("a.csv", numbered(2*rows, 3*rows)), "reused_names") // only its size is the same
 			c.load("s3://nights/b.csv", "reload")
 			c.requireCount(3 * rows)
 		})

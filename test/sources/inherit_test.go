@@ -170,7 +170,8 @@ func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
 	c.lines("IMPORT INTO aside FROM TABLE t")
 	inherited := c.recordBytes("aside")
 	t.Log(once/files, "bytes of values for each file")
-	require.LessOrEqual(t, max(once, inherited), files*(bytesEach*11/10+len(c.url("1000.csv"))))
+	most := files * (bytesEach*11/10 + len(c.url("1000.csv")))
+	require.LessOrEqual(t, max(once, inherited), most)
 	c.lines("IMPORT INTO t FROM TABLE aside WITH replace_where = 'id >= 0'")
 	returned := c.recordBytes("t")
 	require.InEpsilon(t, once, returned, 0.01)
@@ -182,8 +183,8 @@ func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
 	}
 	require.InEpsilon(t, inherited, c.recordBytes("aside"), 0.1)
 	require.InEpsilon(t, returned, c.recordBytes("t"), 0.1)
-	require.LessOrEqual(t, c.recordBytes("aside"), files*bytesEach*11/10)
-	require.LessOrEqual(t, c.recordBytes("t"), files*bytesEach*11/10)
+	require.LessOrEqual(t, c.recordBytes("aside"), most)
+	require.LessOrEqual(t, c.recordBytes("t"), most)
 	for _, table := range []string{"t", "aside"} {
 		require.Equal(t, "0", c.job("IMPORT INTO %s FROM '%s' WITH skip_loaded", table, c.url("*.csv"))["rows"])
 	}

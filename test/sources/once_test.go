@@ -252,7 +252,7 @@ func TestObjectsWithoutAnETagAreKnownByTheirBytes(t *testing.T) {
 		return url
 	}
 	c.load(put(1, 1e9), "")
-	c.load(put(2, 1e9), "skip_loaded")
+	c.load(put(2, 1e9), "skip_loaded, reused_names")
 	c.load(put(2, 1e9+60), "skip_loaded")
 	require.Equal(t, []string{"1", "2"}, c.lines("SELECT id FROM t ORDER BY id"))
 }
