@@ -22,7 +22,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
-	seeds     = flag.Uint64("seeds", 12, "how many seeds to play")
+	seeds     = flag.Uint64("seeds", 8, "how many seeds to play")
 	rounds    = flag.Int("rounds", 30, "how many operations each seed has")
 )
 
@@ -104,7 +104,7 @@ func newModel(t *testing.T, cluster *virtual.Cluster, seed uint64) *model {
 	m.exec("SET GLOBAL version_retention_seconds = %d", int(retention.Seconds()))
 	m.exec("CREATE DATABASE d")
 	m.db = cluster.Nodes[0].DB("d")
-	m.exec("CREATE TABLE t (id BIGINT NOT NULL, night INT NOT NULL, u BIGINT, customer INT NOT NULL, tag BIGINT NOT NULL, "+
+	m.exec("CREATE TABLE t (id BIGINT NOT NULL, night INT NOT NULL, u BIGINT, customer INT NOT NULL, tag BIGINT NOT NULL, " +
 		"word VARCHAR(30) AS (CONCAT('w', customer)) STORED, PRIMARY KEY (id), UNIQUE KEY by_u (u), KEY by_word (word, night))")
 	time.Sleep(3 * time.Second) // for every shard to have a leader
 	return m

@@ -69,6 +69,7 @@ func (m *model) writeSingleRows() { m.writeAmong(m.rows.sorted()) }
 // writeAmong changes some rows, and adds one of the newest night between two ids.
 func (m *model) writeAmong(all []row) {
 	for _, r := range m.some(all, 8) {
+		r = m.rows[r.id] // it may have given its unique value to an earlier one
 		switch m.IntN(5) {
 		case 0:
 			r.night = m.night
@@ -220,7 +221,9 @@ func (m *model) survivorsNear(removed []row) []row {
 	last := removed[len(removed)*9/10].id
 	near := where(m.rows.sorted(), func(r row) bool { return r.id <= last+20 })
 	// A row that is inserted after one of them must not need a removed row's id.
-	return where(near, func(r row) bool { return !slices.ContainsFunc(removed, func(gone row) bool { return gone.id == r.id+1 }) })
+	return where(near, func(r row) bool {
+		return !slices.ContainsFunc(removed, func(gone row) bool { return gone.id == r.id+1 })
+	})
 }
 
 // thenUndoOrReuse cannot undo the last job if before is nil.
