@@ -63,7 +63,20 @@ I wrote 22 kinds of hostile file at seven sizes each, and sent them to a node of
 Delta schemas of up to 160,000 columns passed their weight, and that series reached 318. The columns that go into a plan now have a bound of their own, and it reaches 232. An Avro record of 22,000 fields reached 200,
 for which a schema now counts six times and not four. Ten imports at once, of each of five kinds, reached 180 to 224.
 
-## Not solved
+## Padding with no header
 
-Under a log that the store hides, a Parquet file with no lake's path and no column ids is equal, in name and bytes, to a plain export. A converted Delta table and Iceberg's
-`add_files` keep such files as they are. The only sure rule refuses every wildcard over Parquet under a policy that keeps the nodes to one prefix, which is the usual policy. It still loads, with a warning.
+sqlcmd with `-h -1` has no ruler to give it away. `NULL` with spaces after it is now a marker in any row: the assembly also stops at a field that begins with `NU` and ends
+in a space or a CR, which is four more instructions for eight fields. The other values' padding is refused if the first rows' columns are in line and a number stands to the right of its own.
+Lines in line are not enough, since PostgreSQL and Db2 export CHAR columns so, and there the spaces are the value's.
+
+## A log that the store hides
+
+A file is refused if its path is one that a lake's writer makes, if its columns have ids, or if its footer names such a writer (delta-rs, Hudi's keys, Iceberg's schema).
+What is left is a file that no lake wrote. Iceberg's `add_files` and a Delta log's absolute paths adopt a plain export where it lies, and change neither it nor its folder.
+So two buckets, one with such a table and one without, give the same answer to every request that the policy allows, and no reader can treat them differently.
+A table may as well adopt a file from another bucket, where no listing would find its log. The file loads as the export that it is, with a warning.
+
+| Other sign | Why not |
+|---|---|
+| Refuse every Parquet wildcard under a hidden folder | That is the usual policy, and a refused optional request must not fail a job. |
+| Spark's names with a UUID for each file, and no `_SUCCESS` | Delta's parts are so, but so are Glue's nightly appends of one part. A Delta table's are in its folder, its partitions or a random prefix, and are refused by their paths. |

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"bulkhead/test/knownbug"
 )
 
 func TestDefaultsOfExporters(t *testing.T) {
@@ -134,14 +132,21 @@ func TestCenturiesInDoubt(t *testing.T) {
 	})
 }
 
-func TestAPaddedNullWithNoHeaderIsInDoubt(t *testing.T) {
-	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, note VARCHAR(9))")
-	c.load(c.write("a.csv", "  1,NULL  \r\n"), "header = false")
-	knownbug.Open(t, "padded-null-with-no-header-loads-as-text", func() error {
-		if stored := c.lines("SELECT note FROM t"); !slices.Equal(stored, []string{"<null>"}) {
-			return fmt.Errorf("%q was stored with no message", stored)
-		}
-		return nil
+func TestPaddingWithNoHeaderIsInDoubt(t *testing.T) {
+	const table, bare = "id INT, note VARCHAR(20)", "header = false"
+	far := strings.Repeat("10001,Nuuk\r\n", 30_000) // past the top, and among records that are cut many at a time
+	requireReadings(t, []reading{
+		{"NULL", table, "a.csv", "  1,NULL  \r\n", bare, nil, "sqlcmd"},
+		{"a late NULL", table, "a.csv", far + "2,NULL        \r\n" + far, bare, nil, "sqlcmd"},
+		{"a late NULL in front", "note VARCHAR(20), id INT", "a.csv", strings.Repeat("a,1\n", 90_000) + "NULL        ,2\n" + strings.Repeat("a,1\n", 99), bare, nil, "sqlcmd"},
+		{"under a header", table, "a.csv", "id,note\n1,NULL  \n", "", nil, "sqlcmd"},
+		{"values", table, "a.csv", "  1,ab    \r\n 20,cde   \r\n", bare, nil, "sqlcmd"},
+		{"a number's NULL", "id INT, note VARCHAR(20), n TEXT", "a.csv", "  1,a,   NULL\n", bare, nil, "sqlcmd"},
+		{"the dialect", table, "a.csv", "  1,NULL  \r\n 20,cde   \r\n", bare + ", dialect = 'sqlcmd'", []string{"1|<null>", "20|cde"}, ""},
+		{"spaces that are meant", table, "a.csv", "  1,ab  \n", bare + ", report_lines = 'load'", []string{"1|ab  "}, ""},
+		{"a word that is meant", table, "a.csv", "1,NULL  \n", bare + `, null = '\\N'`, []string{"1|NULL  "}, ""},
+		{"a CHAR column's export", table, "a.csv", "1,ab  \n2,cde \n", bare, []string{"1|ab  ", "2|cde "}, ""},
+		{"no columns in line", table, "a.csv", " 1,ab \n 20,cde \n", bare, []string{"1|ab ", "20|cde "}, ""},
 	})
 }
 

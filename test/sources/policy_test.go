@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/avro"
 	"github.com/twmb/avro/ocf"
@@ -45,6 +46,13 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 		Price int64 `parquet:"price,id(2)"`
 	}{{1, 5}})))
 	server.WriteFile("bucket/athena/data/rows.avro", []byte(avroWith(t, `{"name": "id", "type": "int", "field-id": 1}`, map[string]any{"id": 1})))
+	for folder, option := range map[string]parquet.WriterOption{
+		"rust": parquet.CreatedBy("delta-rs", "py-1.0.2", "0"), "hudi": parquet.KeyValueMetadata("hoodie_min_record_key", "1"),
+	} {
+		var file bytes.Buffer
+		require.NoError(t, parquet.Write(&file, []pricedRow{{1, 5}}, option))
+		server.WriteFile("bucket/exports/"+folder+"/a.parquet", file.Bytes())
+	}
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Metas: 1, Mutable: true, Env: testcluster.S3Env(policy.URL)})
 	c := connect(t, cluster, "CREATE TABLE t (id INT, price INT)")
 	c.db.SetMaxOpenConns(1)
@@ -54,8 +62,10 @@ func TestAWildcardDoesNotTakeARefusedListingForNoTable(t *testing.T) {
 	c.refused(importOf("s3://bucket/sink/day=5/*", ""), "a Spark streaming sink")
 	c.refused(importOf("s3://bucket/bricks/part-*.csv", ""), "a Databricks write")
 	c.refused(importOf("s3://bucket/random/x7/*", ""), "may not list s3://bucket/random/_delta_log/")
-	c.refused(importOf("s3://bucket/athena/data/**.parquet", ""), "k2x9p.parquet has its columns marked")
-	c.refused("IMPORT INTO t FROM 's3://bucket/eu/*', 's3://bucket/athena/data/*.avro'", "rows.avro has its columns marked")
+	c.refused(importOf("s3://bucket/athena/data/**.parquet", ""), "k2x9p.parquet is marked")
+	c.refused("IMPORT INTO t FROM 's3://bucket/eu/*', 's3://bucket/athena/data/*.avro'", "rows.avro is marked")
+	c.refused(importOf("s3://bucket/exports/rust/*", ""), "a.parquet is marked")
+	c.refused(importOf("s3://bucket/exports/hudi/*", ""), "a.parquet is marked")
 	require.Empty(t, c.lines("SELECT * FROM t"))
 
 	c.load("s3://bucket/hidden/day=5/a.parquet", "")

@@ -86,6 +86,35 @@ func TestAParameterThatIsNoDateComparesWithNone(t *testing.T) {
 	w.is("error 1292", w.execute(w.prepare("DELETE FROM t WHERE d < ?"), seconds))
 }
 
+func TestAParameterIsToldFromAConstantOfItsValue(t *testing.T) {
+	w, with := oneRow(t)
+	blob, seconds := parameter{kind: blobType, bytes: counted("ab")}, exact("1799000000")
+	for _, expression := range []string{"j = ?, 'ab'", "j IN ('ab', ?)", "(SELECT j = v FROM (SELECT ? AS v FROM t) given), 'ab'", "j = COALESCE(?, 'ab')"} {
+		w.is(unsupported, with(expression, blob))
+	}
+	w.is(unsupported, with("j = ?, '12'", parameter{kind: blobType, bytes: counted("12")}))
+	for _, condition := range []string{"d < ?", "? > d", "d NOT IN (?, ?)", "d BETWEEN d AND ?", "(d, n) < (?, 0)"} {
+		w.is("10", with("("+condition+") IS NULL, (d < 1799000000) IS NULL", seconds))
+	}
+	w.is("1ab", w.execute(w.prepare("SELECT CONCAT(j = ?, ?) FROM t"), text("ab"), blob))
+	w.is("error 1292", w.execute(w.prepare("DELETE FROM t WHERE DATE(d) < ? AND n < 1799000000"), seconds))
+	w.is(unsupported, w.execute(w.prepare("UPDATE t SET s = 'ab' WHERE j = ?"), blob))
+	require.Zero(t, w.execute(w.prepare("UPDATE t SET s = ? WHERE j = 'ab'"), blob).code)
+	w.is(unsupported, w.execute(w.prepare("INSERT INTO t (n, x) VALUES (1799000000, CURDATE() < ?)"), seconds))
+}
+
+func TestRareFormsThatMySQLReadsOtherwiseAreRefused(t *testing.T) {
+	c := connect(t, "CREATE TABLE t (d DATE, s VARCHAR(20), took TIME, u BIGINT UNSIGNED)", "INSERT INTO t VALUES ('2027-01-10', 'zzz', '-33:00:00', 18446744073709551615)")
+	for _, expression := range []string{
+		"s IN (d, 'abc')", "s NOT IN ('abc', d)", "GREATEST(d, s) + 0", "LEAST(d, '2028-01-01') > 3000", "CAST(GREATEST(d, s) AS SIGNED)",
+		"JSON_ARRAY(took)", "CAST(took AS JSON)", "JSON_TYPE(JSON_EXTRACT(JSON_ARRAY(d), '$[0]'))",
+		"d + INTERVAL u DAY", "d - INTERVAL u SECOND", "d + INTERVAL '18446744073709551615' MONTH",
+	} {
+		c.fails(1235, "SELECT "+expression+" FROM t")
+	}
+	c.gives("2027-01-10,1,ARRAY,DATE", "SELECT GREATEST(d, s), d IN (s, d), JSON_TYPE(JSON_ARRAY(d)), JSON_TYPE(CAST(d AS JSON)) FROM t")
+}
+
 func TestARecursiveQuerySendsIntegersThatOutgrowItsFirstRow(t *testing.T) {
 	w := connect(t, "CREATE TABLE t (n TINYINT)", "INSERT INTO t VALUES (100)").wire()
 	w.is("300", w.execute(w.prepare(

@@ -51,6 +51,7 @@ var (
 	mayBeRulerOfSkipped = &Doubt{"this line of dashes may belong to the skipped header", "one more in skip_rows, or report_lines = 'load'"}
 	mayBeHeader         = &Doubt{"this line has only names of columns, but the dialect has no header",
 		`header = true, with quote = '"' if its fields are enclosed; or repeated_header = 'load' if it is a row`}
+	mayBePadded   = &Doubt{"the columns are in line as in a report, whose spaces belong to no value", "dialect = 'sqlcmd', or report_lines = 'load' to keep them"}
 	mayBeRowCount = &Doubt{"this line may be a report's last words, and no row", "report_lines = 'skip' or 'load', or dialect = 'sqlcmd' or 'oracle'"}
 	mayBeLeftOut  = &Doubt{"the object lacks this column, which has a default, but Spark, BigQuery and Snowflake leave out NULLs",
 		"missing_member = 'null' or 'default'"}

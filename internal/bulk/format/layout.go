@@ -104,6 +104,10 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 		refusal.Line += skipped
 		return layout{}, refusal
 	}
+	if refusal := r.checkPadding(&result, top[result.size:], final); refusal != nil {
+		refusal.Line += skipped
+		return layout{}, refusal
+	}
 	if refusal := r.checkShellEncoding(&result, top[result.size:], final); refusal != nil {
 		return layout{}, refusal
 	}

@@ -21,6 +21,8 @@ const (
 	snowflakeMarker
 	// nulMarker is bcp's empty string.
 	nulMarker
+	// paddedWord is sqlcmd's NULL in a wide column.
+	paddedWord
 )
 
 const (
@@ -39,7 +41,14 @@ func markerOf(raw []byte) markers {
 	case "\x00":
 		return nulMarker
 	}
+	if isPaddedNull(raw) {
+		return paddedWord
+	}
 	return 0
+}
+
+func isPaddedNull(raw []byte) bool {
+	return len(raw) > len(wordNull) && raw[len(raw)-1] == ' ' && string(bytes.TrimRight(raw, " ")) == wordNull
 }
 
 // MayMarkNull reports whether some exporter writes the text, without quotes, for NULL.
@@ -67,7 +76,7 @@ func (r *Reader) doubtedMarkers(l *layout, top []byte) (doubted markers) {
 	if l.quotesHeader(top) {
 		doubted |= otherWords
 	}
-	return doubted | sqlWords | snowflakeMarker
+	return doubted | sqlWords | paddedWord | snowflakeMarker
 }
 
 // hasField reports whether text has the field between delimiters or line ends.
@@ -145,6 +154,8 @@ func HintAtMarker(field *Field) string {
 		return ""
 	case marker == snowflakeMarker:
 		return "; it " + mayBeSnowflakesNull.sign + ": give " + asSnowflake
+	case marker == paddedWord:
+		return "; if it stands for NULL, give dialect = 'sqlcmd'"
 	case marker == nulMarker:
 		return "; it " + mayBeEmpty.sign + ": give dialect = 'bcp'"
 	}

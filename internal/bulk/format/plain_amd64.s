@@ -11,6 +11,7 @@ EIGHT(zero<>, 0)
 EIGHT(twoCapitals<>, 0xDFDF)
 EIGHT(startOfNull<>, 0x554E) // NU
 EIGHT(pastMarker<>, 7)       // a marker, a CR and a separator are shorter
+EIGHT(pastSpace<>, 0x21)
 EIGHT(odd<>, const_oddStop)
 EIGHT(last<>, const_lineStop)
 EIGHT(eightOn<>, 0x80000)
@@ -188,7 +189,7 @@ TEXT ·cutMarked(SB), NOSPLIT, $0-40
 
 eight:
 	// Y2 marks the fields that are quoted, and Y3 those that may be markers: they begin with the syntax's, a backslash
-	// or a NUL, or are short and begin as NULL does.
+	// or a NUL, or begin as NULL does and are short or end in a space or a CR.
 	VPMOVSXWD plainCuts_places(DI)(CX*2), Y0
 	VPMOVSXWD (plainCuts_places+2)(DI)(CX*2), Y1
 	VMOVDQU   (plainCuts_around+2)(DI)(CX*4), Y4
@@ -196,6 +197,10 @@ eight:
 	VPCMPEQD  startOfNull<>(SB), Y5, Y5
 	VPSUBD    Y0, Y1, Y6
 	VPSUBD    pastMarker<>(SB), Y6, Y6
+	VMOVDQU   (plainCuts_around+4)(DI)(CX*4), Y7
+	VPAND     oneByte<>(SB), Y7, Y7
+	VPSUBD    pastSpace<>(SB), Y7, Y7
+	VPOR      Y7, Y6, Y6
 	VPSRAD    $31, Y6, Y6
 	VPAND     Y6, Y5, Y5
 	VPAND     oneByte<>(SB), Y4, Y4

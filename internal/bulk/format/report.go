@@ -81,6 +81,39 @@ func (r *Reader) findRuler(l *layout, rows []byte) *Error {
 	return nil
 }
 
+// checkPadding knows a report with no header by its first rows: their columns are in line, a number stands to the right
+// of its own, and a text column would keep spaces. An export of CHAR columns pads no number.
+func (r *Reader) checkPadding(l *layout, rows []byte, final bool) *Error {
+	if d := &r.dialect; !d.NoHeader || d.ReportLines != "" || d.Exporter != "" {
+		return nil
+	}
+	var widths []int
+	padsNumber, kept := false, -1
+	r.split.reset(l.syntax, rows, final)
+	for row := 0; row < sampledRows && r.split.next() == gotRecord && len(r.split.fields) == len(l.slots); row++ {
+		for i, field := range r.split.fields {
+			width := utf8.RuneCount(field.Text)
+			if row == 0 {
+				widths = append(widths, width)
+			} else if width != widths[i] {
+				return nil
+			}
+			isNumber := paddedNumber.Match(field.Text)
+			padsNumber = padsNumber || isNumber
+			if l.slots[i] >= 0 && r.columns.Columns[l.slots[i]].Kind == schema.Text &&
+				(bytes.HasSuffix(field.Text, []byte(" ")) || isNumber && bytes.HasSuffix(field.Text, []byte(wordNull))) {
+				kept = i
+			}
+		}
+	}
+	if !padsNumber || kept < 0 {
+		return nil
+	}
+	return &Error{Line: l.lines + 1, Column: l.name(kept), Cause: mayBePadded.Error()}
+}
+
+var paddedNumber = regexp.MustCompile(`^ +(-?[\d.]+|NULL)$`)
+
 // crossedRuler is psql's, between the names and the values of several columns.
 var crossedRuler = regexp.MustCompile(`^-{3,}(\+-{3,})+\r?$`)
 

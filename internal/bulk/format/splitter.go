@@ -189,7 +189,7 @@ func (s *splitter) unquotedField(from int) (field []byte, null bool, stop int, r
 		raw = bytes.Trim(raw, " ") // a NULL stands to the right among numbers
 	}
 	null = s.nulls.spell(raw) || s.isEscapedNull(raw)
-	if len(raw) <= longestMarker && !null {
+	if !null && (len(raw) <= longestMarker || isPaddedNull(raw)) {
 		marker := markerOf(raw)
 		if marker == nulMarker && s.nulls.nulIsEmpty {
 			return raw[:0], false, stop, gotRecord

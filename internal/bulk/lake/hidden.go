@@ -19,7 +19,7 @@ import (
 var serialParts = regexp.MustCompile(`[-\da-f]{36}|\d+`)
 
 // RefuseMarked is for files that a wildcard has matched below a log that the store hides. Wherever they lie and
-// whatever their names, those of a lake have its marks on their columns. It asks about one file of each form of name.
+// whatever their names, those of a lake have its marks on their columns or in their footers. It asks about one file of each form of name.
 func RefuseMarked(ctx context.Context, files []source.Object, isMarked func(context.Context, source.Object) (bool, error)) error {
 	const atOnce = 16
 	group, ctx := goroutines.NewGroup(ctx)
@@ -35,7 +35,7 @@ func RefuseMarked(ctx context.Context, files []source.Object, isMarked func(cont
 			if marked, err := isMarked(ctx, o); !marked {
 				return err
 			}
-			return fault.New(fault.BadInput, "%s has its columns marked as in a Delta, Iceberg or Hudi table, and the nodes may not list the "+
+			return fault.New(fault.BadInput, "%s is marked as a file of a Delta, Iceberg or Hudi table, and the nodes may not list the "+
 				"folders above it for the log that would say whether it still counts: allow that, or name the files in full or in a manifest", o.URL)
 		})
 	}
@@ -63,7 +63,7 @@ func IsMarkedParquet(ctx context.Context, sources *source.Sources, o source.Obje
 	if _, isUnreadable := errors.AsType[*parquet.Error](err); isUnreadable {
 		return false, nil
 	}
-	return err == nil && slices.ContainsFunc(file.Fields(), isOfLake), err
+	return err == nil && (file.IsWrittenForLake() || slices.ContainsFunc(file.Fields(), isOfLake)), err
 }
 
 // isOfLake holds for each column that Iceberg writes or Delta maps, and for one that Hudi adds.

@@ -58,7 +58,7 @@ func convertSides(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 		}
 		left := underOneCollation(ctx, sides[0], list)
 		if isText(left.Type(ctx)) && hasType(ctx, list, types.IsTime) && hasType(ctx, list, isText) {
-			left, list = refusingOddDate(ctx, left), mapped(ctx, list, refusingOddDate)
+			left, list = refusingNoDate(ctx, refusingOddDate(ctx, left)), mapped(ctx, list, refusingOddDate)
 		}
 		all := allAlike(ctx, append([]sql.Expression{left}, list...))
 		if all == nil {
@@ -89,6 +89,16 @@ func refusingOddDate(ctx *sql.Context, e sql.Expression) sql.Expression {
 			return nil, fault.NotSupported("the spelling '%.64s' in an IN of dates and text (use CAST)", text)
 		}
 		return value, err
+	})
+}
+
+// refusingNoDate is for the text that such an IN looks for. Read as dates, all texts that are none are equal.
+func refusingNoDate(ctx *sql.Context, e sql.Expression) sql.Expression {
+	return wrap("some date", e, e.Type(ctx), func(ctx *sql.Context, value any) (any, error) {
+		if _, _, isDate := sqlvalue.ReadInstant(ctx, value); !isDate {
+			return nil, fault.NotSupported("looking for '%.64s', which is no date, in an IN of dates and text (use CAST)", sqlvalue.Scalar(value))
+		}
+		return value, nil
 	})
 }
 

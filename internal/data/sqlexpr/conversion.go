@@ -51,6 +51,7 @@ func asNumeric(ctx *sql.Context, e sql.Expression) sql.Expression {
 	case types.IsTimespan(t): // the result's places would be those of the TIME, which its type does not tell
 		return refused(ctx, retyped(e, types.Float64), "arithmetic on a TIME (use TIMEDIFF, TIME_TO_SEC or INTERVAL)")
 	default:
+		e = refusingDateOrText(ctx, e)
 		return wrap("numeric", e, types.Float64, func(ctx *sql.Context, value any) (any, error) { return sqlvalue.DoubleOf(ctx, value), nil })
 	}
 }
@@ -68,6 +69,14 @@ func ParsesText(ctx *sql.Context, e sql.Expression) (asNumber, asDate bool) {
 func asReadable(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if t := e.Type(ctx); types.IsDateType(t) || isBytes(t) && isA[*expression.Literal](e) || choosesHex(e) {
 		return asNumeric(ctx, e)
+	}
+	return refusingDateOrText(ctx, e)
+}
+
+// refusingDateOrText is for a number. MySQL makes one of all the digits of a date that GREATEST has chosen, although its type is text.
+func refusingDateOrText(ctx *sql.Context, e sql.Expression) sql.Expression {
+	if c, ok := e.(*call); ok && isExtreme(c.name) && isString(c.typ) && hasType(ctx, c.args, types.IsTime) {
+		return refused(ctx, e, "GREATEST or LEAST of a date and text as a number (use CAST)")
 	}
 	return e
 }

@@ -35,6 +35,9 @@ func jsonFunctions() map[string]builtin {
 			if cast, ok := a.call.args[0].(*call); ok && strings.HasPrefix(cast.format, "convert(") && castKind(a.ctx, cast) != "" {
 				return castKind(a.ctx, cast)
 			}
+			if _, isString := a.json(0).(string); isString && holdsTime(a.ctx, a.call.args[0]) {
+				return fault.NotSupported("JSON_TYPE of a string from a document that is made with a date or time")
+			}
 			return jsonType(a.json(0))
 		}},
 		"json_depth":         at(types.Int64, func(v any) any { return sqljson.DepthOf(v) }),

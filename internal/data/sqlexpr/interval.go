@@ -1,6 +1,7 @@
 package sqlexpr
 
 import (
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqlvalue"
 )
 
@@ -115,7 +117,9 @@ func shift(ctx *sql.Context, from sql.Expression, by *expression.Interval, back 
 	read, as := intervalReader(unit)
 	c := operator(name+"(%s, INTERVAL %s "+unit+")", typ, func(a *arguments) any {
 		amount, ok := read(a)
-		if back {
+		if !ok && mayWrap(a) {
+			return fault.NotSupported("an INTERVAL of 2^63 or more, which MySQL may take for a negative one,")
+		} else if back {
 			amount = -amount
 		}
 		if types.IsTimespan(typ) {
@@ -144,6 +148,16 @@ func shift(ctx *sql.Context, from sql.Expression, by *expression.Interval, back 
 	}, from, as(ctx, by.Child))
 	c.digits = scale
 	return c
+}
+
+// mayWrap reports whether an interval's operand is past the signed integers, and was unsigned or text.
+func mayWrap(a *arguments) bool {
+	operand := a.call.args[1]
+	for c, ok := operand.(*call); ok && c.hidden; c, ok = operand.(*call) {
+		operand = c.args[0]
+	}
+	t := operand.Type(a.ctx)
+	return (isUnsigned(t) || isString(t)) && sqlvalue.IntegerOf(nil, a.values[1]) == math.MaxInt64
 }
 
 // ErrDatetimeOverflow is the number of the warning that a result fell outside the calendar, and so is NULL.

@@ -2,9 +2,11 @@ package sqlexpr
 
 import (
 	"encoding/hex"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/fault"
@@ -21,7 +23,7 @@ func asJSON(ctx *sql.Context, e sql.Expression) sql.Expression {
 	case isBytes(t):
 		return refused(ctx, retyped(e, types.JSON), "a binary string as a JSON value")
 	case types.IsTimespan(t):
-		e = printedAs("json text", e, scaledTime{t, sqlvalue.MicroDigits}, types.LongText)
+		e = printedAs("json text", refusingLongTime(ctx, e), scaledTime{t, sqlvalue.MicroDigits}, types.LongText)
 	case types.IsTime(t) && !types.IsDateType(t):
 		e = asText(ctx, retyped(e, datetime(sqlvalue.MicroDigits)))
 	case !isNumber(t):
@@ -37,6 +39,29 @@ func asJSON(ctx *sql.Context, e sql.Expression) sql.Expression {
 			value = sqljson.Double(f)
 		}
 		return types.JSONDocument{Val: value}, nil
+	})
+}
+
+// refusingLongTime is for a TIME in a document, where MySQL keeps only five bits of its hours.
+func refusingLongTime(ctx *sql.Context, e sql.Expression) sql.Expression {
+	return wrap("short time", e, e.Type(ctx), func(ctx *sql.Context, value any) (any, error) {
+		if d, _ := sqlvalue.DurationOf(ctx, value); d.Abs() >= 32*time.Hour {
+			return nil, fault.NotSupported("a TIME of 32 hours or more in JSON (write CAST(… AS CHAR))")
+		}
+		return value, nil
+	})
+}
+
+// holdsTime reports whether a date or time is made a JSON value inside e. It is a string from then on.
+func holdsTime(ctx *sql.Context, e sql.Expression) bool {
+	return transform.InspectExpr(ctx, e, func(ctx *sql.Context, e sql.Expression) bool {
+		c, ok := e.(*call)
+		for ok = ok && c.hidden && c.name == "json"; ok && c.hidden; c, ok = c.args[0].(*call) {
+			if isTemporal(c.args[0].Type(ctx)) {
+				return true
+			}
+		}
+		return false
 	})
 }
 

@@ -1,6 +1,7 @@
 package sqlexpr
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -11,11 +12,13 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/data/sqlvalue"
 )
 
-// A compared parameter is a plain constant, so that an index can serve it. In the few places where MySQL tells the two apart, its value gives it away.
+// A compared parameter is a plain constant, so that an index can serve it. In the few places where MySQL tells the two apart,
+// the planner says which constants it has built from parameters. Where it does not, a parameter's value gives it away.
 
 type sentKey struct{}
 
@@ -23,6 +26,8 @@ type sentKey struct{}
 type sent struct {
 	tree   sqlparser.SQLNode
 	values []sqltypes.Value
+	// placeOf, if set, returns the place among values of a constant that was built from a parameter.
+	placeOf func(sql.Expression) (int, bool)
 	// origin, if set, is as in EnumCheck.
 	origin func(sql.Expression) sql.Expression
 }
@@ -33,6 +38,16 @@ func WithParameters(ctx *sql.Context, tree sqlparser.SQLNode, values []sqltypes.
 		return ctx
 	}
 	return ctx.WithContext(context.WithValue(ctx.Context, sentKey{}, sent{tree: tree, values: values}))
+}
+
+// WithPlaces lets parameters be told from constants that have their values.
+func WithPlaces(ctx *sql.Context, placeOf func(sql.Expression) (int, bool)) *sql.Context {
+	s, _ := ctx.Value(sentKey{}).(sent)
+	if len(s.values) == 0 {
+		return ctx
+	}
+	s.placeOf = placeOf
+	return ctx.WithContext(context.WithValue(ctx.Context, sentKey{}, s))
 }
 
 // WithOrigins lets BLOB parameters be followed through aliases, derived tables and subqueries.
@@ -84,28 +99,36 @@ func (s sent) pair(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expre
 	if types.IsJSON(left.Type(ctx)) && s.isBlob(right) || types.IsJSON(right.Type(ctx)) && s.isBlob(left) {
 		return nil, nil, errAmbiguousBlob
 	}
-	return s.beside(ctx, left, right), s.beside(ctx, right, left), nil
+	newLeft, leftErr := s.beside(ctx, left, right)
+	newRight, rightErr := s.beside(ctx, right, left)
+	return newLeft, newRight, cmp.Or(leftErr, rightErr)
 }
 
-func (s sent) beside(ctx *sql.Context, e, other sql.Expression) sql.Expression {
+var errAmbiguousNumber = fault.NotSupported("comparing a date with a number that is none, and is both a parameter and a constant of this statement,")
+
+func (s sent) beside(ctx *sql.Context, e, other sql.Expression) (sql.Expression, error) {
 	literal, ok := e.(*expression.Literal)
 	if !ok || !types.IsTime(other.Type(ctx)) || !isNumber(literal.Typ) || literal.Value() == nil || isZero(literal.Value()) {
-		return e
+		return e, nil
 	} else if _, _, isDate := sqlvalue.ReadInstant(ctx, literal.Value()); isDate {
-		return e
+		return e, nil
 	}
 	number := sqlvalue.DoubleOf(nil, literal.Value())
 	isNumeric := func(v sqltypes.Value) bool { return v.IsIntegral() || v.IsFloat() || v.Type() == sqltypes.Decimal }
-	if !s.gave(isNumeric, func(text string) bool { return sqlvalue.DoubleOf(nil, text) == number }) {
-		return e
+	switch mayBe, isSure := s.gave(e, isNumeric, func(text string) bool { return sqlvalue.DoubleOf(nil, text) == number }); {
+	case !mayBe:
+		return e, nil
+	case !isSure:
+		return nil, errAmbiguousNumber
 	}
 	ctx.Warn(mysql.ERTruncatedWrongValue, "Incorrect datetime value: '%v'", literal.Value())
-	return null
+	return null, nil
 }
 
 func (s sent) isBlob(e sql.Expression) bool {
 	if literal, ok := e.(*expression.Literal); ok {
-		return s.gave(spellsText, func(text string) bool { return literal.Value() == any(text) })
+		mayBe, _ := s.gave(e, spellsText, func(text string) bool { return literal.Value() == any(text) })
+		return mayBe
 	} else if c, ok := e.(*call); ok && c.hidden {
 		return s.isBlob(c.args[0])
 	}
@@ -117,11 +140,19 @@ func (s sent) isBlob(e sql.Expression) bool {
 	return slices.ContainsFunc(sources, s.isBlob)
 }
 
-// gave reports whether a parameter of a kind has a value that none of the statement's constants has.
-func (s sent) gave(isOfKind func(sqltypes.Value) bool, matches func(string) bool) bool {
-	return slices.ContainsFunc(s.values, func(v sqltypes.Value) bool { return isOfKind(v) && matches(v.ToString()) }) &&
-		!sqltree.Contains(s.tree, func(node sqlparser.SQLNode) bool {
-			constant, ok := node.(*sqlparser.SQLVal)
-			return ok && constant.Type != sqlparser.ValArg && matches(string(constant.Val))
-		})
+// gave reports whether a constant may be a parameter of a kind. One that was converted after it was built has lost its place.
+func (s sent) gave(e sql.Expression, isOfKind func(sqltypes.Value) bool, matches func(string) bool) (mayBe, isSure bool) {
+	if s.placeOf != nil {
+		if at, isParameter := s.placeOf(e); isParameter {
+			return isOfKind(s.values[at]), true
+		}
+	}
+	if !slices.ContainsFunc(s.values, func(v sqltypes.Value) bool { return isOfKind(v) && matches(v.ToString()) }) {
+		return false, true
+	}
+	isWritten := sqltree.Contains(s.tree, func(node sqlparser.SQLNode) bool {
+		constant, ok := node.(*sqlparser.SQLVal)
+		return ok && constant.Type != sqlparser.ValArg && matches(string(constant.Val))
+	})
+	return !isWritten || s.placeOf == nil, !isWritten
 }

@@ -1,6 +1,9 @@
 package planner
 
 import (
+	"strconv"
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -16,7 +19,8 @@ func (b *binder) declarer() sqlexpr.Declarer {
 		case *expression.GetField:
 			return b.declareColumn(b.columns[e.Index()]), true
 		case *expression.Literal:
-			if b.parameters[e] {
+			_, selects := b.tree.(ast.SelectStatement)
+			if _, isParameter := b.parameters[e]; isParameter && selects {
 				return sqlexpr.DeclareParameter(e), true
 			}
 		case *executor.Subquery:
@@ -28,15 +32,23 @@ func (b *binder) declarer() sqlexpr.Declarer {
 	}}
 }
 
-// noting keeps a query's parameters known as such, so that the types of its results do not depend on their sizes.
+// noting keeps parameters known as such, so that the types of a query's results do not depend on their sizes, and
+// comparisons can tell them from constants. It spares the rows of an INSERT, which may have thousands.
 func (b *binder) noting(parameters map[string]ast.Expr) map[string]ast.Expr {
-	if _, selects := b.tree.(ast.SelectStatement); !selects {
-		return parameters
+	if insert, ok := b.tree.(*ast.Insert); ok {
+		if _, selects := insert.Rows.(ast.SelectStatement); !selects {
+			return parameters
+		}
 	}
-	b.parameters = make(map[sql.Expression]bool, len(parameters))
-	noted, note := make(map[string]ast.Expr, len(parameters)), func(e sql.Expression) { b.parameters[e] = true }
+	b.parameters = make(map[sql.Expression]int, len(parameters))
+	b.ctx = sqlexpr.WithPlaces(b.ctx, func(e sql.Expression) (int, bool) {
+		at, ok := b.parameters[e]
+		return at, ok
+	})
+	noted := make(map[string]ast.Expr, len(parameters))
 	for name, value := range parameters {
-		noted[name] = sqlexpr.Noted(value, note)
+		number, _ := strconv.Atoi(strings.TrimPrefix(name, "v")) // the gateway has named them
+		noted[name] = sqlexpr.Noted(value, func(e sql.Expression) { b.parameters[e] = number - 1 })
 	}
 	return noted
 }

@@ -106,8 +106,8 @@ type binder struct {
 	changeable []*ast.AliasedTableExpr
 	// subqueries has what each was planned from.
 	subqueries map[*executor.Query]*query
-	// parameters are the constants that a query's placeholders have become.
-	parameters map[sql.Expression]bool
+	// parameters are the constants that the placeholders have become, with their places.
+	parameters map[sql.Expression]int
 	// root is the plan of the statement's own rows.
 	root executor.Operator
 }

@@ -90,3 +90,13 @@ func (w writer) durationTicks(field string) (int64, error) {
 	}
 	return 0, nil
 }
+
+// IsWrittenForLake reports whether the footer names a program that writes only the files of a lake's tables.
+func (f *File) IsWrittenForLake() bool {
+	for key := range f.writer.properties {
+		if strings.HasPrefix(key, "hoodie_") || key == "iceberg.schema" {
+			return true
+		}
+	}
+	return strings.HasPrefix(f.writer.createdBy, "delta-rs")
+}
