@@ -58,7 +58,8 @@ func convertSides(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 		}
 		left := underOneCollation(ctx, sides[0], list)
 		if isText(left.Type(ctx)) && hasType(ctx, list, types.IsTime) && hasType(ctx, list, isText) {
-			left, list = refusingNoDate(ctx, refusingOddDate(ctx, left)), mapped(ctx, list, refusingOddDate)
+			left, list = refusingOddDate(ctx, left), mapped(ctx, list, refusingOddDate)
+			return expression.NewOr(anyEqual(ctx, left, list), refusingNoDate(left)), nil
 		}
 		all := allAlike(ctx, append([]sql.Expression{left}, list...))
 		if all == nil {
@@ -92,13 +93,13 @@ func refusingOddDate(ctx *sql.Context, e sql.Expression) sql.Expression {
 	})
 }
 
-// refusingNoDate is for the text that such an IN looks for. Read as dates, all texts that are none are equal.
-func refusingNoDate(ctx *sql.Context, e sql.Expression) sql.Expression {
-	return wrap("some date", e, e.Type(ctx), func(ctx *sql.Context, value any) (any, error) {
+// refusingNoDate is false. It is for a text that such an IN has not found: read as dates, all texts that are none are equal.
+func refusingNoDate(e sql.Expression) sql.Expression {
+	return wrap("some date", e, types.Boolean, func(ctx *sql.Context, value any) (any, error) {
 		if _, _, isDate := sqlvalue.ReadInstant(ctx, value); !isDate {
 			return nil, fault.NotSupported("looking for '%.64s', which is no date, in an IN of dates and text (use CAST)", sqlvalue.Scalar(value))
 		}
-		return value, nil
+		return false, nil
 	})
 }
 
