@@ -56,7 +56,7 @@ func (s *Service) Select(ctx context.Context, w Selection) (catalog.Job, error) 
 	}
 	job.Removes = spec.Removes
 	if job.Kind == fence.Update && !w.Serializable && s.suitsBackfill(ctx, spec, w.Table) {
-		job.Kind, job.AdmitsLoads = fence.Rewrite, true
+		job.Kind, job.AdmitsLoads, job.FreesEntries = fence.Rewrite, true, w.Table.MayFreeKeys(spec.Transform.Assigns)
 		return s.Submit(ctx, job, w.Table, spec)
 	}
 	return s.submitWrite(ctx, job, w.Table, spec)
@@ -79,6 +79,9 @@ func (c *changing) runSelection(ctx context.Context) error {
 		return p, err
 	})
 	if err != nil {
+		return err
+	}
+	if err := c.checkSelectionUnskipped(ctx, p.Table); err != nil {
 		return err
 	}
 	if err := c.ReadSourceAt(ctx, p, c.Job.Version); err != nil {
@@ -104,15 +107,9 @@ func CountUpdated(progress *job.Progress, picked, changed int64) {
 	progress.Update(func(p *catalog.Progress) { p.ReplacedRows, p.DuplicateRows = picked, picked-changed })
 }
 
-// MayChangeKeys reports whether an UPDATE may give rows other primary keys. One that writes a row anew changes a hidden key too.
+// MayChangeKeys reports whether an UPDATE may give rows other primary keys.
 func MayChangeKeys(spec plan.Spec, t *schema.Table) bool {
-	var changes func(position int) bool
-	changes = func(position int) bool {
-		c := t.Columns[position]
-		return spec.Transform.Assigns(c.Name) || c.OnUpdate != "" || c.Type.Kind == schema.RowID ||
-			c.Generated != nil && slices.ContainsFunc(c.Generated.Columns, changes)
-	}
-	return slices.ContainsFunc(t.Indexes[0].Columns, changes)
+	return t.MayChangeKey(0, spec.Transform.Assigns)
 }
 
 // suitsBackfill reports whether an UPDATE picks at least half of a large table. In place, it would write each of those

@@ -10,6 +10,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/lake"
@@ -66,6 +67,7 @@ func (g *reloadGuard) open(ctx context.Context, job catalog.Job) (err error) {
 	a := loaded.Attempt{
 		Job: job, Into: g.plan.Table, DryRun: options.DryRun, AllowsTwins: options.Reload || options.MarkLoaded, Declares: options.MarkLoaded,
 		Reloads: options.Reload || options.MarkLoaded || g.plan.Removes != nil, SkipsLoaded: options.SkipLoaded, ResolvesDuplicates: g.plan.NeedsDraft(),
+		ReusesNames: options.ReusedNames || options.Reload,
 	}
 	if a.Filters, err = g.plan.Filters(); err != nil {
 		return err
@@ -104,6 +106,7 @@ func (g *reloadGuard) EnterAgain(ctx context.Context) { g.startEntering(ctx, tru
 
 func (g *reloadGuard) startEntering(ctx context.Context, again bool) {
 	g.entering.Go(func() (err error) {
+		defer timeline.Begin(ctx, "enter files")()
 		err = g.opening.Wait()
 		if err == nil && again && !g.attempt.State.Former { // a rival may have brought an earlier release's digests
 			var state loaded.State

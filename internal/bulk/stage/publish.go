@@ -2,10 +2,12 @@ package stage
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog"
@@ -15,8 +17,16 @@ import (
 func (c *Pipeline) Publish(ctx context.Context, p catalog.Publication) (err error) {
 	defer func() { c.mayHaveRivals = fault.Is(err, fault.Conflict) }()
 	c.Progress.Enter(job.PhasePublish)
+	defer timeline.Begin(ctx, "publish")()
 	testhook.Wait(ctx, "before-publish")
-	p = c.Completed(p)
+	err = c.commit(ctx, c.Completed(p))
+	if errors.Is(context.Cause(ctx), job.ErrPublished) {
+		return nil
+	}
+	return err
+}
+
+func (c *Pipeline) commit(ctx context.Context, p catalog.Publication) error {
 	if c.Job.IsJoint() {
 		return c.Catalog.PublishJointly(ctx, c.Hold, p, c.checkStaged)
 	}
@@ -32,6 +42,7 @@ func (c *Pipeline) checkStaged(ctx context.Context) error {
 	if !c.stagedOnDisk {
 		return nil
 	}
+	defer timeline.Begin(ctx, "hash staged files")()
 	layout, _ := c.Catalog.Map()
 	var shards []int
 	for shard := range layout.Shards {
