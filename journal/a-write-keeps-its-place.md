@@ -21,20 +21,27 @@ Only the last was built, in `a4c9f98c`. None was timed.
 
 A ticket that changes hands must not begin to hold up more than it did, since those behind it have looked. So a waiting UPDATE of over 10,000 rows has its real condition, and a LOAD DATA with REPLACE or IGNORE counts as a correction from the start. Later removals may pass a backfill, so one that fails gives back a new number.
 
-My wrong guess was that every waiting UPDATE could have its condition. One of two rows then held up a correction, which `TestAnUpdateThatWaitsHoldsUpNoImport` forbids. A small one holds up no import, as in `d18a1e75`. If it becomes the workers' job after all, it takes a new place, and a `replace_where` that was behind it goes first.
+My wrong guess was that every waiting UPDATE could have its condition. One of two rows then held up a correction, which `TestAnUpdateThatWaitsHoldsUpNoImport` forbids. A small one holds up no import, as in `d18a1e75`.
 
-## Still wrong: a DELETE that has no ticket yet
+## Three more ways to lose the order
 
-A DELETE takes no ticket until it meets a job or becomes one. An import that skips can come meanwhile. Let it bring a stored key and a new one, both within the DELETE's condition. With the DELETE first both stay, and with the import first neither does. Here only the new one stays, so no serial order explains it. `TestAnImportSkipsNoRowOfADeleteThatHasNoPlace` is the expected failure.
+All three were found by reading, and `test/order/lapse_test.go` then showed each.
 
-| Option, none built | Why not |
+**A small UPDATE that starved took a new place for its job,** and a `replace_where` behind it removed all 2,000 rows that it was to move. Its old place had no condition, so later corrections had gone on without a look at it.
+
+| Option | Outcome |
 |---|---|
-| Every DELETE takes a ticket | Two writes to the catalog for the smallest. |
-| The draft goes on guarding its skipped keys | The DELETE runs again, and removes the row then. |
-| The skip moves the stored row's ticket | A night that is sent again would be written again. The old content would outlive a confirmed DELETE, and UNDO of its own import would fail. |
-| A ticket after some time as a transaction | It only narrows the gap, and a fault would give 1297 to DELETEs that now get through. |
-| 1213 if any import has skipped a row since the line | Right, but a slow DELETE would never end beside a feed that repeats itself. |
-| 1213 if one has skipped one of the DELETE's own rows | The most promising. The skipped keys must be kept, and checked by commits and by workers. |
+| Stay a transaction, or a job from a query, while anyone waits behind | Not built. Both lose to the writers that starved it. |
+| Keep the old place, and take a new one too | The job would wait for the `replace_where`, which waits for the old place. |
+| The job borrows the place, and waits for the corrections that claimed before it asked | Chosen (`Ticket.Passed`). It waits only for claims, so no circle forms, and later corrections see its condition. |
+
+**A commit did not notice that its place had lapsed.** It now looks once it has its locks and its timestamp, so whoever goes on after the lapse meets those locks. That is one read of the catalog, for writes that have a place.
+
+**A job under SERIALIZABLE missed a LOAD DATA that committed as a transaction after its last look.** So it did an UPDATE that moved a later import's row into the condition, which nobody had thought of. Its claim now keeps transactions off every row that meets the condition, whatever its ticket.
+
+## A DELETE that has no ticket yet
+
+An import that skips can come before a DELETE has its place: see [a skip beside a removal](a-skip-beside-a-removal.md).
 
 ## `skip_loaded` and UNDO
 
