@@ -40,7 +40,7 @@ func (it *Iter) newBulkPlaces(lanes []Lane) (made []*place) {
 			continue
 		}
 		p := newPlace(lane, it.records, it.only)
-		p.reader, p.files = it, it.files
+		p.reader, p.files, p.inBulk = it, it.files, true
 		isLong := func(run *Run) bool { return run.Longest > longPage }
 		// An iterator keeps its block, however long that is.
 		if lane.entries() >= longLane && !slices.ContainsFunc(lane, isLong) {
@@ -227,7 +227,7 @@ func (r *plainPages) next(page *columnPage) (more bool, _ error) {
 			return false, err
 		}
 		row := uint16(noRow)
-		if payload, live := r.decode(value); live {
+		if payload, live := r.reader.decodePlain(r.decode, key[codec.PrefixLen:], value, version); live {
 			row = uint16(r.cutter.Len())
 			r.cutter.Add(key[codec.PrefixLen:], payload)
 		}

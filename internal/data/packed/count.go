@@ -169,7 +169,7 @@ func (c *Counter) readPlain() error {
 		}
 		newest := &c.plain[len(c.plain)-1]
 		newest.version = version
-		_, newest.live = c.decode(value)
+		_, newest.live = c.reader.decodePlain(c.decode, key, value, version)
 	}
 	return iter.Error()
 }

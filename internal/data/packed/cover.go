@@ -12,7 +12,8 @@ import (
 	"bulkhead/internal/data/pages"
 )
 
-// Cover is the entries of a run whose keys some newer deletions have. It reads the store as it was when it was made.
+// Cover is the entries of a run whose keys some newer deletions have, or else those that are retired. It reads the store
+// as it was when it was made.
 type Cover struct {
 	iter      *Iter
 	run       *place
@@ -60,6 +61,18 @@ func NewCover(db *pebble.DB, files Files, run *Run, deletions []*Run, pause func
 	return c, nil
 }
 
+// NewRetiredCover is NewCover for retirements.
+func NewRetiredCover(db *pebble.DB, files Files, run *Run, retirements []*Retirement, pause func() error) (*Cover, error) {
+	c, err := NewCover(db, files, run, nil, pause)
+	if err == nil {
+		c.iter.retiring.seen, c.iter.retiring.shown, c.run.onlyChooses = retirements, true, true
+	}
+	return c, err
+}
+
+// ofRetired reports whether NewRetiredCover has made it.
+func (c *Cover) ofRetired() bool { return c.run.onlyChooses }
+
 // keyIntervals returns nil unless all the deletions have bounds, and cut their keys as the run does.
 func keyIntervals(run *Run, deletions []*Run) (fields []columns.Interval) {
 	for _, d := range deletions {
@@ -73,7 +86,7 @@ func keyIntervals(run *Run, deletions []*Run) (fields []columns.Interval) {
 
 // readByColumn has the run's keys unpacked, so that only the candidates among them are joined.
 func (c *Cover) readByColumn() {
-	if c.run.layout == nil && c.run.open(0, nil) {
+	if !c.ofRetired() && c.run.layout == nil && c.run.open(0, nil) {
 		stored := c.run.page.Layout()
 		if c.fields != nil && !bytes.HasPrefix(stored.Key, c.run.lane[0].Bounds.KeyLayout) {
 			c.fields = nil
@@ -121,8 +134,11 @@ func (c *Cover) FindFrom(key []byte, most int) (next []byte, _ error) {
 	return nil, c.iter.Error()
 }
 
-// next returns the first deleted key from one on.
+// next returns the first key from one on that may be covered.
 func (c *Cover) next(from []byte) (first []byte, found bool) {
+	if c.ofRetired() {
+		return from, true
+	}
 	for _, d := range c.deletions {
 		if d.skipTo(from) && (!found || bytes.Compare(d.key(), first) < 0) {
 			first, found = d.key(), true
@@ -136,32 +152,56 @@ func (p *place) skipTo(key []byte) bool {
 	return p.run >= 0 && p.at < p.page.Len() && bytes.Compare(p.key(), key) >= 0 || p.seekGE(key, nil)
 }
 
-// markPage reports whether all of the open page is covered. Most pages of a night that is removed
-// are so by one lane, which it then tries first, and leaves the others unread.
-func (c *Cover) markPage(followsWhole bool) (whole bool) {
-	entries, gone, found := len(c.run.kept), c.run.mask, 0
+// findDeleted adds the deleted entries of the open page to a mask, and counts them. Most pages of a night that is
+// removed lose all by one lane, which it then tries first, and leaves the others unread.
+func (c *Cover) findDeleted(gone *mask) (found int) {
+	entries := len(c.run.kept)
 	c.keepCandidates()
 	if len(c.run.kept) == 0 {
-		return false
+		return 0
 	}
 	c.finder.reset(c.run.keyColumns(), len(c.run.kept))
-	for k := 0; k < len(c.deletions) && !whole; k++ {
+	for k := 0; k < len(c.deletions) && found < entries; k++ {
 		d := c.deletions[k]
-		found += c.markDeleted(d, &gone)
-		if whole = found == entries; whole {
+		if found += c.markDeleted(d, gone); found == entries {
 			c.deletions[0], c.deletions[k] = d, c.deletions[0]
 		}
 	}
-	if found == 0 {
-		return false
-	}
 	var stored mask
 	copy(stored[:], gone.encoded())
-	for i, position := range c.run.kept {
-		if stored.has(position) {
+	for i := 0; i < len(c.run.kept) && found > 0; i++ {
+		if stored.has(c.run.kept[i]) {
 			c.hidden.addKey(c.finder.key(i))
 		}
 	}
+	return found
+}
+
+// findRetired is findDeleted for just the entries that readers already pass over. It reads no key, so it only counts.
+func (c *Cover) findRetired(gone *mask) (found int) {
+	p := c.run
+	for i, retiredAt := range p.retiredAt {
+		if retiredAt != 0 {
+			gone.add(uint32(i))
+			found++
+		}
+	}
+	c.deleted.Entries += int64(found)
+	c.hidden.Entries += int64(gone.count() - p.mask.count())
+	return found
+}
+
+// markPage reports whether all of the open page is covered.
+func (c *Cover) markPage(followsWhole bool) (whole bool) {
+	entries, gone, find := len(c.run.kept), c.run.mask, c.findDeleted
+	if c.ofRetired() {
+		find = c.findRetired
+	}
+	found := find(&gone)
+	if found == 0 {
+		return false
+	}
+	whole = found == entries
 	c.Entries += int64(found)
 	c.bytes += uint64(found * c.run.storedSize / (entries + c.run.mask.count()))
 	if whole {

@@ -30,6 +30,7 @@ type Iter struct {
 	unions         unionChecks
 	files          Files
 	lookups        Unions
+	retiring       retiring
 
 	// prefix is that of the index, and lo and hi are without it.
 	prefix, lo, hi []byte
@@ -145,7 +146,7 @@ func (it *Iter) enter(prefix []byte) {
 	if it.plain == nil {
 		lanes = it.runs.Of(prefix)
 	}
-	lanes = allowing(lanes, it.where)
+	lanes, it.retiring.seen = it.unretired(allowing(lanes, it.where)), it.retirementsOf(prefix)
 	if len(lanes) > 0 && !it.openRecords() {
 		return
 	}
@@ -188,10 +189,16 @@ func (it *Iter) leave() {
 // First moves to the span's first entry, and sets the direction forwards.
 func (it *Iter) First() bool {
 	seek := func(p *place) bool { return p.seekGE(it.lo, it.hi) }
-	if rest, ok := bytes.CutPrefix(it.hi, it.lo); ok && string(rest) == "\x00" && len(it.places) > 1 {
+	if len(it.places) > 1 && it.isOneKey() {
 		seek = it.keySeeker()
 	}
 	return it.start(false, it.plain != nil && it.plain.First(), seek)
+}
+
+// isOneKey reports whether its span is.
+func (it *Iter) isOneKey() bool {
+	rest, extends := bytes.CutPrefix(it.hi, it.lo)
+	return extends && string(rest) == "\x00"
 }
 
 // SeekGE is like First, from a user key of the span on.
@@ -354,8 +361,10 @@ func (it *Iter) Version() mvcc.Timestamp { return it.sources[0].version }
 // Packed reports whether the entry lies in a run. All such are live, unless Deleted.
 func (it *Iter) Packed() bool { return it.sources[0].place != nil }
 
-// Deleted reports whether the entry is one of a load's Deletions.
-func (it *Iter) Deleted() bool { return it.sources[0].deletes }
+// Deleted reports whether the entry is one of a load's Deletions, or retired.
+func (it *Iter) Deleted() bool {
+	return it.sources[0].deletes || len(it.retiring.seen) > 0 && it.RetiredAt() != 0
+}
 
 // Value returns the stored value's tag, and what follows it.
 func (it *Iter) Value() (tag byte, rest []byte, err error) {

@@ -48,6 +48,11 @@ type place struct {
 	// versions has that of each position, unless all have runVersion.
 	versions   []int64
 	runVersion mvcc.Timestamp
+	// retiredAt has, for each position, what Iter.RetiredAt returns. It is empty if no entry is retired.
+	retiredAt  []mvcc.Timestamp
+	candidates []uint32
+	// inBulk is set for a place of a Merger, a Sifter or a Counter. One that onlyChooses decodes no keys.
+	inBulk, onlyChooses bool
 	// mask is the page's. masks is opened for the first run that has some, and is confined to those of masksOf.
 	mask    mask
 	masks   *pebble.Iterator
@@ -97,7 +102,7 @@ func (p *place) release() {
 	if p.masks != nil {
 		_ = p.masks.Close() // applyMask has reported any failure
 	}
-	p.reader, p.masks, p.masksOf = nil, nil, nil
+	p.reader, p.masks, p.masksOf, p.inBulk, p.onlyChooses = nil, nil, nil, false, false
 	places.Put(p)
 }
 
@@ -105,7 +110,9 @@ func (p *place) key() []byte { return p.page.Key(p.at) }
 
 // open loads the first page of a run, from the one that may hold key on, that has an entry for the reader.
 func (p *place) open(run int, key []byte) bool {
-	return p.walkPages(run, key, (*pebble.Iterator).SeekGE, (*pebble.Iterator).Next)
+	return p.walkPages(run, key, (*pebble.Iterator).SeekGE, func(records *pebble.Iterator) bool {
+		return (!p.inBulk || below(p.bound, p.reader.hi)) && records.Next()
+	})
 }
 
 // openBackFrom is open going backwards, and through the earlier runs too. It begins with the last page that is stored
@@ -176,6 +183,9 @@ func (p *place) load(run int, records *pebble.Iterator) bool {
 	switch {
 	case p.err != nil || len(p.kept) == 0:
 		return false
+	case p.onlyChooses:
+		p.run = run
+		return true
 	case p.long, p.layout != nil && !p.reader.sees(p.versionOf(0)): // an unseen entry may not fit the layout
 		p.err = p.page.OpenKeys(value)
 	// Only a merge of lists needs their payloads.

@@ -198,7 +198,7 @@ func (it *Iter) NewProber(lo, hi []byte, unions []*Union, unreadable func(*Union
 			p.groups = append(p.groups, g)
 		}
 	}
-	rest := slices.Concat(it.runs.Read(lo)...)
+	rest := slices.Concat(it.unretired(it.runs.Read(lo))...)
 	// Deletions come first, since older runs need not be asked for the keys that those have.
 	group(nil, slices.DeleteFunc(slices.Clone(rest), func(run *Run) bool { return !run.Deletes() }))
 	rest = slices.DeleteFunc(rest, (*Run).Deletes)

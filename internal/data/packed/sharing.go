@@ -108,14 +108,15 @@ func (m *Merger) readKeys(ctx context.Context, k *Keys) error {
 }
 
 // OnlyDeletedBy is for a snapshot just before a load. It leaves out the runs of an index that have none of the keys
-// which the load has deleted. As with Where, that uncovers no older value. It must come before Within.
+// which the load has deleted or retired. As with Where, that uncovers no older value. It must come before Within.
 func (it *Iter) OnlyDeletedBy(ctx context.Context, index []byte, load mvcc.Timestamp) error {
+	retired := slices.DeleteFunc(slices.Clone(it.retiring.all.Of(index)), func(r *Retirement) bool { return r.Version != load })
 	var own, kept, candidates []*Run
 	for _, run := range slices.Concat(it.runs.Of(index)...) {
 		switch {
 		case run.Deletes() && run.Oldest() <= load && load <= run.Version():
 			own = append(own, run)
-		case run.Deletes():
+		case run.Deletes(), anyMayEnd(retired, run):
 			kept = append(kept, run)
 		case run.Oldest() < load:
 			candidates = append(candidates, run)

@@ -24,10 +24,10 @@ func (r *Run) Shape() uint64 {
 		r.File(), r.First, r.Last, r.Entries, r.Erased, r.Masks.Entries, r.Intact(), r.KeySum, r.Merged, r.Versioned))
 }
 
-// Shapes lists those of an index's runs that are not small, each once.
+// Shapes lists those of an index's runs that are not small and have no retired entries, each once.
 func (it *Iter) Shapes(index []byte) (shapes []uint64) {
 	for _, run := range slices.Concat(it.runs.Of(index)...) {
-		if run.Entries >= SmallRun {
+		if run.Entries >= SmallRun && !it.Retires(run) {
 			shapes = append(shapes, run.Shape())
 		}
 	}
@@ -56,7 +56,7 @@ func (it *Iter) HashStored(ctx context.Context, how Hashing) (hash uint64, _ err
 	common := slices.Sorted(slices.Values(how.Common))
 	var whole, decoded []*Run
 	for _, run := range slices.Concat(it.runs.Of(it.prefix)...) {
-		if _, isCommon := slices.BinarySearch(common, run.Shape()); !isCommon {
+		if _, isCommon := slices.BinarySearch(common, run.Shape()); !isCommon || it.Retires(run) {
 			decoded = append(decoded, run)
 		} else if it.sees(run.Oldest()) {
 			whole = append(whole, run)
@@ -138,6 +138,7 @@ func (it *Iter) hashEntries(
 	rest := &Iter{plain: it.plain, records: it.records, files: it.files, runs: Runs{}.With(runs...)}
 	defer rest.leave()
 	rest.SeenBy(*it.snapshot)
+	rest.Retire(it.retiring.all, how.Decode)
 	rest.Within(it.prefix, indexEnd(it.prefix))
 	sifter, h := rest.NewSifter(how.Layout.WithRest(), how.Decode), entryHash{ageOf: ageOf}
 	for {

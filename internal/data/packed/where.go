@@ -86,6 +86,7 @@ const surfaceEvery = 64
 
 // choose sets kept to the positions of the entries that the reader should meet on the page under bound.
 func (p *place) choose(run *Run, encoded []byte) {
+	p.retiredAt = p.retiredAt[:0]
 	p.kept, p.err = pages.AppendPositions(p.kept[:0], encoded)
 	if p.err == nil {
 		p.err = p.readVersions(run, encoded)
@@ -97,6 +98,14 @@ func (p *place) choose(run *Run, encoded []byte) {
 		return
 	}
 	first := p.kept[0]
+	p.err = p.markRetired(run, encoded)
+	p.leaveOutRetired()
+	if p.inBulk { // which would take a retired entry for a live one
+		if len(p.kept) == 0 {
+			return
+		}
+		first = p.kept[0]
+	}
 	p.leaveOutUnseen(run)
 	if len(p.reader.where) > 0 && !run.Deletes() && !p.long {
 		p.kept = p.unpacker.Select(encoded, p.reader.where, p.kept)

@@ -27,15 +27,7 @@ func (u *Unpacker) Select(encoded []byte, constraints []columns.Constraint, posi
 		if c.InKey {
 			layout, packed = h.layout.Key, h.packedKeys
 		}
-		if c.Field >= len(layout) || len(positions) == 0 {
-			continue
-		}
-		clear(columns.Resize(&u.only, c.Field+1))
-		u.only[c.Field] = true
-		u.cells.reset()
-		u.numbers.reset()
-		u.batch.Reset(columns.Layout{Payload: layout}, h.entries)
-		if u.section(&u.payloads, packed, u.batch.Columns, u.only) {
+		if c.Field < len(layout) && len(positions) > 0 && u.oneField(packed, layout, h.entries, c.Field) {
 			positions = u.batch.Columns[c.Field].Within(c.Interval, positions)
 		}
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"context"
+	"math"
 
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
@@ -68,7 +69,7 @@ func (ch *Changes) settle(valid bool) bool {
 		switch {
 		case !ch.c.read.Snapshot.Sees(iter.Version()):
 			valid = iter.Next()
-		case ch.since.Sees(iter.Version()):
+		case ch.since.Sees(iter.ChangedAt()):
 			valid = iter.NextKey()
 		default:
 			return true
@@ -111,7 +112,7 @@ func (ch *Changes) Count(ctx context.Context) (total int64, _ error) {
 		changed := false
 		for key = append(key[:0], iter.Key()...); valid && bytes.Equal(iter.Key(), key); valid = iter.Next() {
 			if ch.c.read.Snapshot.Sees(iter.Version()) {
-				changed = !ch.since.Sees(iter.Version())
+				changed = !ch.since.Sees(iter.ChangedAt())
 			}
 		}
 		if changed {
@@ -131,14 +132,18 @@ func (ch *Changes) Count(ctx context.Context) (total int64, _ error) {
 // wants more. After it, only Find may be called.
 func (ch *Changes) Versions(visit func(version mvcc.Timestamp, live bool) (more bool)) error {
 	iter := ch.c.iter
-	key, valid, more := bytes.Clone(iter.Key()), true, true
+	key, valid, more, newer := bytes.Clone(iter.Key()), true, true, mvcc.Timestamp(math.MaxUint64)
 	for ; valid && bytes.Equal(iter.Key(), key); valid = iter.Next() {
-		if version := iter.Version(); more && ch.c.read.Snapshot.Sees(version) && !ch.since.Sees(version) {
+		version, retiredAt := iter.Version(), iter.RetiredAt()
+		if retiredAt != 0 && retiredAt < newer && more && !ch.since.Sees(retiredAt) { // or it was no longer live by then
+			more = visit(retiredAt, false)
+		}
+		if newer = version; more && ch.c.read.Snapshot.Sees(version) && !ch.since.Sees(version) {
 			_, live, err := ch.Value()
 			if err != nil {
 				return err
 			}
-			more = visit(version, live)
+			more = visit(version, live || retiredAt != 0)
 		}
 	}
 	ch.settle(valid)

@@ -47,9 +47,9 @@ type Garbage struct {
 func (m *Machine) Garbage(shard int, points past.SafePoints) (g Garbage, err error) {
 	s := m.shard(shard)
 	s.mu.RLock()
-	runs := s.runs
+	runs, retired := s.runs, s.retired
 	s.mu.RUnlock()
-	g.Indexes, err = m.indexes(shard, runs)
+	g.Indexes, err = m.indexes(shard, runs, retired)
 
 	s.mu.RLock()
 	g.Floor, g.Reachable = s.reachableFloor(points.Floor), map[schema.TableID]mvcc.Timestamp{}
@@ -63,7 +63,8 @@ func (m *Machine) Garbage(shard int, points past.SafePoints) (g Garbage, err err
 		reach(index.Table)
 	}
 	heads, current := s.dueHeads(reach), s.safe
-	g.Deletions = s.header.unseen(runs)
+	retiring := s.retiringLoads()
+	g.Deletions = s.header.unseen(runs, retiring)
 	s.mu.RUnlock()
 
 	g.Due = map[schema.TableID]mvcc.Timestamp{}
@@ -71,15 +72,20 @@ func (m *Machine) Garbage(shard int, points past.SafePoints) (g Garbage, err err
 		last, failure := m.lastCommit(shard, head, g.Reachable[head.table()])
 		g.Due[head.table()], err = last+1, errors.Join(err, failure)
 	}
+	pass := func(table schema.TableID, v mvcc.Timestamp) {
+		if current.of(table) <= v && v < g.Reachable[table] {
+			g.Due[table] = max(g.Due[table], v+1)
+		}
+	}
 	for prefix, lanes := range runs {
 		table := codec.TableOf([]byte(prefix))
 		for _, run := range slices.Concat(lanes...) {
-			for _, v := range [...]mvcc.Timestamp{run.Oldest(), run.Version()} {
-				if current.of(table) <= v && v < g.Reachable[table] {
-					g.Due[table] = max(g.Due[table], v+1)
-				}
-			}
+			pass(table, run.Oldest())
+			pass(table, run.Version())
 		}
+	}
+	for _, load := range retiring {
+		pass(load.Table, load.Version)
 	}
 	records := Span{stateKey(shard, kindRecord), stateKey(shard, kindRecord, uint64(g.Floor))}
 	recordsErr := walk(m.db, records, func(_, value []byte) (bool, error) {
@@ -103,7 +109,7 @@ func (m *Machine) lastCommit(shard int, head queueEntry, safe mvcc.Timestamp) (m
 	return head.commit(), iter.Close()
 }
 
-func (m *Machine) indexes(shard int, runs packed.Runs) ([]Index, error) {
+func (m *Machine) indexes(shard int, runs packed.Runs, retired packed.Retirements) ([]Index, error) {
 	indexes, err := m.plainIndexes(shard, (*pebble.Iterator).First, func(iter *pebble.Iterator, past Span) bool { return iter.SeekGE(mvcc.Bare(past.Hi)) })
 	if pebble.IsCorruptionError(err) {
 		// Dropping an index is the way to be rid of its damage, so those past the block are sought from the end.
@@ -115,6 +121,9 @@ func (m *Machine) indexes(shard int, runs packed.Runs) ([]Index, error) {
 		err = nil // it has been reported, and must not stop the collection of other tables
 	}
 	for prefix := range runs {
+		indexes = append(indexes, indexOf([]byte(prefix)))
+	}
+	for prefix := range retired {
 		indexes = append(indexes, indexOf([]byte(prefix)))
 	}
 	slices.SortFunc(indexes, func(a, b Index) int { return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Index, b.Index)) })
@@ -171,6 +180,7 @@ func (c *change) collect(command *Collect) error {
 		return err
 	}
 	iter.EveryCopy()
+	iter.Retire(nil, nil) // an earlier reader may still need a retired entry
 	eraser := packed.Eraser{MaskFrom: c.m.leastMasked, Now: c.m.now().Unix()}
 	freed := c.pruneAll(iter, &eraser, due.entries, safe, command.Drop)
 	erased, eraseErr := eraser.Write(c.batch)
@@ -195,7 +205,10 @@ func (c *change) withOtherIndexes(dropped []Index) ([]Index, error) {
 	if len(dropped) == 0 {
 		return nil, nil
 	}
-	stored, err := c.m.indexes(c.state.id, c.state.runs)
+	c.state.mu.RLock()
+	runs, retired := c.state.runs, c.state.retired
+	c.state.mu.RUnlock()
+	stored, err := c.m.indexes(c.state.id, runs, retired)
 	for _, index := range stored {
 		if slices.Contains(dropped, Index{index.Table, schema.PrimaryID}) && !slices.Contains(dropped, index) {
 			dropped = append(dropped, index)
@@ -226,6 +239,7 @@ func (c *change) drop(index Index) {
 		c.note(c.batch.DeleteRange(r.Start, r.End, nil))
 	}
 	c.dropLastCommit(index)
+	c.dropRetirements(index)
 	c.mirror = append(c.mirror, func() {
 		s.runs = s.runs.Without(slices.Concat(s.runs.Of(span.Lo)...)...)
 		s.dead = append(s.dead, ranges...)

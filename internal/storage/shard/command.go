@@ -136,6 +136,8 @@ type Load struct {
 	Files      []LoadFile
 	// Report holds the builder's digests, for whoever coordinates the job.
 	Report []byte
+	// Retires, unless nil, removes rows for which the load has no deletions. Every shard of the table has the same.
+	Retires *Retirement `cbor:",omitempty" since:"7"`
 	// Shared marks a load that is prepared beside others of its table. Its End gives the version of its entries.
 	Shared bool `cbor:",omitempty"`
 	// Inline marks a load that is no draft, and whose prepare has the Contents of its Files: see inline.go.

@@ -113,9 +113,10 @@ func (v *storeView) collisions(ctx context.Context, load *Load, found *findings)
 	}
 	deleted, err := openDeletions(deletions)
 	defer func() { err = errors.Join(err, deleted.close()) }()
-	if err == nil && len(deleted) > 0 {
+	if err == nil && (len(deleted) > 0 || load.Retires != nil) {
 		err = v.checkUntouched(load, deleted)
 	}
+	load.Retires.applyTo(v.iter, shard, load.Table)
 	// Older indexes come first, or an unfinished one could use up the limit and hide what decides the load's fate.
 	for _, f := range slices.SortedStableFunc(slices.Values(load.Files), func(a, b LoadFile) int { return cmp.Compare(a.Index, b.Index) }) {
 		if f.unique() && !f.Deletes && err == nil {

@@ -74,8 +74,9 @@ const CodeRowChanged = 1020
 // checkUntouched does not take the job's word that nobody wrote what it deletes. The garbage queue has each key that was overwritten since.
 func (v *storeView) checkUntouched(load *Load, deleted deletedKeys) error {
 	return walk(v.m.db, queueFrom(v.state.id, load.Table, load.Version), func(stored, _ []byte) (bool, error) {
-		if key := queueEntryOf(stored).key(); !deleted.of(key).has(key) {
-			return true, nil
+		key := queueEntryOf(stored).key()
+		if retired, err := v.overwritesRetired(load, key); err != nil || !retired && !deleted.of(key).has(key) {
+			return true, err
 		}
 		v.state.mu.RLock()
 		defer v.state.mu.RUnlock()

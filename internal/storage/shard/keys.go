@@ -25,6 +25,7 @@ const (
 	kindLinked  = 'm' // + load version: the load's files are in the store. Only plain ones still get it.
 	kindPlaced  = 'n' // + load version + run: that run is not linked yet. Replicas differ in these.
 	kindGarbage = 'q' // + table + commit timestamp + user key: that version made older ones garbage
+	kindRetired = 'o' // + table + index + version: a retirement that this replica has yet to purge
 	kindRecord  = 'r' // + start timestamp: the outcome of a transaction whose primary this is
 	kindLineage = 's' // the nodes of this replica's Lineage, which alone is not replicated. It must be the last kind.
 )

@@ -149,6 +149,9 @@ func (c *change) end(e *End) error {
 			c.set(endedKey(c.state.id, load.Version), nil)
 			load = load.publishedAs(e.Version)
 		}
+		if e.Published {
+			c.linkRetirement(load)
+		}
 		if e.Published && len(load.Files) > 0 {
 			if err := c.link(e.Load.Version, load); err != nil {
 				return err

@@ -128,6 +128,8 @@ type state struct {
 	queueHeads map[schema.TableID]queueEntry
 	// runs also changes when some are rewritten, so even who applies reads it under mu.
 	runs packed.Runs
+	// retired changes likewise, when some are purged.
+	retired packed.Retirements
 	// placed has the runs that prepared loads have put into the store, or are about to: see place.go.
 	placed []placedRun
 	// placing is held, before erasing, by whoever places or ends a load that has files, or replaces all data.
@@ -255,7 +257,7 @@ func (m *Machine) load(s *state) error {
 			return err
 		}
 	}
-	if err := errors.Join(m.loadSafePoints(s), m.loadQueueHeads(s), m.loadInline(s), m.loadLastDecided(s)); err != nil {
+	if err := errors.Join(m.loadSafePoints(s), m.loadQueueHeads(s), m.loadInline(s), m.loadLastDecided(s), m.loadRetirements(s)); err != nil {
 		return err
 	}
 	return walk(m.db, kindSpan(s.id, kindLocks), func(_, value []byte) (bool, error) {

@@ -84,6 +84,7 @@ func (s *state) depthOf(prefix string) int {
 
 func (m *Machine) rewriteIndex(ctx context.Context, s *state, prefix string, choose func(Stack) Rewrites) error {
 	err := m.survey(s, prefix).purge(ctx)
+	err = errors.Join(err, m.survey(s, prefix).purgeRetired(ctx))
 	err = errors.Join(err, m.survey(s, prefix).addBounds(ctx))
 	o := m.survey(s, prefix)
 	if m.tending.wasIdle(prefix, o.look) {
@@ -111,11 +112,11 @@ func (m *Machine) rewriteIndex(ctx context.Context, s *state, prefix string, cho
 	return errors.Join(err, betweenErr)
 }
 
-// prefixes lists the indexes that have runs.
+// prefixes lists the indexes that have runs or retirements.
 func (s *state) prefixes() []string {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return slices.Sorted(maps.Keys(s.runs))
+	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(s.runs)), maps.Keys(s.retired)))))
 }
 
 // overview is an index's runs at one moment.
@@ -128,13 +129,16 @@ type overview struct {
 	clean  mvcc.Timestamp
 	header header
 	look   look
+	// prefix is the index's, and retired are its retirements.
+	prefix  []byte
+	retired []*packed.Retirement
 }
 
 func (m *Machine) survey(s *state, prefix string) *overview {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	lanes, clean := s.runs[prefix], s.clean(codec.TableOf([]byte(prefix)))
-	o := &overview{m, s, s.installs, slices.Concat(lanes...), clean, s.header, look{clean: clean, at: m.now()}}
+	o := &overview{m, s, s.installs, slices.Concat(lanes...), clean, s.header, look{clean: clean, at: m.now()}, []byte(prefix), s.retired[prefix]}
 	if len(lanes) > 0 {
 		o.look.lanes = &lanes[0]
 	}
@@ -182,11 +186,14 @@ func (o *overview) newMerging(due []*packed.Run, settled bool, taken map[mvcc.Ti
 	return &merging{version: mvcc.Timestamp(version), keepsVersions: !settled}
 }
 
-// describe also lowers the clean point to the oldest deletion.
+// describe also lowers the clean point to the oldest deletion or retirement.
 func (o *overview) describe() Stack {
 	var corrections [][]*packed.Run
 	var lists, others []*packed.Run
 	safe := o.clean
+	for _, r := range o.retired {
+		o.clean = min(o.clean, r.UpTo)
+	}
 	for _, run := range o.runs {
 		if run.Deletes() {
 			o.clean = min(o.clean, run.Oldest())

@@ -40,12 +40,20 @@ func (h *header) seeing(loads []LoadID, dropped []Index) []LoadID {
 	return slices.DeleteFunc(all, func(load LoadID) bool { return slices.Contains(dropped, Index{load.Table, schema.PrimaryID}) })
 }
 
-// unseen returns the loads that have deletions among runs, and that it doesn't know every reader to see.
-func (h *header) unseen(runs packed.Runs) (loads []LoadID) {
+// unseen returns the loads that retire rows or have deletions among runs, and that it doesn't know every reader to see.
+func (h *header) unseen(runs packed.Runs, retiring []LoadID) (loads []LoadID) {
+	add := func(load LoadID) {
+		if !h.sees(load) && !slices.Contains(loads, load) {
+			loads = append(loads, load)
+		}
+	}
+	for _, load := range retiring {
+		add(load)
+	}
 	for _, prefix := range slices.Sorted(maps.Keys(runs)) {
 		for _, run := range slices.Concat(runs[prefix]...) {
-			if load := loadOf(run); run.Deletes() && !h.sees(load) && !slices.Contains(loads, load) {
-				loads = append(loads, load)
+			if run.Deletes() {
+				add(loadOf(run))
 			}
 		}
 	}
@@ -66,7 +74,8 @@ func (o *overview) purge(ctx context.Context) error {
 		return nil
 	}
 	index := indexOf(due[0].Prefix())
-	if o.purgedLately(index) && (worthWaiting(due, o.runs) || worthGathering(due, o.runs)) {
+	awaited := slices.ContainsFunc(o.dueRetirements(), o.awaitsList)
+	if !awaited && o.purgedLately(index) && (worthWaiting(due, o.runs) || worthGathering(due, o.runs)) {
 		return nil
 	}
 	switch err := (purge{o.newRewrite(due, nil)}).run(ctx, o.runs); {
@@ -122,10 +131,14 @@ func (p purge) run(ctx context.Context, runs []*packed.Run) error {
 		return err
 	}
 	for _, run := range runs {
-		if len(covering[run]) > 0 {
-			if err := p.cleanRun(ctx, run, covering[run]); err != nil {
-				return err
-			}
+		if len(covering[run]) == 0 {
+			continue
+		}
+		err := p.cleanRun(ctx, run, func(now *packed.Run, pause func() error) (*packed.Cover, error) {
+			return packed.NewCover(p.m.db, p.m.newRunFiles(p.state), now, covering[run], pause)
+		})
+		if err != nil {
+			return err
 		}
 	}
 	for rest := p.left; rest.Lo != nil; {
@@ -189,30 +202,31 @@ func (p purge) current(run *packed.Run) (*packed.Run, error) {
 	return nil, errGone
 }
 
-// cleaning is a run and the deletions that are newer than it, at one moment.
+// cleaning is a run and what covers it, at one moment.
 type cleaning struct {
 	purge
 	run   *packed.Run
 	cover *packed.Cover
 }
 
-func (p purge) newCleaning(ctx context.Context, run *packed.Run, covering []*packed.Run) (c cleaning, err error) {
+// coverer returns the cover of a run as it is now.
+type coverer func(now *packed.Run, pause func() error) (*packed.Cover, error)
+
+func (p purge) newCleaning(ctx context.Context, run *packed.Run, cover coverer) (c cleaning, err error) {
 	c.purge = p
 	p.state.mu.RLock()
 	defer p.state.mu.RUnlock()
 	if c.run, err = p.current(run); err == nil {
-		c.cover, err = packed.NewCover(p.m.db, p.m.newRunFiles(p.state), c.run, covering, func() error {
-			return yield.Pause(ctx)
-		})
+		c.cover, err = cover(c.run, func() error { return yield.Pause(ctx) })
 	}
 	return c, err
 }
 
 // cleanRun takes the covered entries out of a run. It tries the whole run in one step. If collection changes the run
 // meanwhile, it goes on a few pages at a time, since such a step fits between two collections.
-func (p purge) cleanRun(ctx context.Context, run *packed.Run, covering []*packed.Run) error {
+func (p purge) cleanRun(ctx context.Context, run *packed.Run, cover coverer) error {
 	for from, pages := append([]byte{}, run.First...), math.MaxInt; from != nil; {
-		c, err := p.newCleaning(ctx, run, covering)
+		c, err := p.newCleaning(ctx, run, cover)
 		if err != nil {
 			return err
 		}

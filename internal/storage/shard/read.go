@@ -24,6 +24,8 @@ type Read struct {
 	Fields pages.Fields
 	// Where lets the cursor leave out entries that fail one of these constraints. It may visit any of them all the same.
 	Where []columns.Constraint
+	// Retiring, unless nil, is applied as if its load were in the snapshot.
+	Retiring *Retirement
 	// Lazy unpacks a payload only when it is asked for, since a merge leaves most cursors at a row that it never takes.
 	// Payload may then fail: it gives nothing, and Close says why.
 	Lazy bool
@@ -49,6 +51,7 @@ type storeView struct {
 func (m *Machine) view(s *state) (storeView, error) {
 	iter, err := packed.NewIter(m.db, s.runs)
 	iter.LookUpThrough(&m.unions)
+	iter.Retire(s.retired, decodePlain)
 	return storeView{m, s, iter, s.installs}, err
 }
 
@@ -113,6 +116,7 @@ func (m *Machine) open(read Read, oldest, owner mvcc.Timestamp) (*Cursor, error)
 	if err != nil {
 		return nil, err
 	}
+	read.Retiring.applyTo(view.iter, s.id, codec.TableOf(first.Lo))
 	view.iter.Only(read.Fields)
 	view.iter.Where(read.Where)
 	view.iter.SeenBy(read.Snapshot)

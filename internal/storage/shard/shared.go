@@ -77,6 +77,9 @@ func (s *state) hasPrepared(id LoadID) bool {
 }
 
 func (m *Machine) overlap(ctx context.Context, shard int, own, other *Load) (bool, error) {
+	if wants, err := m.wantsRetired(ctx, shard, own, other); wants || err != nil {
+		return wants, err
+	}
 	if may, err := mayOverlap(own, other); !may || err != nil {
 		return false, err
 	}

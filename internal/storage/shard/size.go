@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"bulkhead/internal/base/yield"
@@ -35,7 +36,7 @@ func (c *Cursor) EstimateSize(ctx context.Context) (Size, error) {
 		if run.Deletes() {
 			size.Rows -= run.Entries - run.Erased
 		} else {
-			size.Rows += run.Entries - run.Erased
+			size.Rows += int64(math.Round(float64(run.Entries-run.Erased) * (1 - c.iter.RetiredShare(run))))
 		}
 	}
 	live, deleted, err := c.countPlain(ctx, rows)
@@ -75,6 +76,7 @@ func (c *Cursor) countPlain(ctx context.Context, span Span) (live, deleted int64
 	if err != nil {
 		return 0, 0, err
 	}
+	iter.Retire(c.iter.Retirements(), decodePlain)
 	iter.Within(span.Lo, span.Hi)
 	for valid := iter.First(); valid && err == nil; valid = iter.NextKey() {
 		var isRow bool

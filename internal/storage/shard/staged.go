@@ -102,6 +102,9 @@ func (s *staged) find(load *Load, key []byte) (payload []byte, found bool, err e
 
 // misses is true only if some spans are single keys that a load lacks. A read of those need not wait for its outcome.
 func (m *Machine) misses(load *Load, spans []Span) bool {
+	if load.Retires != nil {
+		return false
+	}
 	files := m.newStaged(codec.ShardOf(spans[0].Lo))
 	files.unrepaired = true // the reader would wait for that too, and linking does it
 	meets := func(span Span) bool {

@@ -37,7 +37,8 @@ func (c *Cursor) Tally(ctx context.Context) (total int64, _ error) {
 	return total + keys, err
 }
 
-// loneRuns returns the series of neighbouring runs that the snapshot sees, that don't delete, and that overlap no other.
+// loneRuns returns the series of neighbouring runs that the snapshot sees, that don't delete, that have nothing
+// retired, and that overlap no other.
 func (c *Cursor) loneRuns() (series []packed.Lane) {
 	lanes := c.iter.Runs().Of(c.read.Spans[0].Lo)
 	if slices.ContainsFunc(lanes, func(lane packed.Lane) bool { return lane.Err() != nil }) {
@@ -50,7 +51,7 @@ func (c *Cursor) loneRuns() (series []packed.Lane) {
 	for i, run := range runs {
 		overlaps := i > 0 && bytes.Compare(run.First, reached) <= 0 ||
 			i+1 < len(runs) && bytes.Compare(runs[i+1].First, run.Last) <= 0
-		if overlaps || run.Deletes() || !c.read.Snapshot.Sees(run.Version()) {
+		if overlaps || run.Deletes() || c.iter.Retires(run) || !c.read.Snapshot.Sees(run.Version()) {
 			series = append(series, nil)
 		} else {
 			series[len(series)-1] = append(series[len(series)-1], run)

@@ -39,6 +39,7 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 	if err != nil {
 		return Result{}, err
 	}
+	iter.ShowRetired()
 	staged := c.m.newStaged(s.id)
 	defer func() { err = errors.Join(err, iter.Close(), staged.close()) }()
 
@@ -77,7 +78,11 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 		}
 		for i := range s.header.Prepared {
 			load := &s.header.Prepared[i].Load
-			if refused, err := staged.refuses(load, &m, newest); refused || err != nil {
+			refused, err := staged.refuses(load, &m, newest)
+			if live && !refused && err == nil {
+				refused, err = load.wouldEnd(iter)
+			}
+			if refused || err != nil {
 				return Result{Err: &Blocked{Load: new(load.ID())}}, err
 			}
 		}
@@ -106,7 +111,7 @@ func newestVersion(iter *packed.Iter, key []byte, snapshot mvcc.Snapshot) (ts mv
 	if !seekKey(iter, key) {
 		return 0, false, iter.Error()
 	}
-	ts = iter.Version()
+	ts = iter.ChangedAt()
 	if live, err = isLive(iter); !live && ts.IsLoad() && snapshot.Sees(ts) {
 		ts = 0
 	}

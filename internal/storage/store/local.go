@@ -48,11 +48,12 @@ const paceBytes = 128 << 10
 type LocalScan struct {
 	Snapshot mvcc.Snapshot
 	Lo, Hi   []byte
-	// Fields, Where, Denied, Recurs and Unordered are as in shard.Read.
+	// Fields, Where, Denied, Recurs, Unordered and Retiring are as in shard.Read.
 	Fields            pages.Fields
 	Where             []columns.Constraint
 	Denied            func(error)
 	Recurs, Unordered bool
+	Retiring          *shard.Retirement
 	// Pace, unless nil, is told of the bytes that are read, those of the other fields too.
 	Pace func(bytes int) error
 	// Recount, unless nil, is where ScanBatches puts how many keys it should have visited. It counts them by other
@@ -142,5 +143,6 @@ func (scan LocalScan) read() shard.Read {
 	return shard.Read{
 		Snapshot: scan.Snapshot, Spans: []shard.Span{{Lo: scan.Lo, Hi: scan.Hi}},
 		Fields: scan.Fields, Where: scan.Where, Denied: scan.Denied, Recurs: scan.Recurs, Unordered: scan.Unordered,
+		Retiring: scan.Retiring,
 	}
 }

@@ -1,0 +1,136 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/yield"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
+)
+
+// Once every reader sees a retirement, a replica takes its entries out by itself, and forgets it last. A run that lies
+// within it goes unread. Of any other that it overlaps, one column is read.
+
+// dueRetirements returns those that every reader sees, and whose earlier garbage is gone.
+func (o *overview) dueRetirements() []*packed.Retirement {
+	return slices.DeleteFunc(slices.Clone(o.retired), func(r *packed.Retirement) bool {
+		return r.Version >= o.clean || !o.header.sees(LoadID{codec.TableOf(o.prefix), r.Version})
+	})
+}
+
+// awaitsList reports whether unpacked deletions must be purged before a retirement. An entry of their load stands in
+// for the tombstone that has its key, and so may hide another row's.
+func (o *overview) awaitsList(r *packed.Retirement) bool {
+	return slices.ContainsFunc(o.runs, func(run *packed.Run) bool { return run.Unpacked && run.Oldest() <= r.UpTo })
+}
+
+func (o *overview) purgeRetired(ctx context.Context) error {
+	due := slices.DeleteFunc(o.dueRetirements(), o.awaitsList)
+	if len(due) == 0 {
+		return nil
+	}
+	err := o.purgeRetiredRuns(ctx, due)
+	for rest := indexOf(o.prefix).span(o.state.id); rest.Lo != nil && err == nil; {
+		rest.Lo, err = o.purgeRetiredPlain(ctx, due, rest)
+	}
+	if err == nil {
+		testhook.Wait(ctx, "mid-purge")
+		err = o.forget(due)
+	}
+	if errors.Is(err, errGone) {
+		return nil
+	}
+	return err
+}
+
+func (o *overview) purgeRetiredRuns(ctx context.Context, due []*packed.Retirement) error {
+	var whole, partly []*packed.Run
+	for _, run := range o.runs {
+		if slices.ContainsFunc(due, func(r *packed.Retirement) bool { return r.EndsAll(run) }) {
+			whole = append(whole, run)
+		} else if slices.ContainsFunc(due, func(r *packed.Retirement) bool { return r.MayEnd(run) }) {
+			partly = append(partly, run)
+		}
+	}
+	if len(whole) > 0 {
+		if err := o.newRewrite(whole, nil).remove(whole); err != nil {
+			return err
+		}
+	}
+	for _, run := range partly {
+		p := purge{o.newRewrite([]*packed.Run{run}, nil)}
+		err := p.cleanRun(ctx, run, func(now *packed.Run, pause func() error) (*packed.Cover, error) {
+			return packed.NewRetiredCover(o.m.db, o.m.newRunFiles(o.state), now, due, pause)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// purgeRetiredPlain deletes the retired ones among some plain entries, and returns the key to go on from, or nil.
+func (o *overview) purgeRetiredPlain(ctx context.Context, due []*packed.Retirement, span Span) (next []byte, err error) {
+	const entriesAtOnce = 8 * pauseEvery
+	plain, err := packed.NewIter(o.m.db, nil)
+	if err != nil {
+		return nil, err
+	}
+	batch := o.m.db.NewBatch()
+	defer func() { err = errors.Join(err, plain.Close(), batch.Close()) }()
+	plain.Retire(packed.Retirements{string(o.prefix): due}, decodePlain)
+	plain.Within(span.Lo, span.Hi)
+	var freed uint64
+	for n, valid := 0, plain.First(); valid && err == nil; n, valid = n+1, plain.Next() {
+		if n >= entriesAtOnce && !bytes.Equal(plain.Key(), span.Lo) {
+			next = bytes.Clone(plain.Key())
+			break
+		}
+		if plain.RetiredAt() != 0 {
+			freed += uint64(plain.Size())
+			err = batch.Delete(mvcc.AppendVersion(plain.Key(), plain.Version()), nil)
+		}
+	}
+	if err = errors.Join(err, plain.Error(), yield.Pause(ctx)); err != nil || batch.Empty() {
+		return next, err
+	}
+	return next, o.commitPurge(batch, func(s *state) { s.freed[indexOf(o.prefix)] += freed })
+}
+
+func (o *overview) forget(purged []*packed.Retirement) (err error) {
+	batch := o.m.db.NewBatch()
+	defer func() { err = errors.Join(err, batch.Close()) }()
+	for _, r := range purged {
+		if err := batch.Delete(mvcc.Bare(retiredKey(o.state.id, indexOf(o.prefix), r.Version)), nil); err != nil {
+			return err
+		}
+	}
+	return o.commitPurge(batch, func(s *state) {
+		left := slices.DeleteFunc(slices.Clone(s.retired.Of(o.prefix)), func(r *packed.Retirement) bool { return slices.Contains(purged, r) })
+		s.retired = s.retired.Replacing(o.prefix, left)
+	})
+}
+
+// commitPurge is errGone if the index or the replica is.
+func (o *overview) commitPurge(batch *pebble.Batch, mirror func(*state)) error {
+	s := o.state
+	s.erasing.Lock()
+	defer s.erasing.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.installs != o.installs || s.retired.Of(o.prefix) == nil {
+		return errGone
+	}
+	err := batch.Commit(pebble.NoSync)
+	if err == nil {
+		mirror(s)
+	}
+	return err
+}

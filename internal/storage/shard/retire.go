@@ -1,0 +1,151 @@
+package shard
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
+	"bulkhead/internal/data/schema"
+)
+
+// Retirement is the part of a load that removes rows by their primary keys alone: see packed.Retirement.
+// Its job keeps writers off those rows from UpTo on, as it does for the rows that it deletes one by one.
+type Retirement struct {
+	// UpTo is the version at which the job has read the table.
+	UpTo  mvcc.Timestamp
+	Ranks columns.Intervals
+	// Fields has every index of the table.
+	Fields map[schema.IndexID]packed.RowField
+}
+
+// unpublished stands for the version of a load that has none yet. Every snapshot sees it.
+const unpublished mvcc.Timestamp = 1
+
+// in returns its part in one index, or nil.
+func (r *Retirement) in(index schema.IndexID, version mvcc.Timestamp) *packed.Retirement {
+	if r == nil {
+		return nil
+	}
+	field, found := r.Fields[index]
+	if !found {
+		return nil
+	}
+	return &packed.Retirement{Version: version, UpTo: r.UpTo, Field: field, Ranks: r.Ranks}
+}
+
+// applyTo has a new iterator read a table as it will be once the load is published.
+func (r *Retirement) applyTo(iter *packed.Iter, shard int, table schema.TableID) {
+	if r == nil {
+		return
+	}
+	all := iter.Retirements()
+	for index := range r.Fields {
+		all = all.With(IndexSpan(shard, table, index).Lo, r.in(index, unpublished))
+	}
+	iter.Retire(all, decodePlain)
+}
+
+// wouldEnd reports whether a prepared load retires the entry that iter is at.
+func (l *Load) wouldEnd(iter *packed.Iter) (bool, error) {
+	if l.Retires == nil || codec.TableOf(iter.Key()) != l.Table {
+		return false, nil
+	}
+	r := l.Retires.in(codec.IndexOf(iter.Key()), unpublished)
+	if r == nil {
+		return false, nil
+	}
+	return iter.WouldEnd(r)
+}
+
+func retiredKey(shard int, index Index, version mvcc.Timestamp) []byte {
+	return stateKey(shard, kindRetired, uint64(index.Table), uint64(index.Index), uint64(version))
+}
+
+// linkRetirement gives each index a record of its own, since each is purged by itself.
+func (c *change) linkRetirement(load *Load) {
+	if load.Retires == nil {
+		return
+	}
+	s := c.state
+	for _, id := range slices.Sorted(maps.Keys(load.Retires.Fields)) {
+		index, r := Index{load.Table, id}, load.Retires.in(id, load.Version)
+		r.UpTo = min(r.UpTo, load.Version-1) // a load that has its table alone is published under the version that it has read
+		c.set(retiredKey(s.id, index, r.Version), encode(r))
+		c.mirror = append(c.mirror, func() { s.retired = s.retired.With(index.span(s.id).Lo, r) })
+	}
+}
+
+func (m *Machine) loadRetirements(s *state) error {
+	s.retired = nil
+	return walk(m.db, kindSpan(s.id, kindRetired), func(stored, value []byte) (bool, error) {
+		table, index := binary.BigEndian.Uint64(stored[stateKeyLen:]), binary.BigEndian.Uint64(stored[stateKeyLen+8:])
+		r := new(packed.Retirement)
+		err := wire.Unmarshal(value, r)
+		s.retired = s.retired.With(IndexSpan(s.id, schema.TableID(table), schema.IndexID(index)).Lo, r)
+		return true, err
+	})
+}
+
+// dropRetirements goes with dropping an index. The caller keeps rewrites out.
+func (c *change) dropRetirements(index Index) {
+	s, prefix := c.state, index.span(c.state.id).Lo
+	for _, r := range s.retired.Of(prefix) {
+		c.delete(retiredKey(s.id, index, r.Version))
+	}
+	c.mirror = append(c.mirror, func() { s.retired = s.retired.Replacing(prefix, nil) })
+}
+
+// retiringLoads returns those that the shard has yet to purge. The caller holds mu.
+func (s *state) retiringLoads() (loads []LoadID) {
+	for _, prefix := range slices.Sorted(maps.Keys(s.retired)) {
+		for _, r := range s.retired[prefix] {
+			loads = append(loads, LoadID{codec.TableOf([]byte(prefix)), r.Version})
+		}
+	}
+	return loads
+}
+
+// overwritesRetired reports whether a key, which has been written since a prepared load read it, had an entry that
+// the load retires.
+func (v *storeView) overwritesRetired(load *Load, key []byte) (bool, error) {
+	if load.Retires == nil {
+		return false, nil
+	}
+	for valid := seekKey(v.iter, key); valid; valid = v.iter.Next() {
+		if v.iter.Version() <= load.Retires.UpTo {
+			return load.wouldEnd(v.iter)
+		}
+	}
+	return false, v.iter.Error()
+}
+
+// wantsRetired reports whether a load adds a key that is stored, and that another prepared load would retire.
+// So it meets that load as it would meet its deletions.
+func (m *Machine) wantsRetired(ctx context.Context, shard int, own, other *Load) (_ bool, err error) {
+	if other.Retires == nil {
+		return false, nil
+	}
+	s := m.shard(shard)
+	s.mu.RLock()
+	v, err := m.view(s)
+	s.mu.RUnlock()
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, v.iter.Close()) }()
+	found, by := &findings{limit: 1}, verdict{other.wouldEnd, func(mvcc.Timestamp) bool { return true }}
+	for _, f := range own.guarded() {
+		if f.unique() && !f.Deletes && err == nil {
+			open := func() (*packed.Iter, error) { return m.openRepaired(shard, own, f) }
+			err = v.intersect(ctx, open, IndexSpan(shard, own.Table, f.Index), nil, found, by)
+		}
+	}
+	return found.full(), err
+}
