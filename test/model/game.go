@@ -106,6 +106,9 @@ func (g *game) setUp(t *testing.T, director *client) {
 			testhook.Set(hook)
 		}
 	}
+	if len(g.cluster.Nodes) == 3 {
+		testhook.Set("retire-any-rows")
+	}
 	for _, node := range g.cluster.Nodes {
 		db := node.DB(database)
 		db.SetMaxIdleConns(clientsPerRound)

@@ -92,7 +92,7 @@ func (c *changing) runSelection(ctx context.Context) error {
 		return err
 	}
 	written, found := l.Totals.Rows.Count, l.Totals.Corrected
-	if removed := found.Removed.Have[schema.PrimaryID].Count; c.Job.Kind == fence.Update && removed != written {
+	if removed := uint64(found.RemovedRows()); c.Job.Kind == fence.Update && removed != written {
 		return stage.NotVerified(fmt.Errorf("the UPDATE removes %d rows, but writes %d", removed, written))
 	}
 	c.Progress.Update(func(p *catalog.Progress) { p.Rows = int64(written) })

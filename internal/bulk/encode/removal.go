@@ -81,6 +81,16 @@ func (s *Selection) Each(rows *columns.Batch, visit func(matches *columns.Batch,
 	})
 }
 
+// Judge visits a batch in parts, each with the positions of its rows that do not meet the condition.
+func (s *Selection) Judge(rows *columns.Batch, visit func(part *columns.Batch, others []int) error) error {
+	return s.backfiller.Each(s.ctx, rows, func(part *columns.Batch) error {
+		if err := s.findOthers(part); err != nil {
+			return err
+		}
+		return visit(part, s.others)
+	})
+}
+
 func failsOnRow(cause error) error {
 	err := fault.New(fault.BadInput, "the condition fails on a stored row: %v", fault.AboutStored(cause))
 	return err.WithCode(fault.From(cause).Code)

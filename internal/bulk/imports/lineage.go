@@ -5,12 +5,11 @@ import (
 
 	"bulkhead/internal/bulk/stage"
 	"bulkhead/internal/cluster/catalog/fence"
-	"bulkhead/internal/data/schema"
 )
 
 // provenance returns what the load adds to its table's lineage.
 func (c *importing) provenance(ctx context.Context, l *stage.Load) (p fence.Provenance, err error) {
-	removed := l.Totals.Corrected.Removed.Have[schema.PrimaryID].Count
+	removed := uint64(l.Totals.Corrected.RemovedRows())
 	p.NoChange = l.Totals.Rows.Count == 0 && removed == 0 && !l.Plan.Options.MarkLoaded
 	from := l.Plan.Source()
 	if from == nil {

@@ -119,7 +119,9 @@ func (p *Plan) Correcting() *Plan {
 type Corrected struct {
 	// Removed has the digest of the rows that go, as their deletions hold them, and the entries that those rows call for.
 	Removed verify.Report
-	// Replaced of them make way for rows of the draft.
+	// Retired counts the rows that go without deletions, and InHoles the others that go from the same stretches.
+	Retired, InHoles int64 `cbor:",omitempty"`
+	// Replaced of the removed rows make way for rows of the draft.
 	Replaced int64
 	// Picked counts the rows that meet a backfill's condition, and Changed those to which any UPDATE gives other values.
 	// A task that takes back earlier copies counts down.
@@ -134,9 +136,16 @@ type Corrected struct {
 	Keeping []int `cbor:",omitempty"`
 }
 
+// RemovedRows counts all that go.
+func (c *Corrected) RemovedRows() int64 {
+	return int64(c.Removed.Have[schema.PrimaryID].Count) + c.Retired
+}
+
 // Merge adds what another task has found.
 func (c *Corrected) Merge(o Corrected) {
 	c.Removed.Merge(o.Removed)
+	c.Retired += o.Retired
+	c.InHoles += o.InHoles
 	c.Replaced += o.Replaced
 	c.Picked += o.Picked
 	c.Changed += o.Changed

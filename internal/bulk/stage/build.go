@@ -55,6 +55,8 @@ func (l *Load) Build(ctx context.Context) error {
 		mayFill = func(int) bool { return l.Totals.Bytes > 0 }
 	} else if l.rechecking {
 		mayFill = l.WithFiles.Has
+	} else if l.Order.Retiring != nil {
+		mayFill = func(int) bool { return true }
 	}
 	var todo []shardWork
 	for shard, staged := range l.staged {
@@ -206,7 +208,7 @@ func (l *Load) accept(shard int, built worker.Built) error {
 		l.rechecked.Merge(built.Report.Have[schema.PrimaryID])
 		built = worker.Built{Taken: built.Taken, Rivals: built.Rivals, Takers: built.Takers}
 	}
-	if built.Files > 0 {
+	if built.Files+built.Retiring > 0 {
 		l.WithFiles.Add(shard)
 	}
 	l.unstaged--

@@ -115,7 +115,7 @@ func (l *Load) verifyCorrections(table *schema.Table) error {
 			return fmt.Errorf("with those that are left out, %s", rowsDiffer(read.Count-again, drafted.Count-again))
 		}
 	}
-	return nil
+	return l.verifyRetirement()
 }
 
 // CountCorrections completes the job's figures, and the load's totals, with those of its draft.
@@ -125,7 +125,7 @@ func (l *Load) CountCorrections() {
 	l.Progress.Update(func(p *catalog.Progress) {
 		p.Rows, p.ReplacedRows = int64(l.Totals.Rows.Count), found.Replaced
 		p.DuplicateRows = int64(draft.Dropped.Count + found.Skipped.Count)
-		p.DeletedRows = int64(found.Removed.Have[schema.PrimaryID].Count) - found.Replaced
+		p.DeletedRows = found.RemovedRows() - found.Replaced
 		if warning := l.Plan.WarningOfNewKeys(draft.Rows.Count, draft.NeedIDs); !strings.Contains(p.Doubt, warning) { // the job may have begun again
 			p.Doubt = strings.TrimPrefix(p.Doubt+"; "+warning, "; ")
 		}

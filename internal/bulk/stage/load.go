@@ -36,6 +36,8 @@ type Load struct {
 	rechecking bool
 	// rechecked digests the rows that the latest such check has covered.
 	rechecked verify.Digest
+	// screened counts the rows that meet its condition in the stretches that it retires.
+	screened int64
 	// lost has the nodes whose outputs were given up since a shard was last staged.
 	lost map[placement.NodeID]bool
 
@@ -73,6 +75,9 @@ func (c *Pipeline) StageAndVerify(ctx context.Context, p *plan.Plan) (*Load, err
 func (l *Load) EncodeBuildAndStage(ctx context.Context) error {
 	l.Progress.Enter(job.PhaseEncode)
 	if err := l.AcceptEarlierResults(ctx); err != nil {
+		return err
+	}
+	if err := l.planRetirement(ctx); err != nil {
 		return err
 	}
 	for fruitless := 0; ; {

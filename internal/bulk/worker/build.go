@@ -241,7 +241,7 @@ func (b *builder) finish(ctx context.Context, claimed *codec.Table) (Built, erro
 	case options.DryRun:
 		taken, err := b.Store.Taken(ctx, b.req.Shard, b.req.Snapshot, b.scratch, plan.MaxDuplicates, b.scratchDeletions...)
 		return Built{Repeated: repeated, Taken: taken}, err
-	case len(repeated) == plan.MaxDuplicates || len(b.unstaged.files) == 0 && !b.req.KeepsDraft:
+	case len(repeated) == plan.MaxDuplicates || len(b.unstaged.files) == 0 && !b.req.KeepsDraft && b.req.Retiring == nil:
 		return Built{Repeated: repeated}, nil
 	}
 	defer timeline.Begin(ctx, "read back")()

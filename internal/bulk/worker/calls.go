@@ -59,6 +59,8 @@ type Order struct {
 	Shared bool `cbor:",omitempty"`
 	// Removals, for a draft, are the unfinished ones that come before its job.
 	Removals []order.Removal `cbor:",omitempty"`
+	// Retiring, unless nil, has the rows that the load removes without deletions.
+	Retiring *plan.Retiring `cbor:",omitempty"`
 	// Generation is the table's under the claim, if the job shares it and reads none of its rows. A node then need
 	// not ask the metas about the job, which on a fleet would be hundreds of calls for each batch.
 	Generation uint64 `cbor:",omitempty"`
@@ -120,6 +122,8 @@ type StageRequest struct {
 type Built struct {
 	Report verify.Report `cbor:",omitzero"`
 	Files  int
+	// Retiring counts the shards that have logged the order's retirement.
+	Retiring int `cbor:",omitempty"`
 	// Repeated keys came twice in the input; Taken keys are in the table already.
 	Repeated, Taken [][]byte `cbor:",omitempty"`
 	// Rivals are the running jobs that want one of a shared load's keys.
@@ -139,6 +143,7 @@ type Built struct {
 func (b *Built) Merge(o Built) {
 	b.Report.Merge(o.Report)
 	b.Files += o.Files
+	b.Retiring += o.Retiring
 	b.Rivals, b.Takers = append(b.Rivals, o.Rivals...), append(b.Takers, o.Takers...)
 }
 

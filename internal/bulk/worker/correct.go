@@ -36,6 +36,7 @@ type corrector struct {
 	// selection is nil unless the job has a condition.
 	selection *encode.Selection
 	removal   *encode.Removal
+	retiring  *plan.Retiring
 	// generatedFrom is as in plan.ApplyDraft.
 	generatedFrom uint64
 	// metLater is set once a later import's row has had one of the draft's keys.
@@ -70,7 +71,7 @@ func (t *task) applyDraft(ctx context.Context, kind plan.ApplyDraft) (plan.Resul
 func (t *task) correct(ctx context.Context, rest func(*corrector) error) (_ plan.Result, err error) {
 	s, req, added, out := t.session, t.req, t.partitioner, t.out
 	shard, _ := req.Recipe.Correction.Host(req.Assignment.Task)
-	c := &corrector{session: s, shard: shard, table: codec.New(req.Recipe.Table), snapshot: req.Recipe.Snapshot}
+	c := &corrector{session: s, shard: shard, table: codec.New(req.Recipe.Table), snapshot: req.Recipe.Snapshot, retiring: req.Retiring}
 	if !req.Recipe.Options.DryRun {
 		if c.table, err = s.claimedTable(ctx); err != nil {
 			return c.result, err
@@ -120,11 +121,15 @@ func (c *corrector) removeSelected(ctx context.Context) error {
 	}
 	var judged, counted int64
 	scan := c.scanOf(ctx, lo, hi, c.removal.Columns())
-	scan.Where, scan.Recount = c.selection.Constraints(), &counted
+	scan.Where, scan.Recount, scan.Retiring = c.selection.Constraints(), &counted, c.retiring.For(c.table, c.snapshot.At)
+	if err := c.countRetired(ctx, scan.Retiring); err != nil {
+		return err
+	}
 	err := c.Store.ScanBatches(ctx, scan, c.table.Layout(0), func(rows *columns.Batch) error {
 		return c.selection.Each(rows, func(matches *columns.Batch, of int) error {
 			judged += int64(of)
 			c.noteLongest(matches)
+			c.countInStretches(matches)
 			return c.remove(matches)
 		})
 	})

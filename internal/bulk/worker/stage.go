@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
@@ -169,6 +170,9 @@ func (d *unstaged) load(ctx context.Context, order Order) (load store.Load, err 
 		IndexBuild: !order.Recipe.WritesRows(), Shared: order.Shared,
 		Draft: order.Recipe.Pass == plan.DraftPass, KeepsDraft: d.keeps,
 	}
+	if order.Retiring != nil {
+		load.Retires = order.Retiring.For(codec.New(order.Recipe.Table), order.Version)
+	}
 	defer timeline.Begin(ctx, "replicate")()
 	for _, file := range d.files {
 		if err := file.Durable(ctx); err != nil {
@@ -266,6 +270,9 @@ func (s *session) checkLoad(ctx context.Context, req StageRequest, load *store.L
 		return built, err
 	}
 	built = Built{Report: logged.Report, Repeated: logged.Repeated, Files: len(load.Files)}
+	if built.Retiring, err = s.checkRetirement(ctx, req, load); err != nil {
+		return built, err
+	}
 	defer timeline.Begin(ctx, "check keys")()
 	testhook.Wait(ctx, "before-conflict-check")
 	if err := s.checkUnwritten(ctx, req, load); err != nil {

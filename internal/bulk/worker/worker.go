@@ -88,6 +88,8 @@ func New(config Config) (*Worker, error) {
 	Underway.Handle(w.Server, inSession(w, (*session).underway))
 	BackUp.Handle(w.Server, inSession(w, unlessSlow((*session).backUp)))
 	RecentHistory.Handle(w.Server, inSession(w, unlessSlow((*session).recentHistory)))
+	FindStretches.Handle(w.Server, inSession(w, unlessSlow((*session).findStretches)))
+	Screen.Handle(w.Server, inSession(w, unlessSlow((*session).screen)))
 	FindMissed.Handle(w.Server, inSession(w, unlessSlow((*session).findMissed)))
 	CheckSlice.Handle(w.Server, inSession(w, unlessSlow((*session).checkSlice)))
 	Export.Handle(w.Server, inSession(w, unlessSlow((*session).export)))

@@ -18,8 +18,9 @@ import (
 
 // One shard's part of an import or an index build.
 type (
-	Load     = shard.Load
-	LoadFile = shard.LoadFile
+	Load       = shard.Load
+	Retirement = shard.Retirement
+	LoadFile   = shard.LoadFile
 )
 
 // Prepare logs a load whose files are on the shard's replicas, and returns the
