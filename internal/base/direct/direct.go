@@ -45,6 +45,7 @@ func newBuffer() ([]byte, error) {
 // File is for one goroutine, which must have no other open.
 type File struct {
 	vfs.File
+	size   int64
 	buffer []byte
 	// loaded are the file's bytes from offset on.
 	loaded []byte
@@ -69,6 +70,11 @@ func Open(ctx context.Context, fs vfs.FS, path string) (_ *File, err error) {
 		buffers() <- f.buffer
 		return nil, err
 	}
+	info, err := f.Stat()
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	f.size = info.Size()
 	return f, nil
 }
 
@@ -76,6 +82,7 @@ func Open(ctx context.Context, fs vfs.FS, path string) (_ *File, err error) {
 func (f *File) Load(offset int64, n int) (_ []byte, err error) {
 	into := f.buffer[:n]
 	if n, err = f.bypass(into, offset); err != nil { // a failure of the disk comes again
+		into = into[:min(int64(len(into)), max(f.size-offset, 0))] // a store's file takes long over any error, even its end
 		if n, err = f.File.ReadAt(into, offset); errors.Is(err, io.EOF) {
 			err = nil
 		}
@@ -98,7 +105,11 @@ func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
 	for n < len(p) {
 		at := offset + int64(n)
 		if at < f.offset || at >= f.offset+int64(len(f.loaded)) {
-			if _, err := f.Load(at-at%Align, MaxLoad); err != nil {
+			from := at - at%Align
+			if f.size <= MaxLoad { // a table is read from its end first
+				from = 0
+			}
+			if _, err := f.Load(from, MaxLoad); err != nil {
 				return n, err
 			} else if at >= f.offset+int64(len(f.loaded)) {
 				return n, io.EOF

@@ -20,14 +20,26 @@ type Breach struct {
 	kernel  *kernel.Kernel
 	passes  sqltype.Test
 	vectors []*codec.Vector
+	// notNull is the column, in a batch, that a NOT NULL is about, and -1 for a CHECK.
+	notNull int
+}
+
+// NewStrictBreach is NewBreach that leaves a CHECK to the engine. Loads judge it by the shortcuts, and a fault in those must not be repeated.
+func NewStrictBreach(ctx context.Context, table *codec.Table, constraint schema.Constraint) (*Breach, error) {
+	selection, err := NewSelection(ctx, table, constraint.Breaking())
+	b := &Breach{Selection: selection, notNull: -1}
+	if err == nil && constraint.NotNull && len(selection.matcher.Columns()) == 1 {
+		b.notNull, _ = table.ColumnOf(selection.matcher.Columns()[0])
+	}
+	return b, err
 }
 
 // NewBreach binds a constraint to the table.
 func NewBreach(ctx context.Context, table *codec.Table, constraint schema.Constraint) (*Breach, error) {
 	t, where := table.Schema, constraint.Breaking()
-	selection, err := NewSelection(ctx, table, where)
+	b, err := NewStrictBreach(ctx, table, constraint)
 	if err != nil || constraint.NotNull {
-		return &Breach{Selection: selection}, err
+		return b, err
 	}
 	session, err := sqltype.NewSession(where.TimeZone, time.UnixMicro(where.Now), where.Connection)
 	if err != nil {
@@ -37,8 +49,8 @@ func NewBreach(ctx context.Context, table *codec.Table, constraint schema.Constr
 	if err != nil {
 		return nil, err
 	}
-	b := &Breach{Selection: selection, vectors: make([]*codec.Vector, len(t.Columns))}
-	reads := selection.matcher.Columns()
+	b.vectors = make([]*codec.Vector, len(t.Columns))
+	reads := b.matcher.Columns()
 	for _, position := range reads {
 		b.vectors[position] = new(codec.Vector)
 	}
@@ -63,7 +75,37 @@ func (b *Breach) Find(rows *columns.Batch, found func(broken *columns.Batch) err
 	})
 }
 
+// Count returns how many rows of a batch break the constraint. Unlike Find, it leaves the batch as it is.
+func (b *Breach) Count(rows *columns.Batch) (broken int, err error) {
+	err = b.backfiller.Each(b.ctx, rows, func(part *columns.Batch) error {
+		if b.isSurelySound(part) {
+			return nil
+		} else if err := b.findOthers(part); err != nil {
+			return err
+		}
+		broken += part.Len - len(b.others)
+		return nil
+	})
+	return broken, err
+}
+
+// hasNoNull goes by lengths where it can, since a NULL is one byte.
+func hasNoNull(c *columns.Column) bool {
+	if columns.LensOf(c.Cells).Least > 1 {
+		return !c.Absent()
+	}
+	for i := range c.Cells {
+		if c.IsNull(i) {
+			return false
+		}
+	}
+	return true
+}
+
 func (b *Breach) isSurelySound(rows *columns.Batch) bool {
+	if b.notNull >= 0 {
+		return hasNoNull(&rows.Columns[b.notNull])
+	}
 	if b.kernel != nil {
 		for _, position := range b.matcher.Columns() {
 			b.table.ReadVector(b.vectors[position], rows, position)

@@ -168,15 +168,13 @@ func (t *rowTally) spell(position int, c *columns.Column, n int) columns.Column 
 	}
 	spelled := &t.spelled[position]
 	spelled.Reset()
+	if c.Numbers == nil {
+		t.table.AddAsInserted(spelled, position, c)
+		return spelled.Column(c.Field)
+	}
 	for i := range n {
-		var stored []byte
-		if c.Numbers == nil {
-			stored = c.Cells[i].In(c.Text)
-		} else {
-			t.value = c.AppendField(t.value[:0], i)
-			stored = t.value
-		}
-		spelled.Add(t.table.AppendInKey(spelled.Text, position, stored))
+		t.value = c.AppendField(t.value[:0], i)
+		spelled.Add(t.table.AppendInKey(spelled.Text, position, t.value))
 	}
 	return spelled.Column(c.Field)
 }
@@ -193,8 +191,9 @@ func (t *rowTally) addByColumn(position int, rows *columns.Batch) (first Digest)
 	if index.Unique {
 		// Only an entry with a NULL lies on its row's shard, and has the row's key in its own.
 		keys := t.keys.Join(nil, t.parts, nil, rows.Len)
+		mayHaveNull := slices.ContainsFunc(t.parts, func(c columns.Column) bool { return columns.LensOf(c.Cells).Least <= 1 })
 		for i, cell := range keys.Cells {
-			if !t.hasNull(i) {
+			if !mayHaveNull || !t.hasNull(i) {
 				t.sums[i] = termOfShard(int(t.table.ShardFor(cell.In(keys.Text))))
 			}
 		}

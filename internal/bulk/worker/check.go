@@ -43,12 +43,11 @@ func (w *Worker) check(ctx context.Context, req CheckRequest) (_ Checked, err er
 	if req.Piece != nil {
 		testhook.Wait(ctx, "before-check-piece")
 	}
-	err = c.run()
-	if req.Constraints && c.covers(schema.PrimaryID) && err == nil {
-		err = c.countViolations()
+	if req.Constraints && c.covers(schema.PrimaryID) {
+		c.rowTests = slices.Concat(c.constraintTests(), c.generatedTests())
 	}
-	if req.Constraints && c.covers(schema.PrimaryID) && err == nil {
-		err = c.checkGenerated()
+	if err = c.run(); err == nil {
+		c.reportGenerated()
 	}
 	return c.Checked, err
 }
@@ -61,6 +60,16 @@ type checker struct {
 	table *codec.Table
 
 	skipsFilters bool
+	// rowTests share the scan that digests the rows.
+	rowTests []rowTest
+	// misgenerated counts, by position, the rows that store another value than their column's expression gives.
+	misgenerated []int
+}
+
+// rowTest looks at some fields of every row, and changes none.
+type rowTest struct {
+	fields pages.Fields
+	look   func(*columns.Batch) error
 }
 
 func (w *Worker) newChecker(ctx context.Context, req CheckRequest) *checker {
@@ -146,9 +155,19 @@ func (c *checker) scanBatches(
 		return c.store.ScanBatches(c.ctx, scan, layout, visit)
 	}
 	var scanned, counted int64
-	scan.Fields, scan.Recount = fields, &counted
+	scan.Fields, scan.Recount = slices.Clone(fields), &counted
+	for _, test := range c.rowTests {
+		for field, wanted := range test.fields {
+			scan.Fields[field] = scan.Fields[field] || wanted
+		}
+	}
 	err := c.store.ScanBatches(c.ctx, scan, layout, func(rows *columns.Batch) error {
 		scanned += int64(rows.Len)
+		for _, test := range c.rowTests {
+			if err := test.look(rows); err != nil {
+				return err
+			}
+		}
 		return visit(rows)
 	})
 	if err == nil && scanned != counted {

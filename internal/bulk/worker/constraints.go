@@ -10,9 +10,9 @@ import (
 	"bulkhead/internal/data/sqltype"
 )
 
-// countViolations counts the shard's rows that break each constraint. No write stores such a row, but an earlier release
+// constraintTests count the rows that break each constraint. No write stores such a row, but an earlier release
 // may have judged it otherwise, and an accepted loss can bring one back.
-func (c *checker) countViolations() error {
+func (c *checker) constraintTests() (tests []rowTest) {
 	t := c.req.Table
 	free := codec.New(t.Unconstrained())
 	c.Violations = map[string]int64{}
@@ -22,28 +22,23 @@ func (c *checker) countViolations() error {
 			continue
 		}
 		name := ViolationName(constraint)
-		breaking, err := encode.NewSelection(c.ctx, free, constraint.Breaking())
+		breaking, err := encode.NewStrictBreach(c.ctx, free, constraint)
 		if err != nil {
 			c.Unjudged = append(c.Unjudged, name)
 			continue
 		}
-		rows := c.whole(schema.PrimaryID)
-		rows.Fields, rows.Denied = breaking.Fields(nil), nil
-		err = c.store.ScanBatches(c.ctx, rows, c.table.Layout(0), func(batch *columns.Batch) error {
-			failure := breaking.Each(batch, func(matches *columns.Batch, _ int) error {
-				c.Violations[name] += int64(matches.Len)
-				return nil
-			})
+		tests = append(tests, rowTest{breaking.Fields(nil), func(rows *columns.Batch) error {
+			broken, failure := breaking.Count(rows)
+			if broken > 0 {
+				c.Violations[name] += int64(broken)
+			}
 			if failure != nil && !slices.Contains(c.Unjudged, name) {
 				c.Unjudged = append(c.Unjudged, name)
 			}
 			return c.ctx.Err()
-		})
-		if err != nil {
-			return err
-		}
+		}})
 	}
-	return nil
+	return tests
 }
 
 // ViolationName is what a constraint goes by in Checked.

@@ -16,40 +16,45 @@ func (c *checker) proveGenerated() error {
 	unproven := slices.DeleteFunc(t.PendingGenerated(), func(position int) bool {
 		return slices.ContainsFunc(t.Indexes, func(index schema.Index) bool { return slices.Contains(index.Columns, position) })
 	})
-	return c.scanGenerated(unproven, true, func(*columns.Batch) error { return nil })
+	if len(unproven) == 0 {
+		return nil
+	}
+	test, scan := c.withGenerated(unproven, true, func(*columns.Batch) error { return nil }), c.whole(schema.PrimaryID)
+	scan.Fields, scan.Denied = test.fields, nil
+	return c.store.ScanBatches(c.ctx, scan, c.table.Layout(0), test.look)
 }
 
-// checkGenerated notes the generated columns in which some row stores another value than its expression gives.
-func (c *checker) checkGenerated() error {
+// generatedTests count what is misgenerated.
+func (c *checker) generatedTests() []rowTest {
 	t, generator := c.req.Table, c.table.NewGenerator()
-	wrong := make([]int, len(t.Columns))
-	err := c.scanGenerated(t.GeneratedColumns(), false, func(rows *columns.Batch) error {
+	if len(t.GeneratedColumns()) == 0 {
+		return nil
+	}
+	c.misgenerated = make([]int, len(t.Columns))
+	return []rowTest{c.withGenerated(t.GeneratedColumns(), false, func(rows *columns.Batch) error {
 		return generator.Check(rows, func(_, position int, _ *codec.GenerateError) error {
-			wrong[position]++
+			c.misgenerated[position]++
 			return nil
 		})
-	})
-	for position, rows := range wrong {
-		if rows > 0 && !t.Pending(position) {
+	})}
+}
+
+func (c *checker) reportGenerated() {
+	for position, rows := range c.misgenerated {
+		if t := c.req.Table; rows > 0 && !t.Pending(position) {
 			c.Problems = append(c.Problems, fmt.Sprintf("%d rows on shard %d have a value of %s that is not that of its expression",
 				rows, c.req.Shard, t.Columns[position].Name))
 		}
 	}
-	return err
 }
 
-// scanGenerated visits the rows with some generated columns and all that those read. With none it reads nothing.
-func (c *checker) scanGenerated(positions []int, proves bool, visit func(*columns.Batch) error) error {
-	if len(positions) == 0 {
-		return nil
-	}
+// withGenerated visits the rows with some generated columns and all that those read.
+func (c *checker) withGenerated(positions []int, proves bool, visit func(*columns.Batch) error) rowTest {
 	want := keyColumns(c.req.Table)
 	for _, position := range positions {
 		want[position] = true
 	}
-	scan, backfiller := c.whole(schema.PrimaryID), c.table.NewBackfiller(want)
-	scan.Fields, scan.Denied, backfiller.Proves = c.table.Fields(0, want), nil, proves
-	return c.store.ScanBatches(c.ctx, scan, c.table.Layout(0), func(rows *columns.Batch) error {
-		return backfiller.Each(c.ctx, rows, visit)
-	})
+	backfiller := c.table.NewBackfiller(want)
+	backfiller.Proves = proves
+	return rowTest{c.table.Fields(0, want), func(rows *columns.Batch) error { return backfiller.Each(c.ctx, rows, visit) }}
 }

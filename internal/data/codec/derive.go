@@ -35,6 +35,30 @@ func (c *Table) AppendInKey(dst []byte, position int, stored []byte) []byte {
 	return f.appendKey(dst, &v)
 }
 
+// AddAsInserted adds AppendInKey of each cell of a column that has no Numbers.
+func (c *Table) AddAsInserted(made *columns.Scratch, position int, from *columns.Column) {
+	if c.fields[position].form != formBytes {
+		for _, cell := range from.Cells {
+			made.Add(c.AppendInKey(made.Text, position, cell.In(from.Text)))
+		}
+		return
+	}
+	const growth = 2 // if every byte is escaped
+	room := growth*columns.LensOf(from.Cells).Total/max(len(from.Cells), 1) + growth
+	made.AddMany(len(from.Cells), room, func(text []byte, at uint32, keys []columns.Cell) int {
+		text = text[:at]
+		for i, cell := range from.Cells {
+			if stored := cell.In(from.Text); stored[0] == nullTag {
+				text = append(text, nullTag)
+			} else {
+				text = appendEscaped(text, stored[numberLen(stored[0]):])
+			}
+			keys[i], at = columns.Cell{At: at, Len: uint32(len(text)) - at}, uint32(len(text))
+		}
+		return len(keys)
+	})
+}
+
 // InKeys returns a column of n rows as keys have it, in the given memory. It is for checking a Deriver, which must not use it.
 func (c *Table) InKeys(made *columns.Scratch, position int, from *columns.Column, field columns.Field, n int) columns.Column {
 	made.Reset()
