@@ -77,6 +77,9 @@ func (b *Breach) Find(rows *columns.Batch, found func(broken *columns.Batch) err
 
 // Count returns how many rows of a batch break the constraint. Unlike Find, it leaves the batch as it is.
 func (b *Breach) Count(rows *columns.Batch) (broken int, err error) {
+	if b.notNull >= 0 && rows.Columns[b.notNull].InAll() && b.isSurelySound(rows) { // a Backfiller takes a step for every column
+		return 0, nil
+	}
 	err = b.backfiller.Each(b.ctx, rows, func(part *columns.Batch) error {
 		if b.isSurelySound(part) {
 			return nil

@@ -59,6 +59,8 @@ type rowTally struct {
 	want, first []Digest
 	inserted    []insertedEntries
 
+	// inValue marks the columns that a row's value has.
+	inValue []bool
 	// inKey has each indexed column of the table as keys spell it.
 	inKey      []columns.Column
 	spelled    []columns.Scratch
@@ -93,6 +95,9 @@ func newRowTally(c *codec.Table, shard int, indexes []int) *rowTally {
 		table: c, shard: shard, insert: insert, fields: c.Fields(0, insert.indexed),
 		want: make([]Digest, n), first: make([]Digest, n), inserted: make([]insertedEntries, n),
 		inKey: make([]columns.Column, width), spelled: make([]columns.Scratch, width),
+	}
+	for position := range width {
+		t.inValue = append(t.inValue, c.InValue(position))
 	}
 	for position := range n {
 		t.layouts = append(t.layouts, c.Layout(position).WithRest()) // an entry that is too long must count too
@@ -145,7 +150,7 @@ func (t *rowTally) insertRow(rows *columns.Batch, i int) error {
 func (t *rowTally) spellColumns(rows *columns.Batch) bool {
 	s, field := t.table.Schema, 0
 	for position, indexed := range t.insert.indexed {
-		inKey, inValue := slices.Index(s.Indexes[0].Columns, position), t.table.InValue(position)
+		inKey, inValue := slices.Index(s.Indexes[0].Columns, position), t.inValue[position]
 		if inValue {
 			field++
 		}
