@@ -100,16 +100,24 @@ func (f *File) bypass(into []byte, offset int64) (int, error) {
 	return n, errors.Join(err, Set(fd, false))
 }
 
-// ReadAt reads far ahead, so it suits a reader that mostly goes forwards.
+// window is what to load for a read. It grows only while reads follow on, since a reader may want a small part of the file.
+func (f *File) window(at int64) (offset int64, n int) {
+	const least, whole = 32 << 10, 512 << 10
+	switch {
+	case f.size <= whole: // a table is read from its end first
+		return 0, whole
+	case at == f.offset+int64(len(f.loaded)) && at%Align == 0:
+		return at, min(max(2*len(f.loaded)&^(Align-1), least), MaxLoad)
+	}
+	return at - at%Align, least
+}
+
+// ReadAt reads ahead, so it suits a reader that mostly goes forwards.
 func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
 	for n < len(p) {
 		at := offset + int64(n)
 		if at < f.offset || at >= f.offset+int64(len(f.loaded)) {
-			from := at - at%Align
-			if f.size <= MaxLoad { // a table is read from its end first
-				from = 0
-			}
-			if _, err := f.Load(from, MaxLoad); err != nil {
+			if _, err := f.Load(f.window(at)); err != nil {
 				return n, err
 			} else if at >= f.offset+int64(len(f.loaded)) {
 				return n, io.EOF

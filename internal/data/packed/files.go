@@ -46,7 +46,7 @@ func (r *Run) worthItsFile() bool {
 // Holds reports whether a file has all that a run was written with. The id is not enough: a later merge may use that
 // again, and a compaction may split a run.
 func Holds(file *pebble.Iterator, run *Run) bool {
-	if !file.SeekGE(run.Records().Start) {
+	if !file.SeekGE(run.id.appendKey(nil, kindHead, nil)) {
 		return false
 	}
 	head, err := seekHead(file)

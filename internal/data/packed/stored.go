@@ -27,7 +27,7 @@ func (r *Run) Shape() uint64 {
 // Shapes lists those of an index's runs that are not small, each once.
 func (it *Iter) Shapes(index []byte) (shapes []uint64) {
 	for _, run := range slices.Concat(it.runs.Of(index)...) {
-		if run.Entries >= SmallRun {
+		if run.Entries >= leastShaped(run) {
 			shapes = append(shapes, run.Shape())
 		}
 	}
@@ -35,9 +35,18 @@ func (it *Iter) Shapes(index []byte) (shapes []uint64) {
 	return slices.Compact(shapes)
 }
 
+// leastShaped is the entries from which a run is worth comparing by its records. Stores seldom merge small runs alike,
+// but a small night's runs are as the load wrote them, and would otherwise be decoded on each.
+func leastShaped(run *Run) int64 {
+	if run.Merged != nil {
+		return SmallRun
+	}
+	return SmallRun / 16
+}
+
 // Hashing says how HashStored goes about it.
 type Hashing struct {
-	// FileOf returns a file that Holds an Intact run, or nil. That is read past the store and its cache.
+	// FileOf returns a file that may hold an Intact run, or nil. That is read past the store and its cache.
 	FileOf func(*Run) sstable.ReadableFile
 	Decode PlainDecoder
 	Layout columns.Layout
@@ -199,16 +208,17 @@ func (h *entryHash) add(l *siftedLane) error {
 func (it *Iter) eachStored(
 	run *Run, from []byte, fileOf func(*Run) sstable.ReadableFile, visit func(key, value []byte) error,
 ) error {
-	var file sstable.ReadableFile
+	var file *pebble.Iterator
 	if run.worthItsFile() {
-		file = fileOf(run)
+		file = openIfHolds(fileOf(run), run)
 	}
 	unchanged := pebble.KeyRange{Start: from, End: run.PagesAndFilters().End}
 	if file == nil {
 		return it.eachRecord(pebble.KeyRange{Start: from, End: run.Records().End}, visit)
 	}
-	if err := eachInFile(file, unchanged, visit); err != nil {
-		return err
+	file.SetBounds(unchanged.Start, unchanged.End)
+	if err := visitAll(file, visit); err != nil {
+		return corrupt(err)
 	}
 	return it.eachRecord(pebble.KeyRange{Start: unchanged.End, End: run.Records().End}, visit)
 }
@@ -245,15 +255,21 @@ func visitAll(iter *pebble.Iterator, visit func(key, value []byte) error) (err e
 	return errors.Join(err, iter.Close())
 }
 
-func eachInFile(f sstable.ReadableFile, keys pebble.KeyRange, visit func(key, value []byte) error) (err error) {
+// openIfHolds takes over f, which may be nil. It leaves any failure to the store, which will meet it too.
+func openIfHolds(f sstable.ReadableFile, run *Run) *pebble.Iterator {
+	if f == nil {
+		return nil
+	}
 	options := &pebble.Options{Comparer: mvcc.Comparer, Merger: pebble.DefaultMerger}
-	bounds := &pebble.IterOptions{LowerBound: keys.Start, UpperBound: keys.End}
-	iter, err := pebble.NewExternalIter(options, bounds, [][]sstable.ReadableFile{{f}})
+	iter, err := pebble.NewExternalIter(options, nil, [][]sstable.ReadableFile{{f}})
 	if err != nil {
 		_ = f.Close() // unless Pebble has
-		return corrupt(err)
+		return nil
+	} else if !Holds(iter, run) {
+		_ = iter.Close()
+		return nil
 	}
-	return corrupt(visitAll(iter, visit))
+	return iter
 }
 
 type recordHash struct {

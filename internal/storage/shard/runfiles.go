@@ -17,6 +17,8 @@ type runFiles struct {
 	// whenever it changes, so one that is also in the view has the same pages there as in those tables.
 	tables  []pebble.SSTableInfo
 	current map[*packed.Run]bool
+	// held are those whose files have been seen to hold them. A scan and its count both open each.
+	held map[*packed.Run]bool
 }
 
 func (m *Machine) newRunFiles(s *state) *runFiles { return &runFiles{m: m, state: s} }
@@ -32,40 +34,41 @@ func (f *runFiles) list(prefix []byte) {
 	area := indexOf(prefix).span(f.state.id).packed().stored()
 	levels, _ := f.m.db.SSTables(pebble.WithKeyRangeFilter(area.Start, area.End)) // without them, the store is read
 	f.tables = slices.Concat(levels...)
-	f.current = map[*packed.Run]bool{}
+	f.current, f.held = map[*packed.Run]bool{}, map[*packed.Run]bool{}
 	for _, run := range f.state.runsOf(string(prefix)) {
 		f.current[run] = true
 	}
 }
 
-// Open implements packed.Files.
+// Open implements packed.Files. It leaves any failure to the store, which will meet it too unless a compaction has replaced the file.
 func (f *runFiles) Open(run *packed.Run) *packed.RunFile {
-	iter, path := f.find(run)
-	if iter == nil {
+	path := f.find(run)
+	if path == "" {
 		return nil
 	}
+	iter, err := f.m.openExternal(path)
+	if err != nil {
+		return nil
+	}
+	if !f.held[run] && !packed.Holds(iter, run) {
+		_ = iter.Close()
+		return nil
+	}
+	f.held[run] = true
 	return &packed.RunFile{Iterator: iter, Failed: func(err error) { _ = f.m.report(path, err) }}
 }
 
-// find leaves any failure to the store, which will meet it too unless a compaction has replaced the file.
-func (f *runFiles) find(run *packed.Run) (_ *pebble.Iterator, path string) {
+// find returns the path of the only file that may hold a run, or "".
+func (f *runFiles) find(run *packed.Run) (path string) {
 	if f.current == nil {
 		f.list(run.Prefix())
 	}
 	table := f.soleTable(run.PagesAndFilters())
 	// A file with one sequence number has one record under each key.
 	if table == nil || table.Virtual || table.SmallestSeqNum != table.LargestSeqNum || !f.current[run] {
-		return nil, ""
+		return ""
 	}
-	path = f.m.pathOf(*table)
-	iter, err := f.m.openExternal(path)
-	if err != nil {
-		return nil, ""
-	} else if !packed.Holds(iter, run) {
-		_ = iter.Close()
-		return nil, ""
-	}
-	return iter, path
+	return f.m.pathOf(*table)
 }
 
 // soleTable returns nil unless just one table reaches into a range. Another should have nothing there, but if it does,

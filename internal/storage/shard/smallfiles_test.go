@@ -77,9 +77,8 @@ func TestIngestedFilesOfSmallIndexesAreJoinedAroundALargeOne(t *testing.T) {
 	require.GreaterOrEqual(t, r.fileCount(), manyIndexes)
 	fileOfLarge := func() string {
 		s := r.shard(testShard)
-		iter, path := r.newRunFiles(s).find(s.runsOf(string(codec.AppendPrefix(nil, testShard, testTable, large)))[0])
-		require.NotNil(t, iter)
-		require.NoError(t, iter.Close())
+		path := r.newRunFiles(s).find(s.runsOf(string(codec.AppendPrefix(nil, testShard, testTable, large)))[0])
+		require.NotEmpty(t, path)
 		return path
 	}
 	entries := func() (all []string) {

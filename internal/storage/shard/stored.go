@@ -34,8 +34,8 @@ func (c *Cursor) HashStored(ctx context.Context, layout columns.Layout, common [
 
 // openDirect is Open for one who reads a file once, and so passes the page cache too.
 func (f *runFiles) openDirect(ctx context.Context, run *packed.Run) sstable.ReadableFile {
-	iter, path := f.find(run)
-	if iter == nil || iter.Close() != nil {
+	path := f.find(run)
+	if path == "" {
 		return nil
 	}
 	file, err := direct.Open(ctx, f.m.fs, path)
