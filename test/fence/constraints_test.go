@@ -142,3 +142,21 @@ func TestAConstraintIsProvenThroughTheLossOfItsCoordinator(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckTableCountsTheRowsThatHaveSlippedPastEachConstraint(t *testing.T) {
+	b := startBuild(t, 1, addConstraints, addNote)
+	b.runTo("after-index-check")
+	b.Hook("no-unproven-write-check")
+	b.exec("UPDATE t SET zone = 100 WHERE id IN (2, 3)")
+	b.exec("UPDATE t SET note = NULL WHERE id IN (3, 4, 5)")
+	require.Equal(t, "succeeded", b.finish()["state"])
+	findings := func() string {
+		result, err := testcluster.Query(t.Context(), b.db, "CHECK TABLE t")
+		require.NoError(t, err)
+		return fmt.Sprint(result.Lines(" ", ""))
+	}
+	require.Contains(t, findings(), "is broken by 2 rows, which may stop the restore")
+	require.Contains(t, findings(), "is broken by 3 rows, which queries may overlook")
+	b.Hook("no-tests-of-rows")
+	require.NotContains(t, findings(), "is broken", "without the guard")
+}

@@ -19,6 +19,7 @@ var builds = []Mutation{
 var constraints = []Mutation{
 	{"no-unproven-write-check", "sql/table/unproven.go", "if t.Unproven == nil {", "if t.Unproven == nil || MUTATED {"},
 	{"no-unproven-load-check", "bulk/worker/unproven.go", "if claimed.Unproven == nil {", "if claimed.Unproven == nil || MUTATED {"},
+	{"no-tests-of-rows", "bulk/worker/check.go", "test.look(rows); err != nil {", "func() error { if MUTATED { return nil }; return test.look(rows) }(); err != nil {"},
 }
 
 // These guards back up others, or need a rare order of steps. A scripted test beside each shows what it stops.

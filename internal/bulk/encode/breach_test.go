@@ -44,3 +44,33 @@ func TestShortcutsHideNoRowThatBreaksACheck(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryNullInANotNullColumnIsCounted(t *testing.T) {
+	for _, kind := range []schema.Type{
+		{Kind: schema.Int, Bits: 64}, {Kind: schema.DateTime}, {Kind: schema.Float, Bits: 64}, {Kind: schema.Text, Length: 9},
+	} {
+		strict, err := schema.New("db", "t", []schema.Column{
+			{Name: "id", Type: schema.Type{Kind: schema.Int, Bits: 64}}, {Name: "v", Type: kind},
+		}, []string{"id"})
+		require.NoError(t, err)
+		table := codec.New(strict.Unconstrained().WithShards(1))
+		breach, err := NewStrictBreach(t.Context(), table, strict.Constraints()[0])
+		require.NoError(t, err)
+		// A row that is older than the column reads as NULL here.
+		for rows, nulls := range map[string]int{"v": 0, "0v0": 0, "n": 1, "vvn": 1, "0nvn": 2, "oo": 2, "vov": 1, "von": 2} {
+			var cutter columns.Cutter
+			for i, row := range rows {
+				v := map[rune]codec.Value{'v': {Int: 1e6, Bytes: []byte("text")}, 'n': {Null: true}}[row]
+				key, value := table.AppendRow(nil, nil, []codec.Value{{Int: int64(i)}, v})
+				if row == 'o' {
+					value = nil
+				}
+				cutter.Add(key[codec.PrefixLen:], value)
+			}
+			batch := cutter.Cut(table.Layout(0))
+			broken, err := breach.Count(batch)
+			require.NoError(t, err)
+			require.Equal(t, []int{nulls, len(rows)}, []int{broken, batch.Len}, "%v: %s", kind.Kind, rows)
+		}
+	}
+}

@@ -32,8 +32,13 @@ func TestAColumnInKeysIsEachCellInAKey(t *testing.T) {
 		from := stored.Column(columns.Counted)
 		keys := table.InKeys(&made, 1, &from, columns.Terminated, n)
 		require.Len(t, keys.Cells, n)
+		stored = columns.Scratch{}
+		stored.Reset()
+		table.AddAsInserted(&stored, 1, &from)
+		inserted := stored.Column(columns.Terminated)
 		for i := range n {
 			require.Equal(t, table.AppendInKey(nil, 1, from.AppendField(nil, i)), keys.AppendField(nil, i))
+			require.Equal(t, keys.AppendField(nil, i), inserted.AppendField(nil, i))
 		}
 	}
 }
