@@ -244,9 +244,19 @@ func (p *place) markRetired(run *Run, encoded []byte) (err error) {
 	return nil
 }
 
-// leaveOutRetired takes them out of kept. A read of one key keeps them, since it may have asked no other run.
-func (p *place) leaveOutRetired() {
-	if len(p.retiredAt) > 0 && (p.inBulk || !p.reader.retiring.shown && !p.reader.isOneKey()) {
-		p.kept = slices.DeleteFunc(p.kept, func(i uint32) bool { return p.retiredAt[i] != 0 })
+// takeOutRetired moves them out of kept. They are valid until the next page.
+func (p *place) takeOutRetired() (retired []uint32) {
+	if len(p.retiredAt) == 0 {
+		return nil
 	}
+	live, retired := p.kept[:0], p.candidates[:0]
+	for _, i := range p.kept {
+		if p.retiredAt[i] == 0 {
+			live = append(live, i)
+		} else {
+			retired = append(retired, i)
+		}
+	}
+	p.kept, p.candidates = live, retired
+	return retired
 }

@@ -97,22 +97,38 @@ func (p *place) choose(run *Run, encoded []byte) {
 	if p.err != nil || len(p.kept) == 0 || p.reader == nil {
 		return
 	}
-	first := p.kept[0]
 	p.err = p.markRetired(run, encoded)
-	p.leaveOutRetired()
-	if p.inBulk { // which would take a retired entry for a live one
-		if len(p.kept) == 0 {
-			return
-		}
-		first = p.kept[0]
+	if p.onlyChooses {
+		return
 	}
+	retired := p.takeOutRetired()
+	if len(p.kept) > 0 {
+		p.narrow(run, encoded)
+	}
+	switch {
+	case len(retired) == 0 || p.inBulk: // which would take them for live ones
+	case p.reader.retiring.shown || p.reader.isOneKey(): // which may have asked no other run
+		p.kept = append(p.kept, retired...)
+		slices.Sort(p.kept)
+	case len(p.kept) == 0 && p.surfaces():
+		p.kept = append(p.kept, retired[0])
+	}
+}
+
+// narrow takes the entries that the reader does not see or want out of kept.
+func (p *place) narrow(run *Run, encoded []byte) {
+	first := p.kept[0]
 	p.leaveOutUnseen(run)
 	if len(p.reader.where) > 0 && !run.Deletes() && !p.long {
 		p.kept = p.unpacker.Select(encoded, p.reader.where, p.kept)
 	}
-	// An unwanted entry now and then lets a long scan yield, report progress and be cancelled. One on the span's last
-	// page ends the scan there.
-	if len(p.kept) == 0 && (xxh3.Hash(p.bound)%surfaceEvery == 0 || !below(p.bound, p.reader.hi)) {
+	if len(p.kept) == 0 && p.surfaces() {
 		p.kept = append(p.kept, first)
 	}
+}
+
+// surfaces reports whether the page shows an entry though none is wanted. One now and then lets a long scan yield,
+// report progress and be cancelled. One on the span's last page ends the scan there.
+func (p *place) surfaces() bool {
+	return xxh3.Hash(p.bound)%surfaceEvery == 0 || !below(p.bound, p.reader.hi)
 }

@@ -1,0 +1,177 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/packed"
+	"bulkhead/internal/data/schema"
+)
+
+// claimToRetire takes the number that a payload begins with for its row's primary key.
+func (r *rig) claimToRetire(ranks ...columns.Interval) *Load {
+	load := r.claim(false)
+	field := packed.RowField{Layout: []columns.Field{columns.Number}}
+	load.Retires = &Retirement{UpTo: load.Version, Ranks: columns.Unite(ranks), Fields: map[schema.IndexID]packed.RowField{unique: field}}
+	return load
+}
+
+func ranks(least, most int) columns.Interval { return between(least, most)[0].Interval }
+
+// retireSome also adds entries, some of them under keys that it frees.
+func (m *model) retireSome() {
+	defer m.remember()
+	var some []columns.Interval
+	for range 1 + m.random.IntN(3) {
+		least := m.random.IntN(modelNumbers)
+		some = append(some, ranks(least, least+m.random.IntN(modelNumbers/3)))
+	}
+	load, left, fresh := m.claimToRetire(some...), maps.Clone(m.latest), map[string]string{}
+	maps.DeleteFunc(left, func(_, value string) bool {
+		number := int(value[0] - smallNumber(0)[0])
+		return load.Retires.Ranks.Covers(ranks(number, number))
+	})
+	for _, name := range m.stretch() {
+		if left[name] == "" {
+			fresh[name] = modelValue(len(m.log), name)
+		}
+	}
+	if m.random.IntN(2) == 0 && len(fresh) > 0 {
+		m.stage(load, fresh)
+		maps.Copy(left, fresh)
+	}
+	m.prepare(load)
+	require.Empty(m.t, m.conflicts(load))
+	m.remember()
+	m.publish(load)
+	m.end(load, true)
+	m.latest = left
+}
+
+// checkChanges requires every key that differs between two moments, with its later value.
+func (m *model) checkChanges(earlier, later moment) (err error) {
+	c, err := m.Open(Read{Snapshot: later.snapshot, Spans: wholeIndex()})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.Close()) }()
+	changes, err := c.Changes(Since{Snapshot: earlier.snapshot, Settled: earlier.snapshot.LastLoad})
+	entries, visited := maps.Clone(earlier.entries), int64(0)
+	for ; err == nil && changes.Next(); visited++ {
+		name := string(changes.Key()[codec.PrefixLen:])
+		payload, live, failure := changes.Value()
+		if entries[name], err = string(payload), failure; !live {
+			delete(entries, name)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	counted, err := changes.Count(context.Background())
+	if err == nil && (counted != visited || !maps.Equal(entries, later.entries)) {
+		return fmt.Errorf("%d changes, counted as %d, leave %d entries that are not the model's %d", visited, counted, len(entries), len(later.entries))
+	}
+	return err
+}
+
+func TestRetirementsMatchAModelWhileRunsAreRewritten(t *testing.T) {
+	for _, seed := range bothKindsOfSeeds(*modelSeeds / 2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, seed)
+			for range 120 {
+				switch action := m.random.IntN(20); {
+				case action < 3:
+					m.retireSome()
+				case action < 7:
+					m.rewriteRuns(atRandom(m.random))
+				case action == 7:
+					m.crash()
+				default:
+					m.change()
+				}
+				require.NoError(t, m.somePast().check(m.rig, m.random))
+				require.NoError(t, m.checkChanges(m.somePast(), m.kept[len(m.kept)-1]))
+			}
+			m.collectAll(m.now())
+			m.endsClean(m.rig)
+			require.Empty(t, m.shard(testShard).retired)
+			require.Zero(t, m.count(kindSpan(testShard, kindRetired)))
+		})
+	}
+}
+
+// newNightsRig has a run whose rows have the keys 1 and 2, and another with 3 and 4.
+func newNightsRig(t *testing.T) *rig {
+	r := newRig(t)
+	r.payloadLayout = []columns.Field{columns.Number}
+	r.importAll(map[string]string{"a": smallNumber(1), "c": smallNumber(2)})
+	r.importAll(map[string]string{"b": smallNumber(3), "d": smallNumber(4)})
+	return r
+}
+
+func TestAPurgeDropsARetiredRunAndMasksOneThatLosesSome(t *testing.T) {
+	r := newNightsRig(t)
+	load := r.claimToRetire(ranks(1, 3))
+	r.prepare(load)
+	r.publish(load)
+	r.end(load, true)
+	r.collectAll(r.now())
+	r.rewriteRuns(func(Stack) Rewrites { return Rewrites{} })
+
+	runs := slices.Concat(r.lanes()...)
+	require.Len(t, runs, 1)
+	require.EqualValues(t, 1, runs[0].Masks.Entries)
+	require.Empty(t, r.shard(testShard).retired)
+	r.sees(r.snapshot(), "d="+smallNumber(4))
+}
+
+func TestWritersMeetARetirementAsTheyDoDeletions(t *testing.T) {
+	r := newNightsRig(t)
+	load := r.claimToRetire(ranks(1, 2))
+	r.prepare(load)
+	require.NotNil(t, r.blocked(r.try(del("a", smallNumber(1)))).Load)
+	r.write(del("b", smallNumber(3)), put("e", smallNumber(2)))
+	require.Empty(t, r.conflicts(load))
+
+	early := r.snapshot()
+	r.publish(load)
+	r.end(load, true)
+	require.True(t, fault.Is(r.prewrite(early, put("c", smallNumber(9))), fault.Conflict))
+	r.write(put("c", smallNumber(9)))
+	r.sees(r.snapshot(), "c="+smallNumber(9), "d="+smallNumber(4), "e="+smallNumber(2))
+}
+
+func TestARetirementFailsIfOneOfItsEntriesWasWrittenSinceItsJobRead(t *testing.T) {
+	r := newNightsRig(t)
+	load := r.claimToRetire(ranks(1, 2))
+	r.write(handOver("a", smallNumber(1), smallNumber(9)))
+	r.prepare(load)
+	_, err := r.Conflicts(t.Context(), testShard, load.ID(), 1)
+	require.Equal(t, CodeRowChanged, int(fault.From(err).Code))
+}
+
+func TestALoadThatWantsARetiringKeyFindsItsRival(t *testing.T) {
+	r := newNightsRig(t)
+	removal := r.claimToRetire(ranks(1, 2))
+	removal.Shared = true
+	r.prepare(removal)
+	for name, rivals := range map[string]int{"a": 1, "b": 0, "e": 0} {
+		load := r.claim(false)
+		load.Shared, load.Job = true, uint64(name[0])
+		r.stage(load, map[string]string{name: smallNumber(9)})
+		r.prepare(load)
+		found, err := r.Overlapping(t.Context(), testShard, load.ID())
+		require.NoError(t, err)
+		require.Len(t, found, rivals, name)
+	}
+}
