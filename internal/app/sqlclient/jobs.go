@@ -207,12 +207,11 @@ func Show(ctx context.Context, db *sql.DB, id uint64) (Job, error) {
 // Follow reports a job until it ends, through another node if its own is lost.
 // The error is about following: see Job.Err for the job's own.
 func Follow(ctx context.Context, db *sql.DB, job Job, report func(Job)) (Job, error) {
-	pause := 10 * time.Millisecond
+	pauses := wait.Backoff{First: 10 * time.Millisecond, Longest: 200 * time.Millisecond}
 	for report(job); job.Running(); report(job) {
-		if !wait.Sleep(ctx, pause) {
+		if !pauses.Sleep(ctx) {
 			return job, ctx.Err()
 		}
-		pause = min(pause*3/2, 200*time.Millisecond)
 		next, err := Show(ctx, db, job.ID)
 		if job.Attached != 0 && err != nil && fault.From(err).Code == erSpecificAccessDenied {
 			return job, fault.New(fault.Unavailable, "job %d has the label and is still running, but it is another account's: %w", job.ID, err)

@@ -33,6 +33,18 @@ const (
 	TooOld        Kind = "too_old"  // the snapshot is below the safe point: begin again
 )
 
+// Reason tells errors of one kind apart, where a caller acts on the difference. It survives RPC, but is not stored.
+type Reason string
+
+const (
+	Overwritten  Reason = "overwritten"   // a Conflict with a version that the transaction could not see
+	Abandoned    Reason = "abandoned"     // a Conflict of a commit that has stalled
+	BeingLoaded  Reason = "being_loaded"  // a Conflict with a key that a running job has staged
+	BeingRemoved Reason = "being_removed" // a Conflict with the condition of a removal
+	SlowLink     Reason = "slow_link"     // Unavailable, since the node's link is far slower than its peers'
+	Overloaded   Reason = "overloaded"    // Unavailable, and nothing was done, since the wait would be too long
+)
+
 // CodeUnknownOutcome is the MySQL error number of a statement that may or may not take effect.
 const CodeUnknownOutcome = 1180
 
@@ -43,7 +55,8 @@ type Error struct {
 	// Code is the MySQL error number, where the kind alone doesn't give it.
 	Code int `json:"code,omitempty"`
 	// Stored says that the message may quote a table's rows, so that only their readers should see it.
-	Stored bool `json:"stored,omitempty"`
+	Stored bool   `json:"stored,omitempty"`
+	Reason Reason `json:"reason,omitempty" since:"7"`
 
 	cause error
 }
@@ -52,11 +65,11 @@ func (e *Error) Error() string { return e.Message }
 func (e *Error) Unwrap() error { return e.cause }
 
 // New makes an error of the given kind. The format may wrap a cause with %w.
-// The error is Stored if it repeats one that is.
+// The error is Stored if it repeats one that is, and has the Reason of its cause.
 func New(kind Kind, format string, args ...any) *Error {
 	err := fmt.Errorf(format, args...)
 	stored := slices.ContainsFunc(args, quotesStored)
-	return &Error{Kind: kind, Message: err.Error(), Stored: stored, cause: errors.Unwrap(err)}
+	return &Error{Kind: kind, Message: err.Error(), Stored: stored, Reason: reasonOf(err), cause: errors.Unwrap(err)}
 }
 
 // AboutStored marks a failure to read or judge a table's rows as Stored. It returns nil for nil.
@@ -102,13 +115,29 @@ func (e *Error) WithCode(code int) *Error {
 	return e
 }
 
+// Because sets the reason.
+func (e *Error) Because(reason Reason) *Error {
+	e.Reason = reason
+	return e
+}
+
+// Has reports whether err has one of reasons.
+func Has(err error, reasons ...Reason) bool { return slices.Contains(reasons, reasonOf(err)) }
+
+func reasonOf(err error) Reason {
+	if known, ok := errors.AsType[*Error](err); ok && known != nil {
+		return known.Reason
+	}
+	return ""
+}
+
 // From flattens err into a value that can be sent or stored, keeping its
 // outermost kind and its whole message. It returns nil for nil.
 func From(err error) *Error {
 	if err == nil {
 		return nil
 	}
-	flat := &Error{Kind: Internal, Message: err.Error(), Stored: quotesStored(err), cause: err}
+	flat := &Error{Kind: Internal, Message: err.Error(), Stored: quotesStored(err), Reason: reasonOf(err), cause: err}
 	if known, ok := errors.AsType[*Error](err); ok {
 		flat.Kind, flat.Code = known.Kind, known.Code
 	}

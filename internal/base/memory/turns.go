@@ -41,6 +41,15 @@ var steps, proposals turns
 // So the store's share of the memory is what statements and jobs leave. It is never refused, since a log must be applied.
 func TakeTurn(bytes int) (done func()) { return steps.take(bytes) }
 
+// SeizeTurn is TakeTurn for work that must not wait. Other work waits for it all the same.
+func SeizeTurn(bytes int) (done func()) {
+	if bytes < long {
+		return func() {}
+	}
+	steps.Lock()
+	return steps.hold(bytes)
+}
+
 // TakeTurnToRead is for a client's read, which holds no lock. Reads wait one behind another,
 // so the log waits for none of those that queue here.
 func TakeTurnToRead(ctx context.Context, bytes int) (done func(), err error) {
@@ -101,6 +110,11 @@ func (t *turns) take(bytes int) (done func()) {
 		case <-time.After(left):
 		}
 	}
+	return t.hold(bytes)
+}
+
+// hold begins a turn, and unlocks t.
+func (t *turns) hold(bytes int) (done func()) {
 	own := &turn{bytes, time.Now()}
 	t.held = append(t.held, own)
 	t.taken += bytes

@@ -8,7 +8,6 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/cluster/placement"
-	"bulkhead/internal/storage/slowlink"
 )
 
 var errCutOff = errors.New("the coordinator is cut off from most nodes, or from the source")
@@ -23,7 +22,7 @@ func (c *Coordinator) Failed(node placement.NodeID, err error, began *placement.
 	if fault.Is(err, fault.SourceDown) {
 		c.Progress.Beat() // the next node may wait as long, and a stall would hide the cause
 	}
-	if slowlink.Refused(err) {
+	if fault.Has(err, fault.SlowLink) {
 		c.Fleet.Suspend(node, time.Now())
 	}
 	c.noteReach(layout.Nodes[node].Addr, err)

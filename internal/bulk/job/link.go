@@ -34,7 +34,7 @@ func (s *Service) LogOutcome(ctx context.Context, job catalog.Job, version mvcc.
 			left = append(left, shard)
 		}
 	}
-	for pause := time.Second; ; pause = min(2*pause, time.Minute) {
+	for pauses := (wait.Backoff{First: time.Second, Longest: time.Minute}); ; pauses.Sleep(ctx) {
 		var err error
 		left, err = s.linkOnce(ctx, left, job, version)
 		if len(left) == 0 {
@@ -44,7 +44,6 @@ func (s *Service) LogOutcome(ctx context.Context, job catalog.Job, version mvcc.
 			return err == nil
 		}
 		slog.Warn("some shards have not logged a job's outcome; trying again", "job", job.ID, "error", err)
-		wait.Sleep(ctx, pause)
 	}
 }
 

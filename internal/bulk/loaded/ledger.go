@@ -201,12 +201,12 @@ func (l Ledger) watch(ctx context.Context) (stop func()) {
 // persist keeps an outage that the job outlasts from failing it here. One that it doesn't ends ctx.
 func (l Ledger) persist(ctx context.Context, attempt func() error) error {
 	defer l.watch(ctx)()
-	for pause := firstRetryPause; ; pause = min(2*pause, retryPause) {
+	for pauses := (wait.Backoff{First: firstRetryPause, Longest: retryPause}); ; {
 		err := attempt()
 		if !errors.Is(err, txn.ErrUnknown) && !fault.Is(err, fault.Conflict, fault.TooOld, fault.Unavailable, fault.NotLeader) {
 			return err
 		}
-		if !wait.Sleep(ctx, pause) {
+		if !pauses.Sleep(ctx) {
 			return ctx.Err()
 		}
 	}

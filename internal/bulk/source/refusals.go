@@ -8,14 +8,15 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	awsretry "github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
-	"github.com/cenkalti/backoff/v5"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 )
 
 // retryFor is how long one request is tried again while no byte arrives.
@@ -23,17 +24,10 @@ const retryFor = 30 * time.Second
 
 // retry calls attempt until it succeeds, is refused, or has failed for retryFor since it first did.
 func retry(ctx context.Context, address string, attempt func() error) error {
-	err := attempt()
-	if err != nil && transient(err) && ctx.Err() == nil {
-		pauses := &backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 2 * time.Second}
-		_, err = backoff.Retry(ctx, func() (struct{}, error) {
-			err := attempt()
-			if err != nil && !transient(err) {
-				err = backoff.Permanent(err)
-			}
-			return struct{}{}, err
-		}, backoff.WithBackOff(pauses), backoff.WithMaxElapsedTime(retryFor))
-	}
+	pauses := wait.Backoff{First: 25 * time.Millisecond, Longest: 2500 * time.Millisecond}
+	firstFailed := sync.OnceValue(time.Now)
+	mayPass := func(err error) bool { return transient(err) && time.Since(firstFailed()) < retryFor-pauses.Longest }
+	err := pauses.Retry(ctx, mayPass, attempt)
 	switch {
 	case err == nil:
 		return nil

@@ -110,7 +110,7 @@ func (c *Catalog) tellMostMetas(news confirmed.News) error {
 			})
 		}
 	}
-	began, pause := time.Now(), heraldHedge
+	began, pauses := time.Now(), wait.Backoff{First: 2 * heraldHedge, Longest: maxBackoff}
 	detours := began.Before(h.detourUntil)
 	if detours {
 		ask(h.quickest[0], metarpc.SpreadConfirmed)
@@ -118,7 +118,7 @@ func (c *Catalog) tellMostMetas(news confirmed.News) error {
 	for _, addr := range h.quickest {
 		ask(addr, metarpc.TellConfirmed)
 	}
-	hedge := time.NewTimer(pause)
+	hedge := time.NewTimer(heraldHedge)
 	defer hedge.Stop()
 	if len(asking) == 0 {
 		hedge.Reset(0)
@@ -136,8 +136,7 @@ func (c *Catalog) tellMostMetas(news confirmed.News) error {
 			if len(told) > 0 && time.Since(began) >= heraldDetour {
 				ask(told[rand.N(len(told))], metarpc.SpreadConfirmed)
 			}
-			pause = min(2*pause, maxBackoff)
-			hedge.Reset(pause)
+			hedge.Reset(pauses.Next())
 		case a := <-answers:
 			asking = slices.DeleteFunc(asking, func(addr string) bool { return addr == a.addr })
 			if a.err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +14,7 @@ import (
 	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -87,6 +87,7 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 	nodes, backoff := r.crowd()
 	client, leeway := r.client.Patient(metarpc.ExtraSilence(nodes)), deadline.Leeway(nodes)
 	hedge += leeway
+	pauses := wait.Backoff{First: backoff, Longest: max(maxBackoff, leeway/2)}
 	answers := make(chan answer, len(addrs))
 	askNext := func() {
 		for range asked {
@@ -128,8 +129,7 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 			case ctx.Err() == nil && !fault.Is(a.err, fault.Unavailable):
 				return none, a.err
 			}
-			timer.Reset(backoff/2 + rand.N(backoff/2))
-			backoff = min(2*backoff, max(maxBackoff, leeway/2))
+			timer.Reset(pauses.Next())
 		}
 	}
 }

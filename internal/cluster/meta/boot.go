@@ -73,7 +73,7 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 	}
 	beginWaiting()
 	warned := time.Now()
-	for pause := retrySoon; ctx.Err() == nil; pause = min(2*pause, retryEvery) {
+	for pauses := (wait.Backoff{First: retrySoon, Longest: retryEvery}); ctx.Err() == nil; {
 		if err := s.awaitRoom(ctx); err != nil {
 			return start{}, err
 		}
@@ -145,7 +145,7 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 			s.explainWait(metas, missing)
 			warned = time.Now()
 		}
-		wait.Sleep(ctx, pause)
+		pauses.Sleep(ctx)
 	}
 	return start{}, ctx.Err()
 }

@@ -79,12 +79,12 @@ func (f *feed) follow(ctx context.Context) {
 // awaitReadable returns once etcd's reads show a revision, or reports that ctx has ended. etcd tells its watchers of a
 // write before that, and whoever heard of it then could go on to read the catalog without it.
 func (f *feed) awaitReadable(ctx context.Context, revision int64) bool {
-	for pause := 50 * time.Microsecond; ; pause = min(2*pause, pollEvery) {
+	for pauses := (wait.Backoff{First: 50 * time.Microsecond, Longest: pollEvery}); ; {
 		got, err := f.store.Get(ctx, electedKey, clientv3.WithSerializable(), clientv3.WithCountOnly())
 		if err == nil && got.Header.Revision >= revision {
 			return true
 		}
-		if !wait.Sleep(ctx, pause) {
+		if !pauses.Sleep(ctx) {
 			return false
 		}
 	}

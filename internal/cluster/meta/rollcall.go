@@ -80,13 +80,13 @@ func (s *server) callNodes(ctx context.Context, nodes map[string]string) (silent
 			}
 		}()
 	}
-	for pause := time.Millisecond; ; pause = min(2*pause, retrySoon) {
+	for pauses := (wait.Backoff{First: time.Millisecond, Longest: retrySoon}); ; {
 		heard := s.answers.since(began)
 		silent = slices.DeleteFunc(slices.Sorted(maps.Keys(nodes)), func(name string) bool {
 			_, answered := heard[name]
 			return answered
 		})
-		if len(silent) == 0 || !wait.Sleep(ctx, pause) {
+		if len(silent) == 0 || !pauses.Sleep(ctx) {
 			return silent
 		}
 	}

@@ -19,7 +19,8 @@ const (
 	flushing vfs.DiskWriteCategory = "pebble-memtable-flush"
 )
 
-// Paced has flushes and compactions take turns at the memory, while a store has long blocks.
+// Paced has compactions take turns at the memory, while a store has long blocks. They wait for flushes, but a flush
+// waits for nothing: commits may be waiting for it, and whoever has a turn may be waiting for those.
 func Paced(fs vfs.FS) vfs.FS { return &pacedFS{FS: fs} }
 
 type pacedFS struct {
@@ -37,11 +38,11 @@ func (fs *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	}
 	longest := fs.longest.Load()
 	fs.longest.CompareAndSwap(longest, longest-longest/16)
-	copies := compactionCopies
+	take, copies := memory.TakeTurn, compactionCopies
 	if category == flushing {
-		copies = flushCopies
+		take, copies = memory.SeizeTurn, flushCopies
 	}
-	return &pacedFile{file, fs, sync.OnceFunc(memory.TakeTurn(copies * int(longest)))}, nil
+	return &pacedFile{file, fs, sync.OnceFunc(take(copies * int(longest)))}, nil
 }
 
 type pacedFile struct {

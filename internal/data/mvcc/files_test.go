@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"fmt"
 	"runtime/debug"
 	"testing"
 	"testing/synctest"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/memory"
-	"bulkhead/test/knownbug"
 )
 
 // Whoever has the memory may be waiting for the flush, by way of a lock or of Pebble's commits.
@@ -34,11 +32,6 @@ func TestAFlushNeverWaitsForMemory(t *testing.T) {
 		require.Positive(t, write("pebble-compaction"))
 		done()
 		defer memory.TakeTurn(limit)()
-		knownbug.Open(t, "a flush waits for the writes that wait for it", func() error {
-			if waited := write(flushing); waited > 0 {
-				return fmt.Errorf("it waited %v", waited)
-			}
-			return nil
-		})
+		require.Zero(t, write(flushing))
 	})
 }

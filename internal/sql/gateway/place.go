@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -17,8 +16,6 @@ import (
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/session"
-	"bulkhead/internal/sql/table"
-	"bulkhead/internal/storage/store"
 )
 
 // removal is what a DELETE or an UPDATE needs to take its admin.Place while it runs as a transaction.
@@ -116,5 +113,5 @@ func requirePlace(ctx *sql.Context) error {
 func checkPlace(ctx *sql.Context) error { return unlessInterrupted(ctx, admin.PlaceOf(ctx).Check(ctx)) }
 
 func metJob(err error) bool {
-	return fault.Is(err, fault.Conflict) && (strings.Contains(err.Error(), table.BeingRemoved) || strings.Contains(err.Error(), store.BeingLoaded))
+	return fault.Is(err, fault.Conflict) && fault.Has(err, fault.BeingRemoved, fault.BeingLoaded)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -31,7 +30,7 @@ const (
 	heldRows, heldBytes = 256, 1 << 20
 	// The pause between tries doubles from firstPause to longestPause.
 	firstPause   = time.Millisecond
-	longestPause = 100 * time.Millisecond
+	longestPause = 70 * time.Millisecond
 )
 
 // Statement is one parsed SQL statement.
@@ -105,9 +104,10 @@ func (g *Gateway) repeatUnless(ctx *sql.Context, stmt Statement, kind session.Ki
 	if kind == session.Writes {
 		ctx = ctx.WithContext(overwritten.With(ctx.Context))
 	}
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+	pauses := wait.Backoff{First: firstPause, Longest: longestPause}
+	for isFirst := true; ; isFirst = false {
 		schema, rows, err := g.tryInTurn(ctx, stmt, kind)
-		if pause == firstPause && mayWait(stmt, err) { // the wait for its turn may have taken any time
+		if isFirst && mayWait(stmt, err) { // the wait for its turn may have taken any time
 			deadline = time.Now().Add(session.RetryWait(ctx))
 		}
 		if err == nil || !lost(err) && !mayWait(stmt, err) {
@@ -132,7 +132,7 @@ func (g *Gateway) repeatUnless(ctx *sql.Context, stmt Statement, kind session.Ki
 		if mayWait(stmt, err) {
 			session.Of(ctx).Account().Persist() // its tree's share
 		}
-		if !wait.Sleep(ctx, rand.N(pause)) {
+		if !pauses.Sleep(ctx) {
 			return nil, nil, unlessInterrupted(ctx, err)
 		}
 		if fault.Is(err, fault.Conflict) {

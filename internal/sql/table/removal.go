@@ -18,9 +18,6 @@ type removal struct {
 // removals keeps some, since binding a condition takes longer than a small write.
 var removals sync.Pool
 
-// BeingRemoved is part of the message of checkRemoval's conflict.
-const BeingRemoved = "is removing such rows of table"
-
 // checkRemoval refuses a change that would alter which rows a running job removes, or what they hold. It can follow the job.
 func checkRemoval(t *schema.Table, before, after []codec.Value) error {
 	if t.Removing == nil {
@@ -40,7 +37,7 @@ func checkRemoval(t *schema.Table, before, after []codec.Value) error {
 			continue
 		}
 		if matches, err := r.Matches(row); matches || err != nil { // an error would have failed the job
-			return fault.New(fault.Conflict, "job %d %s %s", t.Removing.Job, BeingRemoved, t.Name)
+			return fault.New(fault.Conflict, "job %d is removing such rows of table %s", t.Removing.Job, t.Name).Because(fault.BeingRemoved)
 		}
 	}
 	return nil

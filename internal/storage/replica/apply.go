@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"log/slog"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -21,7 +22,7 @@ type applyBatch struct {
 func (g *group) queueApply(m *pb.Message) {
 	g.committed = append(g.committed, applyBatch{m, g.raft})
 	if !g.applying {
-		g.applying = true
+		g.applying, g.appliedAt = true, time.Now()
 		g.host.spawn(g.applyCommitted)
 	}
 }
@@ -163,6 +164,7 @@ func (g *group) finishRun(entries []*pb.Entry, run []payload, commands []Entry, 
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	last := entries[len(entries)-1]
+	g.appliedAt = time.Now()
 	g.lastApplied = placement.Position{Term: last.GetTerm(), Index: last.GetIndex()}
 	if len(g.proposals) > 0 && g.host.config.Confirming != nil {
 		g.host.config.Confirming(g.shard, g.lastApplied)

@@ -1,15 +1,11 @@
 package replica_test
 
 import (
-	"errors"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"bulkhead/test/knownbug"
 )
 
 // Its process answers pings and writes its log, as when its store waits for a flush.
@@ -26,12 +22,16 @@ func TestALeaderThatAppliesNothingSaysSoAndHandsOver(t *testing.T) {
 		<-held
 		return nil
 	})
-	go func() { _, _ = c.write(t.Context(), 0, "b") }()
-	time.Sleep(100 * tick)
-	knownbug.Open(t, "a node that applies nothing counts as healthy", func() error {
-		if !c.node(1).Status()[0].Stalled {
-			return errors.New("it is not stalled")
-		}
-		return nil
+	c.mustWrite(0, "b")
+	require.False(t, c.node(1).Leads(0))
+	c.eventually(func(t *assert.CollectT) {
+		require.Equal(t, "it applies nothing of its log", c.node(1).Status()[0].Problem)
 	})
+
+	release()
+	c.eventually(func(t *assert.CollectT) {
+		require.Empty(t, c.node(1).Status()[0].Problem)
+		require.True(t, c.node(1).Leads(0))
+	})
+	require.Contains(t, c.read(1, 0), "b")
 }

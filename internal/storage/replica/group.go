@@ -88,6 +88,7 @@ type group struct {
 	// Applying. machineAt may be ahead of applied, after a restart or a snapshot.
 	committed []applyBatch
 	applying  bool
+	appliedAt time.Time // when applying began, or last got further. A follower may sleep meanwhile, so ticks would not do.
 	applyErr  error
 	applied   uint64
 	machineAt uint64
@@ -183,7 +184,7 @@ func (g *group) mayElect(last membership.Position) bool { return g.trusted || g.
 
 // fit reports whether this replica can be counted on, and could lead.
 func (g *group) fit() bool {
-	return g.serves() && !g.host.degraded() && !g.refusesFiles() && !g.catchingUp()
+	return g.serves() && !g.host.degraded() && !g.refusesFiles() && !g.catchingUp() && !g.applyStuck()
 }
 
 func (g *group) refusesFiles() bool {
@@ -198,6 +199,11 @@ func (g *group) stuck() bool {
 	const brief = 2
 	return g.applyErr != nil || g.quarantined || g.logStuck() || g.lacksFiles && g.now-g.lacksSince >= brief ||
 		g.catchingUp() && !g.leads()
+}
+
+// applyStuck reports whether committed entries wait for a store that takes none. Such a node still answers and votes.
+func (g *group) applyStuck() bool {
+	return g.applying && time.Since(g.appliedAt) > g.host.ticks(stallTicks)
 }
 
 func (g *group) logStuck() bool { return g.now-g.writtenAt > stallTicks || g.awaitsRoom() }

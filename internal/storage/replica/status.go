@@ -101,6 +101,8 @@ func (g *group) problem() string {
 		return "it is catching up"
 	case g.logStuck():
 		return "it cannot write its log"
+	case g.applyStuck():
+		return "it applies nothing of its log"
 	}
 	return ""
 }

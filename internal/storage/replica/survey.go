@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/membership"
@@ -26,15 +27,14 @@ type surveyRequest struct {
 // survey asks the peers of every replica that is not taking part, or is adrift, until membership lets it.
 func (h *Host) survey() {
 	testhook.Wait(h.ctx, "before-survey")
-	backoff := h.config.Tick / 4
+	pauses := wait.Backoff{First: h.config.Tick / 4, Longest: h.ticks(idleTicks)}
 	var evidence knownEvidence
 	for {
 		var again <-chan time.Time
 		if h.surveyOnce(&evidence) {
-			again = time.After(backoff)
-			backoff = min(2*backoff, h.ticks(idleTicks))
+			again = time.After(pauses.Next())
 		} else {
-			backoff = h.config.Tick / 4
+			pauses.Reset()
 		}
 		if !h.pause(h.config.Tick / 10) {
 			return

@@ -13,11 +13,10 @@ import (
 	"bulkhead/internal/data/packed"
 )
 
-// Abandoned is the message of the conflict that ends a commit which has stalled.
-const Abandoned = "the transaction was rolled back because it seemed abandoned"
+// ErrAbandoned ends a commit which has stalled.
+var ErrAbandoned = fault.New(fault.Conflict, "the transaction was rolled back because it seemed abandoned").Because(fault.Abandoned)
 
-// WrittenFirst is that of the conflict with a version which the transaction could not see.
-const WrittenFirst = "another transaction or an import wrote the same key first"
+var errOverwritten = fault.New(fault.Conflict, "another transaction or an import wrote the same key first").Because(fault.Overwritten)
 
 func tooOld(at, safe mvcc.Timestamp) error {
 	return fault.New(fault.TooOld, "the snapshot (revision %d) is older than the oldest that is kept (revision %d)", at.Revision(), safe.Revision())
@@ -32,7 +31,7 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 	}
 	if p.Txn.Primary == s.id {
 		if outcome, err := c.outcome(p.Txn.Start); err != nil || outcome.Decided {
-			return Result{Err: fault.New(fault.Conflict, Abandoned)}, err
+			return Result{Err: ErrAbandoned}, err
 		}
 	}
 	iter, err := c.data()
@@ -64,7 +63,7 @@ func (c *change) prewrite(p *Prewrite) (_ Result, err error) {
 			return Result{}, err
 		}
 		if newest != 0 && !snapshot.Sees(newest) {
-			return Result{Err: fault.New(fault.Conflict, WrittenFirst)}, nil
+			return Result{Err: errOverwritten}, nil
 		}
 		if p.Follows != nil && newest != p.Follows.Commit && bytes.Equal(m.Key, p.Follows.Key) {
 			return Result{Err: fault.New(fault.Conflict, "the row's last writer has not committed as it meant to")}, nil

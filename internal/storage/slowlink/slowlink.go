@@ -52,10 +52,7 @@ const (
 var zeros [echoSize]byte
 
 // ErrSlow is why a node turns work away.
-var ErrSlow = fault.New(fault.Unavailable, "the node's link is far slower than its peers'")
-
-// Refused reports whether err is ErrSlow, even from another node.
-func Refused(err error) bool { return err != nil && err.Error() == ErrSlow.Message }
+var ErrSlow = fault.New(fault.Unavailable, "the node's link is far slower than its peers'").Because(fault.SlowLink)
 
 // Config sets up a Monitor.
 type Config struct {

@@ -138,8 +138,7 @@ type loadOutcomes struct {
 
 const rememberedOutcomes = 256
 
-// BeingLoaded is the message of a conflict with a key that a running job has staged.
-const BeingLoaded = "a running import or index build has the same key"
+var errBeingLoaded = fault.New(fault.Conflict, "a running import or index build has the same key").Because(fault.BeingLoaded)
 
 // outcome reads how a load ended. For one that runs it gives fault.Conflict: a
 // writer that waited could deadlock with the conflict check that waits for it.
@@ -161,7 +160,7 @@ func (s *Store) outcome(ctx context.Context, load shard.LoadID) (shard.End, erro
 	}
 	ending := outcome.(fence.Ending)
 	if ending.Outcome == catalog.Pending {
-		return end, fault.New(fault.Conflict, BeingLoaded)
+		return end, errBeingLoaded
 	}
 	end = shard.EndOf(load, ending)
 	o.remember(end)

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/precedence"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/storage/shard"
 )
 
 var errReserved = fault.New(fault.Conflict, "a statement that kept losing to other writes has reserved one of the rows")
@@ -60,5 +58,5 @@ func (c *Client) Reserve(ctx context.Context, p *Precedence) (release func()) {
 
 // WasOverwritten reports whether a commit failed because another had written one of its keys first.
 func WasOverwritten(err error) bool {
-	return fault.Is(err, fault.Conflict) && strings.Contains(err.Error(), shard.WrittenFirst)
+	return fault.Is(err, fault.Conflict) && fault.Has(err, fault.Overwritten)
 }

@@ -187,7 +187,7 @@ func (p *Protocol) Decided(result shard.Result, err error) error {
 		return unknown(err)
 	}
 	if p.outcome = result.Outcome; p.outcome.Commit == 0 {
-		return fault.New(fault.Conflict, shard.Abandoned)
+		return shard.ErrAbandoned
 	}
 	return nil
 }

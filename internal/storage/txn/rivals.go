@@ -3,7 +3,6 @@ package txn
 import (
 	"context"
 	"errors"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -14,7 +13,6 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/storage/shard"
 )
 
 // mostNamed is how many keys of one table a commit names to the meta. Past it the table stands for them.
@@ -184,5 +182,5 @@ func appendSpans(spans []locklog.Span, r Range) []locklog.Span {
 
 // LostToRival tells a conflict with another's work from any other failure, such as that of a commit which stalled or gave way.
 func LostToRival(err error) bool {
-	return fault.Is(err, fault.Conflict) && !strings.Contains(err.Error(), shard.Abandoned) && !errors.Is(err, errReserved) && !skips.IsRefusal(err)
+	return fault.Is(err, fault.Conflict) && !fault.Has(err, fault.Abandoned) && !errors.Is(err, errReserved) && !skips.IsRefusal(err)
 }

@@ -28,13 +28,16 @@ func (j Job) CheckSize() error {
 	return fault.New(fault.BadInput, "the statement is too long to run as a job, which takes up to %d MiB", maxStatement>>20)
 }
 
-// abridged leaves out the middle of a long message.
+// abridged is what a job's record keeps of an error. It leaves out the reason, and the middle of a long message.
 func abridged(cause *fault.Error) *fault.Error {
-	if cause == nil || len(cause.Message) <= maxError {
-		return cause
+	if cause == nil {
+		return nil
 	}
 	short, text := *cause, cause.Message
-	short.Message = strings.ToValidUTF8(text[:maxError/2]+" … "+text[len(text)-maxError/4:], "")
+	short.Reason = ""
+	if len(text) > maxError {
+		short.Message = strings.ToValidUTF8(text[:maxError/2]+" … "+text[len(text)-maxError/4:], "")
+	}
 	return &short
 }
 

@@ -14,7 +14,6 @@ import (
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/placement"
-	"bulkhead/internal/storage/slowlink"
 )
 
 const (
@@ -87,7 +86,7 @@ func (s *Store) upload(st *stream, way *route) error {
 
 func (s *Store) shun(peer placement.Node, way *route, cause error) {
 	pause := shunFor
-	if slowlink.Refused(cause) {
+	if fault.Has(cause, fault.SlowLink) {
 		pause = shunSlowLinkFor
 	}
 	s.mu.Lock()

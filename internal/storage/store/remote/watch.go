@@ -29,12 +29,11 @@ func (c *Client) watched(ctx context.Context, m *placement.Map, node placement.N
 	defer cancel()
 	errLeft := make(chan error, 1)
 	watch := time.AfterFunc(slow, func() {
-		for pause := slow; ctx.Err() == nil; pause = min(2*pause, 8*slow) {
+		for pauses := (wait.Backoff{First: slow, Longest: 8 * slow}); ctx.Err() == nil; pauses.Sleep(ctx) {
 			if c.silent(ctx, m.Nodes[node].Addr) && c.avoidable(ctx, m, node, shard) {
 				errLeft <- fault.New(fault.Unavailable, "node %s is silent, and shard %d answers elsewhere", m.Nodes[node].Name, shard)
 				cancel()
 			}
-			wait.Sleep(ctx, pause)
 		}
 	})
 	defer watch.Stop()

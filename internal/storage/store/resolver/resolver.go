@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store/remote"
@@ -72,7 +73,8 @@ func (r Replica) awaitLoad(ctx context.Context, blocked *shard.Blocked) (err err
 // cannot form a circle.
 func (r Replica) awaitLocks(ctx context.Context, writer mvcc.Timestamp, owners []shard.LockOwner) error {
 	for _, h := range owners {
-		for pause := grace; !r.Peers.Await(ctx, h.Released, pause); pause = min(2*pause, 10*grace) {
+		pauses := wait.Backoff{First: 2 * grace, Longest: 10 * grace}
+		for pause := grace; !r.Peers.Await(ctx, h.Released, pause); pause = pauses.Next() {
 			outcome, err := r.Peers.Status(ctx, remote.Inquiry{Txn: h.Txn})
 			switch {
 			case err != nil:
