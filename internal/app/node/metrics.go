@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"bulkhead/internal/app/console"
+	"bulkhead/internal/base/admission"
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/storage/health"
@@ -25,6 +26,18 @@ func observeStatements(registry prometheus.Registerer) func(time.Duration, error
 		} else {
 			ok.Observe(took.Seconds())
 		}
+	}
+}
+
+func observeQueues(registry prometheus.Registerer, queues []*admission.Queue) {
+	for _, queue := range queues {
+		labelled := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"queue": queue.State().Name}, registry))
+		labelled.NewGaugeFunc(prometheus.GaugeOpts{Name: "bulkhead_admission_running", Help: "Statements or batches that have a turn on this node."},
+			func() float64 { return float64(queue.State().Running) })
+		labelled.NewGaugeFunc(prometheus.GaugeOpts{Name: "bulkhead_admission_waiting", Help: "Those that wait for one."},
+			func() float64 { return float64(queue.State().Waiting) })
+		labelled.NewCounterFunc(prometheus.CounterOpts{Name: "bulkhead_admission_refused_total", Help: "Those that were refused for overload."},
+			func() float64 { return float64(queue.State().Refused) })
 	}
 }
 

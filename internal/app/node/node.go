@@ -184,6 +184,7 @@ func (n *node) serveSQL(ctx context.Context) error {
 		return err
 	}
 	defer sql.Close()
+	observeQueues(n.console.Registry, sql.Queues())
 	sqlPort, err := n.Host.listen(n.SQL)
 	if err != nil {
 		return err

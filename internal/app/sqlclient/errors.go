@@ -1,13 +1,16 @@
 package sqlclient
 
 import (
+	"context"
 	"database/sql/driver"
 	"errors"
 	"net"
+	"time"
 
 	"github.com/go-sql-driver/mysql"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
 )
 
 const erSpecificAccessDenied = 1227
@@ -30,13 +33,25 @@ func Classify(err error) error {
 		if !known {
 			kind = fault.BadInput
 		}
-		return fault.New(kind, "%w", err).WithCode(int(refusal.Number))
+		failure := fault.New(kind, "%w", err).WithCode(int(refusal.Number))
+		if string(refusal.SQLState[:]) == fault.StateOverloaded {
+			return failure.Because(fault.Overloaded)
+		}
+		return failure
 	}
 	_, network := errors.AsType[net.Error](err)
 	if network || errors.Is(err, mysql.ErrInvalidConn) || errors.Is(err, driver.ErrBadConn) {
 		return fault.New(fault.Unavailable, "%w", err)
 	}
 	return err
+}
+
+// untilAdmitted sends a statement again while its node is overloaded, for up to outageLimit. That is safe for any
+// statement, since one that is refused has not begun.
+func untilAdmitted(ctx context.Context, send func() error) error {
+	began := time.Now()
+	isRefused := func(err error) bool { return fault.Has(err, fault.Overloaded) && time.Since(began) < outageLimit }
+	return wait.Backoff{First: 100 * time.Millisecond, Longest: 2 * time.Second}.Retry(ctx, isRefused, func() error { return Classify(send()) })
 }
 
 // Retryable reports whether the same request may succeed later with nothing changed.

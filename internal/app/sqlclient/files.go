@@ -132,6 +132,8 @@ func send(ctx context.Context, conn *sql.Conn, target string, file File) error {
 	handler := rand.Text()
 	mysql.RegisterReaderHandler(handler, func() io.Reader { return from })
 	defer mysql.DeregisterReaderHandler(handler)
-	_, err = conn.ExecContext(ctx, fmt.Sprintf("SEND LOCAL INFILE 'Reader::%s' AS %s FOR TABLE %s", handler, sqlexpr.QuoteText(file.Name), target))
-	return Classify(err)
+	return untilAdmitted(ctx, func() error { // a refusal comes before the node asks for the file
+		_, err := conn.ExecContext(ctx, fmt.Sprintf("SEND LOCAL INFILE 'Reader::%s' AS %s FOR TABLE %s", handler, sqlexpr.QuoteText(file.Name), target))
+		return err
+	})
 }

@@ -35,9 +35,13 @@ type Querier interface {
 // Query runs a statement and returns all of its rows.
 func Query(ctx context.Context, db Querier, statement string, args ...any) (Result, error) {
 	result := Result{Rows: []Row{}}
-	rows, err := db.QueryContext(ctx, statement, args...)
+	var rows *sql.Rows
+	err := untilAdmitted(ctx, func() (err error) {
+		rows, err = db.QueryContext(ctx, statement, args...) //nolint:rowserrcheck // they are read below
+		return err
+	})
 	if err != nil {
-		return result, Classify(err)
+		return result, err
 	}
 	defer rows.Close()
 	columns, err := rows.ColumnTypes()
@@ -96,8 +100,10 @@ func QueryWithWarnings(ctx context.Context, session *sql.Conn, statement string,
 
 // Exec runs a statement that returns no rows.
 func Exec(ctx context.Context, db *sql.DB, statement string, args ...any) error {
-	_, err := db.ExecContext(ctx, statement, args...)
-	return Classify(err)
+	return untilAdmitted(ctx, func() error {
+		_, err := db.ExecContext(ctx, statement, args...)
+		return err
+	})
 }
 
 // Decode fills a struct from the row, by its json tags.

@@ -48,6 +48,9 @@ const (
 // CodeUnknownOutcome is the MySQL error number of a statement that may or may not take effect.
 const CodeUnknownOutcome = 1180
 
+// StateOverloaded is the SQLSTATE by which a client knows the reason Overloaded.
+const StateOverloaded = "53000"
+
 // Error is a failure of a known kind.
 type Error struct {
 	Kind    Kind   `json:"kind"`

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strconv"
@@ -9,6 +10,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"bulkhead/internal/base/admission"
+	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/imports"
 	"bulkhead/internal/bulk/plan"
@@ -125,9 +128,18 @@ func (a *Admin) submitImport(call *statement.Call, parts []imports.Import) ([]ca
 // awaitImport waits for the jobs unless they are detached. See statement.Await for cancels.
 func (a *Admin) awaitImport(call *statement.Call, first imports.Import, submitted []catalog.Job, cancels func() bool) ([]catalog.Job, error) {
 	if first.Access.Detached {
+		go a.keepTurn(submitted[0].ID, admission.Prolong(call))
 		return submitted, nil
 	}
 	return a.awaitAll(call, submitted, cancels)
+}
+
+// keepTurn has a detached job count as the statement that waited for it would. By the time limit its turn has lapsed.
+func (a *Admin) keepTurn(job uint64, done func()) {
+	defer done()
+	ctx, cancel := context.WithTimeout(a.Bulk.Life, deadline.Call)
+	defer cancel()
+	_, _ = a.Catalog.Await(ctx, job) // its client asks for the outcome
 }
 
 // awaitAll is statement.Await for the jobs of one statement. Partners have one outcome, but dry runs each their own.

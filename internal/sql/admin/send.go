@@ -45,6 +45,9 @@ func (a *Admin) WithClient(ctx context.Context, read FileReader) (*Client, conte
 
 func clientOf(call *statement.Call) *Client { return call.Value(clientKey{}).(*Client) }
 
+// HoldsAny reports whether a file waits for its import.
+func (c *Client) HoldsAny() bool { return len(c.sent) > 0 }
+
 // Release drops the files that no import has taken.
 func (c *Client) Release() {
 	c.leavePlaces()

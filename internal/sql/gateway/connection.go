@@ -47,6 +47,8 @@ type connection struct {
 	files *admin.Client
 	// unwatch ends the watch over the client that lasts while a statement runs.
 	unwatch func()
+	// hasBegun says that a statement of the open transaction has had its turn.
+	hasBegun bool
 }
 
 func newConnection(h *handler, conn *mysql.Conn, ctx *sql.Context) *connection {
@@ -144,8 +146,8 @@ func (c *connection) answer(kind byte, body []byte) (err error) {
 var errUnknownCommand = mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnknownComError, "Unknown command")
 
 func (c *connection) query(text string) error {
-	for more := true; more && c.failed == nil && c.alive.Err() == nil && !session.Of(c.session).Released; more = text != "" {
-		err := c.withRoom(text, func(ctx *sql.Context) (err error) {
+	for more, whole := true, len(text); more && c.failed == nil && c.alive.Err() == nil && !session.Of(c.session).Released; more = text != "" {
+		err := c.inTurn(text, len(text) < whole, func(ctx *sql.Context) (err error) {
 			var stmt Statement
 			if stmt, text, err = c.gateway.Parse(ctx, text, c.conn.Capabilities&mysql.CapabilityClientMultiStatements != 0); err != nil {
 				return err
@@ -192,9 +194,6 @@ func (c *connection) execute(ctx *sql.Context, stmt Statement, how reply) (err e
 	if stmt, err = c.gateway.Resolve(ctx, stmt); err == nil {
 		if kind, _ := kindOf(stmt); kind.ChangesData() {
 			c.files.Precede(stmt.Parsed)
-		}
-		if stmt.is(session.Reads) || stmt.is(session.Writes) {
-			defer c.gateway.turnstile.enter(ctx)()
 		}
 		err = stmt.inDatabase(ctx, func() error { return c.spool(ctx.WithQuery(stmt.Text), stmt, how) })
 	}

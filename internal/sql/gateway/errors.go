@@ -119,6 +119,9 @@ func toMySQL(err error) error {
 		return nil
 	}
 	code, message := classify(sql.UnwrapError(err))
+	if fault.Has(err, fault.Overloaded) {
+		return mysql.NewSQLError(code, fault.StateOverloaded, "%s", message)
+	}
 	return mysql.NewSQLError(code, states[code], "%s", message)
 }
 

@@ -67,16 +67,16 @@ type Config struct {
 
 // Gateway is a node's SQL server.
 type Gateway struct {
-	turnstile turnstile
-	life      context.Context
-	config    Config
-	started   time.Time
-	engine    *sqle.Engine
-	planner   planner.Planner
-	admin     *admin.Admin
-	memory    *memory.Budget
-	slowLog   slowLog
-	refused   refusedRemovals
+	queues  queues
+	life    context.Context
+	config  Config
+	started time.Time
+	engine  *sqle.Engine
+	planner planner.Planner
+	admin   *admin.Admin
+	memory  *memory.Budget
+	slowLog slowLog
+	refused refusedRemovals
 	// connections holds each open *mysql.Conn by its id.
 	connections sync.Map
 
@@ -95,7 +95,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	shared := cmp.Or(config.Memory, math.MaxInt64)
 	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin), memory: memory.NewBudget(shared)}
 	g.started, g.slowLog.limit = time.Now(), rate.NewLimiter(slowLinesPerSecond, slowLinesAtOnce)
-	g.turnstile = newTurnstile(config.Catalog.Behind)
+	g.queues = newQueues(config.Catalog.Behind)
 
 	sqlexpr.SetNode(int64(config.Node))
 	config.Store.SetFilter(pushdown.CompileFilter)

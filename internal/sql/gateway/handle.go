@@ -86,7 +86,7 @@ func (c *connection) executeHandle(h *handle, body []byte) error {
 	if err != nil {
 		return err
 	}
-	return c.withRoom(h.statement.Text, func(ctx *sql.Context) error {
+	return c.inTurn(h.statement.Text, false, func(ctx *sql.Context) error {
 		for _, value := range values {
 			if value.Type() == sqltypes.Blob {
 				continue

@@ -44,7 +44,7 @@ func (c *connection) insertInParts(head string, rows []string, total *types.OkRe
 	for part := range slices.Chunk(rows, (len(rows)+restoreSplit-1)/restoreSplit) {
 		done := len(part)
 		text := head + strings.Join(part, ",")
-		err := c.withRoom(text, func(ctx *sql.Context) error {
+		err := c.inTurn(text, true, func(ctx *sql.Context) error {
 			stmt, _, err := c.gateway.Parse(ctx, text, false)
 			if err != nil {
 				return err

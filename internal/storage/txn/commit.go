@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/base/admission"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
@@ -49,7 +50,11 @@ func (t *Txn) Commit(ctx context.Context) error {
 	defer fallSilent()
 	// A client that leaves must neither strand locks nor turn a commit into an unknown.
 	detached := context.WithoutCancel(ctx)
-	defer goroutines.Go(func() { c.cleanUp(detached, p.Cleanup()) })
+	cleanedUp := admission.Prolong(ctx)
+	defer goroutines.Go(func() {
+		defer cleanedUp()
+		c.cleanUp(detached, p.Cleanup())
+	})
 
 	if err := c.proposeAll(ctx, p.Prewrites(), fallSilent); err != nil {
 		precedenceOf(ctx).note(p, err)
