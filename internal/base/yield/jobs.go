@@ -3,8 +3,6 @@ package yield
 import (
 	"context"
 	"time"
-
-	"bulkhead/internal/base/wait"
 )
 
 // Jobs give way to statements, and upkeep gives way to jobs.
@@ -13,12 +11,10 @@ const (
 	// A job counts as being at work for jobEcho times as long as it has run, but for at most longestEcho after it last
 	// did. So the gaps between the steps of a large job count too, and a small job holds up next to nothing.
 	jobEcho, longestEcho = 4, 2 * time.Second
-	// trailingRest is how many times as long as it has run trailing work rests.
-	trailingRest = 7
 )
 
 // EnterJob is Enter for the work of a job.
-func (g *Gate) EnterJob(ctx context.Context) context.Context { return g.enter(ctx, true) }
+func (g *Gate) EnterJob(ctx context.Context) context.Context { return g.enter(ctx, job) }
 
 // noteJob takes a stretch of a job's work. Of two calls at once one may be lost, which only ends the echo sooner.
 func (g *Gate) noteJob(ran time.Duration) {
@@ -31,19 +27,4 @@ func (g *Gate) noteJob(ran time.Duration) {
 func JobsAtWork(ctx context.Context) bool {
 	t, entered := ctx.Value(stretchKey{}).(*stretch)
 	return entered && int64(t.gate.now()) < t.gate.jobsUntil.Load()
-}
-
-// Trail returns the context for one goroutine of work that takes only a small share of the time while busy says so.
-func Trail(ctx context.Context, busy func() bool) context.Context {
-	began := time.Now()
-	return WithProgress(ctx, func() {
-		ran := time.Since(began)
-		if ran < mostCharge {
-			return
-		}
-		if busy() {
-			wait.Sleep(ctx, trailingRest*min(ran, 2*mostCharge))
-		}
-		began = time.Now()
-	})
 }

@@ -37,13 +37,3 @@ func TestOnlyAJobThatWorksKeepsTheNodeBusy(t *testing.T) {
 		assert.False(t, JobsAtWork(gate.Enter(t.Context())), "while it waits")
 	})
 }
-
-func TestTrailingWorkRestsOnlyWhileTheNodeIsBusy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		busy := false
-		ctx := Trail(t.Context(), func() bool { return busy })
-		assert.Equal(t, time.Second, workFor(ctx, t, time.Second))
-		busy = true
-		assert.Equal(t, (1+trailingRest)*time.Second, workFor(ctx, t, time.Second))
-	})
-}

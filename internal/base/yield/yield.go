@@ -39,6 +39,7 @@ const (
 // Gate is one node's bucket.
 type Gate struct {
 	bucket *rate.Limiter // of microseconds
+	budget budget
 	meter  meter
 	duty   duty
 	born   time.Time
@@ -50,7 +51,7 @@ type Gate struct {
 // NewGate returns a gate for one core, which is open until there is a statement.
 func NewGate() *Gate {
 	g := &Gate{born: time.Now(), bucket: rate.NewLimiter(0, int(mostCharge.Microseconds()))}
-	g.meter.used = processorTime
+	g.budget.bucket, g.meter.used = rate.NewLimiter(0, int(mostCharge.Microseconds())), processorTime
 	g.SetCores(1, 2)
 	return g
 }
@@ -60,6 +61,8 @@ func (g *Gate) SetCores(cores, threads int) {
 	running := min(share*float64(max(cores, 1))+extra, float64(threads)/2)
 	g.bucket.SetLimit(rate.Limit(running * float64(time.Second.Microseconds())))
 	g.meter.setThreads(threads)
+	g.budget.cores.Store(int64(max(cores, 1)))
+	g.budget.adjust()
 }
 
 // Statement notes that the node is serving one.
@@ -67,20 +70,31 @@ func (g *Gate) Statement() { g.busyUntil.Store(int64(g.now() + lately)) }
 
 func (g *Gate) now() time.Duration { return time.Since(g.born) }
 
+func (g *Gate) servesStatements() bool { return int64(g.now()) < g.busyUntil.Load() }
+
+// class is whose work a stretch is.
+type class uint8
+
+const (
+	other class = iota
+	job
+	upkeep
+)
+
 // stretch is the work since a goroutine last paid.
 type stretch struct {
 	gate           *Gate
 	began, offered atomic.Int64
-	ofJob          bool
+	class          class
 }
 
 type stretchKey struct{}
 
 // Enter returns the context for one goroutine of bulk work.
-func (g *Gate) Enter(ctx context.Context) context.Context { return g.enter(ctx, false) }
+func (g *Gate) Enter(ctx context.Context) context.Context { return g.enter(ctx, other) }
 
-func (g *Gate) enter(ctx context.Context, ofJob bool) context.Context {
-	t := &stretch{gate: g, ofJob: ofJob}
+func (g *Gate) enter(ctx context.Context, class class) context.Context {
+	t := &stretch{gate: g, class: class}
 	t.began.Store(int64(g.now()))
 	return context.WithValue(ctx, stretchKey{}, t)
 }
@@ -89,7 +103,7 @@ func (g *Gate) enter(ctx context.Context, ofJob bool) context.Context {
 // pause on no other context, or each would be charged for the other's waiting.
 func Fork(ctx context.Context) context.Context {
 	if t, ok := ctx.Value(stretchKey{}).(*stretch); ok {
-		return t.gate.enter(ctx, t.ofJob)
+		return t.gate.enter(ctx, t.class)
 	}
 	return ctx
 }
@@ -157,12 +171,19 @@ func (t *stretch) pay(ctx context.Context) {
 	if ran < leastCharge {
 		return
 	}
-	if t.ofJob {
+	if t.class == job {
 		t.gate.noteJob(ran)
 	}
-	if busy {
-		due := t.gate.meter.charge(ran)
-		if debt := t.gate.bucket.ReserveN(time.Now(), int(due.Microseconds())).Delay(); debt > 0 {
+	if budgeted := t.class == upkeep && (busy || int64(now) < t.gate.jobsUntil.Load()); busy || budgeted {
+		due := int(t.gate.meter.charge(ran).Microseconds())
+		var debt time.Duration
+		if busy {
+			debt = t.gate.bucket.ReserveN(time.Now(), due).Delay()
+		}
+		if budgeted {
+			debt = max(debt, t.gate.budget.bucket.ReserveN(time.Now(), due).Delay())
+		}
+		if debt > 0 {
 			giveWay(ctx, debt)
 		}
 	}

@@ -43,7 +43,7 @@ func (it *Iter) newBulkPlaces(lanes []Lane) (made []*place) {
 		p.reader, p.files = it, it.files
 		isLong := func(run *Run) bool { return run.Longest > longPage }
 		// An iterator keeps its block, however long that is.
-		if lane.entries() >= longLane && !slices.ContainsFunc(lane, isLong) {
+		if lane.entries() >= longLane && !it.external && !slices.ContainsFunc(lane, isLong) {
 			p.cloneRecords()
 		}
 		made = append(made, p)

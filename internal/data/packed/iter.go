@@ -26,10 +26,15 @@ type Iter struct {
 	where          []columns.Constraint
 	snapshot       *mvcc.Snapshot
 	everyCopy      bool
-	denied         func(error)
-	unions         unionChecks
-	files          Files
-	lookups        Unions
+	// external is set if records reads a file outside any store, and so cannot be cloned.
+	external bool
+	denied   func(error)
+	unions   unionChecks
+	files    Files
+	lookups  Unions
+	// lookup is that of a span of one key, once it is needed. narrowed says that places has only the lanes for that key.
+	lookup   *lookup
+	narrowed bool
 
 	// prefix is that of the index, and lo and hi are without it.
 	prefix, lo, hi []byte
@@ -92,7 +97,7 @@ func OpenFile(options *pebble.Options, f sstable.ReadableFile) (*Iter, error) {
 	if err != nil {
 		return nil, errors.Join(err, iter.Close())
 	}
-	return &Iter{records: iter, runs: Runs{}.With(run)}, nil
+	return &Iter{records: iter, runs: Runs{}.With(run), external: true}, nil
 }
 
 // AddPlain takes over the entries of a file that is all plain, and reads them together with its own file's run.
@@ -121,14 +126,16 @@ func (it *Iter) Within(lo, hi []byte) {
 	if it.sources = it.sources[:0]; it.plain != nil {
 		it.plain.SetBounds(mvcc.Bare(lo), mvcc.Bare(hi))
 	}
-	if prefix := lo[:codec.PrefixLen]; !bytes.Equal(prefix, it.prefix) {
-		it.enter(prefix)
-	}
-	it.lo, it.hi = bytes.Clone(lo[codec.PrefixLen:]), nil
-	if rest, ok := bytes.CutPrefix(hi, it.prefix); ok {
+	prefix := lo[:codec.PrefixLen]
+	it.lo, it.hi, it.lookup = bytes.Clone(lo[codec.PrefixLen:]), nil, nil
+	if rest, ok := bytes.CutPrefix(hi, prefix); ok {
 		it.hi = append([]byte{}, rest...)
 	} else if !bytes.Equal(hi, indexEnd(lo)) {
 		it.err = fault.New(fault.Internal, "a read from %.32x to %.32x leaves its index", lo, hi)
+	}
+	// Several keys of one index may share pages, so only the first is worth choosing lanes for.
+	if isNew := !bytes.Equal(prefix, it.prefix); isNew || it.narrowed {
+		it.enter(prefix, isNew && it.isKey())
 	}
 }
 
@@ -137,13 +144,16 @@ func indexEnd(key []byte) []byte {
 	return codec.AppendPrefix(nil, codec.ShardOf(key), codec.TableOf(key), codec.IndexOf(key)+1)
 }
 
-func (it *Iter) enter(prefix []byte) {
+func (it *Iter) enter(prefix []byte, forOneKey bool) {
 	it.leave()
 	it.prefix = bytes.Clone(prefix)
 	it.key = append(it.key[:0], prefix...)
 	lanes := it.runs.Read(prefix)
 	if it.plain == nil {
 		lanes = it.runs.Of(prefix)
+	}
+	if it.narrowed = forOneKey && it.lookups != nil && len(lanes) >= manyLanes; it.narrowed {
+		lanes = it.lookupOfKey(len(lanes)).passing(lanes)
 	}
 	lanes = allowing(lanes, it.where)
 	if len(lanes) > 0 && !it.openRecords() {
@@ -188,7 +198,7 @@ func (it *Iter) leave() {
 // First moves to the span's first entry, and sets the direction forwards.
 func (it *Iter) First() bool {
 	seek := func(p *place) bool { return p.seekGE(it.lo, it.hi) }
-	if rest, ok := bytes.CutPrefix(it.hi, it.lo); ok && string(rest) == "\x00" && len(it.places) > 1 {
+	if it.isKey() && (len(it.places) > 1 || it.narrowed) {
 		seek = it.keySeeker()
 	}
 	return it.start(false, it.plain != nil && it.plain.First(), seek)
@@ -398,6 +408,7 @@ func (it *Iter) Error() error {
 // Close releases it, and returns Error.
 func (it *Iter) Close() error {
 	it.leave()
+	it.err = cmp.Or(it.err, it.unions.close())
 	for _, iter := range []*pebble.Iterator{it.plain, it.records} {
 		if iter != nil {
 			it.err = cmp.Or(it.err, iter.Close())

@@ -2,15 +2,15 @@ package packed
 
 import (
 	"bytes"
-	"slices"
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/unionfilter"
 )
 
 // Most lanes lack a given key, and a filter costs less than a page. A union filter answers for many lanes at once, in
-// two blocks that are each a fifth of a run's own filter.
+// one block that is a quarter of a run's own filter.
 
 // Unions has the union filters of a store.
 type Unions interface {
@@ -21,21 +21,48 @@ type Unions interface {
 // LookUpThrough lets a read of one key ask union filters.
 func (it *Iter) LookUpThrough(unions Unions) { it.lookups = unions }
 
-// worthAUnion is the groups from which opening a union's file costs less than asking their own filters.
+// worthAUnion is the lanes from which opening a union's file costs less than asking their own filters.
 const worthAUnion = 3
 
-// keySeeker is for a span of one key.
-func (it *Iter) keySeeker() func(*place) bool {
+// manyLanes is the number from which a read of one key finds out which to leave closed before it takes a place in each.
+const manyLanes = 16
+
+// isKey reports whether its span is one key.
+func (it *Iter) isKey() bool {
+	rest, ok := bytes.CutPrefix(it.hi, it.lo)
+	return ok && string(rest) == "\x00"
+}
+
+// lookupOfKey is for a span of one key, among so many lanes. It lasts until the next Within.
+func (it *Iter) lookupOfKey(lanes int) *lookup {
+	if it.lookup != nil {
+		return it.lookup
+	}
 	it.key = append(it.key[:codec.PrefixLen], it.hi...)
-	l := lookup{cutter: &it.cutter, key: it.lo, after: it.hi, hash: mvcc.Filter{}.Hash(it.key)}
-	if it.lookups != nil && len(it.places) >= worthAUnion {
+	it.lookup = &lookup{cutter: &it.cutter, key: it.lo, after: it.hi, hash: mvcc.Filter{}.Hash(it.key)}
+	if it.lookups != nil && lanes >= worthAUnion {
 		for _, union := range it.lookups.Of(it.prefix) {
-			if union.GroupCount() >= worthAUnion {
-				l.unions = append(l.unions, askedUnion{Union: union})
-			}
+			it.lookup.unions = append(it.lookup.unions, askedUnion{Union: union})
 		}
 	}
-	return l.seek
+	return it.lookup
+}
+
+// keySeeker is for a span of one key.
+func (it *Iter) keySeeker() func(*place) bool { return it.lookupOfKey(len(it.places)).seek }
+
+// passing returns the lanes that no union rules out.
+func (l *lookup) passing(lanes []Lane) (left []Lane) {
+	for _, lane := range lanes {
+		passes, known := false, false
+		if i := lane.reaching(l.key); i < len(lane) && lane.Err() == nil {
+			passes, known = l.askUnion(lane[i])
+		}
+		if passes || !known {
+			left = append(left, lane)
+		}
+	}
+	return left
 }
 
 // lookup seeks one key in one lane after another.
@@ -49,12 +76,12 @@ type lookup struct {
 	fields *columns.Batch
 }
 
-// askedUnion has, once it has been asked, a bit for each group that may have the key.
+// askedUnion has, once it has been asked, the prints with the key's hash.
 type askedUnion struct {
 	*Union
-	asked  bool
-	groups uint64
-	err    error
+	asked   bool
+	matches []unionfilter.Print
+	err     error
 }
 
 // seek is seekGE, but asks a filter first.
@@ -103,14 +130,17 @@ func (l *lookup) askFilter(p *place, run *Run) bool {
 
 // askUnion knows nothing if the union cannot be read. The next import discards it.
 func (l *lookup) askUnion(run *Run) (passes, known bool) {
-	i := slices.IndexFunc(l.unions, func(u askedUnion) bool { return u.Covers(run) })
-	if i < 0 {
-		return false, false
+	for i := len(l.unions) - 1; i >= 0; i-- { // the oldest covers the most
+		u := &l.unions[i]
+		group, covers := u.find(run)
+		if !covers {
+			continue
+		}
+		if !u.asked {
+			u.asked = true
+			u.matches, u.err = u.AskOne(l.hash)
+		}
+		return hasGroup(u.matches, group), u.err == nil
 	}
-	u := &l.unions[i]
-	if !u.asked {
-		u.asked = true
-		u.groups, u.err = u.Groups(l.hash, l.key)
-	}
-	return u.groups>>u.groupOf(run)&1 == 1, u.err == nil
+	return false, false
 }

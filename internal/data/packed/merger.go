@@ -59,9 +59,9 @@ func (m *Merger) Next(ctx context.Context) (_ *columns.Batch, size int, _ error)
 	if err != nil {
 		return nil, 0, err
 	} else if batch == nil {
-		return nil, 0, m.reader.unions.askUntil(ctx, 0)
+		return nil, 0, m.reader.unions.finish(ctx)
 	}
-	return batch, size, m.reader.unions.askUntil(ctx, mostWaiting)
+	return batch, size, m.reader.unions.spill(ctx)
 }
 
 func (m *Merger) next(ctx context.Context, most int) (_ *columns.Batch, size int, _ error) {

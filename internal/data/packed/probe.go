@@ -15,7 +15,6 @@ import (
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/pages"
-	"bulkhead/internal/data/unionfilter"
 )
 
 // Keys are ascending bare keys of one index, with their mvcc.Filter hashes.
@@ -61,12 +60,6 @@ func (k *Keys) addPage(prefix []byte, page *pages.Page) {
 	}
 }
 
-func (k *Keys) hash() {
-	for _, bare := range k.Bare {
-		k.Hashes = append(k.Hashes, mvcc.Filter{}.Hash(bare))
-	}
-}
-
 func (k *Keys) set(text []byte, bare []columns.Cell) {
 	k.Hashes = appendHashes(k.Hashes[:0], text, bare)
 	columns.Resize(&k.Bare, len(bare))
@@ -102,12 +95,7 @@ type Prober struct {
 	// Plain has the index's other entries.
 	Plain  *pebble.Iterator
 	prefix []byte
-	// groups have all the lanes between them.
-	lanes  []laneProber
-	groups []laneGroup
-	// unreadable is told of a union, which is then not asked again.
-	unreadable func(*Union, error)
-	passed     Keys
+	foresight
 	// open are the keys that a group could have a newer entry of, and positions has where each is among all.
 	open      Keys
 	positions []int
@@ -116,23 +104,11 @@ type Prober struct {
 	hits   []Hit
 }
 
-// laneGroup is lanes that are asked only for the keys that pass their union, if they have one.
-type laneGroup struct {
-	union *Union
-	asker *unionfilter.Prober
-	// lanes has those of each of the union's own groups.
-	lanes [][]laneProber
-	// newest is the latest version in its runs.
-	newest mvcc.Timestamp
-}
-
 // laneProber has an iterator for pages and one for filters, so that each can read ahead.
 // They are made when first needed, and most lanes of small runs need neither.
 type laneProber struct {
 	pages, filters *place
 	store          *pebble.Iterator
-	// unions, if any, are asked before a page is read for a key that has passed its run's filter.
-	unions []*Union
 }
 
 func newLaneProber(lane Lane, store *pebble.Iterator) laneProber {
@@ -145,11 +121,6 @@ func (l laneProber) has(run *Run, keys *Keys, i int) bool {
 	if p.run >= 0 && p.at+1 < p.page.Len() && bytes.Equal(p.page.Key(p.at+1), key) { // as when a night comes again
 		p.at++
 		return true
-	}
-	for _, union := range l.unions {
-		if union.Covers(run) && union.denies(run, keys.Hashes[i], key) {
-			return false
-		}
 	}
 	return l.equip(p) && p.seekGE(key, keys.Bare[i][codec.PrefixLen:])
 }
@@ -168,48 +139,23 @@ const sparseKeys = 4 * filterKeys
 
 // NewProber probes what it would read of the index from lo up to hi, and leaves it as it is.
 func (it *Iter) NewProber(lo, hi []byte, unions []*Union, unreadable func(*Union, error)) (_ *Prober, err error) {
-	p := &Prober{prefix: lo[:codec.PrefixLen:codec.PrefixLen], unreadable: unreadable}
+	p := &Prober{prefix: lo[:codec.PrefixLen:codec.PrefixLen], foresight: foresight{unreadable: unreadable}}
 	p.Plain, err = it.plain.Clone(pebble.CloneOptions{
 		IterOptions: &pebble.IterOptions{LowerBound: mvcc.Bare(lo), UpperBound: mvcc.Bare(hi)},
 	})
 	if err != nil {
 		return nil, err
 	}
-	group := func(union *Union, runs []*Run) {
-		g := laneGroup{union: union}
-		if union != nil {
-			g.asker = union.NewProber()
-		}
-		var grouped [][]*Run
-		for _, run := range runs {
-			i := union.groupOf(run)
-			for len(grouped) <= i {
-				grouped, g.lanes = append(grouped, nil), append(g.lanes, nil)
-			}
-			grouped[i], g.newest = append(grouped[i], run), max(g.newest, run.Version())
-		}
-		for i, runs := range grouped {
-			for _, lane := range Arrange(runs) {
-				g.lanes[i] = append(g.lanes[i], newLaneProber(lane, p.Plain))
-			}
-			p.lanes = append(p.lanes, g.lanes[i]...)
-		}
-		if len(runs) > 0 {
-			p.groups = append(p.groups, g)
-		}
-	}
+	newLane := func(lane Lane) laneProber { return newLaneProber(lane, p.Plain) }
 	rest := slices.Concat(it.runs.Read(lo)...)
 	// Deletions come first, since older runs need not be asked for the keys that those have.
-	group(nil, slices.DeleteFunc(slices.Clone(rest), func(run *Run) bool { return !run.Deletes() }))
-	rest = slices.DeleteFunc(rest, (*Run).Deletes)
-	for _, union := range unions {
-		var covered []*Run
-		covered, rest = union.Split(rest)
-		group(union, covered)
-	}
-	group(nil, rest)
+	p.add(slices.DeleteFunc(slices.Clone(rest), func(run *Run) bool { return !run.Deletes() }), nil, newLane)
+	p.add(slices.DeleteFunc(rest, (*Run).Deletes), unions, newLane)
 	return p, nil
 }
+
+// Expect says that it will be asked for the keys of a file, which it may then read ahead.
+func (p *Prober) Expect(file *Iter) { p.ahead = file }
 
 // Reach returns the first user key from key on that the index may have, or nil. It reads no run.
 func (p *Prober) Reach(key []byte) (first []byte, err error) {
@@ -308,47 +254,15 @@ func (p *Prober) findNewest(ctx context.Context, g *laneGroup, all *Keys) error 
 			p.newest[i] = found
 		}
 	}
-	if g.union == nil {
-		return p.findIn(slices.Concat(g.lanes...), keys, nil, note)
-	}
-	matches, err := g.asker.Ask(ctx, keys.Hashes, keys.key)
-	if errors.Is(err, unionfilter.ErrUnreadable) {
-		p.unreadable(g.union, err)
-		g.union = nil
-		return p.findNewest(ctx, g, all)
-	}
-	for i := 0; i < len(g.lanes) && err == nil; i++ {
-		n := sort.Search(len(matches), func(k int) bool { return matches[k].Group > i })
-		if n > 0 {
-			err, matches = p.findIn(g.lanes[i], keys, matches[:n], note), matches[n:]
-		}
-	}
-	return err
-}
-
-// findIn asks some lanes for the keys that have matched, or for all if that is nil.
-func (p *Prober) findIn(
-	lanes []laneProber, keys *Keys, matches []unionfilter.Match, note func(int, packedEntry),
-) (err error) {
-	asked := keys
-	if matches != nil {
-		asked = &p.passed
-		asked.Bare, asked.Hashes = asked.Bare[:0], asked.Hashes[:0]
-		for _, match := range matches {
-			asked.Bare = append(asked.Bare, keys.Bare[match.Key])
-			asked.Hashes = append(asked.Hashes, keys.Hashes[match.Key])
-		}
-	}
-	for k := 0; k < len(lanes) && err == nil; k++ {
-		err = lanes[k].eachShared(asked, func(i int, run *Run) (more bool) {
+	return p.askGroup(ctx, g, all, keys, func(l laneProber, asked *Keys, matches []match) error {
+		return l.eachShared(asked, func(i int, run *Run) (more bool) {
 			if matches != nil {
-				i = matches[i].Key
+				i = matches[i].key
 			}
-			note(i, packedEntry{run, lanes[k].pages.version()})
+			note(i, packedEntry{run, l.pages.version()})
 			return true
 		})
-	}
-	return err
+	})
 }
 
 // eachShared visits the position of each key that the lane has, while pages is at it. If visit wants no more, it goes
@@ -407,18 +321,7 @@ func (p *place) stopReadingAhead() {
 }
 
 // Close releases it.
-func (p *Prober) Close() error {
-	for _, g := range p.groups {
-		if g.asker != nil {
-			g.asker.Release()
-		}
-	}
-	err := p.Plain.Close()
-	for _, l := range p.lanes {
-		err = errors.Join(err, l.close())
-	}
-	return err
-}
+func (p *Prober) Close() error { return errors.Join(p.Plain.Close(), p.close()) }
 
 func (l laneProber) close() (err error) {
 	for _, place := range []*place{l.pages, l.filters} {

@@ -30,38 +30,44 @@ func (it *Iter) Sharing(ctx context.Context, deletions, candidates []*Run) (shar
 	deleted := &Iter{records: it.records, runs: Runs{}.With(deletions...), files: it.files}
 	deleted.Within(deletions[0].Prefix(), indexEnd(deletions[0].Prefix()))
 	merger := deleted.newKeyMerger()
-	var probers []laneProber
-	for _, lane := range Arrange(candidates) {
-		if lane.Err() != nil { // it may have any key
-			sharing = append(sharing, lane...)
-			continue
+	f := foresight{ahead: deleted, unreadable: func(*Union, error) {}} // the next import discards it
+	var unions []*Union
+	if it.lookups != nil {
+		unions = it.lookups.Of(deletions[0].Prefix())
+	}
+	var readable []*Run
+	for _, run := range candidates {
+		if (Lane{run}).Err() != nil { // it may have any key
+			sharing = append(sharing, run)
+		} else {
+			readable = append(readable, run)
 		}
+	}
+	f.add(readable, unions, func(lane Lane) laneProber {
 		l := newLaneProber(lane, it.records)
-		if it.lookups != nil {
-			l.unions = it.lookups.Of(lane[0].Prefix())
-		}
-		if Lane(deletions).entries()*filterKeys > lane.entries() { // it will read most of the filters
+		if Lane(deletions).entries()*filterKeys > lane.entries() { // it may read most of the filters
 			l.filters.files = it.files
 		}
-		probers = append(probers, l)
-	}
+		return l
+	})
 	defer func() {
 		deleted.leave()
-		for _, l := range probers {
-			err = errors.Join(err, l.close())
-		}
+		err = errors.Join(err, f.close())
 	}()
+	take := func(l laneProber, keys *Keys, _ []match) error {
+		found, err := l.takeSharing(keys)
+		sharing = append(sharing, found...)
+		return cmp.Or(err, yield.Pause(ctx))
+	}
 	var keys Keys
 	for len(sharing) < len(candidates) {
 		if err := merger.readKeys(ctx, &keys); err != nil || len(keys.Bare) == 0 {
 			return sharing, err
 		}
-		for _, l := range probers {
-			found, err := l.takeSharing(&keys)
-			if err = cmp.Or(err, yield.Pause(ctx)); err != nil {
+		for i := range f.groups {
+			if err := f.askGroup(ctx, &f.groups[i], &keys, &keys, take); err != nil {
 				return nil, err
 			}
-			sharing = append(sharing, found...)
 		}
 	}
 	return sharing, nil

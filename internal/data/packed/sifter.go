@@ -73,7 +73,7 @@ func (s *Sifter) Next(ctx context.Context) (_ *columns.Batch, size int, _ error)
 		if err != nil {
 			return nil, 0, err
 		} else if l == nil {
-			return nil, 0, s.reader.unions.askUntil(ctx, 0)
+			return nil, 0, s.reader.unions.finish(ctx)
 		}
 		rows := l.liveRows()
 		if len(rows) == 0 {
@@ -84,7 +84,7 @@ func (s *Sifter) Next(ctx context.Context) (_ *columns.Batch, size int, _ error)
 			return nil, 0, err
 		}
 		batch.Keep(rows)
-		return batch, len(rows) * l.entrySize, s.reader.unions.askUntil(ctx, mostWaiting)
+		return batch, len(rows) * l.entrySize, s.reader.unions.spill(ctx)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
-	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/columns"
@@ -20,12 +19,10 @@ import (
 
 // Union is a filter of the keys of several runs of one index. It names them, so it is
 // right for any view of any store, and a run that it does not cover is asked by itself.
-// It also tells which group of its runs may have a key. A group is one lane, unless there are very many.
+// It also tells which group of its runs may have a key. The runs of a group don't overlap.
 type Union struct {
 	*unionfilter.Filter
 	members map[runID]*groupedHead
-	// Keys is how many it was made of.
-	Keys int64
 	// Prefix is that of its runs.
 	Prefix string
 }
@@ -41,7 +38,7 @@ type groupedHead struct {
 	Group int `cbor:"-1,keyasint,omitempty"`
 }
 
-// OpenUnion opens what WriteUnion wrote.
+// OpenUnion opens what a UnionBuilder wrote.
 func OpenUnion(fs vfs.FS, path string) (*Union, error) {
 	filter, err := unionfilter.Open(fs, path)
 	if err != nil {
@@ -52,7 +49,7 @@ func OpenUnion(fs vfs.FS, path string) (*Union, error) {
 	err = wire.Unmarshal(filter.Label(), &members)
 	for _, m := range members {
 		m.Head.id = m.ID
-		u.members[m.ID], u.Keys, u.Prefix = m.Head, u.Keys+m.Head.Entries-m.Head.Erased, string(m.Head.Prefix())
+		u.members[m.ID], u.Prefix = m.Head, string(m.Head.Prefix())
 	}
 	return u, err
 }
@@ -60,8 +57,16 @@ func OpenUnion(fs vfs.FS, path string) (*Union, error) {
 // Covers reports whether it has all keys of a run. The id is not enough, since a later merge may use that again.
 // A run that had lost entries when the filter was made is not covered: a crash or a snapshot can bring those back.
 func (u *Union) Covers(r *Run) bool {
+	_, covers := u.find(r)
+	return covers
+}
+
+func (u *Union) find(r *Run) (group int, covers bool) {
 	m := u.members[r.id]
-	return m != nil && m.writtenLike(r) && m.Erased == 0
+	if m == nil {
+		return 0, false
+	}
+	return m.Group, m.writtenLike(r) && m.Erased == 0
 }
 
 // groupOf is for a run that it Covers. Without a union, all runs are one group.
@@ -70,12 +75,6 @@ func (u *Union) groupOf(r *Run) int {
 		return 0
 	}
 	return u.members[r.id].Group
-}
-
-// denies is for a run that it Covers. It denies nothing if it cannot be read.
-func (u *Union) denies(r *Run, hash uint64, key []byte) bool {
-	groups, err := u.Groups(hash, key)
-	return err == nil && groups>>u.groupOf(r)&1 == 0
 }
 
 // Split parts runs into those that it covers and the rest.
@@ -90,61 +89,81 @@ func (u *Union) Split(runs []*Run) (covered, rest []*Run) {
 	return covered, rest
 }
 
-// WriteUnion writes the filter of all its runs of the index that it is within. It returns the
-// keys at the edges of the segments, for which the finished file should be asked.
-func (it *Iter) WriteUnion(ctx context.Context, to io.Writer) (edges *Keys, err error) {
-	var members []member
-	var missing int64
-	lanes := Arrange(slices.Concat(it.runs.Of(it.prefix)...))
-	for i, lane := range lanes {
-		for _, r := range lane {
-			members = append(members, member{ID: r.id, Head: &groupedHead{*r, i % unionfilter.MaxGroups}})
-			missing += r.Entries - r.Erased
-		}
-	}
-	label, err := cbor.Marshal(members)
-	walk, walkErr := it.walkKeys(lanes)
-	if err = cmp.Or(err, walkErr); err != nil {
-		return nil, err
-	}
-	walk.hashes = pool.Slices[uint64]{}.Get(int(min(missing, unionfilter.SegmentKeys)) + len(lanes)*columns.BatchLen)
-	defer pool.Slices[uint64]{}.Put(walk.hashes)
-	edges = new(Keys)
-	note := func(key []byte) { edges.Bare = append(edges.Bare, slices.Concat(it.prefix, key, bareSuffix)) }
-	w := unionfilter.NewWriter(to, label, min(len(lanes), unionfilter.MaxGroups))
-	for len(walk.open) > 0 {
-		for _, l := range walk.open {
-			note(l.key(l.at))
-		}
-		bound, err := walk.take(ctx, unionfilter.SegmentKeys)
-		if err != nil {
-			return nil, err
-		}
-		note(bound)
-		missing -= int64(len(walk.hashes))
-		if err := w.Add(bound, walk.hashes); err != nil {
-			return nil, err
-		}
-	}
-	if missing != 0 {
-		return nil, damaged("a filter would lack %d of the keys that its runs count", missing)
-	}
-	slices.SortFunc(edges.Bare, mvcc.Comparer.Compare)
-	edges.hash()
-	return edges, w.Finish()
+// UnionBuilder makes the file of a Union.
+type UnionBuilder struct {
+	*unionfilter.Builder
+	members []member
 }
 
-// MustHave fails with ErrFilter if it denies one of the keys.
-func (u *Union) MustHave(ctx context.Context, keys *Keys) error {
-	matches, err := u.NewProber().Ask(ctx, keys.Hashes, keys.key)
-	passed := make([]bool, len(keys.Hashes))
-	for _, match := range matches {
-		passed[match.Key] = true
+// NewUnionBuilder is for a file at some path, into which it will read about so many keys.
+func NewUnionBuilder(fs vfs.FS, path string, keys int64) *UnionBuilder {
+	return &UnionBuilder{Builder: unionfilter.NewBuilder(fs, path, int(min(keys, unionfilter.MostPiled)))}
+}
+
+// Absorb takes from another union some of the runs that it covers, and reads none of them.
+func (b *UnionBuilder) Absorb(u *Union, runs []*Run) {
+	wanted := make([]bool, u.GroupCount())
+	for _, r := range runs {
+		wanted[u.groupOf(r)] = true
 	}
-	if err == nil && slices.Contains(passed, false) {
-		return damaged("%w: one of those from %.64x", ErrFilter, keys.key(0))
+	groups := b.Builder.Absorb(u.Filter, func(group int) bool { return wanted[group] })
+	for _, r := range runs {
+		b.members = append(b.members, member{ID: r.id, Head: &groupedHead{u.members[r.id].Run, groups[u.groupOf(r)]}})
 	}
-	return err
+}
+
+// AddRuns reads the keys of all the runs of the index that an Iter is within.
+func (b *UnionBuilder) AddRuns(ctx context.Context, it *Iter) error {
+	for _, lane := range Arrange(slices.Concat(it.runs.Of(it.prefix)...)) {
+		group, missing := b.NewGroup(), int64(0)
+		for _, r := range lane {
+			b.members, missing = append(b.members, member{ID: r.id, Head: &groupedHead{*r, group}}), missing+r.Entries-r.Erased
+		}
+		walk, err := it.walkKeys([]Lane{lane})
+		for err == nil && len(walk.open) > 0 {
+			if _, err = walk.take(ctx); err == nil {
+				b.Add(walk.hashes, group)
+				missing, err = missing-int64(len(walk.hashes)), b.SpillIfFull(ctx)
+			}
+		}
+		if it.releaseBulkPlaces(); err != nil {
+			return err
+		} else if missing != 0 {
+			return damaged("a filter would lack %d of the keys that its runs count", missing)
+		}
+	}
+	return nil
+}
+
+// IsEmpty reports whether it covers no run.
+func (b *UnionBuilder) IsEmpty() bool { return len(b.members) == 0 }
+
+// Write makes the file.
+func (b *UnionBuilder) Write(ctx context.Context, to io.Writer) error {
+	label, err := cbor.Marshal(b.members)
+	if err != nil {
+		return err
+	}
+	return b.Builder.Write(ctx, to, label)
+}
+
+// CheckEdges asks it, as a reader would, for the first and the last key of each run. It fails with ErrFilter if it denies one.
+func (u *Union) CheckEdges() error {
+	for _, head := range u.members {
+		for _, key := range [][]byte{head.First, head.Last} {
+			matches, err := u.AskOne(mvcc.Filter{}.Hash(slices.Concat(head.Prefix(), key, bareSuffix)))
+			if err != nil {
+				return err
+			} else if !hasGroup(matches, head.Group) && head.Erased == 0 {
+				return damaged("%w: %.64x", ErrFilter, key)
+			}
+		}
+	}
+	return nil
+}
+
+func hasGroup(matches []unionfilter.Print, group int) bool {
+	return slices.ContainsFunc(matches, func(p unionfilter.Print) bool { return p.Group() == group })
 }
 
 // keyWalk hashes the keys that some runs have in a span, a range at a time. It does not merge them.
@@ -159,15 +178,13 @@ type keyWalk struct {
 // hashedLane has the hashes of its page's keys.
 type hashedLane struct {
 	*columnLane
-	group  int
 	hashes []uint64
 }
 
-// walkKeys must be within a whole index.
 func (it *Iter) walkKeys(lanes []Lane) (*keyWalk, error) {
 	w := &keyWalk{prefix: it.prefix}
-	for i, p := range it.newBulkPlaces(lanes) {
-		w.open = append(w.open, &hashedLane{columnLane: &columnLane{place: p}, group: i % unionfilter.MaxGroups})
+	for _, p := range it.newBulkPlaces(lanes) {
+		w.open = append(w.open, &hashedLane{columnLane: &columnLane{place: p}})
 	}
 	return w, cmp.Or(w.turnPages(), it.Error())
 }
@@ -182,19 +199,19 @@ func (w *keyWalk) turnPages() (err error) {
 			}
 			bare := w.joiner.Join(w.prefix, l.keyColumns, bareSuffix, l.end)
 			l.hashes = appendHashes(l.hashes[:0], bare.Text, bare.Cells)
-			unionfilter.InGroup(l.hashes, l.group)
 		}
 		return false
 	})
 	return err
 }
 
-// take replaces hashes by those of about so many more keys, and returns the key that they go up to and include.
-func (w *keyWalk) take(ctx context.Context, keys int) (bound []byte, _ error) {
+// take replaces hashes by those of the next few pages, and returns the key that they go up to and include.
+func (w *keyWalk) take(ctx context.Context) (bound []byte, _ error) {
+	const keys = 4 * columns.BatchLen
 	w.hashes = w.hashes[:0]
 	for len(w.open) > 0 && len(w.hashes) < keys {
 		l := slices.MinFunc(w.open, func(a, b *hashedLane) int { return bytes.Compare(a.last, b.last) })
-		bound, w.hashes, l.at = append(bound[:0], l.last...), append(w.hashes, l.hashes[l.at:]...), l.end
+		bound, w.hashes, l.at = append(bound[:0], l.last...), append(w.hashes, l.hashes[l.at:l.end]...), l.end
 		if err := cmp.Or(w.turnPages(), yield.Pause(ctx)); err != nil {
 			return nil, err
 		}

@@ -1,11 +1,10 @@
 // Package unionfilter stores one filter for the keys of many runs, so that a key is asked once, and in one block.
 //
-// A file is segments, each for a range of keys, so that sorted keys go through it in order. Within a segment a key's
-// hash picks a block. The block has a byte of each hash, and stops 350 of 351 absent keys. A twin block has another byte
-// for the rest, and is read only for them. So many keys read 11.3 bits for each stored one, and one in 90,000 passes
-// for each group.
+// A file keeps a print of each key: 38 bits of its hash, and the group of runs that has it. The prints lie in the order
+// of their hashes, so their places stand for about half of those bits, and each takes about three bytes. An absent key
+// passes once in 2^38 for each stored one.
 //
-// A key's group is added to its byte in the twin. That takes no room, and tells which of the runs may have the key.
+// Nothing else is needed to make a larger file of several, so a run's keys are read and hashed only once.
 package unionfilter
 
 import (
@@ -15,123 +14,141 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// A block lists its hashes by bucket. It has the rank of the first hash in each group of buckets, then
-// for each bucket a 1 for every hash and a 0, then a byte of each hash, and a checksum. Its twin has only the last two.
+// Print is the high bits of a key's hash, and then a group.
+type Print uint64
+
 const (
-	blockSize   = 4096
-	buckets     = 4096
-	groupSize   = 64
-	capacity    = 3064
-	unaryAt     = 2 * buckets / groupSize
-	printsAt    = unaryAt + (buckets+capacity+63)/64*8
-	checksumAt  = printsAt + capacity
-	usualFilled = 2920 // from which few blocks overflow
+	hashBits  = 38
+	groupBits = 64 - hashBits
+	groupMask = 1<<groupBits - 1
 )
 
-type block [blockSize]byte
+// PrintOf returns that of a key in a group. For a key that is only sought, any group will do.
+func PrintOf(hash uint64, group int) Print { return Print(hash&^groupMask | uint64(group)) }
 
-func blockOf(hash uint64, blocks int) int { return int(hash >> 32 * uint64(blocks) >> 32) }
-func bucketOf(hash uint64) uint           { return uint(hash>>16) % buckets }
+// Group is as PrintOf was given it.
+func (p Print) Group() int { return int(p & groupMask) }
 
-// fill makes a block and its twin of up to capacity hashes.
-func fill(b, twin *block, hashes []uint64) {
-	var next [buckets]uint16
-	for _, hash := range hashes {
-		next[bucketOf(hash)]++
-	}
-	var rank uint16
-	for bucket, n := range &next {
-		next[bucket], rank = rank, rank+n
-	}
-	*b, *twin = block{}, block{}
-	for group := range buckets / groupSize {
-		binary.LittleEndian.PutUint16(b[2*group:], next[group*groupSize])
-	}
-	for _, hash := range hashes {
-		bucket := bucketOf(hash)
-		rank := uint(next[bucket])
-		next[bucket]++
-		b[unaryAt+(bucket+rank)/8] |= 1 << ((bucket + rank) % 8)
-		b[printsAt+rank], twin[printsAt+rank] = byte(hash>>8), byte(hash)
-	}
+// Hash returns it without its group.
+func (p Print) Hash() Print { return p &^ groupMask }
+
+// tally stands for the prints of a group, in whatever order and files they lie.
+type tally struct {
+	_     struct{} `cbor:",toarray"`
+	Count int64
+	Sum   uint64
 }
 
-// unaryBits is how many of the bits that unary returns are the block's.
-const unaryBits = 56
-
-func (b *block) unary(at uint) uint64 {
-	return binary.LittleEndian.Uint64(b[unaryAt+at/8:]) >> (at % 8)
+func (t *tally) add(p Print) {
+	high, low := bits.Mul64(uint64(p>>groupBits)+1, 0x9E3779B97F4A7C15)
+	t.Count, t.Sum = t.Count+1, t.Sum+(high^low)
 }
 
-// ranks returns those of the hashes in a bucket.
-func (b *block) ranks(bucket uint) (from, to uint) {
-	group := bucket / groupSize
-	at := group*groupSize + uint(binary.LittleEndian.Uint16(b[2*group:]))
-	for left := bucket % groupSize; left > 0; at += unaryBits {
-		ends := ^b.unary(at) & (1<<unaryBits - 1)
-		if n := uint(bits.OnesCount64(ends)); n < left {
-			left -= n
-			continue
+// A block has the prints whose hashes begin alike. It lists where each of its buckets ends, then the rest of each
+// print in as few bits as hold it, and then a checksum.
+const (
+	bucketBits = 8
+	buckets    = 1 << bucketBits
+	entriesAt  = 2 * buckets
+	// A file has enough blocks for each to get from half of usualMost up to that. None can have more than capacity.
+	usualMost = 2048
+	capacity  = 1<<16 - 1
+	wordLen   = 8
+)
+
+// shape is how a file cuts its prints.
+type shape struct {
+	// blockBits of a hash pick the block, and restBits are left after the bucket's. An entry has width bits.
+	blockBits, restBits, groupBits, width uint
+}
+
+func shapeOf(groups []tally) shape {
+	s := shape{blockBits: uint(bits.Len64(uint64(countOf(groups) / usualMost))), groupBits: uint(bits.Len(uint(max(len(groups), 1) - 1)))}
+	s.restBits = hashBits - bucketBits - s.blockBits
+	s.width = s.restBits + s.groupBits
+	return s
+}
+
+func countOf(groups []tally) (n int64) {
+	for _, group := range groups {
+		n += group.Count
+	}
+	return n
+}
+
+func (s shape) blocks() int { return 1 << s.blockBits }
+
+// bucketOf counts from the file's first.
+func (s shape) bucketOf(p Print) uint64 { return uint64(p) >> (groupBits + s.restBits) }
+func (s shape) blockOf(p Print) int     { return int(s.bucketOf(p) >> bucketBits) }
+func (s shape) restOf(p Print) uint64   { return uint64(p) >> groupBits & (1<<s.restBits - 1) }
+
+// lastOf returns the highest print in one of 2^bits equal ranges.
+func lastOf(part int, bits uint) Print { return Print(uint64(part+1)<<(64-bits) - 1) }
+
+type block []byte
+
+func (b block) end(bucket uint64) uint { return uint(binary.LittleEndian.Uint16(b[2*bucket:])) }
+
+// entry may read into the checksum.
+func (b block) entry(at, width uint) uint64 {
+	return binary.LittleEndian.Uint64(b[entriesAt+at/8:]) >> (at % 8) & (1<<(width%64) - 1)
+}
+
+// appendEntries appends a block's prints, which are in the order of their buckets.
+func (s shape) appendEntries(dst []byte, prints []Print) []byte {
+	var word uint64
+	var filled uint
+	for _, p := range prints {
+		entry := s.restOf(p)<<(s.groupBits%64) | uint64(p&groupMask)
+		word |= entry << (filled % 64)
+		if filled += s.width; filled >= 64 {
+			filled -= 64
+			dst, word = binary.LittleEndian.AppendUint64(dst, word), entry>>((s.width-filled)%64)
 		}
-		at += nthOne(ends, left) + 1
-		break
 	}
-	from = at - bucket
-	for ones := uint(unaryBits); ones == unaryBits; at += ones {
-		ones = min(uint(bits.TrailingZeros64(^b.unary(at))), unaryBits)
-	}
-	return from, at - bucket
+	return binary.LittleEndian.AppendUint64(dst, word)
 }
 
-// nthOne returns the place of a word's nth 1, counted from 1. It takes no branch, which would be guessed wrong.
-func nthOne(word uint64, n uint) uint {
-	const lows, highs = 0x0101010101010101, 0x8080808080808080
-	counts := word - word>>1&0x5555555555555555
-	counts = counts&0x3333333333333333 + counts>>2&0x3333333333333333
-	upTo := (counts + counts>>4) & 0x0F0F0F0F0F0F0F0F * lows // the 1s up to each byte's end
-	start := uint(bits.TrailingZeros64(((upTo|highs)-uint64(n)*lows)&highs)) - 7
-	return start + uint(nthInByte[byte(word>>start)][(n-1-uint(byte(upTo<<8>>start)))%8])
-}
-
-var nthInByte = func() (places [256][8]uint8) {
-	for value := range places {
-		for n, rest := 0, uint8(value); rest != 0; n, rest = n+1, rest&(rest-1) {
-			places[value][n] = uint8(bits.TrailingZeros8(rest))
+// appendMatches appends the block's prints that have the hash of one.
+func (s shape) appendMatches(dst []Print, b block, sought Print) []Print {
+	bucket, rest, from := s.bucketOf(sought)%buckets, s.restOf(sought), uint(0)
+	if bucket > 0 {
+		from = b.end(bucket - 1)
+	}
+	for at, end := from*s.width, b.end(bucket)*s.width; at < end; at += s.width {
+		if entry := b.entry(at, s.width); entry>>(s.groupBits%64) == rest {
+			dst = append(dst, sought.Hash()|Print(entry&(1<<s.groupBits-1)))
 		}
 	}
-	return places
-}()
+	return dst
+}
 
-// match returns the next rank, from one and below another, at which a block has this hash's byte.
-func (b *block) match(hash uint64, from, to uint) uint {
-	for from < to && b[printsAt+from] != byte(hash>>8) {
-		from++
+// decode fills as many prints as the block has. It finds their buckets with no branch, which would be guessed wrong.
+func (s shape) decode(prints []Print, b block, number int) {
+	clear(prints)
+	step := Print(1) << (groupBits + s.restBits)
+	for bucket := range uint64(buckets - 1) {
+		if next := b.end(bucket); next < uint(len(prints)) {
+			prints[next] += step
+		}
 	}
-	return from
-}
-
-// MaxGroups bounds the groups of a filter.
-const MaxGroups = 64
-
-// InGroup changes hashes into what a Writer and a Check take for the keys of a group.
-func InGroup(hashes []uint64, group int) {
-	for i, hash := range hashes {
-		hashes[i] = hash&^0xFF | uint64(byte(hash)+byte(group))
+	bucket, at, ownGroup := Print(number)*buckets*step, uint(0), uint64(1)<<s.groupBits-1
+	for i, steps := range prints {
+		entry := b.entry(at, s.width)
+		bucket, at = bucket+steps, at+s.width
+		prints[i] = bucket | Print(entry>>(s.groupBits%64)<<groupBits|entry&ownGroup)
 	}
 }
 
-// groupAt is for a twin, at a rank that its block has matched. If the key is another, it gives any byte.
-func (b *block) groupAt(hash uint64, rank uint) int { return int(b[printsAt+rank] - byte(hash)) }
+func (b block) count() int { return int(b.end(buckets - 1)) }
 
-// checksum also depends on the block's file and place, so that one which was written elsewhere fails it.
-func (b *block) checksum(salt uint64, number int) uint64 {
-	return xxh3.Hash(b[:checksumAt]) ^ salt ^ uint64(number+1)*0x9E3779B97F4A7C15
+// checksumOf also depends on a block's file and place, so that one which was written elsewhere fails it.
+func checksumOf(content []byte, salt uint64, number int) uint64 {
+	return xxh3.Hash(content) ^ salt ^ uint64(number+1)*0x9E3779B97F4A7C15
 }
 
-func (b *block) seal(salt uint64, number int) {
-	binary.LittleEndian.PutUint64(b[checksumAt:], b.checksum(salt, number))
-}
-
-func (b *block) whole(salt uint64, number int) bool {
-	return binary.LittleEndian.Uint64(b[checksumAt:]) == b.checksum(salt, number)
+func (b block) whole(salt uint64, number int) bool {
+	end := len(b) - wordLen
+	return end >= entriesAt && binary.LittleEndian.Uint64(b[end:]) == checksumOf(b[:end], salt, number)
 }

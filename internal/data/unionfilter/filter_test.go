@@ -1,13 +1,10 @@
 package unionfilter
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -15,129 +12,178 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A key is its position among the hashes.
-func keyAt(i int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(i)) }
-
-func randomHashes(seed uint64, n int) []uint64 {
-	random, hashes := rand.New(rand.NewPCG(seed, 0)), make([]uint64, n)
+func draw(random *rand.Rand, n int) []uint64 {
+	hashes := make([]uint64, n)
 	for i := range hashes {
 		hashes[i] = random.Uint64()
 	}
 	return hashes
 }
 
-func encode(t *testing.T, label string, hashes []uint64, perSegment int) []byte {
-	var file bytes.Buffer
-	w := NewWriter(&file, []byte(label), 1)
-	for from := 0; from < len(hashes); from += perSegment {
-		to := min(from+perSegment, len(hashes))
-		require.NoError(t, w.Add(keyAt(to-1), hashes[from:to]))
+func add(t testing.TB, b *Builder, hashes []uint64, group int) {
+	for some := range slices.Chunk(hashes, 1024) {
+		b.Add(some, group)
+		require.NoError(t, b.SpillIfFull(t.Context()))
 	}
-	require.NoError(t, w.Finish())
-	return file.Bytes()
 }
 
-// ask asks a file for every nth hash.
-func ask(t *testing.T, file []byte, hashes []uint64, nth int) (maybe, asked int, err error) {
-	path := filepath.Join(t.TempDir(), "f")
-	require.NoError(t, os.WriteFile(path, file, 0o600))
-	f, err := Open(vfs.Default, path)
-	if err != nil {
-		return 0, 0, err
-	}
-	var some []uint64
-	for i := 0; i < len(hashes); i += nth {
-		some = append(some, hashes[i])
-	}
-	prober := f.NewProber()
-	for batch := range slices.Chunk(some, 100_000) {
-		found, err := prober.Ask(t.Context(), batch, func(i int) []byte { return keyAt((asked + i) * nth) })
-		if maybe, asked = maybe+len(found), asked+len(batch); err != nil {
-			return 0, 0, err
+func finish(t testing.TB, b *Builder) *Filter {
+	file, err := b.fs.Create(b.path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(b.Write(t.Context(), file, []byte(b.path)), file.Close(), b.Close()))
+	f, err := Open(b.fs, b.path)
+	require.NoError(t, err)
+	return f
+}
+
+func ask(t testing.TB, f *Filter, hashes []uint64) ([]Print, error) {
+	pile := NewPile(len(hashes))
+	defer pile.Release()
+	pile.Add(hashes, 0)
+	pile.Sort()
+	return f.Ask(t.Context(), pile)
+}
+
+func TestAFilterHasJustItsPrintsThroughSpillsAndAbsorptions(t *testing.T) {
+	for seed := range uint64(30) {
+		random, fs := rand.New(rand.NewPCG(seed, 0)), vfs.NewMem()
+		var last *Filter
+		var groups [][]uint64
+		for round := range 4 {
+			b := NewBuilder(fs, fmt.Sprint(round), 1<<(10+random.IntN(8)))
+			var kept [][]uint64
+			if last != nil {
+				for group, number := range b.Absorb(last, func(int) bool { return random.IntN(4) > 0 }) {
+					if number >= 0 {
+						kept = append(kept, groups[group])
+					}
+				}
+			}
+			for range 1 + random.IntN(3) {
+				hashes := draw(random, 1+random.IntN(1<<random.IntN(17)))
+				if len(kept) > 0 {
+					hashes = append(hashes, kept[0][0]) // one key in several groups
+				}
+				add(t, b, hashes, b.NewGroup())
+				kept = append(kept, hashes)
+			}
+			last, groups = finish(t, b), kept
+
+			sought := draw(random, random.IntN(1<<random.IntN(14)))
+			isSought, want := map[Print]bool{}, []Print{}
+			for _, hashes := range groups {
+				sought = append(sought, hashes[:1+random.IntN(len(hashes))>>random.IntN(16)]...)
+			}
+			sought = slices.Compact(slices.Sorted(slices.Values(sought)))
+			for _, hash := range sought {
+				isSought[PrintOf(hash, 0)] = true
+			}
+			for group, hashes := range groups {
+				for _, hash := range hashes {
+					if isSought[PrintOf(hash, 0)] {
+						want = append(want, PrintOf(hash, group))
+					}
+				}
+				one, err := last.AskOne(hashes[0])
+				require.NoError(t, err)
+				require.Contains(t, one, PrintOf(hashes[0], group))
+			}
+			got, err := ask(t, last, sought)
+			require.NoError(t, err)
+			slices.Sort(want)
+			require.True(t, slices.Equal(slices.Compact(want), slices.Compact(slices.Sorted(slices.Values(got)))), "seed %d", seed)
 		}
-	}
-	return maybe, asked, nil
-}
-
-func TestEveryKeyPassesAndFewOthers(t *testing.T) {
-	const n = 2*SegmentKeys + 5
-	hashes := randomHashes(1, n)
-	for i := range 200 { // a bucket that is longer than a word
-		hashes[i] = hashes[0] + uint64(i)
-	}
-	file := encode(t, "a", hashes, SegmentKeys)
-	require.Less(t, len(file)*8/n, 24, "bits for each key")
-	for _, nth := range []int{1, 1000, 100_000} {
-		maybe, asked, err := ask(t, file, hashes, nth)
+		names, err := fs.List("")
 		require.NoError(t, err)
-		require.Equal(t, asked, maybe)
-	}
-	maybe, _, err := ask(t, file, randomHashes(2, n+100), 1)
-	require.NoError(t, err)
-	require.Less(t, maybe, n/40_000)
-}
-
-func TestAFilterNamesTheGroupsOfEachKey(t *testing.T) {
-	const n = 200 * MaxGroups
-	hashes := randomHashes(1, n)
-	stored := append(slices.Clone(hashes), hashes[1]) // which is in the first group too
-	for i := range n {
-		InGroup(stored[i:i+1], i%MaxGroups)
-	}
-	fs := vfs.NewMem()
-	file, err := fs.Create("f", vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-	w := NewWriter(file, nil, MaxGroups)
-	require.NoError(t, errors.Join(w.Add(keyAt(n), stored), w.Finish(), file.Close()))
-	f, err := Open(fs, "f")
-	require.NoError(t, err)
-
-	matches, err := f.NewProber().Ask(t.Context(), hashes, keyAt)
-	require.NoError(t, err)
-	require.Less(t, len(matches), n+n/200)
-	groups := make([]uint64, n)
-	for _, match := range matches {
-		groups[match.Key] |= 1 << match.Group
-	}
-	require.EqualValues(t, 0b11, groups[1])
-	for i, hash := range hashes {
-		alone, err := f.Groups(hash, keyAt(i))
-		require.NoError(t, err)
-		require.Equal(t, groups[i], alone)
-		require.NotZero(t, alone>>(i%MaxGroups)&1)
+		require.Len(t, names, 4, "spills are removed")
 	}
 }
 
-func TestDamageNeverGivesAnAnswer(t *testing.T) {
-	hashes := randomHashes(1, 9000)
-	whole, random := encode(t, "a", hashes, 4500), rand.New(rand.NewPCG(3, 0))
-	over := func(at int, with []byte) []byte { return slices.Concat(whole[:at], with, whole[at+len(with):]) }
-	damaged := [][]byte{
-		nil, whole[:len(whole)-1], whole[blockSize:], over(0, make([]byte, blockSize)), over(0, whole[blockSize:2*blockSize]),
-		over(0, encode(t, "b", randomHashes(2, 9000), 4500)[:blockSize]),
+func TestACheckFindsTheOneKeyThatAFilterLacks(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	hashes, b := draw(random, 100_000), NewBuilder(vfs.NewMem(), "f", MostPiled)
+	add(t, b, hashes[1:], b.NewGroup())
+	add(t, b, hashes[:1], b.NewGroup())
+	f := finish(t, b)
+	for _, c := range []struct {
+		asked  []uint64
+		denied bool
+	}{{hashes[1:], false}, {hashes[1:9], false}, {hashes, true}, {hashes[:3], true}, {draw(random, 1), true}} {
+		check := f.NewCheck(30_000)
+		add(t, check.Builder, c.asked, 0)
+		denied, err := check.Denies(t.Context())
+		require.NoError(t, errors.Join(err, check.Close()))
+		require.Equal(t, c.denied, denied, len(c.asked))
 	}
-	for i := range 200 {
-		at := random.IntN(len(whole))
-		if i < 60 {
-			at = len(whole) - 1 - i
+}
+
+func TestDamageGivesNoAnswerAndReachesNoNewFilter(t *testing.T) {
+	random, fs := rand.New(rand.NewPCG(1, 2)), vfs.NewMem()
+	hashes, b := draw(random, 5000), NewBuilder(fs, "f", MostPiled)
+	add(t, b, hashes, b.NewGroup())
+	f := finish(t, b)
+	file, err := fs.Open("f")
+	require.NoError(t, err)
+	whole, err := io.ReadAll(file)
+	require.NoError(t, errors.Join(err, file.Close()))
+	for at := 0; at < len(whole); at += 97 {
+		damaged := slices.Clone(whole)
+		if damaged[at] ^= 1; at%2 == 0 {
+			damaged = damaged[:at]
 		}
-		damaged = append(damaged, over(at, []byte{whole[at] ^ 1<<random.IntN(8)}))
-	}
-	for i, file := range damaged {
-		_, _, err := ask(t, file, hashes, 1)
-		require.Error(t, err, "case %d", i)
+		file, err := fs.Create("f", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(damaged)
+		require.NoError(t, errors.Join(err, file.Close()))
+		if int64(at) >= f.offset(f.shape.blocks()) {
+			_, err := Open(fs, "f")
+			require.Error(t, err, at)
+			continue
+		}
+		_, err = ask(t, f, hashes)
+		require.ErrorIs(t, err, ErrUnreadable, at)
+		larger := NewBuilder(fs, "g", 1)
+		larger.Absorb(f, func(int) bool { return true })
+		require.ErrorIs(t, larger.Write(t.Context(), io.Discard, nil), ErrUnreadable)
 	}
 }
 
-func TestHashesThatNoBlockCanHoldAreRefused(t *testing.T) {
-	require.ErrorContains(t, NewWriter(io.Discard, nil, 1).Add(nil, make([]uint64, capacity+1)), "share their hashes")
-}
-
-func BenchmarkAdd(b *testing.B) {
-	hashes, w := randomHashes(1, SegmentKeys), NewWriter(io.Discard, nil, 1)
-	for b.Loop() {
-		require.NoError(b, w.Add(nil, hashes))
+// BenchmarkNights has the sizes of a fleet's shard.
+func BenchmarkNights(b *testing.B) {
+	const keys, nights = 470_000, 32
+	random, dir := rand.New(rand.NewPCG(1, 2)), b.TempDir()
+	hashes := draw(random, keys)
+	night := func(name string) *Filter {
+		builder := NewBuilder(vfs.Default, dir+"/"+name, keys)
+		add(b, builder, hashes, builder.NewGroup())
+		return finish(b, builder)
 	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(hashes)), "ns/key")
-	b.ReportMetric(float64(w.blocks*blockSize*8)/float64(b.N*len(hashes)), "bits/key")
+	var singles []*Filter
+	for i := range nights {
+		hashes = draw(random, keys)
+		singles = append(singles, night(fmt.Sprint(i)))
+	}
+	var all *Filter
+	measure := func(name string, keys int, work func()) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				work()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*keys), "ns/key")
+		})
+	}
+	measure("make", keys, func() { night("one") })
+	measure("absorb", keys*nights, func() {
+		builder := NewBuilder(vfs.Default, dir+"/all", 0)
+		for _, single := range singles {
+			builder.Absorb(single, func(int) bool { return true })
+		}
+		all = finish(b, builder)
+	})
+	b.Logf("%.2f bytes a key", float64(all.offset(all.shape.blocks()))/keys/nights)
+	hashes = draw(random, keys)
+	measure("ask", keys, func() {
+		_, err := ask(b, all, hashes)
+		require.NoError(b, err)
+	})
 }

@@ -88,7 +88,7 @@ func (m *Machine) Conflicts(ctx context.Context, shard int, id LoadID, limit int
 }
 
 // keyChecksFor returns how many large loads may be checked at once beside a cache of some size. A check holds a chunk of
-// keys, their probes, and a segment of each union filter.
+// keys, and the hashes of a million.
 func keyChecksFor(cache int64) int64 {
 	const memoryPerCheck = 12 << 20
 	return max(cache/memoryPerCheck, 1)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/data/packed"
 )
 
 // Every replica merges all that it holds, which on a node with one core halves the speed of a job beside it. No reader
@@ -23,22 +24,18 @@ const (
 
 // givesWay reports whether long upkeep should leave the node to jobs.
 func (m *Machine) givesWay(ctx context.Context) bool {
-	isDeep := func(s *state) bool { return s.deepIndexes() != nil }
+	isDeep := func(s *state) bool { return m.deepIndexes(s) != nil }
 	return m.jobsAtWork(ctx) && !slices.ContainsFunc(m.held(), isDeep)
 }
 
 // deepIndexes returns the prefixes of those with more than mostWaitingLanes.
-func (s *state) deepIndexes() (prefixes []string) {
+func (m *Machine) deepIndexes(s *state) (prefixes []string) {
 	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for prefix, lanes := range s.runs {
-		large := 0
-		for _, lane := range lanes {
-			if len(lanes) > mostWaitingLanes && entries(lane) >= smallLoad {
-				large++
-			}
-		}
-		if large > mostWaitingLanes {
+	runs := s.runs
+	s.mu.RUnlock()
+	isSmall := func(lane packed.Lane) bool { return entries(lane) < smallLoad }
+	for prefix, lanes := range runs {
+		if len(lanes) > mostWaitingLanes && len(slices.DeleteFunc(m.looseLanes(lanes), isSmall)) > mostWaitingLanes {
 			prefixes = append(prefixes, prefix)
 		}
 	}

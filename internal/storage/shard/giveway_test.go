@@ -55,21 +55,6 @@ func TestAMergeThatAJobInterruptsGoesOnAfterIt(t *testing.T) {
 	r.requireEntries(r.snapshot(), nights*smallLoad)
 }
 
-func TestAUnionBesideAJobTakesOnlyTheNewRuns(t *testing.T) {
-	r := busyRig(t, leastUnited)
-	r.unite(1)
-	for night := range leastUnited {
-		r.addWideNight(leastUnited + night)
-	}
-	r.unite(2)
-
-	r.jobsAtWork = func(context.Context) bool { return false }
-	for night := range leastUnited {
-		r.addWideNight(2*leastUnited + night)
-	}
-	r.unite(1)
-}
-
 func TestLoadsThatPileUpBesideALongMergeAreMergedBetweenItsSlices(t *testing.T) {
 	const before, all = maxRecentLanes + 1, mostWaitingLanes + 1
 	r := busyRig(t, before)
@@ -82,16 +67,6 @@ func TestLoadsThatPileUpBesideALongMergeAreMergedBetweenItsSlices(t *testing.T) 
 	})
 	require.Len(t, r.lanes(), all-2*maxRecentLanes)
 	r.requireEntries(r.snapshot(), all*smallLoad)
-}
-
-func TestAUnionTakesOnlySoManyLanes(t *testing.T) {
-	r := newRig(t)
-	for night := range mostUnited + leastUnited {
-		r.importAll(map[string]string{fmt.Sprint("a", night): "1", fmt.Sprint("z", night): "1"})
-	}
-	r.unite(1)
-	require.Equal(t, mostUnited, r.unions.Of(key(""))[0].GroupCount())
-	r.unite(2)
 }
 
 func TestOneRoundCatchesUpWithManySettledNights(t *testing.T) {

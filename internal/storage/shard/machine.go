@@ -71,7 +71,9 @@ type Machine struct {
 	keyChecks *semaphore.Weighted
 	// leastMasked is the entries from which collection masks a run, and leaves its pages.
 	leastMasked int64
-	dataDir     string
+	// mostApart is the constant, but for tests.
+	mostApart int64
+	dataDir   string
 	// scratch holds files on their way into the store.
 	scratch      string
 	scratchFiles atomic.Uint64
@@ -162,7 +164,7 @@ func Open(c Config) (*Machine, error) {
 	fs := c.Options.FS
 	m := &Machine{
 		node: c.Node, options: c.Options, fs: fs, filePath: c.FilePath, repair: c.Repair, room: c.Room,
-		now: c.Now, eraseAfter: c.EraseAfter, sweepLogs: c.SweepLogs, leastMasked: smallLoad, memoryFS: vfs.NewMem(),
+		now: c.Now, eraseAfter: c.EraseAfter, sweepLogs: c.SweepLogs, leastMasked: smallLoad, mostApart: mostApart, memoryFS: vfs.NewMem(),
 		jobsAtWork: yield.JobsAtWork, keyChecks: semaphore.NewWeighted(keyChecksFor(c.Options.CacheSize)),
 		dataDir: fs.PathJoin(c.Dir, "data"), scratch: fs.PathJoin(c.Dir, "scratch"), poolsPath: fs.PathJoin(c.Dir, "pools"),
 		shards: map[int]*state{},

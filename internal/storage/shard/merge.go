@@ -32,6 +32,8 @@ type Stack struct {
 	Overdue []*packed.Run
 	// Bytes is about what all the runs take. It is set only if some have masks.
 	Bytes uint64
+	// Apart are those of the settled and recent runs that no merge should take.
+	Apart map[*packed.Run]bool
 	// Unfiltered is set for an index that is not unique.
 	Unfiltered bool
 }
@@ -39,6 +41,14 @@ type Stack struct {
 // mergeable returns the recent runs that a merge can take: all but the slices of index builds.
 func (s Stack) mergeable() []*packed.Run {
 	return slices.DeleteFunc(slices.Clone(s.Recent), func(run *packed.Run) bool { return !run.Version().IsLoad() })
+}
+
+// loose leaves out of some runs those that stay apart, unless a merge that was cut short may have copied them.
+func (s Stack) loose(runs []*packed.Run) []*packed.Run {
+	if len(s.Apart) == 0 || interrupted(runs) != nil {
+		return runs
+	}
+	return slices.DeleteFunc(slices.Clone(runs), func(run *packed.Run) bool { return s.Apart[run] })
 }
 
 // Rewrites says what becomes of some runs of a Stack. None may be named twice.
@@ -207,6 +217,7 @@ func (o *overview) describe() Stack {
 	stack := o.stack(others)
 	stack.Corrections, stack.Lists = corrections, lists
 	stack.Unfiltered = !slices.ContainsFunc(o.runs, mayBeFiltered)
+	stack.Apart = o.m.keptApart(o.runs)
 	o.describeMasks(&stack)
 	return stack
 }

@@ -31,8 +31,8 @@ func PickRewrites(stack Stack) Rewrites {
 	sound := func(runs []*packed.Run) []*packed.Run { return slices.DeleteFunc(slices.Clone(runs), worn) }
 	unpack := slices.DeleteFunc(slices.Concat(stack.Settled, stack.Recent), func(run *packed.Run) bool { return !worn(run) })
 	picked := Rewrites{
-		Merge:       toMerge(sound(stack.Settled)),
-		MergeRecent: tooMany(sound(stack.mergeable())),
+		Merge:       toMerge(stack.loose(sound(stack.Settled))),
+		MergeRecent: tooMany(stack.loose(sound(stack.mergeable()))),
 		MergeLists:  tooManyLists(stack.Lists),
 		Unpack:      slices.Concat(unpack, tooManyCorrections(stack.Corrections)),
 	}
@@ -66,7 +66,8 @@ func toShrink(stack Stack) []*packed.Run {
 	}
 	for _, run := range runs {
 		cheap := stack.Bytes <= cheapIndex && share(run)*cheapMaskedShare > 1
-		if len(due) < mostShrunk && (cheap || masked > stack.Bytes/maskedShare) {
+		nearlyEmpty := run.Erased*fanIn > run.Entries*(fanIn-1)
+		if len(due) < mostShrunk && (cheap || nearlyEmpty || masked > stack.Bytes/maskedShare) {
 			due, masked = append(due, run), masked-run.Masks.Bytes
 		}
 	}
@@ -324,15 +325,10 @@ const (
 	LeastUnitedEntries = 1 << 16
 	// leastUnited is the overlapping runs that get a union filter.
 	leastUnited = 4
-	// mostUnited bounds the lanes that get one at a time, since it holds a page of each. It may absorb as many more.
-	mostUnited = 32
-	// unionRatio is how many times larger than the rest a union must be, to stay when another is made.
-	unionRatio = 2
+	// unionGrowth is how many times larger than each that it absorbs a new union must be.
+	unionGrowth = 4
 	// maxUnions bounds those of an index, whatever their sizes.
 	maxUnions = 6
-	// largeShare is the inverse of the share of the covered keys from which what a merge leaves does not wait for
-	// company.
-	largeShare = 16
 )
 
 // cover is a union filter, the keys that it was made of, and the runs that are asked through it.
@@ -342,28 +338,34 @@ type cover struct {
 	runs  []*packed.Run
 }
 
-// pickUnion returns the runs that a new union filter should cover, if one is due, and those that it replaces.
-// It absorbs those of up to ratio times its size.
-func pickUnion(uncovered []*packed.Run, covers []cover, ratio int64) (due []*packed.Run, replaced []cover) {
-	stale := func(c cover) bool { return 2*entries(c.runs) < c.keys }
+// pickUnion returns the runs that a new union filter should read and the filters that it should absorb, if one is due.
+func pickUnion(uncovered []*packed.Run, covers []cover) (due []*packed.Run, absorbed []cover) {
 	var covered int64
 	for _, c := range covers {
 		covered += entries(c.runs)
 	}
-	large := covered > 0 && largeShare*entries(uncovered) > covered &&
-		slices.ContainsFunc(uncovered, func(run *packed.Run) bool { return !run.Made().IsLoad() })
-	if depth(slices.Clone(uncovered)) < leastUnited && !large && !slices.ContainsFunc(covers, stale) {
+	// A night does not wait for company, since it cannot be covered once it has lost an entry.
+	if covered > 0 && mostApart*entries(uncovered) >= covered || depth(slices.Clone(uncovered)) >= leastUnited {
+		due = uncovered
+	}
+	isStale := func(c cover) bool { return 2*entries(c.runs) < c.keys }
+	if len(due) == 0 && !slices.ContainsFunc(covers, isStale) {
 		return nil, nil
 	}
-	lanes := packed.Arrange(slices.Clone(uncovered))
-	due = slices.Concat(lanes[:min(len(lanes), mostUnited)]...)
-	for _, c := range slices.SortedFunc(slices.Values(covers), func(a, b cover) int { return cmp.Compare(entries(a.runs), entries(b.runs)) }) {
-		if depth(slices.Concat(due, c.runs)) > 2*mostUnited && !stale(c) {
-			continue
-		}
-		if stale(c) || entries(c.runs) <= ratio*entries(due) || len(covers)-len(replaced) >= maxUnions {
-			due, replaced = append(due, c.runs...), append(replaced, c)
+	covers = slices.SortedFunc(slices.Values(covers), func(a, b cover) int { return cmp.Compare(entries(a.runs), entries(b.runs)) })
+	// If there would be too many, it absorbs as many of the smallest as grow most by that.
+	total, smallest, mostGrowth := entries(due), 0, 0.0
+	for i, c := range covers {
+		total += entries(c.runs)
+		growth := min(float64(total)/float64(max(entries(c.runs), 1)), unionGrowth)
+		if growth >= mostGrowth && (growth == unionGrowth || len(covers) >= maxUnions) {
+			smallest, mostGrowth = i+1, growth
 		}
 	}
-	return due, replaced
+	for i, c := range covers {
+		if i < smallest || isStale(c) {
+			absorbed = append(absorbed, c)
+		}
+	}
+	return due, absorbed
 }

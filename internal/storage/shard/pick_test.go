@@ -139,11 +139,17 @@ func (u *unionsInMemory) follow(runs []*packed.Run) {
 	}
 	u.covers = slices.DeleteFunc(u.covers, func(c cover) bool { return len(c.runs) == 0 })
 	uncovered := slices.Collect(maps.Keys(rest))
-	if due, replaced := pickUnion(uncovered, u.covers, unionRatio); due != nil {
+	if due, replaced := pickUnion(uncovered, u.covers); len(due)+len(replaced) > 0 {
+		if due != nil {
+			uncovered = nil
+		}
+		for _, c := range replaced {
+			due = append(due, c.runs...)
+		}
 		u.covers = slices.DeleteFunc(u.covers, func(c cover) bool {
 			return slices.ContainsFunc(replaced, func(r cover) bool { return r.union == c.union })
 		})
-		u.covers, u.made, uncovered = append(u.covers, cover{new(packed.Union), entries(due), due}), u.made+entries(due), nil
+		u.covers, u.made = append(u.covers, cover{new(packed.Union), entries(due), due}), u.made+entries(due)
 	}
 	asked, keys := len(u.covers)+depth(uncovered), entries(uncovered)
 	for _, c := range u.covers {

@@ -15,7 +15,7 @@ import (
 // mergePiles is for a caller that has taken one index, and is using some of its runs.
 func (m *Machine) mergePiles(ctx context.Context, taken string, inUse []*packed.Run) (err error) {
 	for _, s := range m.held() {
-		for _, prefix := range s.deepIndexes() {
+		for _, prefix := range m.deepIndexes(s) {
 			if prefix == taken {
 				err = errors.Join(err, m.survey(s, prefix).mergePile(ctx, inUse))
 			} else if m.tending.take(prefix) {
@@ -32,7 +32,7 @@ func (o *overview) mergePile(ctx context.Context, inUse []*packed.Run) error {
 	stack := o.describe()
 	unfit := func(run *packed.Run) bool { return !run.Version().IsLoad() || slices.ContainsFunc(inUse, run.Is) }
 	var pile []*packed.Run
-	for _, load := range byAge(slices.Concat(stack.Settled, stack.Recent)) {
+	for _, load := range byAge(stack.loose(slices.Concat(stack.Settled, stack.Recent))) {
 		if !slices.ContainsFunc(load, unfit) {
 			pile = append(pile, load...)
 		}

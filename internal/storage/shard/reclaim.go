@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
 )
 
@@ -78,6 +79,7 @@ func (m *Machine) excise(ctx context.Context, s *state) error {
 	err := m.Sync()
 	for i := 0; i < len(dead) && err == nil; i++ {
 		s.erasing.Lock()
+		began := m.now()
 		s.mu.RLock()
 		reused := s.installs != installs || s.occupied().AnyWithin(dead[i]) // by a snapshot, a load or a merge
 		s.mu.RUnlock()
@@ -85,6 +87,7 @@ func (m *Machine) excise(ctx context.Context, s *state) error {
 			err = m.cutOut(ctx, dead[i])
 		}
 		s.erasing.Unlock()
+		yield.Stall(ctx, m.now().Sub(began)) // every shard's writes have waited for its sync
 	}
 	return err
 }

@@ -32,7 +32,9 @@ const (
 
 // rig drives one shard, playing its log and the catalog's clock.
 type rig struct {
-	logger pebble.Logger
+	// keepsApart lets nights stay unmerged. Most tests want merges, and have only a unique index.
+	keepsApart bool
+	logger     pebble.Logger
 	*Machine
 	t        require.TestingT
 	fs       vfs.FS
@@ -108,6 +110,9 @@ func (r *rig) open() {
 	r.Machine, err = Open(Config{Dir: r.dir, Options: options, FilePath: r.path})
 	require.NoError(r.t, err)
 	r.leastMasked = cmp.Or(r.masksFrom, r.leastMasked)
+	if !r.keepsApart {
+		r.mostApart = 0
+	}
 }
 
 func (r *rig) path(_ int, f replica.File) string {

@@ -58,7 +58,7 @@ func hasManySmall(runs []*packed.Run) bool {
 
 // pickSmall is tooMany, but takes no large load.
 func pickSmall(stack Stack, inUse []*packed.Run) []*packed.Run {
-	recent := stack.mergeable()
+	recent := stack.loose(stack.mergeable())
 	loads := bySize(recent)
 	small := slices.DeleteFunc(loads[:countSmall(loads)], func(load packed.Lane) bool {
 		return slices.ContainsFunc(load, func(run *packed.Run) bool { return slices.ContainsFunc(inUse, run.Is) })

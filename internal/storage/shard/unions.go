@@ -13,10 +13,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/unionfilter"
 )
 
 // A conflict check would ask a filter of every night that is not merged. So a replica keeps union filters of its unique
@@ -40,9 +40,9 @@ func (u *unions) open(fs vfs.FS, dir string) error {
 	}
 	names, err := fs.List(dir)
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		number, _ := strconv.Atoi(name)
+		number, _ := strconv.Atoi(name) // a builder's own files have none
 		u.last = max(u.last, number)
-		if union, failure := packed.OpenUnion(fs, fs.PathJoin(dir, name)); failure == nil {
+		if union, failure := packed.OpenUnion(fs, fs.PathJoin(dir, name)); failure == nil && number > 0 {
 			u.add(union)
 		} else {
 			err = errors.Join(err, fs.RemoveAll(fs.PathJoin(dir, name)))
@@ -56,6 +56,11 @@ func (u *unions) Of(key []byte) []*packed.Union {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return u.all[string(key[:codec.PrefixLen])]
+}
+
+// cover reports whether one of them covers a run.
+func (u *unions) cover(run *packed.Run) bool {
+	return slices.ContainsFunc(u.Of(run.Prefix()), func(union *packed.Union) bool { return union.Covers(run) })
 }
 
 func (u *unions) prefixes() []string {
@@ -95,7 +100,6 @@ func (u *unions) discard(union *packed.Union, cause error) {
 // many packed entries, and removes those that cover nothing. It must not run beside itself.
 // It leaves out the slices of the tables that an index build is at work on, or each slice would make it all again.
 func (m *Machine) UniteFilters(ctx context.Context, least int64, building ...schema.TableID) (err error) {
-	ctx = yield.Trail(ctx, func() bool { return m.givesWay(ctx) })
 	for _, prefix := range m.unions.prefixes() {
 		runs := m.shard(codec.ShardOf([]byte(prefix))).runsOf(prefix)
 		for _, union := range m.unions.Of([]byte(prefix)) {
@@ -109,7 +113,7 @@ func (m *Machine) UniteFilters(ctx context.Context, least int64, building ...sch
 		runs := s.runs
 		s.mu.RUnlock()
 		for _, prefix := range slices.Sorted(maps.Keys(runs)) {
-			if len(runs[prefix]) >= leastUnited && ctx.Err() == nil {
+			if (len(runs[prefix]) >= leastUnited || m.unions.Of([]byte(prefix)) != nil) && ctx.Err() == nil {
 				err = errors.Join(err, m.unite(ctx, s, prefix, least, slices.Contains(building, indexOf([]byte(prefix)).Table)))
 			}
 		}
@@ -147,56 +151,70 @@ func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int6
 	}
 	var covers []cover
 	for _, union := range m.unions.Of([]byte(prefix)) {
-		c := cover{union: union, keys: union.Keys}
+		c := cover{union: union, keys: union.Keys()}
 		c.runs, rest = union.Split(rest)
 		covers = append(covers, c)
 	}
-	ratio := int64(unionRatio)
-	if m.givesWay(ctx) {
-		ratio = 0
+	due, absorbed := pickUnion(slices.DeleteFunc(rest, hasLostEntries), covers)
+	keys := entries(due)
+	for _, c := range absorbed {
+		keys += c.keys
 	}
-	due, replaced := pickUnion(slices.DeleteFunc(rest, hasLostEntries), covers, ratio)
-	if len(due) == 0 {
+	if keys > unionfilter.MostKeys {
+		keys, absorbed = entries(due), nil
+	}
+	if keys == 0 {
 		return nil
 	}
-	const bytesPerKey = 3
-	if filtered, err := packed.Filtered(m.db, due[0]); !filtered { // the index is not unique
-		return err
-	} else if err := m.checkRoom(s.id, bytesPerKey*uint64(entries(due))); err != nil {
+	if len(covers) == 0 {
+		if filtered, err := packed.Filtered(m.db, due[0]); !filtered { // the index is not unique
+			return err
+		}
+	}
+	const bytesPerKey = 4
+	if err := m.checkRoom(s.id, bytesPerKey*uint64(keys+entries(due))); err != nil {
 		return err
 	}
 	m.unions.last++
 	path := m.fs.PathJoin(m.unions.dir, fmt.Sprintf("%010d", m.unions.last))
-	union, err := m.writeUnion(ctx, s, due, path)
-	if union == nil || err != nil {
+	union, err := m.writeUnion(ctx, s, due, absorbed, path)
+	if unreadable, found := errors.AsType[*unionfilter.UnreadableError](err); found {
+		if i := slices.IndexFunc(absorbed, func(c cover) bool { return c.union.Filter == unreadable.Filter }); i >= 0 {
+			m.unions.discard(absorbed[i].union, err)
+			return m.fs.RemoveAll(path)
+		}
+	}
+	if err != nil {
 		return errors.Join(err, m.fs.RemoveAll(path))
 	}
-	m.unions.add(union)
-	for _, c := range replaced {
+	if union != nil {
+		m.unions.add(union)
+	}
+	for _, c := range absorbed {
 		err = errors.Join(err, m.unions.remove(c.union))
 	}
 	return err
 }
 
-// writeUnion covers those of some runs that are still there, and whole. If none is, it returns nil.
-func (m *Machine) writeUnion(ctx context.Context, s *state, due []*packed.Run, path string) (_ *packed.Union, err error) {
-	index := indexOf(due[0].Prefix()).span(s.id)
-	s.mu.RLock()
-	due = slices.DeleteFunc(s.runs.Current(due), hasLostEntries)
-	iter, err := m.readRuns(s, due...)
-	s.mu.RUnlock()
-	defer func() { err = errors.Join(err, iter.Close()) }()
-	if err != nil || len(due) == 0 {
+// writeUnion covers the runs of some others, and those of some more that are still there and whole. If that is none, it returns nil.
+func (m *Machine) writeUnion(ctx context.Context, s *state, due []*packed.Run, absorbed []cover, path string) (_ *packed.Union, err error) {
+	builder := packed.NewUnionBuilder(m.fs, path, entries(due))
+	defer func() { err = errors.Join(err, builder.Close()) }()
+	if err := m.addRuns(ctx, s, due, builder); err != nil {
 		return nil, err
+	}
+	for _, c := range absorbed {
+		builder.Absorb(c.union, c.runs)
+	}
+	if builder.IsEmpty() {
+		return nil, nil
 	}
 	file, err := m.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 8 << 20}) // or the log's next sync would wait for all of it
-	iter.Within(index.Lo, index.Hi)
-	edges, err := iter.WriteUnion(ctx, file)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(builder.Write(ctx, file), file.Sync(), file.Close()); err != nil {
 		return nil, err
 	}
 	dir, err := m.fs.OpenDir(m.unions.dir)
@@ -207,7 +225,20 @@ func (m *Machine) writeUnion(ctx context.Context, s *state, due []*packed.Run, p
 	if err := errors.Join(err, dir.Sync(), dir.Close()); err != nil {
 		return nil, err
 	}
-	return union, union.MustHave(ctx, edges)
+	return union, union.CheckEdges()
+}
+
+func (m *Machine) addRuns(ctx context.Context, s *state, runs []*packed.Run, to *packed.UnionBuilder) error {
+	s.mu.RLock()
+	runs = slices.DeleteFunc(s.runs.Current(runs), hasLostEntries)
+	iter, err := m.readRuns(s, runs...)
+	s.mu.RUnlock()
+	if err == nil && len(runs) > 0 {
+		index := indexOf(runs[0].Prefix()).span(s.id)
+		iter.Within(index.Lo, index.Hi)
+		err = to.AddRuns(ctx, iter)
+	}
+	return errors.Join(err, iter.Close())
 }
 
 // askUnions has a scan by column tell Denied of each union filter that would hide one of its keys, and remove that.

@@ -64,11 +64,16 @@ func (r *rig) checkUnions() (denied error) {
 
 func inFourNights(n int) bool { return n%8 < 4 }
 
-func TestAUnionFindsEveryKeyAcrossSegmentsAndSparesTheRuns(t *testing.T) {
-	const below = 5 * unionfilter.SegmentKeys / 2
+func TestAUnionFindsEveryKeyOfALongLoadAndSparesTheRuns(t *testing.T) {
+	const below = 5 * unionfilter.MostPiled / 4
 	r := unitedNights(t, below)
-	require.Len(t, r.unions.Of(key(""))[0].Bounds(), 2)
 	r.requireFound(below, inFourNights)
+	isRepeated := func(n int) bool { return n%100_003 == 0 && n%8 < 4 }
+	long := r.prepareKeys(2*below, below, func(n int) bool { return n%8 >= 4 || n < below && isRepeated(n) })
+	keys, err := r.Conflicts(t.Context(), testShard, long.ID(), below)
+	require.NoError(t, err)
+	require.Len(t, keys, 7)
+	r.end(long, false)
 	require.NoError(t, r.checkUnions())
 
 	load := r.prepareKeys(below, below, func(n int) bool { return n%8000 == 5 })
@@ -111,14 +116,14 @@ func TestRunsThatChangeUnderAUnionAreStillFound(t *testing.T) {
 	r.linkKeys(below, below, func(n int) bool { return n%8 == 4 })
 	stored := func(n int) bool { return n%8 <= 4 }
 	r.requireFound(below, stored)
-	r.unite(1)
+	r.unite(2)
 	r.collectAll(r.now())
 	r.rewriteRuns(mergeSettled)
 	r.requireFound(below, stored)
-	r.unite(0)
+	r.unite(1)
 
 	run := r.shard(testShard).runsOf(string(key("")))[0]
-	union, err := r.writeUnion(t.Context(), r.shard(testShard), []*packed.Run{run}, "one")
+	union, err := r.writeUnion(t.Context(), r.shard(testShard), []*packed.Run{run}, nil, "one")
 	require.NoError(t, err)
 	require.True(t, union.Covers(run))
 	namesake := *run
@@ -162,8 +167,11 @@ func TestAUnionThatIsWholeButWrongIsFoundByTheCheck(t *testing.T) {
 	union := r.unions.Of(key(""))[0]
 	r.overwrite(union.Path(), func([]byte) []byte {
 		var file bytes.Buffer
-		w := unionfilter.NewWriter(&file, union.Label(), 4)
-		require.NoError(t, errors.Join(w.Add(union.Bounds()[0], []uint64{1}), w.Finish()))
+		b := unionfilter.NewBuilder(r.fs, "wrong", 4)
+		for range 4 {
+			b.Add([]uint64{1}, b.NewGroup())
+		}
+		require.NoError(t, errors.Join(b.Write(t.Context(), &file, union.Label()), b.Close()))
 		return file.Bytes()
 	})
 	require.NoError(t, r.unions.open(r.fs, r.unions.dir))
@@ -189,9 +197,9 @@ func TestABuildsSlicesAreUnitedOnlyWithLaterLoads(t *testing.T) {
 		r.end(load, true)
 	}
 	require.NoError(t, r.UniteFilters(t.Context(), 1, testTable))
-	require.EqualValues(t, 2*leastUnited, r.unions.Of(key(""))[0].Keys, "while the build runs")
-	r.unite(1)
-	require.EqualValues(t, 2*(leastUnited+8), r.unions.Of(key(""))[0].Keys)
+	require.EqualValues(t, 2*leastUnited, r.unions.Of(key(""))[0].Keys(), "while the build runs")
+	r.unite(2)
+	require.EqualValues(t, 2*8, r.unions.Of(key(""))[0].Keys())
 }
 
 func TestSingleKeysAreFoundThroughAUnionAndWithoutItsFile(t *testing.T) {
@@ -237,7 +245,7 @@ func unionsAroundAPurge(t *testing.T) (older, newer *packed.Union, _ []*packed.R
 	require.NoError(t, r.purge(t.Context(), r.shard(testShard)))
 
 	runs := r.shard(testShard).runsOf(string(key("")))
-	newer, err := r.writeUnion(t.Context(), r.shard(testShard), runs, "newer")
+	newer, err := r.writeUnion(t.Context(), r.shard(testShard), runs, nil, "newer")
 	require.NoError(t, err)
 	return older, newer, runs
 }
@@ -249,4 +257,38 @@ func TestAUnionDoesNotSpeakForARunThatHadLostEntries(t *testing.T) {
 	require.Len(t, rest, 1)
 	require.EqualValues(t, 2, rest[0].Erased)
 	require.True(t, older.Covers(rest[0]), "it has every key that the run ever had")
+}
+
+func TestManyNightsAreFoundThroughUnionsThatAbsorbEachOther(t *testing.T) {
+	const nights, below = 40, 40 * 500
+	r := newRig(t)
+	for night := range nights {
+		r.linkKeys(below, below, func(n int) bool { return n%(nights+1) == night })
+		require.NoError(t, r.UniteFilters(t.Context(), 1))
+		require.LessOrEqual(t, len(r.unions.Of(key(""))), maxUnions)
+	}
+	stored := func(n int) bool { return n%(nights+1) < nights }
+	r.requireFound(below, stored)
+	r.requireRead(below, stored)
+	require.NoError(t, r.checkUnions())
+
+	r.crash()
+	require.Eventually(t, func() bool { return r.Metrics().Table.InitialStatsCollectionComplete }, time.Minute, time.Millisecond)
+	reads := r.countReads()
+	_, found, err := r.Get(t.Context(), r.snapshot(), key(fmt.Sprintf("%07d", 7*(nights+1)+nights)))
+	require.NoError(t, err)
+	require.False(t, found)
+	require.Zero(t, reads.Load())
+}
+
+func TestADamagedUnionIsNotAbsorbed(t *testing.T) {
+	const below = 16_000
+	r := unitedNights(t, below)
+	r.overwrite(r.unions.Of(key(""))[0].Path(), func(b []byte) []byte { b[2000] ^= 1; return b })
+	for night := range 12 {
+		r.linkKeys((night+2)*below, below, func(n int) bool { return n == 4+8*night || n >= (night+1)*below })
+	}
+	r.unite(0)
+	r.unite(1)
+	r.requireRead(below, func(n int) bool { return n%8 < 4 })
 }

@@ -105,7 +105,8 @@ func Open(c Config) (*Store, error) {
 	s.life, s.stop = context.WithCancel(context.Background())
 	opened := make(chan struct{})
 	options := mvcc.StoreOptions(c.Memory * 3 / 4)
-	options.FS, options.EventListener = headroom.Patient(s.life, mvcc.Paced(cmp.Or(c.Disk, options.FS))), watch.Listener()
+	disk := budgetedFS{cmp.Or(c.Disk, options.FS), s.life, s.gate}
+	options.FS, options.EventListener = headroom.Patient(s.life, mvcc.Paced(disk)), watch.Listener()
 	s.machine, err = shard.Open(shard.Config{
 		Node:     c.Node,
 		Dir:      c.Dir,
@@ -141,6 +142,7 @@ func Open(c Config) (*Store, error) {
 	s.users.Go(s.upkeep)
 	s.startRewriting()
 	s.users.Go(s.reclaim)
+	s.users.Go(s.followPressure)
 	s.users.Go(func() { s.catalog.TellDisk(s.life, s.disk) })
 	s.users.Go(func() { s.catalog.TellCatchingUp(s.life, s.host.CatchingUp) })
 	s.users.Go(s.resolveLingering)

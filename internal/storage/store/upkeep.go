@@ -9,7 +9,6 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
-	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 )
@@ -48,7 +47,7 @@ func (s *Store) upkeep() {
 // reclaim has a goroutine of its own, so that space comes back while other shards are still being collected.
 func (s *Store) reclaim() {
 	for ctx := s.life; wait.Sleep(ctx, upkeepEvery); {
-		if err := s.machine.ReclaimUnlessBusy(ctx); err != nil && ctx.Err() == nil {
+		if err := s.machine.ReclaimUnlessBusy(s.gate.EnterUpkeep(ctx)); err != nil && ctx.Err() == nil {
 			slog.Warn("disk space could not be given back, which will be tried again", "error", err)
 		}
 	}
@@ -66,9 +65,7 @@ func (s *Store) startRewriting() {
 		})
 	}
 	s.users.Go(func() {
-		s.repeat(mergeSmallEvery, "small loads could not be merged", func(ctx context.Context) error {
-			return s.machine.MergeSmallRuns(yield.Exempt(ctx))
-		})
+		s.repeat(mergeSmallEvery, "small loads could not be merged", s.machine.MergeSmallRuns)
 	})
 	s.users.Go(func() {
 		s.repeat(upkeepEvery, "old loads could not be given a filter", func(ctx context.Context) error {
@@ -92,8 +89,8 @@ const maxMerges = 4
 
 // repeat runs rounds of bulk work until the store closes.
 func (s *Store) repeat(every time.Duration, failure string, round func(context.Context) error) {
-	for ctx := s.gate.Enter(s.life); wait.Sleep(ctx, every); {
-		if err := round(ctx); err != nil && ctx.Err() == nil {
+	for ctx := s.life; wait.Sleep(ctx, every); {
+		if err := round(s.gate.EnterUpkeep(ctx)); err != nil && ctx.Err() == nil {
 			slog.Warn(failure+", which will be tried again", "error", err)
 			wait.Sleep(ctx, time.Minute)
 		}
