@@ -22,6 +22,7 @@ const longLane = 8 * columns.BatchLen
 
 // seenLanes returns its lanes without the runs that its snapshot sees nothing of.
 func (it *Iter) seenLanes() (lanes []Lane) {
+	it.openLanes(everyLane)
 	for _, p := range it.places {
 		lanes = append(lanes, slices.DeleteFunc(slices.Clone(p.lane), func(run *Run) bool {
 			return !it.sees(run.Oldest())

@@ -48,7 +48,7 @@ func NewCover(db *pebble.DB, files Files, run *Run, deletions []*Run, pause func
 	if err != nil {
 		return nil, err
 	}
-	iter.enter(run.Prefix(), false)
+	iter.enter(run.Prefix())
 	c := &Cover{iter: iter, run: iter.places[0], pause: pause, fields: keyIntervals(run, deletions)}
 	c.run.files = files
 	for _, lane := range Arrange(deletions) {

@@ -100,6 +100,7 @@ func (c *filterCheck) ended() bool { return c.begun && c.bound == nil }
 // CheckFilters fails with fault.Corrupt if a filter of the index that it is within denies a key of its run.
 func (it *Iter) CheckFilters() error {
 	it.sources = it.sources[:0]
+	it.openLanes(everyLane)
 	for _, p := range it.places {
 		for i, run := range p.lane {
 			check := filterCheck{next: filtersOf(run, p.records)}

@@ -171,6 +171,19 @@ func (f *foresight) pileUp(ctx context.Context, index []byte, lanes []Lane, pile
 	return cmp.Or(err, it.err)
 }
 
+// forgetEmptied leaves out the lanes that have no runs left, for which a deleted night would have every key pass.
+func (g *laneGroup) forgetEmptied() {
+	changed := false
+	for i, lanes := range g.lanes {
+		if lanes != nil && !slices.ContainsFunc(lanes, func(l laneProber) bool { return len(l.pages.lane) > 0 }) {
+			g.lanes[i], changed = nil, true
+		}
+	}
+	if changed {
+		g.setPassing(g.passing)
+	}
+}
+
 // setPassing keeps the prints of the groups that still have runs.
 func (g *laneGroup) setPassing(prints []unionfilter.Print) {
 	const leastWords = 64

@@ -32,15 +32,16 @@ type Iter struct {
 	unions   unionChecks
 	files    Files
 	lookups  Unions
-	// lookup is that of a span of one key, once it is needed. narrowed says that places has only the lanes for that key.
-	lookup   *lookup
-	narrowed bool
+	// lookup is that of a span of one key, once it is needed.
+	lookup *lookup
 
 	// prefix is that of the index, and lo and hi are without it.
 	prefix, lo, hi []byte
 	reverse        bool
 	places         []*place
-	spare          sparePage
+	// closed are the lanes that have no place yet. Spans of one key leave most so.
+	closed []Lane
+	spare  sparePage
 	// holder is the last run that FirstIn was given, and the number of its place.
 	holder struct {
 		run  *Run
@@ -133,9 +134,8 @@ func (it *Iter) Within(lo, hi []byte) {
 	} else if !bytes.Equal(hi, indexEnd(lo)) {
 		it.err = fault.New(fault.Internal, "a read from %.32x to %.32x leaves its index", lo, hi)
 	}
-	// Several keys of one index may share pages, so only the first is worth choosing lanes for.
-	if isNew := !bytes.Equal(prefix, it.prefix); isNew || it.narrowed {
-		it.enter(prefix, isNew && it.isKey())
+	if !bytes.Equal(prefix, it.prefix) {
+		it.enter(prefix)
 	}
 }
 
@@ -144,7 +144,7 @@ func indexEnd(key []byte) []byte {
 	return codec.AppendPrefix(nil, codec.ShardOf(key), codec.TableOf(key), codec.IndexOf(key)+1)
 }
 
-func (it *Iter) enter(prefix []byte, forOneKey bool) {
+func (it *Iter) enter(prefix []byte) {
 	it.leave()
 	it.prefix = bytes.Clone(prefix)
 	it.key = append(it.key[:0], prefix...)
@@ -152,20 +152,32 @@ func (it *Iter) enter(prefix []byte, forOneKey bool) {
 	if it.plain == nil {
 		lanes = it.runs.Of(prefix)
 	}
-	if it.narrowed = forOneKey && it.lookups != nil && len(lanes) >= manyLanes; it.narrowed {
-		lanes = it.lookupOfKey(len(lanes)).passing(lanes)
-	}
 	lanes = allowing(lanes, it.where)
 	if len(lanes) > 0 && !it.openRecords() {
 		return
 	}
 	for _, lane := range lanes {
 		it.err = cmp.Or(it.err, lane.Err())
+	}
+	if it.closed = append(it.closed, lanes...); it.lookups == nil || len(lanes) < manyLanes {
+		it.openLanes(everyLane)
+	}
+}
+
+func everyLane(Lane) bool { return true }
+
+// openLanes gives a place to each closed lane that is wanted.
+func (it *Iter) openLanes(wanted func(Lane) bool) {
+	it.closed = slices.DeleteFunc(it.closed, func(lane Lane) bool {
+		if !wanted(lane) {
+			return false
+		}
 		p := newPlace(lane, it.records, it.only)
 		p.reader, p.number, p.denied, p.spare = it, len(it.places), it.denied, &it.spare
 		p.files = it.files
 		it.places = append(it.places, p)
-	}
+		return true
+	})
 }
 
 // openRecords reports whether the runs' records can be read.
@@ -192,26 +204,38 @@ func (it *Iter) leave() {
 	for _, p := range it.places {
 		p.release()
 	}
-	it.places, it.spare.of, it.holder.run = it.places[:0], nil, nil
+	it.places, it.closed, it.spare.of, it.holder.run = it.places[:0], it.closed[:0], nil, nil
 }
 
 // First moves to the span's first entry, and sets the direction forwards.
 func (it *Iter) First() bool {
 	seek := func(p *place) bool { return p.seekGE(it.lo, it.hi) }
-	if it.isKey() && (len(it.places) > 1 || it.narrowed) {
-		seek = it.keySeeker()
+	if len(it.places)+len(it.closed) > 1 && it.isOneKey() {
+		l := it.lookupOfKey()
+		it.openLanes(l.mayBeIn)
+		seek = l.seek
+	} else {
+		it.openLanes(everyLane)
 	}
 	return it.start(false, it.plain != nil && it.plain.First(), seek)
 }
 
+// isOneKey reports whether its span is.
+func (it *Iter) isOneKey() bool {
+	rest, extends := bytes.CutPrefix(it.hi, it.lo)
+	return extends && string(rest) == "\x00"
+}
+
 // SeekGE is like First, from a user key of the span on.
 func (it *Iter) SeekGE(key []byte) bool {
+	it.openLanes(everyLane)
 	from := bytes.Clone(key[codec.PrefixLen:]) // key may be its own
 	return it.start(false, it.plain != nil && it.plain.SeekGE(mvcc.Bare(key)), func(p *place) bool { return p.seekGE(from, it.hi) })
 }
 
 // Last moves to the span's last entry, and sets the direction backwards.
 func (it *Iter) Last() bool {
+	it.openLanes(everyLane)
 	return it.start(true, it.plain != nil && it.plain.Last(), func(p *place) bool { return p.seekLT(it.lo, it.hi) })
 }
 

@@ -24,23 +24,17 @@ func (it *Iter) LookUpThrough(unions Unions) { it.lookups = unions }
 // worthAUnion is the lanes from which opening a union's file costs less than asking their own filters.
 const worthAUnion = 3
 
-// manyLanes is the number from which a read of one key finds out which to leave closed before it takes a place in each.
-const manyLanes = 16
+// manyLanes is the number from which a reader takes a place in each only once it needs that.
+const manyLanes = 8
 
-// isKey reports whether its span is one key.
-func (it *Iter) isKey() bool {
-	rest, ok := bytes.CutPrefix(it.hi, it.lo)
-	return ok && string(rest) == "\x00"
-}
-
-// lookupOfKey is for a span of one key, among so many lanes. It lasts until the next Within.
-func (it *Iter) lookupOfKey(lanes int) *lookup {
+// lookupOfKey is for a span of one key. It lasts until the next Within.
+func (it *Iter) lookupOfKey() *lookup {
 	if it.lookup != nil {
 		return it.lookup
 	}
 	it.key = append(it.key[:codec.PrefixLen], it.hi...)
 	it.lookup = &lookup{cutter: &it.cutter, key: it.lo, after: it.hi, hash: mvcc.Filter{}.Hash(it.key)}
-	if it.lookups != nil && lanes >= worthAUnion {
+	if it.lookups != nil && len(it.places)+len(it.closed) >= worthAUnion {
 		for _, union := range it.lookups.Of(it.prefix) {
 			it.lookup.unions = append(it.lookup.unions, askedUnion{Union: union})
 		}
@@ -48,21 +42,14 @@ func (it *Iter) lookupOfKey(lanes int) *lookup {
 	return it.lookup
 }
 
-// keySeeker is for a span of one key.
-func (it *Iter) keySeeker() func(*place) bool { return it.lookupOfKey(len(it.places)).seek }
-
-// passing returns the lanes that no union rules out.
-func (l *lookup) passing(lanes []Lane) (left []Lane) {
-	for _, lane := range lanes {
-		passes, known := false, false
-		if i := lane.reaching(l.key); i < len(lane) && lane.Err() == nil {
-			passes, known = l.askUnion(lane[i])
-		}
-		if passes || !known {
-			left = append(left, lane)
-		}
+// mayBeIn goes by the heads of a lane's runs, and by the unions.
+func (l *lookup) mayBeIn(lane Lane) bool {
+	i := lane.reaching(l.key)
+	if i == len(lane) || bytes.Compare(l.key, lane[i].First) < 0 {
+		return false
 	}
-	return left
+	passes, known := l.askUnion(lane[i])
+	return passes || !known
 }
 
 // lookup seeks one key in one lane after another.

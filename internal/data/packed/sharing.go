@@ -68,6 +68,7 @@ func (it *Iter) Sharing(ctx context.Context, deletions, candidates []*Run) (shar
 			if err := f.askGroup(ctx, &f.groups[i], &keys, &keys, take); err != nil {
 				return nil, err
 			}
+			f.groups[i].forgetEmptied()
 		}
 	}
 	return sharing, nil

@@ -41,27 +41,40 @@ func allowing(lanes []Lane, constraints []columns.Constraint) (left []Lane) {
 // Newest is First for a span of one key, but may leave out the packed versions below the newest that a snapshot sees.
 // It asks the newest runs first, and the others not at all once it has found the key.
 func (it *Iter) Newest(snapshot mvcc.Snapshot) bool {
-	if len(it.places) < 2 {
+	if len(it.places)+len(it.closed) < 2 {
 		return it.First()
 	}
-	periods := make([]Period, len(it.places)) // of each lane's run that could have the key
-	for _, p := range it.places {
-		if run := p.lane.reaching(it.lo); run < len(p.lane) {
-			periods[p.number] = Period{p.lane[run].Oldest(), p.lane[run].Version()}
+	type candidate struct {
+		run *Run
+		// version is the run's. place is nil if its lane is closed.
+		version mvcc.Timestamp
+		place   *place
+	}
+	candidates := make([]candidate, 0, len(it.places)+len(it.closed))
+	add := func(lane Lane, p *place) {
+		if i := lane.reaching(it.lo); i < len(lane) && snapshot.Sees(lane[i].Oldest()) {
+			candidates = append(candidates, candidate{lane[i], lane[i].Version(), p})
 		}
 	}
-	newestFirst := slices.Clone(it.places)
-	slices.SortFunc(newestFirst, func(a, b *place) int {
-		return cmp.Compare(periods[b.number].Newest, periods[a.number].Newest)
-	})
-	seek := it.keySeeker()
+	for _, p := range it.places {
+		add(p.lane, p)
+	}
+	for _, lane := range it.closed {
+		add(lane, nil)
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.version, a.version) })
+	l := it.lookupOfKey()
 	var found []*place
 	var newest mvcc.Timestamp
-	for _, p := range newestFirst {
-		if periods[p.number].Newest < newest {
+	for _, c := range candidates {
+		if c.version < newest {
 			break
 		}
-		if snapshot.Sees(periods[p.number].Oldest) && seek(p) && snapshot.Sees(p.version()) {
+		if c.place == nil && l.mayBeIn(Lane{c.run}) {
+			it.openLanes(func(lane Lane) bool { return slices.Contains(lane, c.run) })
+			c.place = it.places[len(it.places)-1]
+		}
+		if p := c.place; p != nil && l.seek(p) && snapshot.Sees(p.version()) {
 			found, newest = append(found, p), max(newest, p.version())
 		}
 	}
@@ -70,6 +83,7 @@ func (it *Iter) Newest(snapshot mvcc.Snapshot) bool {
 
 // FirstIn is First for a span of one key, but leaves out all runs but one.
 func (it *Iter) FirstIn(run *Run) bool {
+	it.openLanes(everyLane)
 	if it.holder.run != run {
 		it.holder.run, it.holder.lane = run, slices.IndexFunc(it.places, func(p *place) bool {
 			i := p.lane.reaching(run.Last)
