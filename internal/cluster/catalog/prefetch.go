@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"bulkhead/internal/cluster/catalog/fence"
@@ -120,6 +121,7 @@ func (p *prefetcher) Commit(ctx context.Context, c kv.Commit) (kv.Committed, err
 		}
 		return closed.Committed, err
 	}
+	countJobWrite(c)
 	p.recollection.NoteCommit(c, closed.Committed.Revision)
 	_, _ = p.takeChanges(closed.Changes) // it is committed either way, and the next poll reports the failure
 	return closed.Committed, nil
@@ -143,5 +145,20 @@ func (c *contender) Read(ctx context.Context, q kv.Query) (kv.Result, error) {
 
 func (c *contender) Commit(ctx context.Context, commit kv.Commit) (kv.Committed, error) {
 	c.lost++ // or there is no next try
-	return c.metas.Commit(ctx, commit)
+	done, err := c.metas.Commit(ctx, commit)
+	if done.OK {
+		countJobWrite(commit)
+	}
+	return done, err
+}
+
+var jobWrites atomic.Int64
+
+// JobWrites counts this process's writes that have changed a job or a ticket. Every node must hear of each.
+func JobWrites() int64 { return jobWrites.Load() }
+
+func countJobWrite(c kv.Commit) {
+	if slices.ContainsFunc(c.Writes, func(w kv.Write) bool { return fence.IsNews(w.Key) }) {
+		jobWrites.Add(1)
+	}
 }
