@@ -38,6 +38,8 @@ type Ticket struct {
 	Joint bool `cbor:",omitempty"`
 	// Backfill marks a build that is an UPDATE.
 	Backfill bool `cbor:",omitempty"`
+	// Passed marks a job whose place had no condition before it. Later imports may have gone on without a look at its own.
+	Passed bool `cbor:",omitempty"`
 	// FreesEntries is as in the job of a Backfill.
 	FreesEntries bool `cbor:",omitempty"`
 	// AwaitsBuild marks a load that an unfinished index has stood in the way of.
