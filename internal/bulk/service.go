@@ -41,7 +41,7 @@ func New(config job.Config) (*Service, error) {
 
 // Resume passes a job to its family.
 func (s *Service) Resume(ctx context.Context, c *job.Coordinator) error {
-	if c.Job.Kind != fence.Group { // which no statement has asked for
+	if c.Job.Kind != fence.Tick { // which no statement has asked for
 		if err := c.ReadSpec(ctx); err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ type ticking struct {
 
 func withTicks(t *testing.T, play func(k *ticking)) {
 	t.Parallel()
-	Run(t, Config{}, func(t *testing.T, c *Cluster) {
+	Test(t, Config{}, func(t *testing.T, c *Cluster) {
 		testhook.Set("always-group")
 		execute(t, c.Nodes[0].DB(""), "CREATE DATABASE d", "CREATE TABLE d.t (id BIGINT PRIMARY KEY, code VARCHAR(8) UNIQUE, n INT, KEY (n))")
 		k := &ticking{Cluster: c, T: t, db: c.Nodes[0].DB("d")}

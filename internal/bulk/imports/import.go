@@ -4,9 +4,7 @@ import (
 	"context"
 
 	"bulkhead/internal/bulk/stage"
-	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 )
 
@@ -24,7 +22,7 @@ import (
 //  8. Link: each shard logs the outcome, whatever that is. See job/link.go.
 //
 // With on_duplicate, steps 3 to 6 run twice: see stage/corrections.go. Imports share their table: see sharing.go.
-// Small ones may leave steps 4 to 8 to a group: see group.go.
+// Small ones may leave steps 4 to 8 to a tick, and most then need no step 2 either: see unrecorded.go.
 //
 // After a takeover the same steps run again, and find most of their work done.
 func (c *importing) runImport(ctx context.Context) error {
@@ -51,13 +49,13 @@ func (c *importing) runImport(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if published, err := c.tryInTick(ctx, p, guard); published || err != nil {
+		return err
+	}
 	if err := c.StageDraft(ctx, p); err != nil {
 		return err
 	}
 	l := c.StartLoad(p.Correcting(), c.Job.Version)
-	if published, err := c.tryInGroup(ctx, l, guard); published || err != nil {
-		return err
-	}
 	if err := l.EncodeBuildAndStage(ctx); err != nil {
 		return err
 	}
@@ -65,15 +63,15 @@ func (c *importing) runImport(ctx context.Context) error {
 		return err
 	}
 	l.CountCorrections()
-	publication, err := c.conclude(ctx, l, guard, l.Built.Report.Keys)
+	publication, err := c.conclude(ctx, l, guard)
 	if err != nil {
 		return err
 	}
 	return c.publishAmongRivals(ctx, l, guard, publication)
 }
 
-// conclude makes an import's last checks of its input, whose rows have the given keys.
-func (c *importing) conclude(ctx context.Context, l *stage.Load, guard *reloadGuard, keys verify.KeyRange) (p catalog.Publication, _ error) {
+// conclude makes an import's last checks of its input.
+func (c *importing) conclude(ctx context.Context, l *stage.Load, guard *reloadGuard) (p catalog.Publication, _ error) {
 	if err := guard.finish(ctx, l); err != nil {
 		return p, err
 	}
@@ -81,14 +79,6 @@ func (c *importing) conclude(ctx context.Context, l *stage.Load, guard *reloadGu
 		return p, err
 	}
 	provenance, err := c.provenance(ctx, l)
-	provenance.Sealed, provenance.Keys = guard.records, spanOf(keys)
+	provenance.Sealed = guard.records
 	return catalog.Publication{MaxID: l.Totals.MaxID, Provenance: provenance, Skipped: l.Totals.Corrected.SkippedKeys}, err
-}
-
-// spanOf tells the rows of a group's member from the others'.
-func spanOf(keys verify.KeyRange) schema.KeySpan {
-	if keys.Rows == 0 {
-		return schema.KeySpan{}
-	}
-	return schema.KeySpan{Lo: keys.First, Hi: codec.After(keys.Last)}
 }

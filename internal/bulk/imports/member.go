@@ -2,77 +2,76 @@ package imports
 
 import (
 	"context"
-	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/job"
-	"bulkhead/internal/bulk/stage"
-	"bulkhead/internal/bulk/worker"
-	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/bulk/loader"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
 
-// This is a batch's side of a group: see group.go.
+// This is how a job that has claimed its table joins a tick: see package loader. Most batches do so before they are jobs: see unrecorded.go.
 
 const (
-	// A group takes three writes of the catalog and a copy of the rows. That pays once it may spare so many shards a load.
+	// A tick pays once it may spare so many shards a load.
 	leastSparedShards = 96
-	// A batch with more than mostGroupedPerShard bytes for each shard costs by its rows, which a group would not change.
-	mostGroupedPerShard = 16 << 10
-	// After maxGroups have failed it, the cause is probably the batch's own, such as an output that is lost.
-	maxGroups = 3
+	// After mostLoaders have failed a batch, the cause is probably its own.
+	mostLoaders = 3
+	// aloneAtOnce bounds a node's batches that give up on the loaders. Each costs the shards as much as a tick does.
+	aloneAtOnce = 4
 )
 
-// tryInGroup reports whether a group has published the load. If not, the job goes on by itself.
-func (c *importing) tryInGroup(ctx context.Context, l *stage.Load, guard *reloadGuard) (published bool, _ error) {
-	if !l.Order.Batch || !c.Job.MayJoinGroup() || c.Spec.Options.MarkLoaded || c.ahead != nil || !c.hasCompany(l) {
-		return false, nil
+// prefersTick reports whether a batch should go to its table's loader. On a few shards it does so only in company.
+// A long job counts as that, since it needs the cores.
+func (s *Service) prefersTick(table *schema.Table, own uint64) bool {
+	loads := 1
+	for _, job := range s.Catalog.Claimed() {
+		if job.ID != own && job.Table == table.ID && !job.Ended() && !job.Paused {
+			loads++
+		}
 	}
-	c.Resumed = false // to read a batch again costs less than to ask all nodes what they have of it
-	if err := l.Encode(ctx); err != nil {
-		return false, err
-	}
-	totals, table := l.Totals, l.Plan.Table
-	if totals.Bytes == 0 || totals.Bytes > mostGroupedPerShard*int64(table.Shards) || len(totals.BadRows) > 0 {
-		return false, nil
-	}
-	// A known file is judged by its rows, once those are staged.
-	if !guard.isClear() {
-		return false, ctx.Err()
-	}
-	publication, err := c.conclude(ctx, l, guard, totals.Keys)
-	if err != nil {
-		return false, err
-	}
-	c.Progress.Enter(job.PhaseBuild)
-	return c.apply(ctx, applicant{
-		Member: fence.Member{Hold: c.Hold, Publication: c.Completed(publication)},
-		Table:  table.ID, Shards: table.Shards,
-		Encoded: worker.Encoded{Job: c.Hold.Job, Encoding: l.Order.Encoding, Sources: l.Results.Sources()},
-		Rows:    totals.Rows, Bytes: totals.Bytes, Longest: totals.Longest,
-	})
+	isBusy := loads*table.Shards >= leastSparedShards || s.Catalog.TickingNode(table.ID) != 0 || s.Catalog.SeatsAreTaken(table)
+	return (isBusy || testhook.On("always-group")) && s.Catalog.Settings().RateLimit <= 0
 }
 
-// apply goes from group to group. Those that fail during an outage don't count, since the batch would fail alone too.
-func (c *importing) apply(ctx context.Context, a applicant) (published bool, _ error) {
+// tryInTick reports whether a tick has published the job. If not, it goes on by itself.
+func (c *importing) tryInTick(ctx context.Context, p *plan.Plan, guard *reloadGuard) (published bool, _ error) {
+	if !c.Job.MayJoinTick() || c.Spec.StagesAlone || c.ahead != nil || !c.service.fitsTick(p) || !c.service.prefersTick(p.Table, c.Job.ID) {
+		return false, nil
+	}
+	release, hasRoom := c.service.tryRoomFor(p)
+	if !hasRoom {
+		return false, nil
+	}
+	defer release()
+	batch, err := c.readBatch(ctx, p, guard)
+	if err != nil { // it is read again, by the steps that know what to do about each failure
+		return false, ctx.Err()
+	}
+	batch.Member.Hold = c.Hold
+	return c.apply(ctx, batch)
+}
+
+// apply goes from loader to loader. Those that fail during an outage don't count, since the batch would fail alone too.
+func (c *importing) apply(ctx context.Context, batch loader.Batch) (published bool, _ error) {
 	var failed []placement.NodeID
-	for len(failed) < maxGroups {
-		node := c.groupingNode(failed)
+	for len(failed) < mostLoaders {
+		node := c.service.loader.NodeFor(batch.Table, failed)
 		waiting, giveUp := context.WithCancel(ctx)
-		go c.watchFellows(waiting, a.Table, giveUp)
-		published, err := joinGroup.Call(waiting, c.Client, node.Addr, a)
+		go c.watchFellows(waiting, batch.Table, giveUp)
+		answer, err := loader.Load.Call(waiting, c.Client, node.Addr, batch)
 		giveUp()
-		if err == nil || ctx.Err() != nil {
-			return published, err
+		if err == nil && answer.Outcome != loader.Failed || ctx.Err() != nil {
+			return answer.Outcome == loader.Published || errors.Is(context.Cause(ctx), job.ErrPublished), context.Cause(ctx)
 		}
-		c.Log.Info("applying to another group", "error", fault.From(err).Kind)
+		c.Log.Info("applying to another loader", "error", fault.From(err).Kind)
 		if !c.InOutage() {
 			failed = append(failed, node.ID)
 		}
@@ -84,8 +83,8 @@ func (c *importing) apply(ctx context.Context, a applicant) (published bool, _ e
 	}
 	waiting, done := context.WithCancel(ctx)
 	defer done()
-	go c.watchFellows(waiting, a.Table, func() {})
-	return false, c.service.awaitTurnAlone(ctx, a.Hold)
+	go c.watchFellows(waiting, batch.Table, func() {})
+	return false, c.service.awaitTurnAlone(ctx, c.Hold)
 }
 
 // watchFellows counts it as a waiting batch's progress whenever one of those is done that now share its table.
@@ -107,34 +106,19 @@ func (c *importing) watchFellows(ctx context.Context, table schema.TableID, stuc
 	}
 }
 
-// hasCompany reports whether enough other jobs have the table. A long one counts, since it needs the cores.
-func (c *importing) hasCompany(l *stage.Load) bool {
-	others := 0
-	for _, job := range c.Catalog.Claimed() {
-		if job.ID != c.Job.ID && job.Table == c.Job.Table && isAtWork(job) {
-			others++
-		}
+// awaitTurnAlone returns once a batch may stage its own rows. Its turn lasts until it has ended or begins again,
+// but not so long that one which is stuck would stall the others.
+func (s *Service) awaitTurnAlone(ctx context.Context, hold catalog.Hold) error {
+	select {
+	case s.alone <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return others*l.Plan.Table.Shards >= leastSparedShards || testhook.On("always-group")
-}
-
-func isAtWork(job *fence.Job) bool { return job.Claimed && !job.Ended() && !job.Paused }
-
-// groupingNode forms the table's groups, unless it has failed to. Nodes that disagree on it only make them smaller.
-// They take turns, or one of them would end its part of each night last.
-func (c *importing) groupingNode(failed []placement.NodeID) placement.Node {
-	const jobsInATurn = 64
-	turn := uint64(c.Job.Table) << 32
-	if jobs, _ := c.Catalog.Unsettled(); len(jobs) < jobsInATurn { // a backlog spans many turns, whose nodes would each get a few
-		turn += c.Job.ID / jobsInATurn
-	}
-	layout, _ := c.Catalog.Map()
-	chosen, highest := layout.Nodes[c.Node], uint64(0)
-	for id, node := range layout.Nodes {
-		rank := xxh3.HashSeed(binary.BigEndian.AppendUint64(nil, uint64(id)), turn)
-		if node.Prompt() && rank > highest && !slices.Contains(failed, id) {
-			chosen, highest = node, rank
-		}
-	}
-	return chosen
+	go func() {
+		defer func() { <-s.alone }()
+		turn, cancel := context.WithTimeout(s.Life, s.StallLimit()/3)
+		defer cancel()
+		_, _ = s.Catalog.AwaitThat(turn, hold.Job, func(job catalog.Job) bool { return job.Epoch > hold.Epoch })
+	}()
+	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -44,14 +45,20 @@ func (c *importing) replan(ctx context.Context, p *plan.Plan, table *schema.Tabl
 }
 
 func (c *importing) planFor(ctx context.Context, table *schema.Table) (*plan.Plan, error) {
+	origin, _, err := c.Catalog.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.planAt(ctx, table, origin)
+}
+
+// planAt takes the recipe's Origin.
+func (c *importing) planAt(ctx context.Context, table *schema.Table, origin mvcc.Timestamp) (*plan.Plan, error) {
 	recipe, err := plan.NewRecipe(c.Spec, table, time.Now())
 	if err != nil {
 		return nil, err
 	}
-	if recipe.Origin, _, err = c.Catalog.Now(ctx); err != nil {
-		return nil, err
-	}
-	recipe.RowOrigin, recipe.Ticket = c.Catalog.Origins().Import(c.Job.ID), c.Job.Ticket
+	recipe.Origin, recipe.RowOrigin, recipe.Ticket = origin, c.Catalog.Origins().Import(c.Job.ID), c.Job.RowTicket()
 	if c.Spec.From != nil {
 		return plan.Copy(recipe), nil
 	}

@@ -41,7 +41,7 @@ type reloadGuard struct {
 
 // guardReload keeps an input from being loaded twice. Call it with the table held, and finish before the publish.
 func (c *importing) guardReload(ctx context.Context, p *plan.Plan) (*reloadGuard, error) {
-	g := &reloadGuard{importing: c, plan: p, ledger: c.LedgerOf(p.Table.ID)}
+	g := c.newGuard(p)
 	c.guard, c.Input = g, g
 	if p.Options.SkipLoaded {
 		if err := g.skipLoaded(ctx); err != nil {
@@ -49,8 +49,7 @@ func (c *importing) guardReload(ctx context.Context, p *plan.Plan) (*reloadGuard
 		}
 	}
 	g.records = !p.Options.DryRun && (p.Source() != nil || p.Files > 0)
-	job := c.Job
-	g.opening.Go(func() error { return g.open(ctx, job) })
+	g.startOpening(ctx)
 	switch {
 	case p.Drafted != nil: // an earlier coordinator has entered the input, which is not read again
 		return g, wire.Unmarshal(p.Verdict, &g.verdict)
@@ -60,6 +59,15 @@ func (c *importing) guardReload(ctx context.Context, p *plan.Plan) (*reloadGuard
 		return g, g.opening.Wait()
 	}
 	return g, nil
+}
+
+func (c *importing) newGuard(p *plan.Plan) *reloadGuard {
+	return &reloadGuard{importing: c, plan: p, ledger: c.LedgerOf(p.Table.ID)}
+}
+
+func (g *reloadGuard) startOpening(ctx context.Context) {
+	job := g.Job
+	g.opening.Go(func() error { return g.open(ctx, job) })
 }
 
 func (g *reloadGuard) open(ctx context.Context, job catalog.Job) (err error) {
@@ -147,7 +155,16 @@ func (g *reloadGuard) enterCopy(ctx context.Context, totals plan.Totals) (loaded
 	})
 }
 
-func (g *reloadGuard) enterFiles(ctx context.Context, contents iter.Seq[plan.FileContent], totals plan.Totals) (none loaded.Verdict, err error) {
+func (g *reloadGuard) enterFiles(ctx context.Context, contents iter.Seq[plan.FileContent], totals plan.Totals) (loaded.Verdict, error) {
+	in, err := g.describe(ctx, contents, totals)
+	if err != nil {
+		return loaded.Verdict{}, err
+	}
+	return g.ledger.EnterFiles(ctx, g.attemptOf(totals), in)
+}
+
+// describe returns all that the ledger needs of the files.
+func (g *reloadGuard) describe(ctx context.Context, contents iter.Seq[plan.FileContent], totals plan.Totals) (none loaded.Files, err error) {
 	p := g.plan
 	if err := g.checkUntouched(ctx, &p.Recipe, contents); err != nil {
 		return none, err
@@ -179,7 +196,7 @@ func (g *reloadGuard) enterFiles(ctx context.Context, contents iter.Seq[plan.Fil
 	if p.GivesKeys(totals.NeedIDs > 0) {
 		in.FileReading = in.Reading
 	}
-	return g.ledger.EnterFiles(ctx, g.attemptOf(totals), in)
+	return in, nil
 }
 
 // markLoaded reads the files only to know them, and takes them out of the plan.
@@ -210,12 +227,6 @@ func (c *importing) lakeFolder(ctx context.Context) (string, error) {
 		}
 		return url, err
 	})
-}
-
-// isClear reports whether the ledger has nothing against the input, so that its rows need not be looked at.
-func (g *reloadGuard) isClear() bool {
-	_, err := g.Rivals()
-	return err == nil && g.verdict.IsClear()
 }
 
 // judgeAgain is for a job whose rivals have left.

@@ -1,15 +1,18 @@
 // Package imports has the jobs that bring files or another table's rows into a table: IMPORT INTO, LOAD DATA, their dry
-// runs, and the groups in which small ones are loaded. It lists the input, cuts it into tasks and guards against
-// reloads, and leaves the rows to package stage. Start reading at import.go.
+// runs. It lists the input, cuts it into tasks and guards against reloads, and leaves the rows to package stage,
+// or those of a batch to package loader. Start reading at import.go.
 package imports
 
 import (
 	"cmp"
 	"context"
-	"sync"
 
+	"golang.org/x/sync/semaphore"
+
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/loaded"
+	"bulkhead/internal/bulk/loader"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/stage"
 	"bulkhead/internal/cluster/catalog"
@@ -19,19 +22,24 @@ import (
 // Service is one node's part in imports.
 type Service struct {
 	*job.Service
-	queues *groupQueues
-	// groups has, by Hold, the channel that brings each *group to its coordinator.
-	groups sync.Map
+	loader *loader.Service
+	// batches counts the bytes of those that this node has read for a loader.
+	batches *semaphore.Weighted
+	// alone has a token for each that the loaders have failed, and that stages its own rows.
+	alone chan struct{}
 }
 
-// New registers the node's queues of batches on its server.
+const batchMemoryShare = 4
+
+// New registers the node's loader on its server.
 func New(runner *job.Service) *Service {
-	s := &Service{Service: runner, queues: newGroupQueues()}
-	joinGroup.Handle(runner.Server, s.joinGroup)
-	return s
+	return &Service{
+		Service: runner, loader: loader.New(runner), batches: semaphore.NewWeighted(runner.Memory / batchMemoryShare),
+		alone: make(chan struct{}, aloneAtOnce),
+	}
 }
 
-// importing is an import, a dry run or a group under one coordinator.
+// importing is an import or a dry run under one coordinator.
 type importing struct {
 	*stage.Pipeline
 	service *Service
@@ -47,8 +55,8 @@ func (s *Service) Resume(ctx context.Context, runner *job.Coordinator) error {
 	c := &importing{Pipeline: stage.New(runner), service: s}
 	c.Early = func(p *plan.Plan) ([]plan.Result, error) { return c.ahead.finish(p) }
 	switch c.Job.Kind {
-	case fence.Group:
-		return c.runGroup(ctx)
+	case fence.Tick: // only its first coordinator has its rows
+		return fault.New(fault.Unavailable, "the tick has lost its loader")
 	case catalog.DryRun:
 		return c.runDryRun(ctx)
 	}

@@ -47,6 +47,8 @@ type Import struct {
 	// KeepZeroID is the session's NO_AUTO_VALUE_ON_ZERO.
 	KeepZeroID bool
 	IsLoadData bool
+	// Session tells its connection from the node's others.
+	Session uint32
 	// Lender is as in a job's record.
 	Lender fence.Request
 	// Original is as in plan.Spec.
@@ -57,6 +59,7 @@ type Import struct {
 
 // Import records a job in the catalog, and starts to coordinate it on this node. It returns before any file
 // is read: catalog.Await gives the outcome. The job outlives ctx, and this node too, since another takes it over.
+// A batch may instead have succeeded by the time that Import returns: see unrecorded.go.
 // A mistake in the URL, options or columns is refused here, and makes no job. If an earlier job holds the label,
 // Import returns that one as Attached, or fault.BadInput if it had another source, columns or options.
 func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, error) {
@@ -66,7 +69,7 @@ func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, er
 	}
 	mistake := statement.check(spec)
 	if mistake == nil {
-		return s.Submit(ctx, record, statement.Table, spec)
+		return s.submit(ctx, statement, record, spec)
 	} else if record.Label == "" {
 		return catalog.Job{}, mistake
 	}
@@ -76,6 +79,18 @@ func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, er
 		err = mistake
 	}
 	return earlier, err
+}
+
+func (s *Service) submit(ctx context.Context, statement Import, record catalog.Job, spec plan.Spec) (catalog.Job, error) {
+	if s.mayNeedNoRecord(statement, record, spec.Options) {
+		switch published, err := s.tryUnrecorded(ctx, statement, &record, &spec); {
+		case err != nil:
+			return catalog.Job{}, err
+		case published != nil:
+			return *published, nil
+		}
+	}
+	return s.Submit(ctx, record, statement.Table, spec)
 }
 
 func (i Import) job() (catalog.Job, plan.Spec, error) {

@@ -50,8 +50,6 @@ type Coordinator struct {
 func (s *Service) newCoordinator(record *catalog.Job) *Coordinator {
 	job := *record
 	log := slog.With("job", job.ID, "kind", job.Kind, "table", job.Database+"."+job.TableName)
-	log.Info("coordinating", "epoch", job.Epoch)
-
 	c := &Coordinator{Service: s, Job: job, Hold: job.Hold(), Name: job.Name(), Progress: newProgress(job, s.probation(job)), Log: log}
 	c.Fleet = s.NewFleet()
 	c.Participants = s.participantsOf(c.Fleet)
@@ -63,6 +61,7 @@ func (s *Service) newCoordinator(record *catalog.Job) *Coordinator {
 
 // coordinate runs the job until it ends or another node has it.
 func (c *Coordinator) coordinate(life context.Context) {
+	c.Log.Info("coordinating", "epoch", c.Hold.Epoch)
 	ctx, cancel := context.WithCancelCause(life)
 	defer cancel(nil)
 	steps := new(timeline.Timeline)

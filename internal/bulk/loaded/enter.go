@@ -33,7 +33,7 @@ func (a Attempt) stamp() stamp { return stamp{Job: a.Job.ID, Epoch: a.Job.Epoch}
 // Files is the input of an import.
 type Files struct {
 	// Reads may be gone through several times. All of them at once would take too much memory.
-	Reads iter.Seq[Read]
+	Reads iter.Seq[Read] `cbor:"-"`
 	Count int
 	// Since is when the job was planned. Origin is the job's own.
 	Since  Moment

@@ -61,6 +61,8 @@ type Ledger struct {
 	Stuck func()
 	// Basis, unless nil, is told of the marks that skip_loaded finds.
 	Basis *Basis
+	// guest is set for a member of a tick.
+	guest *guest
 }
 
 func (l Ledger) of(table schema.TableID) Ledger {

@@ -177,7 +177,7 @@ func (r *reader) readJobs(ctx context.Context, jobs []uint64) error {
 	for _, job := range jobs {
 		if _, met := r.jobs[job]; !met && job != 0 {
 			r.jobs[job], unmet = jobState{}, append(unmet, job)
-			attemptKeys, publishedKeys = append(attemptKeys, r.jobKey(kindAttempt, job)), append(publishedKeys, r.jobKey(kindPublished, job))
+			attemptKeys = append(attemptKeys, r.jobKey(kindAttempt, job))
 		}
 	}
 	if len(unmet) == 0 {
@@ -187,13 +187,17 @@ func (r *reader) readJobs(ctx context.Context, jobs []uint64) error {
 	if err != nil {
 		return err
 	}
+	for i, job := range unmet {
+		publishedKeys = append(publishedKeys, r.jobKey(kindPublished, stamp{Job: job, Epoch: attempts[i].Epoch}.sharer()))
+	}
 	published, err := get[bool](ctx, r, publishedKeys)
 	if err != nil {
 		return err
 	}
 	recent := r.table.RecentImports()
 	for i, job := range unmet {
-		isRecent := slices.ContainsFunc(recent, func(i schema.Import) bool { return i.Job == job })
+		sharer := stamp{Job: job, Epoch: attempts[i].Epoch}.sharer()
+		isRecent := slices.ContainsFunc(recent, func(i schema.Import) bool { return i.Job == sharer })
 		r.jobs[job] = jobState{attempts[i], published[i] || isRecent}
 	}
 	return nil

@@ -144,7 +144,7 @@ func (j *judge) meet(ctx context.Context, probes []probe, marks [][]mark) error 
 		marks[i] = nil
 		for _, m := range found {
 			if j.concerns(p, m) {
-				marks[i], jobs = append(marks[i], m), append(jobs, m.By.Job)
+				marks[i], jobs = append(marks[i], m), append(jobs, m.By.sharer())
 			}
 		}
 	}

@@ -149,7 +149,12 @@ func (w *writer) enterBatch(ctx context.Context, b batch) error {
 		}
 	}
 	var found [][]mark
-	if !w.dry {
+	if w.guest != nil {
+		var err error
+		if found, err = w.guest.enter(b.loads, marked); err != nil {
+			return err
+		}
+	} else if !w.dry {
 		var news map[*entry]bool
 		err := w.insert(ctx, func(r *reader) (err error) {
 			found, news, err = w.enter(ctx, r, b, marked)
@@ -267,7 +272,7 @@ func (r *reader) saysAll(stored, added mark) bool {
 func (w *writer) withoutFailed(r *reader, marks []mark, own stamp) []mark {
 	return slices.DeleteFunc(slices.Clone(marks), func(m mark) bool {
 		_, counts := r.resolve(m.By, m.Holding)
-		return !counts && (w.hasEnded(m.By.Job) || m.By.Job == own.Job && m.By.Epoch < own.Epoch)
+		return !counts && (w.hasEnded(m.By.sharer()) || m.By.Job == own.Job && m.By.Epoch < own.Epoch)
 	})
 }
 
@@ -300,24 +305,27 @@ func (r *reader) makeRoom(marks []mark, columns uint32) []mark {
 
 // begin writes a job's own record, and those of the jobs that it Confirms. It is fault.Fenced after a later epoch's.
 func (r *reader) begin(ctx context.Context, job catalog.Job, own attempt) error {
-	key := r.jobKey(kindAttempt, job.ID)
-	stored, err := get[attempt](ctx, r, [][]byte{key})
+	stored, err := get[attempt](ctx, r, [][]byte{r.jobKey(kindAttempt, job.ID)})
 	if err != nil {
 		return err
-	}
-	if stored[0].Epoch > job.Epoch {
-		return fault.New(fault.Fenced, "epoch %d of job %d is over", job.Epoch, job.ID)
 	}
 	own.Epoch = job.Epoch
 	if own.Mingled != (Moment{}) { // the entries are its draft's, which may be from an earlier epoch
 		own.Epoch = stored[0].Epoch
+	}
+	return r.putAttempt(job, stored[0], own)
+}
+
+func (r *reader) putAttempt(job catalog.Job, stored, own attempt) error {
+	if stored.Epoch > job.Epoch {
+		return fault.New(fault.Fenced, "epoch %d of job %d is over", job.Epoch, job.ID)
 	}
 	for _, earlier := range job.Confirms {
 		if err := r.put(r.jobKey(kindPublished, earlier), true); err != nil {
 			return err
 		}
 	}
-	return r.put(key, own)
+	return r.put(r.jobKey(kindAttempt, job.ID), own)
 }
 
 // NoteMingled is for a job that has entered its files, and whose rows have then met stored ones. Relied says that it

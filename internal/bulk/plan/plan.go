@@ -203,12 +203,3 @@ func IndexBuild(t *schema.Table, change schema.Change, origin mvcc.Timestamp) (*
 
 // LeastStored is a low guess at the bytes of one copy of the load: packed pages take just over a third of plain CSV.
 func (p *Plan) LeastStored() uint64 { return uint64(p.Bytes) / 3 }
-
-// Group plans the staging of rows that so many imports have encoded. Its tasks only number their outputs.
-func Group(t *schema.Table, members int) *Plan {
-	p := &Plan{Recipe: Recipe{Table: t, Input: AnyKind{ReadFiles{}}, MaxFiles: 1}, Generation: t.Generation}
-	for id := range members {
-		p.Tasks = append(p.Tasks, Task{ID: id})
-	}
-	return p
-}

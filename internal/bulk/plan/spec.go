@@ -64,6 +64,8 @@ type Spec struct {
 	OriginalHead uint64          `cbor:",omitempty" since:"6"`
 	// IsLoadData gives a broken CHECK the code that it has in a transaction.
 	IsLoadData bool `cbor:",omitempty" since:"6"`
+	// StagesAlone is set for a batch that no tick would take.
+	StagesAlone bool `cbor:",omitempty" since:"7"`
 	// From is the table of FROM TABLE. URL then only describes it.
 	From    *catalog.Name `cbor:",omitempty"`
 	Columns []string

@@ -7,7 +7,6 @@ import (
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -16,8 +15,7 @@ import (
 
 // MayBeBatch reports whether the job is one if its input proves small.
 func (c *Pipeline) MayBeBatch() bool {
-	addsRows := c.Job.Kind == catalog.Import || c.Job.Kind == fence.Group
-	return addsRows && c.Job.OnlyAddsFiles() && c.Catalog.Settings().RateLimit <= 0
+	return c.Job.Kind == catalog.Import && c.Job.OnlyAddsFiles() && c.Catalog.Settings().RateLimit <= 0
 }
 
 func (c *Pipeline) isBatch(p *plan.Plan) bool { return c.MayBeBatch() && p.Bytes <= job.BatchBytes }

@@ -94,15 +94,24 @@ func (c *Pipeline) correctorOf(shard int) schedule.Unit {
 	return unit
 }
 
-// verifyCorrections holds the deletions to the rows that the tasks found, in every index, and what came of a draft to the input.
-func (l *Load) verifyCorrections(table *schema.Table) error {
-	found, deleted := &l.Totals.Corrected, cmp.Or(l.Built.Report.Deleted, new(verify.Report))
-	if staged, removed := deleted.Have[schema.PrimaryID], found.Removed.Have[schema.PrimaryID]; staged != removed {
-		return fmt.Errorf("of the rows to remove, %s", rowsDiffer(staged.Count, removed.Count))
+// VerifyDeletions holds those that are staged to the rows that were found to go, in every index.
+func VerifyDeletions(table *schema.Table, staged *verify.Report, removed verify.Report) error {
+	deleted := cmp.Or(staged.Deleted, new(verify.Report))
+	if have, want := deleted.Have[schema.PrimaryID], removed.Have[schema.PrimaryID]; have != want {
+		return fmt.Errorf("of the rows to remove, %s", rowsDiffer(have.Count, want.Count))
 	}
-	calledFor := verify.Report{Want: found.Removed.Want, Have: deleted.Have}
+	calledFor := verify.Report{Want: removed.Want, Have: deleted.Have}
 	if err := cmp.Or(deleted.Compare(table, nil), calledFor.Compare(table, nil)); err != nil {
 		return fmt.Errorf("of the entries to remove: %w", err)
+	}
+	return nil
+}
+
+// verifyCorrections holds the deletions to the rows that the tasks found, and what came of a draft to the input.
+func (l *Load) verifyCorrections(table *schema.Table) error {
+	found := &l.Totals.Corrected
+	if err := VerifyDeletions(table, &l.Built.Report, found.Removed); err != nil {
+		return err
 	}
 	if read := l.Totals.Rows; l.Plan.Pass == plan.FinalPass {
 		read.Merge(l.Plan.Drafted.Dropped)

@@ -80,11 +80,11 @@ func (c *corrector) scanOwnRows(ctx context.Context, now store.LocalScan, undo p
 	standingLoads := sync.OnceValues(func() (map[mvcc.Timestamp][]fence.PastLoad, error) {
 		return c.Catalog.StandingLoads(ctx, tables, load.Version)
 	})
+	rows := &rowComparer{table: c.table}
 	return c.Store.WithLaterLoads(ctx, scans, load.Version, func(ctx context.Context, laterLoads store.LaterLoads) error {
 		return c.scanUndone(ctx, now, undo, func(row store.LoadedRow) error {
-			key := row.Key[codec.PrefixLen:]
-			if !load.Keys.Has(key) { // it is of another job in the same group
-				return nil
+			if isOwn, err := rows.isOf(load, row.Key, row.After); !isOwn || err != nil {
+				return err
 			}
 			versions, err := laterLoads(row.Key)
 			if err != nil {
@@ -95,15 +95,44 @@ func (c *corrector) scanOwnRows(ctx context.Context, now store.LocalScan, undo p
 				if err != nil {
 					return err
 				}
-				for _, later := range standing[version] {
-					if later.Keys.Has(key) {
-						return c.rowChanged(load, row, fmt.Sprintf(", by job %d: undo that first", later.Job))
-					}
+				writer, err := c.writerOf(ctx, row.Key, standing[version], scans)
+				if err != nil {
+					return err
+				} else if writer != 0 {
+					return c.rowChanged(load, row, fmt.Sprintf(", by job %d: undo that first", writer))
 				}
 			}
 			return visit(row)
 		})
 	})
+}
+
+// writerOf returns the job that has written a key, of some loads with one version at which it was written. It is 0 if none has.
+func (c *corrector) writerOf(ctx context.Context, key []byte, loads []fence.PastLoad, scans []store.LocalScan) (job uint64, _ error) {
+	rows := &rowComparer{table: c.table}
+	pick := func(written store.Row) error {
+		for _, load := range loads {
+			if isOwn, err := rows.isOf(load, key, written); isOwn || err != nil {
+				job = load.Job
+				return err
+			}
+		}
+		return nil
+	}
+	if len(loads) == 0 || loads[0].Ticket == 0 {
+		err := pick(store.Row{})
+		return job, err
+	}
+	then := scans[slices.IndexFunc(scans, func(s store.LocalScan) bool { return codec.TableOf(s.Lo) == loads[0].Table })]
+	then.Snapshot.At, then.Snapshot.LastLoad = loads[0].Version, loads[0].Version
+	err := c.Store.WithFinder(ctx, then, func(_ context.Context, find store.Finder) error {
+		written, err := find(key)
+		if err != nil {
+			return err
+		}
+		return pick(written)
+	})
+	return job, err
 }
 
 // checkUnchanged goes by values, so that a row which a user or a later undo has put back counts as the same.

@@ -6,10 +6,13 @@ import (
 	"errors"
 	"slices"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/store"
 )
@@ -61,6 +64,20 @@ type rowComparer struct {
 	table  *codec.Table
 	values []codec.Value
 	given  []bool
+}
+
+// isOf reports whether a row that was written at a load's version is that load's, and not another member's of its tick.
+func (c *rowComparer) isOf(load fence.PastLoad, key []byte, written store.Row) (bool, error) {
+	if load.Ticket == 0 {
+		return load.Keys.Has(key[codec.PrefixLen:]), nil
+	} else if !written.Live {
+		return false, fault.New(fault.Corrupt, "the tick of job %d has left no row under one of its keys", load.Job)
+	}
+	p, _ := c.table.Schema.Provenance()
+	row, want := columns.Resize(&c.values, len(c.table.Schema.Columns)), make([]bool, len(c.table.Schema.Columns))
+	want[p.Ticket] = true
+	err := c.table.DecodeRow(row, key, written.Payload, want)
+	return mvcc.Timestamp(row[p.Ticket].Int) == load.Ticket, err
 }
 
 // isImportedAgain reports whether a row has the ticket of a later import than it had after the load.

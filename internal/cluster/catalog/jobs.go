@@ -150,8 +150,7 @@ func (c *Catalog) ReserveIDs(ctx context.Context, hold Hold, count, above uint64
 
 // Publish is the commit point. A dry run just succeeds.
 func (c *Catalog) Publish(ctx context.Context, hold Hold, p Publication) error {
-	store := &prefetcher{Catalog: c, insists: len(p.Members) > 0}
-	_, err := c.commitThrough(ctx, store, func(tx *kv.Tx) error { return fence.Publish(tx, hold, p, time.Now()) })
+	_, err := c.commitRehearsed(ctx, func(tx *kv.Tx) error { return fence.Publish(tx, hold, p, time.Now()) })
 	if testhook.On("lose-publish-reply") {
 		<-ctx.Done()
 		return ctx.Err()
@@ -228,10 +227,10 @@ func (c *Catalog) Job(ctx context.Context, id uint64) (Job, error) {
 	return job, err
 }
 
-// Jobs lists the running jobs and the history, oldest first. A restore stands for its parts, and members for their group.
+// Jobs lists the running jobs and the history, oldest first. A restore stands for its parts, and members for their tick.
 func (c *Catalog) Jobs(ctx context.Context) ([]Job, error) {
 	jobs, err := result(ctx, c, func(tx *kv.Tx) ([]Job, error) { return fence.Jobs(tx), nil })
-	jobs = slices.DeleteFunc(jobs, func(job Job) bool { return job.Parent != 0 || job.Kind == fence.Group })
+	jobs = slices.DeleteFunc(jobs, func(job Job) bool { return job.Parent != 0 || job.Kind == fence.Tick })
 	for i := range jobs {
 		c.addWaitingFor(&jobs[i])
 	}
@@ -260,25 +259,14 @@ func (c *Catalog) UnsettledJob(id uint64) (_ Job, found bool) { return c.mirror.
 // Claimed is Unsettled without the jobs that have yet to claim their tables.
 func (c *Catalog) Claimed() []*Job { return c.mirror.state.Load().Claimed() }
 
-// Batches lists the sharers of a table that this node knows to be free to join a group.
+// Batches lists the sharers of a table that this node knows to be free to join a tick.
 func (c *Catalog) Batches(table schema.TableID) (ids []uint64) {
 	for _, job := range c.Claimed() {
-		if job.Table == table && job.MayJoinGroup() {
+		if job.Table == table && job.SharesTable() && job.MayJoinTick() {
 			ids = append(ids, job.ID)
 		}
 	}
 	return ids
-}
-
-// BacklogMoves is order.Queue.BacklogMoves.
-func (c *Catalog) BacklogMoves(table Name) bool {
-	return c.mirror.state.Load().Queue.BacklogMoves(table)
-}
-
-// Seats is how many batches may share a table now.
-func (c *Catalog) Seats() int {
-	state := c.mirror.state.Load()
-	return state.Queue.BatchSeats(len(state.Map.Shards))
 }
 
 // Restart is fence.Restart. The job's coordinator then finds it as it would one that is handed over.

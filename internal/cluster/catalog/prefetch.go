@@ -47,7 +47,7 @@ type prefetcher struct {
 	// backsOff is set for a transition that every node may try at once.
 	backsOff bool
 	began    time.Time
-	// insists is set for those of a group, on which many batches wait.
+	// insists is set for those of a tick, on which many batches wait.
 	insists bool
 	// state and fetched are of one revision.
 	state   *fence.State

@@ -2,14 +2,12 @@ package catalog
 
 import (
 	"context"
-	"crypto/rand"
 	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
-	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
 
@@ -57,18 +55,4 @@ func (c *Catalog) Contend(ctx context.Context, hold Hold, met fence.Met, limit t
 		err = fault.New(fault.Fenced, "job %d begins again behind an earlier one that wants the same keys or files", hold.Job)
 	}
 	return true, err
-}
-
-// OpenGroup is fence.OpenGroup, and returns the job with its Version.
-func (c *Catalog) OpenGroup(ctx context.Context, member Hold, coordinator placement.NodeID) (group Job, _ error) {
-	token := rand.Text()
-	revision, err := c.commitThrough(ctx, &prefetcher{Catalog: c, insists: true}, func(tx *kv.Tx) (err error) {
-		group, err = fence.OpenGroup(tx, token, member, coordinator, time.Now())
-		return err
-	})
-	if err != nil {
-		return Job{}, err
-	}
-	group.FillVersion(revision)
-	return group, c.keepAllSeen(ctx)
 }

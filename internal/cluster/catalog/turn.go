@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
 
 func (c *Catalog) request(turn fence.Turn) fence.Request {
@@ -48,8 +49,12 @@ func (c *Catalog) JoinQueue(ctx context.Context, request fence.Request, place fe
 
 // BatchWouldWait reports whether a small import would have to wait for a table, as far as this node knows.
 func (c *Catalog) BatchWouldWait(name Name) bool {
-	state := c.mirror.state.Load()
-	return state.Queue.BatchWouldWait(name, len(state.Map.Shards))
+	return c.mirror.state.Load().Queue.BatchWouldWait(name)
+}
+
+// SeatsAreTaken reports whether a batch that came now would find none, as far as this node knows.
+func (c *Catalog) SeatsAreTaken(table *schema.Table) bool {
+	return c.mirror.state.Load().Queue.SeatsAreTaken(order.NameOf(table), table.Shards)
 }
 
 // CheckPlace is fence.CheckPlace.

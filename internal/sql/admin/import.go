@@ -107,7 +107,7 @@ func (a *Admin) prepareImport(call *statement.Call, request importRequest) (none
 	access.Detached = detached
 	return imports.Import{
 		Table: t, Columns: request.columns, URLs: request.urls, From: from, Options: options, Removes: removes, Transform: transform,
-		Access: access, TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
+		Session: call.Session.ID(), Access: access, TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
 		KeepZeroID: sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero), Connection: sqltype.ConnectionOf(call.Context),
 	}, nil
 }
@@ -135,6 +135,10 @@ func (a *Admin) awaitAll(
 	call *statement.Call, submitted []catalog.Job, cancels func() bool,
 ) (all []catalog.Job, failure error) {
 	for _, job := range submitted {
+		if job.State == catalog.Succeeded && !job.Attached && job.Group != 0 { // its loader has confirmed it
+			all = append(all, job)
+			continue
+		}
 		cancels := func() bool { return !job.Attached && cancels() } // an earlier statement's job is not this one's to end
 		ended, err := statement.Await(call, a.Catalog, job.ID, cancels)
 		ended.Attached = job.Attached

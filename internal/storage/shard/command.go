@@ -142,6 +142,8 @@ type Load struct {
 	Inline   bool     `cbor:",omitempty"`
 	Contents [][]byte `cbor:",omitempty"`
 	inline   *inlineFiles
+	// ReadAt, unless 0, is when it read the rows that it deletes, in place of its Version.
+	ReadAt mvcc.Timestamp `cbor:",omitempty" since:"7"`
 	// Draft marks a job's sorted input, which is not published as it is. It keeps writers off its
 	// keys while the job compares them with the store, and makes its real load at a later version.
 	Draft bool `cbor:",omitempty"`
@@ -158,7 +160,7 @@ type LoadFile struct {
 	Unique bool
 	// Deletes is set if its run is of packed.Deletions.
 	Deletes bool `cbor:",omitempty"`
-	// Aside marks a draft's rows whose keys were stored when it was built.
+	// Aside marks a draft's rows whose keys were stored when it was built. In an inline load it marks the last file, if that only guards its keys.
 	Aside bool `cbor:",omitempty"`
 	// Kept marks a file of the draft, which gets the load's version when it is linked. The shard sets it.
 	Kept bool `cbor:",omitempty"`

@@ -73,7 +73,7 @@ const CodeRowChanged = 1020
 
 // checkUntouched does not take the job's word that nobody wrote what it deletes. The garbage queue has each key that was overwritten since.
 func (v *storeView) checkUntouched(load *Load, deleted deletedKeys) error {
-	return walk(v.m.db, queueFrom(v.state.id, load.Table, load.Version), func(stored, _ []byte) (bool, error) {
+	return walk(v.m.db, queueFrom(v.state.id, load.Table, max(load.Version, load.ReadAt)), func(stored, _ []byte) (bool, error) {
 		if key := queueEntryOf(stored).key(); !deleted.of(key).has(key) {
 			return true, nil
 		}

@@ -81,7 +81,8 @@ func (h *header) unlinkedExcept(table schema.TableID, snapshot mvcc.Snapshot, pa
 	if p == nil {
 		return nil
 	}
-	return &Blocked{Load: new(p.Load.ID()), Published: p.Load.Version == snapshot.LastLoad}
+	// A tick may have claimed its table at the version under which the one before it was published.
+	return &Blocked{Load: new(p.Load.ID()), Published: p.Load.Version == snapshot.LastLoad && !p.Load.Shared}
 }
 
 // Prepared returns the shard's prepared loads.

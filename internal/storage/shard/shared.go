@@ -37,7 +37,7 @@ func guardsItsKeys(*Load) bool { return true }
 
 // publishedAs returns a shared load as it is linked.
 func (l Load) publishedAs(version mvcc.Timestamp) *Load {
-	l.Version, l.Files = version, slices.Clone(l.Files)
+	l.Version, l.Files = version, slices.DeleteFunc(slices.Clone(l.Files), func(f LoadFile) bool { return f.Aside && l.Inline })
 	for i := range l.Files {
 		l.Files[i].Kept = true
 	}

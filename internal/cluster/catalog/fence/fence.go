@@ -179,7 +179,7 @@ type Publication struct {
 	Skipped skips.Keys `cbor:",omitzero" since:"7"`
 	// Undoes is the load that a job of the kind Undo takes back.
 	Undoes *PastLoad
-	// Members are all the jobs whose rows a Group has staged.
+	// Members are all the batches whose rows a Tick has staged.
 	Members []Member
 }
 
@@ -270,8 +270,8 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication, now time.Time) error {
 	if err := checkJob(tx, *job, table); err != nil {
 		return err
 	}
-	if job.Kind == Group {
-		err = job.publishMembers(tx, table, p.Members, now)
+	if job.Kind == Tick {
+		err = job.publishMembers(tx, table, p, now)
 	} else {
 		err = recordLoad(tx, job, table, p)
 	}
@@ -336,10 +336,7 @@ func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Tim
 	if job.Claimed && job.Heir == 0 {
 		release(tx, job)
 	}
-	logEnd(tx, job)
-	if job.labelled() && state == Succeeded {
-		tx.Put(tableLabels(tx, job.Table)+job.Label, job.summary())
-	}
+	recordOutcome(tx, job)
 	job.dropTickets(tx)
 	endJoint(tx, job, now)
 	releaseUnclaimed(tx, job, now)
@@ -352,6 +349,14 @@ func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Tim
 		tx.Put(activeKey(job.ID), job)
 	} else {
 		archive(tx, job) // no shard has anything of it to link
+	}
+}
+
+// recordOutcome keeps what outlasts the history.
+func recordOutcome(tx *kv.Tx, job Job) {
+	logEnd(tx, job)
+	if job.labelled() && job.State == Succeeded {
+		tx.Put(tableLabels(tx, job.Table)+job.Label, job.summary())
 	}
 }
 

@@ -256,7 +256,7 @@ func archive(tx *kv.Tx, job Job) {
 	tx.Put(historyKey(job.ID), job)
 }
 
-// Surplus lists the settled jobs beyond the given number that were settled last. Groups don't count among those.
+// Surplus lists the settled jobs beyond the given number that were settled last. Ticks don't count among those.
 func Surplus(tx *kv.Tx, keep int) []Job {
 	entries := tx.Scan(historyPrefix)
 	if len(entries) <= keep {
@@ -267,7 +267,7 @@ func Surplus(tx *kv.Tx, keep int) []Job {
 	for ; end > 0 && keep > 0; end-- {
 		var job Job
 		tx.Decode(entries[end-1], &job)
-		if job.Kind != Group {
+		if job.Kind != Tick {
 			keep--
 		}
 	}
@@ -303,6 +303,8 @@ func WithoutLatest(tx *kv.Tx, jobs []Job) []Job {
 // Forget drops a settled job from the history. Its label and its listing stay with the table.
 func Forget(tx *kv.Tx, job Job) {
 	tx.Delete(historyKey(job.ID))
-	tx.Delete(publishedKey(job.StagedVersion()))
+	if job.Group == 0 { // or that is its tick's, which may not be linked yet
+		tx.Delete(publishedKey(job.StagedVersion()))
+	}
 	tx.DeletePrefix(Blob{job.ID, BadRowsBlob}.prefix())
 }

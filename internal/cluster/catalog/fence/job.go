@@ -44,6 +44,8 @@ type Job struct {
 	Kind Kind
 	// Ticket is the job's number in the order of all work. It never changes, and partners have the same. A job of 0.7 has none.
 	Ticket mvcc.Timestamp `cbor:",omitempty" since:"7"`
+	// Sent, unless 0, is what its rows get in place of that: it has been a batch with no record. See order.NumberAt.
+	Sent mvcc.Timestamp `cbor:",omitempty" since:"7"`
 	// Database and TableName are what the job is for. Table had that name when the statement
 	// was read or, once Claimed, at the claim.
 	Database, TableName string
@@ -95,8 +97,10 @@ type Job struct {
 	// is the version of its claim, and Version that of its entries.
 	Shared   bool           `cbor:",omitempty"`
 	StagedAs mvcc.Timestamp `cbor:",omitempty"`
-	// Group is the job that has staged and published its rows, or 0.
+	// Group is the tick that has staged and published its rows, or 0.
 	Group uint64 `cbor:",omitempty"`
+	// Places is how many ids after its own a tick has for members.
+	Places int `cbor:",omitempty" since:"7"`
 	// Corrects marks a sharer that replaces or skips the stored rows which have its keys.
 	Corrects bool `cbor:",omitempty"`
 	// FreesEntries marks a backfill that may change unique values.

@@ -89,7 +89,7 @@ type Provenance struct {
 }
 
 func (p Provenance) addTo(table *schema.Table, job *Job) {
-	if p.Sealed {
+	if p.Sealed && !job.hadNoRecord() { // or its tick stands for it
 		confirmed := func(i schema.Import) bool { return slices.Contains(job.Confirms, i.Job) }
 		table.EarlierImports = slices.DeleteFunc(table.RecentImports(), confirmed)
 		table.LastImport, table.LastImportKeys = job.ID, p.Keys

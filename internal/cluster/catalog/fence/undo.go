@@ -32,8 +32,9 @@ type PastLoad struct {
 	// Sealed is as in Provenance.
 	Sealed   bool   `cbor:",omitempty"`
 	UndoneBy uint64 `cbor:",omitempty"`
-	// Keys bounds its rows if other loads have its Version. Otherwise it is no bound.
-	Keys schema.KeySpan `cbor:",omitzero"`
+	// Ticket tells its rows from those of other loads with its Version, if there may be any. In 0.7, Keys did.
+	Ticket mvcc.Timestamp `cbor:",omitempty" since:"7"`
+	Keys   schema.KeySpan `cbor:",omitzero"`
 	// Joint is Joint.Jobs. They are undone together.
 	Joint []uint64 `cbor:",omitempty"`
 }
@@ -71,7 +72,7 @@ func logLoad(tx *kv.Tx, job Job, p Publication) error {
 			load.Removes = p.Removes
 		}
 		if job.Group != 0 {
-			load.Keys = p.Provenance.Keys
+			load.Ticket = job.RowTicket()
 		}
 		tx.Put(load.key(), load)
 	}

@@ -16,7 +16,7 @@ const Backlog = 64
 func Seats(shards int) int { return min(max(shards/3, 16), 128) }
 
 // BatchSeats is Seats for batches, which get more during a backlog. To queue costs each a write, so that would clear
-// slowly or never. More sharers make larger groups, which wins it back.
+// slowly or never. More sharers make larger ticks, which wins it back.
 func (q Queue) BatchSeats(shards int) int {
 	const least = 48
 	if len(q) < Backlog+Seats(shards) {
@@ -25,11 +25,13 @@ func (q Queue) BatchSeats(shards int) int {
 	return max(Seats(shards), least)
 }
 
-func (t *Ticket) needsSeat() bool { return (t.Role == Append || t.Role == Correct) && !t.HasBegun() }
+func (t *Ticket) needsSeat() bool { return t.wantsSeat() && !t.HasBegun() }
+
+func (t *Ticket) wantsSeat() bool { return (t.Role == Append || t.Role == Correct) && !t.Seatless }
 
 // sitsWith reports whether another ticket wants or has the same kind of seat.
 func (t *Ticket) sitsWith(other *Ticket) bool {
-	return (other.Role == Append || other.Role == Correct) && other.Batch == t.Batch && t.meets(other)
+	return other.wantsSeat() && other.Batch == t.Batch && t.meets(other)
 }
 
 // isInLine reports whether a waiter is held up only by what holds up every later one of its kind.
@@ -112,9 +114,8 @@ func (q Queue) Pacemaker(id string) (_ string, found bool) {
 	return "", false
 }
 
-// BacklogMoves reports whether many batches wait for a table, and the first of them is free to claim it.
-func (q Queue) BacklogMoves(name Name) bool {
-	next := nextBatch(name, 0)
-	first := slices.IndexFunc(q, func(other *Ticket) bool { return other.isInLine() && next.sitsWith(other) })
-	return first >= 0 && q.cutFarAhead(next).Seating(next).Ahead >= FarBack && q.Awaited(q[first]) == nil
+// SeatsAreTaken reports whether a batch that came now would find none.
+func (q Queue) SeatsAreTaken(name Name, shards int) bool {
+	next := &Ticket{Number: Last, Names: []Name{name}, Role: Append, Batch: true, Shards: shards}
+	return q.cutFarAhead(next).seatTaker(next) != nil
 }

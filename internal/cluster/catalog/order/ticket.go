@@ -32,8 +32,10 @@ type Ticket struct {
 	Since time.Time `cbor:",omitzero"`
 	// Shards is the table's, which decides how many seats it has.
 	Shards int `cbor:",omitempty"`
-	// Batch marks an import of a second or two that has no condition, and a group of those.
+	// Batch marks an import of a second or two that has no condition, and a tick.
 	Batch bool `cbor:",omitempty"`
+	// Seatless marks a tick. A table has only one or two, and batches that stall must not keep those out.
+	Seatless bool `cbor:",omitempty"`
 	// Joint marks a load that needs other tables too.
 	Joint bool `cbor:",omitempty"`
 	// Backfill marks a build that is an UPDATE.

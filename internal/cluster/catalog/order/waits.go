@@ -41,13 +41,25 @@ func (q Queue) Blocker(t *Ticket) *Blocker {
 	return blocker
 }
 
-// BatchWouldWait reports whether a batch that came now would have to.
-func (q Queue) BatchWouldWait(name Name, shards int) bool {
-	return q.Awaited(nextBatch(name, shards)) != nil
+// HoldsUp reports whether some ticket waits for the one with an ID.
+func (q Queue) HoldsUp(id string) bool {
+	i := slices.IndexFunc(q, func(t *Ticket) bool { return t.ID == id })
+	return i >= 0 && slices.ContainsFunc(q, func(t *Ticket) bool {
+		asks := t.Stage == Waiting && (t.Job != 0 || !t.Role.IsLoad()) // a transaction never does
+		return asks && t.meets(q[i]) && q.waits(t, q[i])
+	})
 }
 
-func nextBatch(name Name, shards int) *Ticket {
-	return &Ticket{Number: Last, Names: []Name{name}, Role: Append, Batch: true, Shards: shards}
+// HasMigration reports whether a migration or a step wants a table soon.
+func (q Queue) HasMigration(name Name) bool {
+	return slices.ContainsFunc(q, func(t *Ticket) bool {
+		return !t.Role.IsLoad() && (t.Stage == Waiting || t.Stage == Planning) && name.Overlaps(t.Names...) && (t.Role == Step || !q.awaitsBuild(t))
+	})
+}
+
+// BatchWouldWait reports whether a batch that came now would have to. It needs no seat if it joins a tick.
+func (q Queue) BatchWouldWait(name Name) bool {
+	return q.Awaited(&Ticket{Number: Last, Names: []Name{name}, Role: Append, Batch: true, Seatless: true}) != nil
 }
 
 // Awaited is Blocker, as a ticket.

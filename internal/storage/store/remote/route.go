@@ -71,9 +71,18 @@ func (c *Client) OnShards(ctx context.Context, shards []int, visit func(ctx cont
 			shards[i] = i
 		}
 	}
-	return c.fanOut(ctx, shards, search{}, func(ctx context.Context, node placement.Node, shards []int) error {
+	return c.fanOut(ctx, shards, search{}, byAddr(visit))
+}
+
+// OnShardsAtOnce is OnShards for calls whose answers are small. None waits for another, however many nodes there are.
+func (c *Client) OnShardsAtOnce(ctx context.Context, shards []int, visit func(ctx context.Context, addr string, shards []int) error) error {
+	return c.fanOut(ctx, shards, search{unbounded: true}, byAddr(visit))
+}
+
+func byAddr(visit func(context.Context, string, []int) error) func(context.Context, placement.Node, []int) error {
+	return func(ctx context.Context, node placement.Node, shards []int) error {
 		return visit(ctx, node.Addr, shards)
-	})
+	}
 }
 
 // search is what one call has learnt by failing.
@@ -81,6 +90,8 @@ type search struct {
 	tried    []placement.NodeID
 	failures int
 	giveUp   time.Time
+	// unbounded lifts callsAtOnce.
+	unbounded bool
 }
 
 func (c *Client) fanOut(ctx context.Context, shards []int, s search, visit func(context.Context, placement.Node, []int) error) error {
@@ -111,7 +122,9 @@ func (c *Client) fanOut(ctx context.Context, shards []int, s search, visit func(
 		return c.fanOut(ctx, groups[node], next, visit)
 	}
 	calls, groupCtx := goroutines.NewGroup(ctx)
-	calls.SetLimit(callsAtOnce)
+	if !s.unbounded {
+		calls.SetLimit(callsAtOnce)
+	}
 	for node := range groups {
 		if len(groups) == 1 {
 			return call(ctx, node)

@@ -1,0 +1,153 @@
+package imports
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"bulkhead/internal/base/goroutines"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/yield"
+	"bulkhead/internal/bulk/encode"
+	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/loaded"
+	"bulkhead/internal/bulk/loader"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/codec"
+)
+
+var errUnsuited = errors.New("no tick takes such a batch")
+
+// fitsTick goes by what is known before the files are read.
+func (s *Service) fitsTick(p *plan.Plan) bool {
+	_, hasProvenance := p.Table.Provenance()
+	isPlain := !p.Options.MarkLoaded && !p.Options.Dialect.Kind.IsLake() && !(p.NeedsDraft() && codec.New(p.Table).HasOldKey())
+	return hasProvenance && isPlain && 0 < p.Files && p.Files <= loaded.MostEntrantFiles && weightOf(p) <= s.loader.LargestBatch(p.Table.Shards)
+}
+
+func weightOf(p *plan.Plan) int64 {
+	return (&plan.Cutter{Dialect: p.Options.Dialect}).Weigh(p.Objects())
+}
+
+// memoryFor allows for a batch's rows, for their copy in a call, and for a reader's buffers.
+func (s *Service) memoryFor(p *plan.Plan) int64 {
+	const reader = 1 << 20
+	return min(3*weightOf(p)+reader, s.Memory/batchMemoryShare)
+}
+
+func (s *Service) tryRoomFor(p *plan.Plan) (release func(), ok bool) {
+	bytes := s.memoryFor(p)
+	return func() { s.batches.Release(bytes) }, s.batches.TryAcquire(bytes)
+}
+
+// readBatch runs all of a plan's tasks on this node. It is errUnsuited for a bad row, and for whatever else takes more than a tick does.
+func (c *importing) readBatch(ctx context.Context, p *plan.Plan, guard *reloadGuard) (batch loader.Batch, err error) {
+	c.Progress.Enter(job.PhaseEncode)
+	testhook.Wait(ctx, "before-input")
+	r := batchReader{importing: c, plan: p, table: codec.New(p.Table), results: plan.NewResults(p.Tasks), rows: make([]loader.Rows, len(p.Tasks))}
+	totals, err := r.readAll(yield.Exempt(ctx))
+	if err != nil {
+		return batch, err
+	}
+	if err := guard.opening.Wait(); err != nil {
+		return batch, err
+	}
+	files, err := guard.describe(ctx, r.results.Contents(), totals)
+	if err != nil {
+		return batch, err
+	}
+	batch = loader.Batch{
+		Name: c.Name, Table: p.Table.ID, Generation: p.Generation, Shards: p.Table.Shards, Corrects: c.Job.Corrects,
+		Rows: r.rows[0], Digest: totals.Rows, Files: loaded.NewEntrant(guard.attemptOf(totals), files),
+	}
+	if len(r.rows) > 1 {
+		batch.Rows = slices.Concat(r.rows...)
+	}
+	if p.NeedsDraft() {
+		batch.OnDuplicate = p.Options.OnDuplicate
+	}
+	c.Progress.Update(func(progress *catalog.Progress) {
+		progress.BytesDone, progress.SkippedLines, progress.FilteredRows = p.Bytes, totals.SkippedLines, totals.Filtered
+	})
+	c.Progress.Enter(job.PhaseBuild)
+	batch.Member.Publication = c.Completed(catalog.Publication{MaxID: totals.MaxID})
+	return batch, nil
+}
+
+type batchReader struct {
+	*importing
+	plan    *plan.Plan
+	table   *codec.Table
+	results *plan.Results
+	// rows has each task's, in file order.
+	rows []loader.Rows
+}
+
+func (r *batchReader) readAll(ctx context.Context) (totals plan.Totals, _ error) {
+	var lastID uint64
+	for todo := r.results.Todo(); len(todo) > 0; todo = r.results.Todo() {
+		if err := r.run(ctx, todo); err != nil {
+			return totals, err
+		}
+		totals = r.results.Totals()
+		if len(totals.BadRows)+len(totals.Failures) > 0 || totals.NeedIDs > 0 && r.plan.NeedsDraft() {
+			return totals, errUnsuited
+		}
+		if totals.Tasks == len(r.plan.Tasks) && totals.NeedIDs > 0 && lastID == 0 {
+			var err error
+			if lastID, err = r.assignIDs(ctx, totals); err != nil {
+				return totals, err
+			}
+		}
+	}
+	if totals.MaxID = max(totals.MaxID, lastID); totals.Rows.Count == 0 {
+		return totals, errUnsuited
+	}
+	return totals, nil
+}
+
+func (r *batchReader) run(ctx context.Context, todo []plan.Assignment) error {
+	const growth = 2
+	var room atomic.Int64
+	room.Store(growth * r.service.loader.LargestBatch(r.plan.Table.Shards))
+	results := make([]plan.Result, len(todo))
+	err := goroutines.Share(ctx, len(todo), len(todo), func(ctx context.Context, i int) (err error) {
+		defer goroutines.Recover("reading a batch", &err)
+		a := todo[i]
+		made := make(loader.Rows, 0, a.Bytes()+a.Bytes()/4)
+		results[i], err = encode.Read(ctx, r.Sources, &r.plan.Recipe, r.table, a, func(rows encode.Rows) error {
+			r.Progress.Beat()
+			before := len(made)
+			if made = made.Append(rows.Batch); room.Add(int64(before-len(made))) < 0 {
+				return errUnsuited
+			}
+			return nil
+		})
+		results[i].Task, results[i].FirstID, r.rows[r.results.Position(a.ID)] = a.ID, a.FirstID, made
+		return err
+	})
+	for _, result := range results {
+		r.results.Accept(result)
+	}
+	return err
+}
+
+// assignIDs reserves a block as a load does, and returns its last.
+func (r *batchReader) assignIDs(ctx context.Context, totals plan.Totals) (last uint64, err error) {
+	table := r.plan.Table
+	var first uint64
+	if r.Job.ID == 0 {
+		first, err = r.Catalog.ReserveAutoIncrement(ctx, table, totals.NeedIDs, totals.MaxID)
+		r.Job.FirstID = first
+	} else {
+		first, err = r.Catalog.ReserveIDs(ctx, r.Hold, totals.NeedIDs, totals.MaxID)
+	}
+	position, _ := table.AutoIncrementColumn()
+	if last = first + totals.NeedIDs - 1; err == nil && (last < first || last > table.Columns[position].Type.Largest()) {
+		return 0, errUnsuited
+	}
+	r.results.AssignIDs(first)
+	return last, err
+}

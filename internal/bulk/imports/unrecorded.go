@@ -1,0 +1,129 @@
+package imports
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/loader"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/stage"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
+)
+
+// A batch needs no record until a tick publishes it. Until then nobody else knows of it, and it ends with its gateway.
+// So if it takes long, or meets anything unusual, it becomes a job. That keeps the ticket of its rows.
+
+const (
+	// readPatience bounds its listing and reading, and loaderPatience its wait for each loader.
+	readPatience, loaderPatience = 2 * time.Second, 8 * time.Second
+)
+
+// mayNeedNoRecord goes by the statement alone. A pattern may match a whole night, whose listing must not begin twice.
+func (s *Service) mayNeedNoRecord(i Import, record catalog.Job, options plan.Options) bool {
+	isPattern := func(url string) bool { return i.Sent == nil && strings.ContainsAny(url, "*?") }
+	hasListing := options.Manifest || options.SkipLoaded || options.Dialect.Kind.IsLake() || slices.ContainsFunc(i.URLs, isPattern)
+	keepsNoPlace := i.Lender.Turn != "" && !i.Lender.Queued
+	return record.MayJoinTick() && !i.Access.Detached && !hasListing && !keepsNoPlace && len(i.URLs) < readAheadFrom && s.prefersTick(i.Table, 0)
+}
+
+// tryUnrecorded returns the batch's job if a tick has published it. Otherwise it readies the record and the spec for Submit.
+func (s *Service) tryUnrecorded(ctx context.Context, i Import, record *catalog.Job, spec *plan.Spec) (published *catalog.Job, _ error) {
+	// An import outlives its connection.
+	ctx, cancel := wait.Until(context.WithoutCancel(ctx), s.Life.Done())
+	defer cancel()
+	now, view, err := s.Catalog.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	table, found := view.TableByID(i.Table.ID)
+	if !found || table.Generation != i.Table.Generation || order.NumberAt(now) == 0 {
+		return nil, nil
+	}
+	if i.Lender.Turn == "" {
+		record.Sent = order.NumberAt(now)
+	}
+	batch, release, err := s.readUnrecorded(ctx, i, *record, *spec, now)
+	if spec.StagesAlone = errors.Is(err, errUnsuited); err != nil {
+		return nil, nil //nolint:nilerr // the job will say what is wrong
+	}
+	defer release()
+	answer, err := s.handOver(ctx, batch)
+	spec.StagesAlone = answer.Outcome == loader.Alone
+	return answer.Job, err
+}
+
+func (s *Service) readUnrecorded(
+	ctx context.Context, i Import, record catalog.Job, spec plan.Spec, now mvcc.Timestamp,
+) (batch loader.Batch, release func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	if record, err = s.Complete(job.OnTable(record, i.Table), spec); err != nil {
+		return batch, nil, err
+	}
+	record.Spec, record.Created = nil, time.Now()
+	c := &importing{Pipeline: stage.New(s.Unrecorded(record)), service: s}
+	c.Spec = spec
+	c.Progress.Enter(job.PhasePlan)
+	p, err := c.planAt(ctx, i.Table, now)
+	if err != nil {
+		return batch, nil, err
+	} else if !s.fitsTick(p) {
+		return batch, nil, errUnsuited
+	}
+	bytes := s.memoryFor(p)
+	if err := s.batches.Acquire(ctx, bytes); err != nil {
+		return batch, nil, err
+	}
+	guard := c.newGuard(p)
+	guard.startOpening(ctx)
+	if batch, err = c.readBatch(ctx, p, guard); err != nil {
+		s.batches.Release(bytes)
+		return batch, nil, err
+	}
+	batch.Member.Record, batch.Member.Place = &c.Job, i.Lender.Turn
+	batch.Sender = fmt.Sprint(s.Node, " ", i.Session)
+	return batch, func() { s.batches.Release(bytes) }, nil
+}
+
+// handOver gives an error only if nobody can say what has become of the batch.
+func (s *Service) handOver(ctx context.Context, batch loader.Batch) (loader.Answer, error) {
+	var failed []placement.NodeID
+	for len(failed) < mostLoaders && ctx.Err() == nil {
+		node := s.loader.NodeFor(batch.Table, failed)
+		batch.Member.Token = rand.Text()
+		waiting, cancel := context.WithTimeout(ctx, loaderPatience)
+		answer, err := loader.Load.Call(waiting, s.Client, node.Addr, batch)
+		if cancel(); err != nil {
+			answer, err = s.withdraw(ctx, batch.Member.Token)
+		}
+		if err != nil || answer.Outcome != loader.Failed {
+			return answer, err
+		}
+		failed = append(failed, node.ID)
+	}
+	return loader.Answer{Outcome: loader.Queue}, nil
+}
+
+// withdraw fences a loader that has not answered.
+func (s *Service) withdraw(ctx context.Context, token string) (loader.Answer, error) {
+	id, err := s.Catalog.Withdraw(ctx, token)
+	if id == 0 || err != nil {
+		return loader.Answer{Outcome: loader.Failed}, err
+	}
+	job, err := s.Catalog.Job(ctx, id)
+	if err != nil {
+		return loader.Answer{}, fault.Undecided(err)
+	}
+	return loader.Answer{Outcome: loader.Published, Job: &job}, nil
+}

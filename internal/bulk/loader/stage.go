@@ -1,0 +1,175 @@
+package loader
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/timeline"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/base/yield"
+	"bulkhead/internal/bulk/build"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/replica"
+	"bulkhead/internal/storage/store"
+)
+
+// stageCall does all of a node's work for a tick. It keeps nothing, so any replica can repeat it.
+const stageCall = wire.Method[stageRequest, stageResult]("loader.stage")
+
+// shardPatience outlasts an election. After it another node should try.
+const shardPatience = 5 * time.Second
+
+type stageRequest struct {
+	Hold       catalog.Hold
+	Version    mvcc.Timestamp
+	Table      schema.TableID
+	Generation uint64
+	// Read is as in tick.
+	Read   mvcc.Snapshot `cbor:",omitzero"`
+	Shards []int
+	Parts  []part
+}
+
+type stageResult struct {
+	Report verify.Report
+	store.Obstacles
+}
+
+func (r *stageResult) merge(other stageResult) {
+	r.Report.Merge(other.Report)
+	r.Taken, r.Outdated = append(r.Taken, other.Taken...), append(r.Outdated, other.Outdated...)
+}
+
+// stageAll is the loader's side of step 3.
+func (t *tick) stageAll(ctx context.Context, a *assembly) (all stageResult, _ error) {
+	defer timeline.Begin(ctx, "stage")()
+	var mu sync.Mutex
+	t.shards = a.filled()
+	err := t.Store.OnLeaders(ctx, t.shards, func(ctx context.Context, addr string, shards []int) error {
+		req := stageRequest{Hold: t.job.Hold(), Version: t.job.Version, Table: t.table, Generation: t.job.Generation, Read: t.read, Shards: shards}
+		for _, shard := range shards {
+			req.Parts = append(req.Parts, a.parts[shard])
+		}
+		result, err := stageCall.Call(ctx, t.Client, addr, req)
+		if err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			all.merge(result)
+		}
+		return err
+	})
+	return all, err
+}
+
+// stage prepares no shard before it has packed all, so that their entries share the log's syncs and packets.
+func (s *Service) stage(ctx context.Context, req stageRequest) (all stageResult, _ error) {
+	ctx = yield.Exempt(ctx)
+	table, err := s.tables.of(ctx, s.Catalog, req.Table, req.Generation)
+	if err != nil {
+		return all, err
+	}
+	loads, results := make([]store.Load, len(req.Shards)), make([]stageResult, len(req.Shards))
+	layout, _ := s.Catalog.Map()
+	cores := max(layout.OwnCores(s.Node), 1)
+	err = goroutines.Share(ctx, cores, len(loads), func(ctx context.Context, i int) (err error) {
+		loads[i], results[i].Report, err = pack(ctx, table, req, i)
+		return err
+	})
+	if err != nil {
+		return all, err
+	}
+	testhook.Wait(ctx, "before-prepare")
+	bounded, cancel := context.WithTimeout(ctx, shardPatience)
+	defer cancel()
+	applied, err := s.Store.PrepareAll(bounded, req.Shards, loads)
+	if err == nil {
+		testhook.Wait(ctx, "after-prepare")
+		if slices.Contains(applied, false) { // those wait for their leaders
+			cores = len(loads)
+		}
+		err = goroutines.Share(bounded, cores, len(loads), func(ctx context.Context, i int) (err error) {
+			results[i].Obstacles, err = s.check(ctx, req.Shards[i], &loads[i], applied[i], req.Read)
+			return err
+		})
+	}
+	if err != nil && bounded.Err() != nil {
+		return all, fault.New(fault.Unavailable, "a majority of some shard's replicas did not answer in %s", shardPatience)
+	}
+	for _, result := range results {
+		all.merge(result)
+	}
+	return all, err
+}
+
+// check looks at the keys of a load that a shard has prepared. Only now is that final, since the shard guards them.
+func (s *Service) check(ctx context.Context, shard int, sent *store.Load, applied bool, read mvcc.Snapshot) (none store.Obstacles, err error) {
+	load := s.Store.PreparedHere(shard, sent.Table, sent.Version)
+	if load == nil || !applied {
+		if load, err = s.Store.Prepared(ctx, shard, sent.Table, sent.Version); err != nil {
+			return none, err
+		}
+	}
+	switch {
+	case load == nil:
+		return none, fault.New(fault.Fenced, "tick %d has ended on shard %d", sent.Job, shard)
+	case !slices.Equal(load.Files, sent.Files): // those of an earlier call win, and only these have been read back
+		return none, fault.New(fault.Conflict, "shard %d has other files of tick %d", shard, sent.Job)
+	}
+	return s.Store.ObstaclesOf(ctx, shard, load, read, plan.MaxDuplicates)
+}
+
+type inMemory struct{ bytes.Buffer }
+
+func (*inMemory) Close() error { return nil }
+
+var cutters = sync.Pool{New: func() any { return new(columns.Cutter) }}
+
+// pack makes the files of one of a request's shards, and reads them back.
+func pack(ctx context.Context, table *codec.Table, req stageRequest, i int) (store.Load, verify.Report, error) {
+	load := store.Load{
+		Job: req.Hold.Job, Epoch: req.Hold.Epoch, Table: req.Table, Version: req.Version, ReadAt: req.Read.At, Shared: true, Inline: true,
+	}
+	cutter := cutters.Get().(*columns.Cutter)
+	var files []verify.File
+	err := req.Parts[i].eachFile(func(f file, entries []row) error {
+		if f.position() >= len(table.Schema.Indexes) {
+			return errMalformed
+		}
+		var content inMemory
+		config := build.Config{
+			Codec: table, Shard: req.Shards[i], Version: req.Version, Inline: true, Deletes: f.operation() == deletes, MaxFiles: 1,
+			Create: func(schema.IndexID) (io.WriteCloser, error) { return &content, nil },
+		}
+		err := build.Sorted(config, f.position(), func(add func(*columns.Batch) error) error {
+			return eachBatch(cutter, table.Layout(f.position()), entries, add)
+		})
+		index, sum := table.Schema.Indexes[f.position()], replica.File{Hash: xxh3.Hash128(content.Bytes()).Bytes(), Size: int64(content.Len())}
+		as := store.LoadFile{Index: index.ID, Unique: index.Unique, Deletes: config.Deletes, Aside: f.operation() == guards, File: sum}
+		if load.Files, load.Contents = append(load.Files, as), append(load.Contents, content.Bytes()); !as.Aside {
+			files = append(files, verify.File{Content: content.Bytes(), Hash: sum.Hash, Deletes: as.Deletes})
+		}
+		return err
+	})
+	if err != nil {
+		return load, verify.Report{}, errors.Join(err, ctx.Err())
+	}
+	cutters.Put(cutter)
+	report, err := verify.Files(ctx, table, req.Shards[i], req.Version, files)
+	return load, report, err
+}

@@ -1,0 +1,302 @@
+package fence
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// Tick is the kind of a sharer that stages the rows of several batches, its members, as one load. Its publication is
+// theirs too. If it fails, nothing happens to them. Users are not shown it.
+//
+// A member that is a job may stage its own rows at any time. It and the tick are then rivals like any others, and
+// whichever is published first ends the member. One that has no record gets it from the publication, unless it is withdrawn.
+const Tick Kind = "group"
+
+// Member is a batch, with what it would have published by itself.
+type Member struct {
+	// Hold is set if it is a job, which must share the table.
+	Hold        Hold
+	Publication Publication
+	// Otherwise Record is what it would have submitted. Its ID must be one of the tick's Places, and it has no epoch.
+	Record *Job `cbor:",omitempty" since:"7"`
+	// Token names it for Withdraw.
+	Token string `cbor:",omitempty" since:"7"`
+	// Place is its ticket, if its upload has taken one.
+	Place Turn `cbor:",omitempty" since:"7"`
+}
+
+// TickRequest asks for a tick.
+type TickRequest struct {
+	// Token is the same in a repeat.
+	Token       string
+	Name        order.Name
+	Table       schema.TableID
+	Coordinator placement.NodeID
+	// Corrects and Places are as in its Job.
+	Corrects bool
+	Places   int
+	// Sharer, if set, is a member that has had its turn. The tick then waits for nobody, or they might wait for each other.
+	Sharer Hold
+}
+
+// OpenTick records a tick that shares its table, or returns what keeps batches from that. It never joins the queue.
+// As in ClaimTable, its version is the revision of the commit. It is SchemaChanged if another table has the name.
+func OpenTick(tx *kv.Tx, r TickRequest, now time.Time) (Claimed, error) {
+	if id, repeat := receipts.Find(tx, r.Token); repeat {
+		tick, err := FindJob(tx, id)
+		return Claimed{Job: tick}, err
+	}
+	table, err := tables.Named(tx, r.Name)
+	if err != nil || table.ID != r.Table {
+		return Claimed{}, fault.New(fault.SchemaChanged, "the table of some batches no longer has the name %s", r.Name)
+	}
+	tick := Job{
+		Kind: Tick, State: Running, Epoch: 1, Created: now, Claimed: true, Shared: true, Corrects: r.Corrects, Places: r.Places,
+		Database: table.Database, TableName: table.Name, Table: table.ID, Generation: table.Generation,
+	}
+	if err := cmp.Or(checkConverted(tx), checkJob(tx, tick, table)); err != nil {
+		return Claimed{}, err
+	}
+	if blocker := blockerOf(tx, tick.batchTicket(order.Last), now); blocker != nil {
+		if _, err := tick.heldMember(tx, r.Sharer); err != nil {
+			return Claimed{Blocker: blocker}, nil //nolint:nilerr // no member has had its turn
+		}
+	}
+	tick.ID = nextJobID(tx)
+	tick.Ticket = nextNumber(tx)
+	tx.Put(lastJobKey, tick.ID+uint64(r.Places))
+	tick.assign(tx, r.Coordinator)
+	tick.takeTable(tx, tick.batchTicket(tick.Ticket), table)
+	tx.Put(activeKey(tick.ID), tick)
+	receipts.Put(tx, r.Token, tick.ID)
+	return Claimed{Job: tick}, nil
+}
+
+// batchTicket is a tick's own, or stands for that of a member which has none.
+func (j Job) batchTicket(number mvcc.Timestamp) *order.Ticket {
+	ticket := j.ticket()
+	ticket.Number, ticket.Batch, ticket.Seatless = number, true, true
+	return ticket
+}
+
+// Admission says whether a tick may take a batch.
+type Admission struct {
+	// Refusal says why it never may. Otherwise it must not yet, if it Waits for a migration.
+	Refusal error
+	Waits   bool
+	// Ticket is that of its rows.
+	Ticket mvcc.Timestamp
+}
+
+// Boarding is the answer to Board.
+type Boarding struct {
+	Admissions []Admission
+	// Removals are all the table's unfinished ones. A member may have been sent after any of them.
+	Removals []order.Removal
+}
+
+// Board judges some batches that have all been sent by now. It changes nothing, and is Fenced once the tick has ended.
+func Board(tx *kv.Tx, hold Hold, members []Member) (b Boarding, _ error) {
+	tick, err := held(tx, hold)
+	if err != nil {
+		return b, err
+	}
+	queue := peekQueue(tx)
+	for _, m := range members {
+		job, err := tick.memberJob(tx, m)
+		waits := err == nil && m.Record != nil && queue.Blocker(tick.batchTicket(job.RowTicket())) != nil
+		b.Admissions = append(b.Admissions, Admission{Refusal: err, Waits: waits, Ticket: job.RowTicket()})
+	}
+	b.Removals = queue.RemovalsAhead(tick.Name(), order.Last)
+	return b, nil
+}
+
+// memberJob returns the running job that a member is, or would be if it were submitted and claimed its table now.
+func (j Job) memberJob(tx *kv.Tx, m Member) (Job, error) {
+	if m.Record == nil {
+		return j.heldMember(tx, m.Hold)
+	}
+	job := *m.Record
+	job.Claimed, job.Shared, job.Epoch, job.Ticket = true, true, 0, job.Sent
+	job.Database, job.TableName = j.Database, j.TableName
+	if _, ended := receipts.Find(tx, m.Token); ended {
+		return job, fault.New(fault.Fenced, "the batch has ended")
+	}
+	if _, taken := sameLabel(tx, job, j.Table); taken {
+		return job, fault.New(fault.Exists, "a job has the batch's label")
+	}
+	if m.Place != "" {
+		place, found := getTicket(tx, string(m.Place))
+		if !found {
+			return job, ErrLostPlace
+		}
+		job.Ticket, job.Sent = place.Number, 0
+	}
+	return job, cmp.Or(j.checkFellow(job), job.Access.Locks.Check(tx))
+}
+
+func (j Job) heldMember(tx *kv.Tx, hold Hold) (Job, error) {
+	job, err := held(tx, hold)
+	if err != nil {
+		return job, err
+	} else if !job.SharesTable() {
+		return job, fault.New(fault.Conflict, "job %d has not claimed its table", job.ID)
+	}
+	return job, cmp.Or(j.checkFellow(job), job.checkUnopposed(tx))
+}
+
+func (j Job) checkFellow(member Job) error {
+	if member.Table != j.Table || member.Generation != j.Generation {
+		return fault.New(fault.SchemaChanged, "a batch was read for another table than its tick has")
+	} else if !member.MayJoinTick() {
+		return fault.New(fault.Conflict, "job %d cannot be loaded in a tick", member.ID)
+	}
+	return nil
+}
+
+// MayJoinTick reports whether the job brings files into one table, and changes no stored row but those with their keys.
+func (j Job) MayJoinTick() bool {
+	return j.Kind == Import && j.Parent == 0 && !j.Replaces && !j.copies() && !j.IsJoint() && j.Draft == 0
+}
+
+// OnlyAddsFiles reports whether the job neither copies a table nor changes a stored row.
+func (j Job) OnlyAddsFiles() bool { return j.role() == order.Append && !j.copies() }
+
+// RowTicket is the ticket that an import gives its rows.
+func (j Job) RowTicket() mvcc.Timestamp { return cmp.Or(j.Sent, j.Ticket) }
+
+// hadNoRecord reports whether the job was recorded only by its tick's publication.
+func (j Job) hadNoRecord() bool { return j.Group != 0 && j.Epoch == 0 }
+
+// Turnover is all that the one write for a tick does.
+type Turnover struct {
+	Publication Publication
+	// Next, unless nil, is opened too, if no migration is coming.
+	Next *TickRequest
+	// Linked are earlier ticks to Settle.
+	Linked []uint64
+}
+
+// TurnedOver has the records of a published tick's members. Next has no ID if no other was opened.
+type TurnedOver struct {
+	Members []Job
+	Next    Job
+}
+
+// PublishTick is Publish and the rest of a Turnover. It is Conflict if the tick has lost a member.
+func PublishTick(tx *kv.Tx, hold Hold, t Turnover, now time.Time) (done TurnedOver, _ error) {
+	tick, err := FindJob(tx, hold.Job)
+	if err != nil {
+		return done, err
+	}
+	if err := Publish(tx, hold, t.Publication, now); err != nil {
+		return done, err
+	}
+	for _, m := range t.Publication.Members {
+		var job Job
+		tx.Get(historyKey(m.id()), &job)
+		done.Members = append(done.Members, job)
+	}
+	if err := settleAll(tx, t.Linked); err != nil || t.Next == nil {
+		return done, err
+	}
+	if id, opened := receipts.Find(tx, t.Next.Token); opened {
+		done.Next, err = FindJob(tx, id)
+		return done, err
+	}
+	if !tick.Ended() && !peekQueue(tx).HasMigration(tick.Name()) {
+		done.Next = openNext(tx, *t.Next, now)
+	}
+	return done, nil
+}
+
+func (m Member) id() uint64 {
+	if m.Record != nil {
+		return m.Record.ID
+	}
+	return m.Hold.Job
+}
+
+// openNext returns no job if there can be none. Its claim may have the very version that is being published, so readers must know to pass it.
+func openNext(tx *kv.Tx, r TickRequest, now time.Time) Job {
+	next, err := OpenTick(tx, r, now)
+	if table, found := tables.Get(tx, r.Table); found && err == nil && next.Blocker == nil {
+		table.Overtaken += mvcc.JobsOf([]uint64{next.Job.ID})
+		tables.Put(tx, table)
+	}
+	return next.Job
+}
+
+// CloseTick ends one that has staged nothing, if the hold is set, and settles those that are linked. It may be repeated.
+func CloseTick(tx *kv.Tx, unused Hold, linked []uint64, now time.Time) error {
+	if tick, err := held(tx, unused); err == nil {
+		finish(tx, tick, Cancelled, nil, now)
+		linked = append(slices.Clip(linked), tick.ID)
+	}
+	return settleAll(tx, linked)
+}
+
+func settleAll(tx *kv.Tx, jobs []uint64) error {
+	for _, id := range jobs {
+		if err := Settle(tx, id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Withdraw keeps every tick from publishing a batch that has no record. If one already has, it returns the batch's job.
+func Withdraw(tx *kv.Tx, token string) (job uint64) {
+	job, ended := receipts.Find(tx, token)
+	if !ended {
+		receipts.Put(tx, token, 0)
+	}
+	return job
+}
+
+// publishMembers is part of a tick's publication, which stores the table afterwards.
+func (j Job) publishMembers(tx *kv.Tx, table *schema.Table, p Publication, now time.Time) error {
+	for _, m := range p.Members {
+		member, err := j.memberJob(tx, m)
+		if err != nil { // which must not pass for the end of the tick's own hold
+			return fault.New(fault.Conflict, "tick %d has lost a member: %v", j.ID, err)
+		}
+		if m.Record != nil && (member.ID <= j.ID || member.ID > j.ID+uint64(j.Places)) || member.Corrects && !j.Corrects {
+			return fault.New(fault.Internal, "tick %d has no place for job %d", j.ID, member.ID)
+		}
+		member.StagedAs, member.Version, member.Group = j.StagedAs, j.Version, j.ID
+		if err := recordLoad(tx, &member, table, m.Publication); err != nil {
+			return err
+		}
+		if m.Record == nil {
+			succeed(tx, member, m.Publication, now)
+		} else {
+			recordMember(tx, member, m, now)
+		}
+	}
+	p.Provenance.addTo(table, &j)
+	return nil
+}
+
+// recordMember is succeed for a job that has held nothing.
+func recordMember(tx *kv.Tx, job Job, m Member, now time.Time) {
+	job.addPhases(m.Publication.Phases)
+	job.advance(m.Publication.Progress, now)
+	job.State, job.Finished, job.MarksStored = Succeeded, now, true
+	recordOutcome(tx, job)
+	archive(tx, job)
+	receipts.Put(tx, m.Token, job.ID)
+	if m.Place != "" {
+		tx.Delete(TicketKey(string(m.Place)))
+	}
+}

@@ -1,0 +1,94 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/schema"
+)
+
+// insisting makes a write on which many batches wait.
+func (c *Catalog) insisting(ctx context.Context, transition func(*kv.Tx) error) (revision int64, err error) {
+	return c.commitThrough(ctx, &prefetcher{Catalog: c, insists: true}, transition)
+}
+
+// OpenTick is fence.OpenTick, and returns the job with its Version.
+func (c *Catalog) OpenTick(ctx context.Context, r fence.TickRequest) (opened fence.Claimed, _ error) {
+	revision, err := c.insisting(ctx, func(tx *kv.Tx) (err error) {
+		opened, err = fence.OpenTick(tx, r, time.Now())
+		return err
+	})
+	if err != nil {
+		return fence.Claimed{}, err
+	}
+	opened.Job.FillVersion(revision)
+	return opened, nil
+}
+
+// Board is fence.Board. The tick may be staged once it has returned.
+func (c *Catalog) Board(ctx context.Context, tick Job, members []fence.Member) (fence.Boarding, error) {
+	noted := make(chan error, 1)
+	go func() { noted <- c.keep(ctx, tick.Version.Revision()) }()
+	boarding, err := rehearsedResult(ctx, c, func(tx *kv.Tx) (fence.Boarding, error) { return fence.Board(tx, tick.Hold(), members) })
+	if err != nil {
+		return boarding, err
+	}
+	return boarding, <-noted
+}
+
+// PublishTick is fence.PublishTick. After fault.Undecided the tick may have been published.
+func (c *Catalog) PublishTick(ctx context.Context, hold Hold, t fence.Turnover) (done fence.TurnedOver, _ error) {
+	revision, err := c.insisting(ctx, func(tx *kv.Tx) (err error) {
+		done, err = fence.PublishTick(tx, hold, t, time.Now())
+		return err
+	})
+	if fault.Is(err, fault.Conflict, fault.Fenced, fault.SchemaChanged) {
+		return fence.TurnedOver{}, err
+	}
+	if err == nil && testhook.On("lose-publish-reply") {
+		err = errNoMetas
+	} else if err == nil {
+		err = c.keep(ctx, revision)
+	}
+	if err != nil {
+		return fence.TurnedOver{}, fault.Undecided(err)
+	}
+	done.Next.FillVersion(revision)
+	return done, nil
+}
+
+// CloseTick is fence.CloseTick.
+func (c *Catalog) CloseTick(ctx context.Context, unused Hold, linked []uint64) error {
+	return c.updateRehearsed(ctx, func(tx *kv.Tx) error { return fence.CloseTick(tx, unused, linked, time.Now()) })
+}
+
+// Withdraw is fence.Withdraw. After an error the batch may have been published, or may yet be.
+func (c *Catalog) Withdraw(ctx context.Context, token string) (job uint64, _ error) {
+	err := c.decide(ctx, func(ctx context.Context) (err error) {
+		job, err = rehearsedResult(ctx, c, func(tx *kv.Tx) (uint64, error) { return fence.Withdraw(tx, token), nil })
+		return err
+	})
+	return job, err
+}
+
+// HoldsUp reports whether this node knows of a ticket that waits for a job's. The channel is closed once that may have changed.
+func (c *Catalog) HoldsUp(hold Hold) (bool, <-chan struct{}) {
+	state, changed := c.mirror.watch(c.mirror.fence)
+	return state.Queue.HoldsUp(hold.Ticket()), changed
+}
+
+// TickingNode returns the coordinator of a table's latest unsettled tick that this node knows of, or 0.
+func (c *Catalog) TickingNode(table schema.TableID) placement.NodeID {
+	for _, job := range slices.Backward(c.Claimed()) {
+		if job.Kind == fence.Tick && job.Table == table && job.Epoch == 1 {
+			return job.Coordinator
+		}
+	}
+	return 0
+}
