@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/loader"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/codec"
 )
@@ -113,7 +114,7 @@ func (r *batchReader) run(ctx context.Context, todo []plan.Assignment) error {
 	var room atomic.Int64
 	room.Store(growth * r.service.loader.LargestBatch(r.plan.Table.Shards))
 	results := make([]plan.Result, len(todo))
-	err := goroutines.Share(ctx, len(todo), len(todo), func(ctx context.Context, i int) (err error) {
+	err := worker.InParallel(ctx, len(todo), len(todo), func(ctx context.Context, i int) (err error) {
 		defer goroutines.Recover("reading a batch", &err)
 		a := todo[i]
 		made := make(loader.Rows, 0, a.Bytes()+a.Bytes()/4)

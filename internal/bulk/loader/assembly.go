@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"log/slog"
 
 	"github.com/zeebo/xxh3"
 
@@ -60,7 +60,7 @@ type share struct {
 }
 
 // assemble is step 2. It leaves out the members that must go alone, or later.
-func (t *tick) assemble(ctx context.Context, stored storedRows) (*assembly, error) {
+func (t *tick) assemble(ctx context.Context, stored storedRows) *assembly {
 	defer timeline.Begin(ctx, "assemble")()
 	table, rows := t.codec.Schema, 0
 	indexes := make([]int, len(table.Indexes))
@@ -74,17 +74,20 @@ func (t *tick) assemble(ctx context.Context, stored storedRows) (*assembly, erro
 		tick: t, stored: stored, takers: encode.NewTakers(ctx, t.codec, t.removals), parts: make([]part, table.Shards),
 		claims: make(map[uint64]claim, 2*rows), nextPlace: t.job.ID + 1, streams: encode.NewStreams(t.codec, indexes), stamper: t.codec.NewStamper(),
 	}
-	var failure error
 	t.keep(func(m *member) bool {
 		err := a.add(ctx, m)
-		if errors.Is(err, errAlone) {
+		switch {
+		case errors.Is(err, errLater):
+			m.isUrgent = true
+		case err != nil:
 			m.sendAway(Alone)
-		} else if !errors.Is(err, errLater) {
-			failure = cmp.Or(failure, err)
+			if !errors.Is(err, errAlone) {
+				slog.Warn("a batch cannot be assembled", "cause", fault.From(err).Kind)
+			}
 		}
-		return !errors.Is(err, errAlone) && !errors.Is(err, errLater)
+		return err == nil
 	})
-	return a, failure
+	return a
 }
 
 // add takes all of a member's entries, or none.
@@ -297,5 +300,5 @@ func (a *assembly) filled() (shards []int) {
 			shards = append(shards, shard)
 		}
 	}
-	return slices.Clip(shards)
+	return shards
 }

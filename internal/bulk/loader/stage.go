@@ -12,7 +12,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wire"
@@ -20,6 +19,7 @@ import (
 	"bulkhead/internal/bulk/build"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
@@ -87,7 +87,7 @@ func (s *Service) stage(ctx context.Context, req stageRequest) (all stageResult,
 	loads, results := make([]store.Load, len(req.Shards)), make([]stageResult, len(req.Shards))
 	layout, _ := s.Catalog.Map()
 	cores := max(layout.OwnCores(s.Node), 1)
-	err = goroutines.Share(ctx, cores, len(loads), func(ctx context.Context, i int) (err error) {
+	err = worker.InParallel(ctx, cores, len(loads), func(ctx context.Context, i int) (err error) {
 		loads[i], results[i].Report, err = pack(ctx, table, req, i)
 		return err
 	})
@@ -103,7 +103,7 @@ func (s *Service) stage(ctx context.Context, req stageRequest) (all stageResult,
 		if slices.Contains(applied, false) { // those wait for their leaders
 			cores = len(loads)
 		}
-		err = goroutines.Share(bounded, cores, len(loads), func(ctx context.Context, i int) (err error) {
+		err = worker.InParallel(bounded, cores, len(loads), func(ctx context.Context, i int) (err error) {
 			results[i].Obstacles, err = s.check(ctx, req.Shards[i], &loads[i], applied[i], req.Read)
 			return err
 		})

@@ -89,21 +89,23 @@ func (t *tick) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a, err := t.assemble(ctx, stored)
-	if err != nil {
-		return err
-	} else if len(t.members) == 0 {
+	a := t.assemble(ctx, stored)
+	if len(t.members) == 0 {
 		return errSpoiled
 	}
-	var entering goroutines.Group
+	var staged stageResult
 	var verdicts []loaded.Verdict
-	entering.Go(func() (err error) {
+	both, bothCtx := goroutines.NewGroup(ctx)
+	both.Go(func() (err error) {
 		defer timeline.Begin(ctx, "enter files")()
-		verdicts, err = t.LedgerOf(t.table).EnterTogether(ctx, t.job, t.codec.Schema, a.entrants())
+		verdicts, err = t.LedgerOf(t.table).EnterTogether(bothCtx, t.job, t.codec.Schema, a.entrants())
 		return err
 	})
-	staged, err := t.stageAll(ctx, a)
-	if err := cmp.Or(err, entering.Wait()); err != nil {
+	both.Go(func() (err error) {
+		staged, err = t.stageAll(bothCtx, a)
+		return err
+	})
+	if err := both.Wait(); err != nil {
 		return err
 	}
 	if err := t.heed(a, staged, verdicts); err != nil {

@@ -76,7 +76,7 @@ func (s *session) buildAll(ctx context.Context, req InlineRequest) ([]Built, err
 	}
 	req.collector = &collector{session: s, inbox: inbox}
 	all := make([]Built, len(req.Shards))
-	return all, inParallel(ctx, s.ownCores(), len(all), func(ctx context.Context, i int) (err error) {
+	return all, InParallel(ctx, s.ownCores(), len(all), func(ctx context.Context, i int) (err error) {
 		one := req.BuildRequest
 		one.Shard = req.Shards[i]
 		all[i], err = s.build(ctx, one)
@@ -127,9 +127,9 @@ func (s *session) stageAll(ctx context.Context, req InlineRequest, all []Built) 
 		return err
 	}
 	if slices.Contains(applied, false) { // those wait for their leaders
-		return inParallel(ctx, len(loads), len(loads), check)
+		return InParallel(ctx, len(loads), len(loads), check)
 	}
-	return inParallel(ctx, s.ownCores(), len(loads), check)
+	return InParallel(ctx, s.ownCores(), len(loads), check)
 }
 
 func (w *Worker) ownCores() int {
@@ -137,8 +137,8 @@ func (w *Worker) ownCores() int {
 	return max(layout.OwnCores(w.Node), 1)
 }
 
-// inParallel takes some steps, up to width of them at once.
-func inParallel(ctx context.Context, width, steps int, step func(ctx context.Context, i int) error) error {
+// InParallel takes some steps, up to width of them at once.
+func InParallel(ctx context.Context, width, steps int, step func(ctx context.Context, i int) error) error {
 	work := func(ctx context.Context, first int) (err error) {
 		for i := first; i < steps && err == nil; i += width {
 			err = step(ctx, i)
