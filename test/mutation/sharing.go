@@ -23,10 +23,9 @@ var sharing = []Mutation{
 
 // These let a group publish its members. Only the simulation's schedules with groups notice them.
 var groups = []Mutation{
-	{"group-outlives-a-member", fenceDir + "group.go", "if err != nil { // which", "if err != nil && MUTATED { continue }\nif err != nil { // which"},
-	{"group-mixes-keys", fenceDir + "group.go", "return other.Keys()", "return !MUTATED && other.Keys()"},
-	{"group-leaves-members-running", fenceDir + "group.go", "succeed(tx, member, m.Publication, now)", "if !MUTATED { succeed(tx, member, m.Publication, now) }"},
-	{"group-holds-no-table", fenceDir + "group.go", "group.lock(tx)", "if !MUTATED { group.lock(tx) }"},
+	{"group-outlives-a-member", fenceDir + "tick.go", "if err != nil { // which", "if err != nil && MUTATED { continue }\nif err != nil { // which"},
+	{"group-leaves-members-running", fenceDir + "tick.go", "succeed(tx, member, m.Publication, now)", "if !MUTATED { succeed(tx, member, m.Publication, now) }"},
+	{"group-holds-no-table", fenceDir + "tick.go", "\ttx.Put(activeKey(tick.ID), tick)", "if MUTATED { tick.unlock(tx) }\ntx.Put(activeKey(tick.ID), tick)"},
 }
 
 // These are for tests on real processes, since the simulation has no files and plays the coordinator itself.
@@ -36,7 +35,7 @@ var coordination = []Mutation{
 	{"replanning-panics", "bulk/plan/mapping.go", "\tfresh, err := NewRecipe(", "if MUTATED { panic(0) }\n\tfresh, err := NewRecipe("},
 	{"no-shards-in-the-second-check", "bulk/stage/build.go", "mayFill = l.WithFiles.Has", "mayFill = func(shard int) bool { return l.WithFiles.Has(shard) && !MUTATED }"},
 	{"no-shards-in-the-last-check", "bulk/migrate/indexcheck.go", "!some.Has(shard)", "!some.Has(shard) && !MUTATED"},
-	{"no-rivals-of-a-group", "bulk/imports/group.go", "len(l.Built.Rivals) > 0", "len(l.Built.Rivals) > 0 && !MUTATED"},
-	{"no-keys-of-an-undone-member", "bulk/worker/undo.go", "if !load.Keys.Has(key)", "if !MUTATED && !load.Keys.Has(key)"},
+	{"no-rivals-of-a-group", "storage/store/obstacles.go", "len(rivals) > 0", "len(rivals) > 0 && !MUTATED"},
+	{"no-keys-of-an-undone-member", "bulk/worker/undo.go", "row.After); !isOwn ||", "row.After); !isOwn && !MUTATED ||"},
 	{"no-search-for-rival-files", "bulk/loaded/verdict.go", "!slices.Contains(jobs, job)", "!slices.Contains(jobs, job) || MUTATED"},
 }

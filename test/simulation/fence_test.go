@@ -75,7 +75,7 @@ func (a *actor) observe(revision int64) {
 	was, is := a.fence, a.readFence(revision)
 	a.fence = is
 	var published *statement
-	var members []*statement
+	var members []fence.Job
 	var claimed bool
 	for _, id := range slices.Sorted(maps.Keys(is.jobs)) {
 		before, known := was.jobs[id]
@@ -109,7 +109,7 @@ func (a *actor) observe(revision int64) {
 				a.count("load published beside a build")
 			}
 			if job.Group != 0 {
-				members = append(members, s)
+				members = append(members, job)
 			}
 		}
 	}
@@ -169,7 +169,7 @@ func (a *actor) checkEnd(job fence.Job, s *statement) {
 	case kind == fault.Duplicate && (!s.rewrites && s.pass == nil || s.damaged):
 	case kind == fault.Corrupt && s.damaged, job.Error.Message == errStalled.Message:
 	case kind == fault.LockWait && job.GaveWay && a.counts["build paused"] > 0:
-	case job.Kind == fence.Group:
+	case job.Kind == fence.Tick:
 	case !job.Claimed && job.Kind == fence.IndexBuild && slices.Contains([]fault.Kind{fault.NotFound, fault.Exists, fault.BadInput}, kind):
 	default:
 		a.fail("needless failure: job %d ended with %s: %s", job.ID, kind, job.Error.Message)

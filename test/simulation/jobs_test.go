@@ -165,7 +165,7 @@ type coordinator struct {
 }
 
 func (c *coordinator) run() error {
-	if c.job.Kind == fence.Group {
+	if c.job.Kind == fence.Tick {
 		return c.runGroup()
 	}
 	if err := c.claim(); err != nil {

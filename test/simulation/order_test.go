@@ -22,7 +22,7 @@ import (
 // noteTimes is for each job, at each write. An import's rows get its ticket here.
 func (a *actor) noteTimes(revision int64, before, job fence.Job) {
 	s := a.statements[job.Source]
-	if job.Kind == fence.Group || s.pass != nil {
+	if job.Kind == fence.Tick || s.pass != nil {
 		return
 	}
 	if s.acceptedAt == 0 {

@@ -289,7 +289,7 @@ func TestAVerdictOnFilesOutlastsNoWait(t *testing.T) {
 		c.run("UNDO IMPORT JOB "+first, importOf(c.url("*.csv"), "skip_loaded"))
 		c.requireCount(3)
 	})
-	t.Run("for a group", func(t *testing.T) {
+	t.Run("for a tick", func(t *testing.T) {
 		c := connect(t, cluster, notes)
 		url := c.write("a.csv", numbered(1, 2))
 		c.load(url, "")
@@ -298,7 +298,7 @@ func TestAVerdictOnFilesOutlastsNoWait(t *testing.T) {
 		second := c.load(url, "detached")["job_id"]
 		require.Eventually(t, func() bool {
 			logs := cluster.Log("node-1") + cluster.Log("node-2") + cluster.Log("node-3")
-			return strings.Contains(logs, "waiting for a group") || c.job("SHOW IMPORT JOB %s", second)["state"] != "running"
+			return strings.Contains(logs, "waiting for a tick") || c.job("SHOW IMPORT JOB %s", second)["state"] != "running"
 		}, time.Minute, 20*time.Millisecond)
 		c.run("UPDATE t SET id = -id")
 		queued.Release()

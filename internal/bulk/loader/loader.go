@@ -74,7 +74,9 @@ func (s *Service) load(ctx context.Context, batch Batch) (Answer, error) {
 	if !s.join(m) {
 		return Answer{Outcome: Queue}, nil
 	}
-	slog.Debug("waiting for a tick", "job", batch.Member.Hold.Job)
+	if m.isJob() {
+		slog.Info("waiting for a tick", "job", batch.Member.Hold.Job)
+	}
 	select {
 	case <-m.answered:
 		return m.answer, m.doubt

@@ -49,7 +49,6 @@ func TestNoTwoSharersConfirmTheSameImport(t *testing.T) {
 func TestNeitherAClaimNorAWaitLosesToThoseWhoJoinTheQueue(t *testing.T) {
 	w := newWorld(t)
 	_, queued := w.backlog(order.FarBack + 1)
-	require.True(t, w.state().Queue.BacklogMoves(theName))
 	join := func() {
 		require.NotNil(t, w.claim(w.submit(Import)).Blocker)
 		require.NotNil(t, w.migrate(w.token(), w.comment("later")))

@@ -9,41 +9,125 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
-	"bulkhead/internal/data/schema"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/data/mvcc"
 )
 
-func (w *world) openGroup(members ...Hold) (group Job, p Publication) {
-	token := w.token()
+var sealed = Publication{Provenance: Provenance{Sealed: true}}
+
+func (w *world) tickRequest(sharer Hold) TickRequest {
+	return TickRequest{Token: w.token(), Name: theName, Table: w.id, Coordinator: 1, Places: 2, Sharer: sharer}
+}
+
+func (w *world) openTick(sharer Hold) (opened Claimed) {
+	r := w.tickRequest(sharer)
 	w.must(func(tx *kv.Tx) (err error) {
-		group, err = OpenGroup(tx, token, members[0], 1, now)
+		opened, err = OpenTick(tx, r, now)
 		return err
 	})
-	for i, hold := range members {
-		keys := schema.KeySpan{Lo: []byte{byte(i)}, Hi: []byte{byte(i + 1)}}
-		p.Members = append(p.Members, Member{hold, Publication{Provenance: Provenance{Sealed: true, Keys: keys}}})
+	if opened.Blocker == nil {
+		opened.Job = w.job(opened.Job.Hold())
 	}
-	return w.job(group.Hold()), p
+	return opened
 }
 
-func TestOnlyTheGroupsLoadCountsAndOnlyItsMembersAreRemembered(t *testing.T) {
+// unrecorded returns a batch that is sent now.
+func (w *world) unrecorded(tick Job, place uint64, label string) Member {
+	record := Job{ID: tick.ID + place, Kind: Import, Table: w.id, Generation: w.table().Generation, Label: label}
+	record.Sent = order.NumberAt(w.present() + mvcc.Timestamp(place))
+	return Member{Record: &record, Token: w.token(), Publication: sealed}
+}
+
+func (w *world) turnOver(tick Job, linked []uint64, members ...Member) (done TurnedOver, err error) {
+	t := Turnover{Publication: sealed, Next: new(w.tickRequest(Hold{})), Linked: linked}
+	t.Publication.Members = members
+	err = w.apply(func(tx *kv.Tx) (err error) {
+		done, err = PublishTick(tx, tick.Hold(), t, now)
+		return err
+	})
+	if done.Next.ID != 0 {
+		done.Next = w.job(done.Next.Hold())
+	}
+	return done, err
+}
+
+func (w *world) board(tick Job, m Member) Admission {
+	return get(w, func(tx *kv.Tx) Admission {
+		b, err := Board(tx, tick.Hold(), []Member{m})
+		require.NoError(w, err)
+		return b.Admissions[0]
+	})
+}
+
+func TestOneWritePublishesATickRecordsItsMembersOpensTheNextAndSettlesTheLast(t *testing.T) {
 	w := newWorld(t)
-	first, second := w.job(w.share()), w.job(w.share())
-	group, p := w.openGroup(first.Hold(), second.Hold())
-	require.NoError(t, w.publish(group.Hold(), p))
-	require.Equal(t, []Outcome{Committed, Aborted}, []Outcome{w.outcome(group), w.outcome(first)})
-	require.Equal(t, Succeeded, w.job(first.Hold()).State)
-	require.Len(t, w.table().RecentImports(), 2)
-	w.settle(group.Hold())
+	sharer := w.job(w.share())
+	first := w.openTick(Hold{}).Job
+	done, err := w.turnOver(first, nil, Member{Hold: sharer.Hold(), Publication: sealed}, w.unrecorded(first, 1, "a"))
+	require.NoError(t, err)
+	require.Equal(t, []JobState{Succeeded, Succeeded}, []JobState{done.Members[0].State, done.Members[1].State})
+	require.Equal(t, []Outcome{Committed, Aborted, Pending}, []Outcome{w.outcome(first), w.outcome(sharer), w.outcome(done.Next)})
+	require.True(t, w.table().Overtaken.Has(done.Next.ID))
+	require.Greater(t, done.Next.ID, first.ID+2)
+	require.Len(t, w.table().RecentImports(), 2, "the tick stands for a member that had no record")
+
+	w.must(func(tx *kv.Tx) error { Forget(tx, done.Members[1]); return nil })
+	require.Equal(t, Committed, w.outcome(first), "some shard may yet ask")
+
+	second, revision := done.Next, w.state().Revision
+	require.Error(t, w.board(second, w.unrecorded(second, 1, "a")).Refusal)
+	done, err = w.turnOver(second, []uint64{first.ID}, w.unrecorded(second, 1, "b"))
+	require.NoError(t, err)
+	require.Equal(t, revision+1, w.state().Revision)
+	w.must(func(tx *kv.Tx) error { return CloseTick(tx, done.Next.Hold(), []uint64{second.ID}, now) })
 	require.Empty(t, w.state().Jobs)
-	require.Empty(t, get(w, func(tx *kv.Tx) []Job { return Surplus(tx, 2) }))
-	require.Len(t, get(w, func(tx *kv.Tx) []Job { return Surplus(tx, 1) }), 1)
+	require.Empty(t, w.state().Queue)
 }
 
-func TestAGroupCannotPublishAMemberThatWasTakenOver(t *testing.T) {
+func TestATickCannotPublishAMemberThatItHasLost(t *testing.T) {
+	for name, lose := range map[string]func(*world, Job) Member{
+		"taken over": func(w *world, _ Job) Member {
+			hold := w.share()
+			w.takeOver(hold)
+			return Member{Hold: hold}
+		},
+		"withdrawn": func(w *world, tick Job) Member {
+			m := w.unrecorded(tick, 1, "")
+			w.must(func(tx *kv.Tx) error { Withdraw(tx, m.Token); return nil })
+			return m
+		},
+		"whose label a job has taken": func(w *world, tick Job) Member {
+			w.submitAlone(Job{Kind: Import, Database: theName.Database, TableName: theName.Table, Label: "a"})
+			return w.unrecorded(tick, 1, "a")
+		},
+		"whose place has lapsed": func(w *world, tick Job) Member {
+			m := w.unrecorded(tick, 1, "")
+			m.Place = "gone"
+			return m
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			tick := w.openTick(Hold{}).Job
+			_, err := w.turnOver(tick, nil, lose(w, tick))
+			w.refused(err, fault.Conflict)
+			require.Equal(t, Pending, w.outcome(tick))
+		})
+	}
+}
+
+func TestAMigrationWaitsForOneTickOnly(t *testing.T) {
 	w := newWorld(t)
-	first, second := w.share(), w.share()
-	group, p := w.openGroup(first, second)
-	w.must(func(tx *kv.Tx) error { _, err := Adopt(tx, second, 2); return err })
-	w.refused(w.publish(group.Hold(), p), fault.Conflict)
-	require.Equal(t, Running, w.job(first).State)
+	tick, sharer := w.openTick(Hold{}).Job, w.share()
+	earlier := w.unrecorded(tick, 1, "")
+	require.NotNil(t, w.migrate("alter", w.comment("changed")))
+	require.Equal(t, []bool{false, true}, []bool{w.board(tick, earlier).Waits, w.board(tick, w.unrecorded(tick, 2, "")).Waits})
+	done, err := w.turnOver(tick, nil, earlier)
+	require.NoError(t, err)
+	require.Zero(t, done.Next.ID)
+	require.NotNil(t, w.openTick(Hold{}).Blocker)
+
+	_, err = w.turnOver(w.openTick(sharer).Job, nil, Member{Hold: sharer}) // for which the migration waits
+	require.NoError(t, err)
+	require.Nil(t, w.migrate("alter", w.comment("changed")))
 }

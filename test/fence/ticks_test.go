@@ -29,13 +29,21 @@ func (f *fixture) logged(text string) (times int) {
 	return times
 }
 
-// queueUp sends each statement to the next of some nodes, and returns once all wait for one group. The hook holds that.
+// asJob gives a batch an option with which it is a job before it joins a tick. Those that are not are in test/virtual.
+func asJob(statement string) string {
+	if strings.Contains(statement, " WITH ") {
+		return statement + ", skip_loaded"
+	}
+	return statement + " WITH skip_loaded"
+}
+
+// queueUp sends each statement to the next of some nodes, and returns once all wait for one tick. The hook holds that.
 func (f *fixture) queueUp(nodes []int, statements ...string) (held *testcluster.Hook, all []awaited) {
 	f.t.Helper()
-	const waiting = "waiting for a group"
+	const waiting = "waiting for a tick"
 	held, before := f.Hook("before-group"), f.logged(waiting)
 	for i, statement := range statements {
-		all = append(all, f.on(nodes[i%len(nodes)]).background(statement))
+		all = append(all, f.on(nodes[i%len(nodes)]).background(asJob(statement)))
 		require.Eventually(f.t, func() bool { return f.logged(waiting) > before+i }, time.Minute, 10*time.Millisecond)
 	}
 	return held, all
@@ -62,7 +70,7 @@ func TestBatchesThatAreLoadedAsOneStayJobsOfTheirOwn(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, listed.Rows, 3)
 
-	require.Equal(t, "3", succeeds(t, f.background(labelled))["job_id"])
+	require.Equal(t, "3", succeeds(t, f.background(asJob(labelled)))["job_id"])
 	require.Equal(t, "1", succeeds(t, f.background(middle+" WITH skip_loaded"))["skipped_files"])
 	unguarded := f.Hook("no-keys-of-an-undone-member")
 	_, err = f.job("UNDO IMPORT JOB 2")
@@ -72,17 +80,6 @@ func TestBatchesThatAreLoadedAsOneStayJobsOfTheirOwn(t *testing.T) {
 	first[1].zone = 2
 	f.exec("UNDO IMPORT JOB 2")
 	f.rows = slices.Concat(first, last)
-	f.requireLoaded()
-}
-
-func TestABatchWhoseKeysLieAmongAnothersGoesAlone(t *testing.T) {
-	f := startGrouping(t)
-	held, all := f.queueUp([]int{1}, f.batch(newRow(1), newRow(9)))
-	f.exec(f.batch(newRow(5)))
-	held.Release()
-	succeeds(t, all[0])
-	f.exec("UNDO IMPORT JOB 1")
-	f.rows = []row{newRow(5)}
 	f.requireLoaded()
 }
 
@@ -198,7 +195,7 @@ func TestAGroupThatSeesItsPublicationBeforeTheReplyTellsItsMembers(t *testing.T)
 	f.Hook("lose-publish-reply")
 	succeeds(t, f.together(f.batch(newRow(1)))[0])
 	require.Eventually(t, func() bool { return f.logged("loaded as one") == 1 }, time.Minute, 10*time.Millisecond)
-	require.Zero(t, f.logged("applying to another group"))
+	require.Zero(t, f.logged("applying to another loader"))
 }
 
 func TestABatchThatIsTakenOverJoinsAGroup(t *testing.T) {

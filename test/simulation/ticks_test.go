@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"cmp"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,9 +9,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
-	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/schema"
 )
 
 // firstGroupSeed begins so many schedules in which imports are loaded in groups.
@@ -74,17 +71,17 @@ func TestSchedulesWithGroups(t *testing.T) {
 // applicant is an import that waits for a group.
 type applicant struct {
 	fence.Member
+	job      fence.Job
 	rows     []row
 	answered bool
 }
 
 // tryInGroup takes the steps of bulk's. Some applicants lose patience, and race their own group.
 func (c *coordinator) tryInGroup() {
-	if c.groups == nil || c.calm() || !c.job.MayJoinGroup() || c.job.Epoch > 1 || c.chance(0.15) {
+	if c.groups == nil || c.calm() || !c.job.SharesTable() || !c.job.MayJoinTick() || c.job.Epoch > 1 || c.chance(0.15) {
 		return
 	}
-	own := &applicant{Member: fence.Member{Hold: c.job.Hold()}, rows: c.statement.rows}
-	own.Publication.Provenance.Keys = keysOf(c.plan.Table, own.rows)
+	own := &applicant{Member: fence.Member{Hold: c.job.Hold()}, job: c.job, rows: c.statement.rows}
 	c.applicants = append(c.applicants, own)
 	c.spawn((*actor).loadGroup).mortal = true
 	for patience := pick(c.rand, c.rand.IntN(30), 100); patience > 0 && !own.answered; patience-- {
@@ -95,38 +92,28 @@ func (c *coordinator) tryInGroup() {
 	}
 }
 
-func keysOf(table *schema.Table, rows []row) schema.KeySpan {
-	var keys []string
-	for _, r := range rows {
-		key, _ := codec.New(table).AppendRow(nil, nil, r.values())
-		keys = append(keys, string(key[codec.PrefixLen:]))
-	}
-	return schema.KeySpan{Lo: []byte(slices.Min(keys)), Hi: codec.After([]byte(slices.Max(keys)))}
-}
-
-// loadGroup mostly leaves out those whose keys overlap, and otherwise leaves that to the catalog.
+// loadGroup takes all that wait.
 func (a *actor) loadGroup() {
 	a.author = &author{}
 	a.sleep(a.rand.IntN(300))
 	var members []*applicant
 	for _, next := range a.applicants {
 		defer func() { next.answered = true }()
-		overlaps := func(m *applicant) bool { return m.Keys().Overlaps(next.Keys()) }
-		if !slices.ContainsFunc(members, overlaps) || a.chance(0.3) {
-			members = append(members, next)
-		}
+		members = append(members, next)
 	}
 	a.applicants = nil
 	if len(members) == 0 {
 		return
 	}
-	var job fence.Job
-	token := a.token()
+	var opened fence.Claimed
+	sharer := members[0].job
+	request := fence.TickRequest{Token: a.token(), Name: sharer.Name(), Table: sharer.Table, Sharer: sharer.Hold()}
 	revision, err := a.update("open a group", func(tx *kv.Tx) (err error) {
-		job, err = fence.OpenGroup(tx, token, members[0].Hold, 0, clock)
+		opened, err = fence.OpenTick(tx, request, clock)
 		return err
 	})
-	if a.expect(err, fault.Fenced, fault.Conflict, fault.NotFound); err == nil && job.Epoch == 1 {
+	job := opened.Job
+	if a.expect(err, fault.SchemaChanged, fault.NotFound); err == nil && job.Epoch == 1 {
 		job.FillVersion(revision)
 		a.groups[job.Hold()] = members
 		a.drive(job, false)
@@ -157,15 +144,14 @@ func (c *coordinator) runGroup() error {
 }
 
 // observeMembers tells the model of the imports that a group has published. An undo must be able to tell them apart.
-func (a *actor) observeMembers(revision int64, published []*statement) {
+func (a *actor) observeMembers(revision int64, published []fence.Job) {
 	table := tableIn(a.fence.view)
-	for i, s := range published {
-		a.tables = append(a.tables, tableChange{at: mvcc.At(revision, 0), table: table, published: s})
+	for i, job := range published {
+		a.tables = append(a.tables, tableChange{at: mvcc.At(revision, 0), table: table, published: a.statements[job.Source]})
 		for _, other := range published[:i] {
 			a.count("imports published as one")
-			ours, theirs := keysOf(table, s.rows), keysOf(table, other.rows)
-			if string(ours.Lo) < string(theirs.Hi) && string(theirs.Lo) < string(ours.Hi) {
-				a.fail("undo: %v and %v have one version", s.rows, other.rows)
+			if job.RowTicket() == other.RowTicket() {
+				a.fail("undo: jobs %d and %d have one version and one ticket", job.ID, other.ID)
 			}
 		}
 	}
