@@ -190,14 +190,6 @@ func TestTheMembersOfAGroupThatFailsJoinAnother(t *testing.T) {
 	f.requireLoaded()
 }
 
-func TestAGroupThatSeesItsPublicationBeforeTheReplyTellsItsMembers(t *testing.T) {
-	f := startGrouping(t)
-	f.Hook("lose-publish-reply")
-	succeeds(t, f.together(f.batch(newRow(1)))[0])
-	require.Eventually(t, func() bool { return f.logged("loaded as one") == 1 }, time.Minute, 10*time.Millisecond)
-	require.Zero(t, f.logged("applying to another loader"))
-}
-
 func TestABatchThatIsTakenOverJoinsAGroup(t *testing.T) {
 	f := startGrouping(t)
 	planned := f.Hook("before-claim", "node-3")

@@ -8,7 +8,7 @@ var backups = []Mutation{
 	{"no-check-of-a-chain", "bulk/backup/inventory.go", "listing == c.Listing", "listing == c.Listing || MUTATED"},
 	{"no-missing-file-of-an-export", "bulk/source/exports.go", "if listed == nil {", "if listed == nil || MUTATED {"},
 	{"no-invalid-value-in-an-export", "bulk/export/values.go", "== invalid", "== invalid && !MUTATED"},
-	{"no-later-job-in-the-way-of-an-undo", "bulk/worker/undo.go", "later.Keys.Has(key)", "later.Keys.Has(key) && !MUTATED"},
+	{"no-later-job-in-the-way-of-an-undo", "bulk/worker/undo.go", "writer != 0", "writer != 0 && !MUTATED"},
 	{"no-later-job-in-the-way-of-an-undo", "bulk/worker/undo.go", "else if again {", "else if again && !MUTATED {"},
 	{"no-write-in-the-way-of-an-undo", "bulk/worker/undo.go", "same || err != nil", "same || err != nil || MUTATED"},
 	{"no-constraint-in-the-way-of-an-undo", "bulk/plan/undo.go", `added != ""`, `added != "" && !MUTATED`},

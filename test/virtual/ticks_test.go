@@ -256,6 +256,16 @@ func TestAGatewayFencesTheLoaderThatItHasLost(t *testing.T) {
 	})
 }
 
+func TestBatchesAreLoadedOnceIfTheReplyToTheirPublicationIsLost(t *testing.T) {
+	withTicks(t, func(k *ticking) {
+		defer testhook.Set("lose-publish-reply")()
+		for _, o := range k.together(k.batch("1,a,1", "reload"), k.batch("2,b,1", "skip_loaded")) {
+			require.EqualValues(k, 1, k.succeeds(o).Rows)
+		}
+		require.Equal(k, "1,a,1 2,b,1", k.rows())
+	})
+}
+
 func TestMigrationsGetTheirTurnsInAStreamOfBatches(t *testing.T) {
 	withTicks(t, func(k *ticking) {
 		defer noneAlone()()

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/job"
@@ -71,7 +70,7 @@ func (c *importing) apply(ctx context.Context, batch loader.Batch) (published bo
 		if err == nil && answer.Outcome != loader.Failed || ctx.Err() != nil {
 			return answer.Outcome == loader.Published || errors.Is(context.Cause(ctx), job.ErrPublished), context.Cause(ctx)
 		}
-		c.Log.Info("applying to another loader", "error", fault.From(err).Kind)
+		c.Log.Info("applying to another loader", "answered", err == nil)
 		if !c.InOutage() {
 			failed = append(failed, node.ID)
 		}

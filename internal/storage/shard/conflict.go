@@ -118,7 +118,7 @@ func (v *storeView) collisions(ctx context.Context, load *Load, found *findings)
 	}
 	// Older indexes come first, or an unfinished one could use up the limit and hide what decides the load's fate.
 	for _, f := range slices.SortedStableFunc(slices.Values(load.Files), func(a, b LoadFile) int { return cmp.Compare(a.Index, b.Index) }) {
-		if f.unique() && !f.Deletes && !f.Aside && err == nil {
+		if f.unique() && !f.Aside && !f.Deletes && err == nil {
 			err = v.collisionsOf(ctx, load, f, deleted, found)
 		}
 	}
