@@ -52,6 +52,9 @@ func (c *importing) runImport(ctx context.Context) error {
 	if published, err := c.tryInTick(ctx, p, guard); published || err != nil {
 		return err
 	}
+	if err := guard.checkLabel(ctx); err != nil {
+		return err
+	}
 	if err := c.StageDraft(ctx, p); err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func (c *importing) readBatch(ctx context.Context, p *plan.Plan, guard *reloadGu
 		Name: c.Name, Table: p.Table.ID, Generation: p.Generation, Shards: p.Table.Shards, Corrects: c.Job.Corrects,
 		Rows: r.rows[0], Digest: totals.Rows, Files: loaded.NewEntrant(guard.attemptOf(totals), files),
 	}
-	if len(r.rows) > 1 {
+	if batch.Files.Label = p.Options.Label; len(r.rows) > 1 {
 		batch.Rows = slices.Concat(r.rows...)
 	}
 	if p.NeedsDraft() {

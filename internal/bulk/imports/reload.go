@@ -55,10 +55,18 @@ func (c *importing) guardReload(ctx context.Context, p *plan.Plan) (*reloadGuard
 		return g, wire.Unmarshal(p.Verdict, &g.verdict)
 	case p.Options.MarkLoaded:
 		return g, g.markLoaded(ctx)
-	case p.Options.Label != "":
-		return g, g.opening.Wait()
 	}
 	return g, nil
+}
+
+// checkLabel comes before a job stages its own rows. A loader does it for those of a tick.
+func (g *reloadGuard) checkLabel(ctx context.Context) error {
+	if g.plan.Options.Label == "" || g.plan.Options.DryRun {
+		return nil
+	} else if err := g.opening.Wait(); err != nil {
+		return err
+	}
+	return g.ledger.CheckLabel(ctx, g.plan.Options.Label)
 }
 
 func (c *importing) newGuard(p *plan.Plan) *reloadGuard {
@@ -88,10 +96,8 @@ func (g *reloadGuard) open(ctx context.Context, job catalog.Job) (err error) {
 			return err
 		}
 	}
-	if g.attempt = a; options.Label == "" || options.DryRun {
-		return nil
-	}
-	return g.ledger.CheckLabel(ctx, options.Label)
+	g.attempt = a
+	return nil
 }
 
 // Enter is as in stage.Input.

@@ -1,6 +1,7 @@
 package loaded
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -32,12 +33,26 @@ func standing(marks []mark) []mark {
 
 // CheckLabel refuses a label of a table whose place this one has taken.
 func (l Ledger) CheckLabel(ctx context.Context, label string) error {
-	marks, err := l.lookUp(ctx, 1, func(int) []Digest { return []Digest{byLabel(label)} })
-	if marks[0] = standing(marks[0]); err != nil || len(marks[0]) == 0 {
-		return err
+	refusals, err := l.checkLabels(ctx, []string{label})
+	return cmp.Or(err, refusals[0])
+}
+
+// checkLabels is CheckLabel for several, of which some may be empty.
+func (l Ledger) checkLabels(ctx context.Context, labels []string) (refusals []error, _ error) {
+	marks, err := l.lookUp(ctx, len(labels), func(i int) []Digest {
+		if labels[i] == "" {
+			return nil
+		}
+		return []Digest{byLabel(labels[i])}
+	})
+	refusals = make([]error, len(labels))
+	for i := range marks {
+		if found := standing(marks[i]); len(found) > 0 {
+			refusals[i] = fault.New(fault.BadInput, "job %d has already loaded label '%s', into a table that job %d copied into this one",
+				found[0].Holding.Since.Job, labels[i], found[0].By.Job)
+		}
 	}
-	return fault.New(fault.BadInput, "job %d has already loaded label '%s', into a table that job %d copied into this one",
-		marks[0][0].Holding.Since.Job, label, marks[0][0].By.Job)
+	return refusals, err
 }
 
 // CheckAttach refuses the label of a job that has left out files or rows for the sake of a load that may be undone.

@@ -34,6 +34,8 @@ type Entrant struct {
 	Attempt Attempt
 	Files   Files
 	Reads   []Read
+	// Label is set if it has yet to be checked.
+	Label string
 	// MetAt, unless 0, is when rows of its input met stored ones. Relied is as in NoteMingled.
 	MetAt  mvcc.Timestamp `cbor:"-"`
 	Relied bool           `cbor:"-"`
@@ -68,7 +70,7 @@ func (e Entrant) record() attempt {
 	return own
 }
 
-// EnterTogether is EnterFiles and NoteMingled for each member of a tick. Of two with one file, the later has a rival.
+// EnterTogether is CheckLabel, EnterFiles and NoteMingled for each member of a tick. Of two with one file, the later has a rival.
 func (l Ledger) EnterTogether(ctx context.Context, tick catalog.Job, into *schema.Table, members []Entrant) ([]Verdict, error) {
 	party := &party{members: members, batches: make([]batch, len(members)), entered: make(chan struct{})}
 	party.gathering.Add(len(members))
@@ -84,9 +86,24 @@ func (l Ledger) EnterTogether(ctx context.Context, tick catalog.Job, into *schem
 			return err
 		})
 	}
+	var refusals []error
+	judges.Go(func() (err error) {
+		labels := make([]string, len(members))
+		for i, e := range members {
+			labels[i] = e.Label
+		}
+		refusals, err = l.checkLabels(ctx, labels)
+		return err
+	})
 	party.gathering.Wait()
 	party.enter(ctx, &writer{Ledger: l, job: tick, hasEnded: l.endedBefore(tick.ID)})
-	return verdicts, cmp.Or(judges.Wait(), party.err)
+	err := cmp.Or(judges.Wait(), party.err)
+	for i, refusal := range refusals {
+		if refusal != nil {
+			verdicts[i].Refusal = refusal.Error()
+		}
+	}
+	return verdicts, err
 }
 
 // party is the one transaction of a tick. Its found and err are set once entered is closed.

@@ -3,7 +3,6 @@ package loader
 import (
 	"bytes"
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"bulkhead/internal/data/columns"
@@ -14,6 +13,8 @@ type operation uint16
 
 const (
 	deletes operation = iota
+	// renews adds an entry under a key that is deleted. Only the nodes tell it from adds.
+	renews
 	adds
 	guards
 )
@@ -26,38 +27,39 @@ type file uint16
 
 const fileSize, positionBits = 2, 14
 
+func fileOf(op operation, position int) file { return file(op)<<positionBits | file(position) }
+
 func (f file) operation() operation { return operation(f >> positionBits) }
 func (f file) position() int        { return int(f & (1<<positionBits - 1)) }
 
 // add takes one of some entries, and returns its key.
 func (p *part) add(op operation, position int, entries *columns.Batch, i int) []byte {
 	start := len(*p) + fileSize
-	*p = part(Rows(binary.LittleEndian.AppendUint16(*p, uint16(op)<<positionBits|uint16(position))).appendAt(entries, i))
+	*p = part(Rows(binary.LittleEndian.AppendUint16(*p, uint16(fileOf(op, position)))).appendAt(entries, i))
 	return (*p)[start+lengthsSize:][:binary.LittleEndian.Uint32((*p)[start:])]
 }
 
-// eachFile visits them in order, each with its entries sorted.
-func (p part) eachFile(visit func(file, []row) error) error {
+// files returns the entries of each, sorted.
+func (p part) files() (map[file][]row, error) {
 	files := map[file][]row{}
 	for rest := Rows(p); len(rest) > 0; {
 		if len(rest) < fileSize {
-			return errMalformed
+			return nil, errMalformed
 		}
 		f := file(binary.LittleEndian.Uint16(rest))
 		entry, after, err := rest[fileSize:].cut()
 		if err != nil {
-			return err
+			return nil, err
 		}
 		files[f], rest = append(files[f], entry), after
 	}
-	for _, f := range slices.Sorted(maps.Keys(files)) {
-		slices.SortFunc(files[f], func(a, b row) int { return bytes.Compare(a.key, b.key) })
-		if err := visit(f, files[f]); err != nil {
-			return err
-		}
+	for _, entries := range files {
+		slices.SortFunc(entries, compareKeys)
 	}
-	return nil
+	return files, nil
 }
+
+func compareKeys(a, b row) int { return bytes.Compare(a.key, b.key) }
 
 // eachBatch visits some entries by column. A batch is valid only during the visit.
 func eachBatch(cutter *columns.Cutter, layout columns.Layout, entries []row, visit func(*columns.Batch) error) error {

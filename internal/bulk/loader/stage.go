@@ -1,31 +1,22 @@
 package loader
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"io"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
-	"bulkhead/internal/bulk/build"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/data/codec"
-	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/storage/replica"
 	"bulkhead/internal/storage/store"
 )
 
@@ -132,44 +123,4 @@ func (s *Service) check(ctx context.Context, shard int, sent *store.Load, applie
 		return none, fault.New(fault.Conflict, "shard %d has other files of tick %d", shard, sent.Job)
 	}
 	return s.Store.ObstaclesOf(ctx, shard, load, read, plan.MaxDuplicates)
-}
-
-type inMemory struct{ bytes.Buffer }
-
-func (*inMemory) Close() error { return nil }
-
-var cutters = sync.Pool{New: func() any { return new(columns.Cutter) }}
-
-// pack makes the files of one of a request's shards, and reads them back.
-func pack(ctx context.Context, table *codec.Table, req stageRequest, i int) (store.Load, verify.Report, error) {
-	load := store.Load{
-		Job: req.Hold.Job, Epoch: req.Hold.Epoch, Table: req.Table, Version: req.Version, ReadAt: req.Read.At, Shared: true, Inline: true,
-	}
-	cutter := cutters.Get().(*columns.Cutter)
-	var files []verify.File
-	err := req.Parts[i].eachFile(func(f file, entries []row) error {
-		if f.position() >= len(table.Schema.Indexes) {
-			return errMalformed
-		}
-		var content inMemory
-		config := build.Config{
-			Codec: table, Shard: req.Shards[i], Version: req.Version, Inline: true, Deletes: f.operation() == deletes, MaxFiles: 1,
-			Create: func(schema.IndexID) (io.WriteCloser, error) { return &content, nil },
-		}
-		err := build.Sorted(config, f.position(), func(add func(*columns.Batch) error) error {
-			return eachBatch(cutter, table.Layout(f.position()), entries, add)
-		})
-		index, sum := table.Schema.Indexes[f.position()], replica.File{Hash: xxh3.Hash128(content.Bytes()).Bytes(), Size: int64(content.Len())}
-		as := store.LoadFile{Index: index.ID, Unique: index.Unique, Deletes: config.Deletes, Aside: f.operation() == guards, File: sum}
-		if load.Files, load.Contents = append(load.Files, as), append(load.Contents, content.Bytes()); !as.Aside {
-			files = append(files, verify.File{Content: content.Bytes(), Hash: sum.Hash, Deletes: as.Deletes})
-		}
-		return err
-	})
-	if err != nil {
-		return load, verify.Report{}, errors.Join(err, ctx.Err())
-	}
-	cutters.Put(cutter)
-	report, err := verify.Files(ctx, table, req.Shards[i], req.Version, files)
-	return load, report, err
 }

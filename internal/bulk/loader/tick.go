@@ -69,6 +69,7 @@ func (l *line) runTick(life context.Context, members []*member) {
 		}
 		return
 	}
+	timeline.Watch(ctx)
 	defer steps.Close(slog.With("job", job.ID), "loader")
 	if _, err = goroutines.Try("a tick", func() (any, error) { return nil, t.run(ctx) }); err != nil {
 		t.fail(cmp.Or(context.Cause(ctx), err))

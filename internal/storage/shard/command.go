@@ -162,6 +162,8 @@ type LoadFile struct {
 	Deletes bool `cbor:",omitempty"`
 	// Aside marks a draft's rows whose keys were stored when it was built. In an inline load it marks the last file, if that only guards its keys.
 	Aside bool `cbor:",omitempty"`
+	// Plain marks the few deletions of an inline load, and the entries that take their keys. Only those are linked unpacked.
+	Plain bool `cbor:",omitempty" since:"7"`
 	// Kept marks a file of the draft, which gets the load's version when it is linked. The shard sets it.
 	Kept bool `cbor:",omitempty"`
 	replica.File

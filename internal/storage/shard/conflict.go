@@ -126,7 +126,7 @@ func (v *storeView) collisions(ctx context.Context, load *Load, found *findings)
 }
 
 func (v *storeView) collisionsOf(ctx context.Context, load *Load, f LoadFile, deleted deletedKeys, found *findings) error {
-	if load.Inline && len(deleted) == 0 {
+	if load.Inline && (len(deleted) == 0 || !f.Plain && slices.ContainsFunc(load.Files, LoadFile.isPlain)) {
 		return v.probeInline(ctx, load, f, found)
 	}
 	open := func() (*packed.Iter, error) { return v.m.openLoadFile(v.state.id, load, f) }

@@ -24,7 +24,7 @@ type inlineFiles struct {
 	// contents has a packed.Inline for each of its Files.
 	contents [][]byte
 	// ssts has the same runs as files, for the few readers that must seek in them.
-	ssts func() ([][]byte, error)
+	ssts []func() ([]byte, error)
 	// hashes has those of the unique keys, in order. Nearly every write is told by them that it meets no staged key.
 	hashes func() ([]uint64, error)
 }
@@ -79,13 +79,9 @@ func newInlineFiles(load *Load) *inlineFiles {
 	files, contents := load.Files, load.Contents
 	inline := &inlineFiles{contents: contents}
 	inline.hashes = sync.OnceValues(func() ([]uint64, error) { return hashKeys(files, contents) })
-	inline.ssts = sync.OnceValues(func() (ssts [][]byte, err error) {
-		for _, content := range contents {
-			sst, failure := packed.Inline(content).SST()
-			ssts, err = append(ssts, sst), errors.Join(err, failure)
-		}
-		return ssts, err
-	})
+	for _, content := range contents {
+		inline.ssts = append(inline.ssts, sync.OnceValues(packed.Inline(content).SST))
+	}
 	return inline
 }
 
@@ -106,6 +102,8 @@ func hashKeys(files []LoadFile, contents [][]byte) (hashes []uint64, err error) 
 	slices.Sort(hashes)
 	return hashes, err
 }
+
+func (f LoadFile) isPlain() bool { return f.Plain }
 
 // positionOf finds one of the load's Files.
 func (l *Load) positionOf(f LoadFile) int {
@@ -160,11 +158,11 @@ func (m *Machine) openLoadFile(shard int, load *Load, f LoadFile) (file *packed.
 }
 
 func (m *Machine) openInline(load *Load, f LoadFile) (*packed.Iter, error) {
-	ssts, err := load.inline.ssts()
+	sst, err := load.inline.ssts[load.positionOf(f)]()
 	if err != nil {
 		return nil, err
 	}
-	return packed.OpenFile(m.options, vfs.NewMemFile(ssts[load.positionOf(f)]))
+	return packed.OpenFile(m.options, vfs.NewMemFile(sst))
 }
 
 // probeInline is intersect for a file of an inline load that deletes nothing.
@@ -193,6 +191,9 @@ func (c *change) linkInline(load *Load) error {
 	c.m.inflow.seen.Store(true)
 	var runs []*packed.Run
 	for i, f := range load.Files {
+		if f.Plain {
+			continue
+		}
 		run, err := packed.Inline(load.inline.contents[i]).Store(c.batch)
 		if err == nil && f.Kept {
 			key, value := run.Restamp(load.Version)
@@ -204,5 +205,5 @@ func (c *change) linkInline(load *Load) error {
 		runs = append(runs, run)
 	}
 	c.mirror = append(c.mirror, func() { c.state.runs = c.state.runs.With(runs...) })
-	return nil
+	return c.linkUnpacked(load, LoadFile.isPlain)
 }

@@ -177,7 +177,7 @@ func (c *change) link(preparedAt mvcc.Timestamp, load *Load) error {
 		return err
 	} else if small {
 		c.keepRewritesOut()
-		return c.linkUnpacked(load)
+		return c.linkUnpacked(load, func(LoadFile) bool { return true })
 	}
 	if load.Inline {
 		return c.linkInline(load)

@@ -18,7 +18,7 @@ func (m *Machine) isSmallCorrection(shard int, load *Load) (bool, error) {
 	for _, f := range load.Files {
 		size += f.Size
 	}
-	if size > smallCorrection || !slices.ContainsFunc(load.Files, func(f LoadFile) bool { return f.Deletes }) {
+	if size > smallCorrection || slices.ContainsFunc(load.Files, LoadFile.isPlain) || !slices.ContainsFunc(load.Files, func(f LoadFile) bool { return f.Deletes }) {
 		return false, nil
 	} else if err := m.repair(shard, load.Attached()); err != nil {
 		return false, err
@@ -33,11 +33,11 @@ func (m *Machine) isSmallCorrection(shard int, load *Load) (bool, error) {
 	return unpacked <= smallUnpacked, nil
 }
 
-// linkUnpacked leaves the store as linking and then unpacking the load would.
-func (c *change) linkUnpacked(load *Load) error {
+// linkUnpacked leaves the store as linking and then unpacking some of the load's files would.
+func (c *change) linkUnpacked(load *Load, picks func(LoadFile) bool) error {
 	for _, deletes := range []bool{true, false} { // an entry takes the place of the tombstone that has its key
 		for _, f := range load.Files {
-			if f.Deletes == deletes {
+			if f.Deletes == deletes && picks(f) {
 				c.note(c.unpackFile(load, f))
 			}
 		}
