@@ -73,10 +73,9 @@ func TestStalledBatchesLeaveASeatForOthers(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		batch := f.send("IMPORT INTO t FROM " + f.file(firstBatchID, 1))
-		waited := len(batch) == 0
+		require.NotEmpty(f.t, batch)
 		f.await(batch)
 		f.finish(1)
-		knownbug.Open(f.t, "stalled-batches-take-all-seats", shows(waited, "the batch waited"))
 	})
 }
 

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"sync"
@@ -78,7 +79,7 @@ func costsOfBatches(t *testing.T, batches int, every, roundTrip time.Duration, c
 		time.Sleep(3 * time.Second)
 		spent.Sent, spent.CatalogWrites = wire.Sent().Plus(-1, before), catalog.JobWrites()-writes
 		for _, wait := range waits {
-			spent.RoundTrips = max(spent.RoundTrips, float64(wait)/float64(roundTrip))
+			spent.RoundTrips = max(spent.RoundTrips, float64(wait)/float64(cmp.Or(roundTrip, time.Millisecond)))
 		}
 		require.Equal(t, (warm+batches)*costedRows, count(t, c.Nodes[0].DB("d"), "SELECT COUNT(*) FROM t"))
 		return spent
@@ -87,9 +88,19 @@ func costsOfBatches(t *testing.T, batches int, every, roundTrip time.Duration, c
 	return spent
 }
 
-func TestCountBatches(t *testing.T) {
-	for _, correcting := range []bool{false, true} {
-		t.Run(fmt.Sprint("lone", correcting), func(t *testing.T) { costsOfBatches(t, 1, 0, 20*time.Millisecond, correcting) })
-		t.Run(fmt.Sprint("stream", correcting), func(t *testing.T) { costsOfBatches(t, 50, 200*time.Millisecond, 20*time.Millisecond, correcting) })
-	}
+func TestABatchWithCorrectionsTakesFewRoundTrips(t *testing.T) {
+	t.Parallel()
+	spent := costsOfBatches(t, 1, 0, 20*time.Millisecond, true)
+	require.LessOrEqual(t, spent.RoundTrips, 28.0)
+	require.LessOrEqual(t, spent.CatalogWrites, int64(3), "its tick is opened, published and settled")
+	require.LessOrEqual(t, spent.Sent.Messages, int64(1800))
+}
+
+func TestBatchesThatComeTogetherShareTheirWritesAndMessages(t *testing.T) {
+	t.Parallel()
+	const batches, ticks = 60, 8
+	spent := costsOfBatches(t, batches, 50*time.Millisecond, 0, true)
+	require.LessOrEqual(t, spent.CatalogWrites, int64(ticks+4), "one for each tick, and some to begin and end")
+	require.LessOrEqual(t, spent.Sent.Calls, int64(20*batches))
+	require.LessOrEqual(t, spent.Sent.Messages, int64(150*batches))
 }

@@ -54,7 +54,7 @@ func (c *importing) tryInTick(ctx context.Context, p *plan.Plan, guard *reloadGu
 	if err != nil { // it is read again, by the steps that know what to do about each failure
 		return false, ctx.Err()
 	}
-	batch.Member.Hold = c.Hold
+	batch.Member.Hold, batch.Patience = c.Hold, migrationPatience
 	return c.apply(ctx, batch)
 }
 

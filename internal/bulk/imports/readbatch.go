@@ -60,7 +60,7 @@ func (c *importing) readBatch(ctx context.Context, p *plan.Plan, guard *reloadGu
 		return batch, err
 	}
 	batch = loader.Batch{
-		Name: c.Name, Table: p.Table.ID, Generation: p.Generation, Shards: p.Table.Shards, Corrects: c.Job.Corrects,
+		Name: c.Name, Table: p.Table.ID, Generation: p.Generation, Shape: loader.ShapeOf(p.Table), Shards: p.Table.Shards, Corrects: c.Job.Corrects,
 		Rows: r.rows[0], Digest: totals.Rows, Files: loaded.NewEntrant(guard.attemptOf(totals), files),
 	}
 	if batch.Files.Label = p.Options.Label; len(r.rows) > 1 {

@@ -1,6 +1,7 @@
 package imports
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -25,8 +26,11 @@ import (
 // So if it takes long, or meets anything unusual, it becomes a job. That keeps the ticket of its rows.
 
 const (
-	// readPatience bounds its listing and reading, and loaderPatience its wait for each loader.
-	readPatience, loaderPatience = 2 * time.Second, 8 * time.Second
+	// readPatience bounds its listing and reading, and migrationPatience its wait for the table.
+	readPatience, migrationPatience = 2 * time.Second, 3 * time.Second
+	// After loadersPatience it tries no other loader. One that is alive answers long before loaderLimit, even if its
+	// ticks fail. To give up on that sooner would only spoil a tick whenever the cluster is slow.
+	loadersPatience, loaderLimit = 10 * time.Second, 40 * time.Second
 )
 
 // mayNeedNoRecord goes by the statement alone. A pattern may match a whole night, whose listing must not begin twice.
@@ -42,13 +46,9 @@ func (s *Service) tryUnrecorded(ctx context.Context, i Import, record *catalog.J
 	// An import outlives its connection.
 	ctx, cancel := wait.Until(context.WithoutCancel(ctx), s.Life.Done())
 	defer cancel()
-	now, view, err := s.Catalog.Now(ctx)
-	if err != nil {
+	now, _, err := s.Catalog.Now(ctx)
+	if err != nil || order.NumberAt(now) == 0 {
 		return nil, err
-	}
-	table, found := view.TableByID(i.Table.ID)
-	if !found || table.Generation != i.Table.Generation || order.NumberAt(now) == 0 {
-		return nil, nil
 	}
 	if i.Lender.Turn == "" {
 		record.Sent = order.NumberAt(now)
@@ -92,17 +92,17 @@ func (s *Service) readUnrecorded(
 		return batch, nil, err
 	}
 	batch.Member.Record, batch.Member.Place = &c.Job, i.Lender.Turn
-	batch.Sender = fmt.Sprint(s.Node, " ", i.Session)
+	batch.Sender, batch.Patience = fmt.Sprint(s.Node, " ", i.Session), min(migrationPatience, cmp.Or(i.LockWait/2, migrationPatience))
 	return batch, func() { s.batches.Release(bytes) }, nil
 }
 
 // handOver gives an error only if nobody can say what has become of the batch.
 func (s *Service) handOver(ctx context.Context, batch loader.Batch) (loader.Answer, error) {
 	var failed []placement.NodeID
-	for len(failed) < mostLoaders && ctx.Err() == nil {
+	for began := time.Now(); len(failed) < mostLoaders && time.Since(began) < loadersPatience && ctx.Err() == nil; {
 		node := s.loader.NodeFor(batch.Table, failed)
 		batch.Member.Token = rand.Text()
-		waiting, cancel := context.WithTimeout(ctx, loaderPatience)
+		waiting, cancel := context.WithTimeout(ctx, loaderLimit)
 		answer, err := loader.Load.Call(waiting, s.Client, node.Addr, batch)
 		if cancel(); err != nil {
 			answer, err = s.withdraw(ctx, batch.Member.Token)

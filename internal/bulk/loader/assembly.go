@@ -213,6 +213,9 @@ func (a *assembly) route(rows *columns.Batch, op operation) error {
 		if op == guards && position > 0 {
 			return nil
 		}
+		if op == adds && codec.CheckKeys(entries) != nil { // the index may be newer than the batch
+			return errAlone
+		}
 		index := a.codec.Schema.Indexes[position]
 		for i, shard := range shards {
 			key := a.parts[shard].add(op, position, entries, i)

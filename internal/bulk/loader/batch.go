@@ -2,6 +2,9 @@ package loader
 
 import (
 	"encoding/binary"
+	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
@@ -21,10 +24,10 @@ const Load = wire.Method[Batch, Answer]("loader.load")
 type Batch struct {
 	Member fence.Member
 	Name   catalog.Name
-	// Table and Generation are what it was read for.
-	Table      schema.TableID
-	Generation uint64
-	Shards     int
+	// Table, Generation and Shape are what it was read for.
+	Table             schema.TableID
+	Generation, Shape uint64
+	Shards            int
 	// Rows are in the order of the input, and Digest is what their readers made of them.
 	Rows   Rows
 	Digest verify.Digest
@@ -34,6 +37,15 @@ type Batch struct {
 	Files       loaded.Entrant
 	// Sender is the same for the batches of one connection, of which each waits for the one before it.
 	Sender string
+	// Patience is how long it may wait for a migration.
+	Patience time.Duration
+}
+
+// ShapeOf stands for all that a table's rows are made and judged by. A loader derives their entries itself, so no
+// batch need be read again for an index build.
+func ShapeOf(t *schema.Table) uint64 {
+	encoded, _ := wire.Marshal([]any{t.Columns, t.Visible, t.Indexes[0], t.Checks, t.Unproven}) // the catalog has stored it
+	return xxh3.Hash(encoded)
 }
 
 // Outcome is what has become of a batch for certain.

@@ -42,6 +42,9 @@ type tick struct {
 	shards []int
 }
 
+// longestTick outlasts the loss of a zone.
+const longestTick = 15 * time.Second
+
 var (
 	errSpoiled = fault.New(fault.Conflict, "a batch has left its tick")
 	errTooSlow = fault.New(fault.Unavailable, "the tick took too long")
@@ -49,7 +52,7 @@ var (
 
 // runTick answers some of the members. The others must wait for the next.
 func (l *line) runTick(life context.Context, members []*member) {
-	ctx, cancel := context.WithTimeoutCause(yield.Exempt(life), l.StallLimit()/2, errTooSlow)
+	ctx, cancel := context.WithTimeoutCause(yield.Exempt(life), min(longestTick, l.StallLimit()/2), errTooSlow)
 	defer cancel()
 	steps := new(timeline.Timeline)
 	ctx = steps.Attach(ctx)
@@ -125,7 +128,7 @@ func (t *tick) board(ctx context.Context) (stored storedRows, err error) {
 		return nil, err
 	}
 	t.keep(func(m *member) bool {
-		if m.Generation != t.job.Generation {
+		if !m.carryOver(t.codec.Schema) {
 			m.refuse(errStale)
 		}
 		return !m.isAnswered
