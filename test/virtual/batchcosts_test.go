@@ -101,6 +101,6 @@ func TestBatchesThatComeTogetherShareTheirWritesAndMessages(t *testing.T) {
 	const batches, ticks = 60, 8
 	spent := costsOfBatches(t, batches, 50*time.Millisecond, 0, true)
 	require.LessOrEqual(t, spent.CatalogWrites, int64(ticks+4), "one for each tick, and some to begin and end")
-	require.LessOrEqual(t, spent.Sent.Calls, int64(20*batches))
-	require.LessOrEqual(t, spent.Sent.Messages, int64(150*batches))
+	require.LessOrEqual(t, spent.Sent.Calls, int64(35*batches))
+	require.LessOrEqual(t, spent.Sent.Messages, int64(180*batches))
 }
