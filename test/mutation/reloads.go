@@ -22,7 +22,7 @@ var reloads = []Mutation{
 	{"no-files-behind-a-label", "bulk/imports/attach.go", "case byName || read.Rows == 0:", "case byName || read.Rows == 0 || MUTATED:"},
 	{"no-source-behind-a-label", "bulk/loaded/labels.go", "if from.ID == l.Table {", "if from.ID == l.Table || MUTATED {"},
 	{"no-undo-behind-a-label", "bulk/loaded/labels.go", "DuplicateRows == 0", "DuplicateRows == 0 || MUTATED"},
-	{"no-inherited-label", "bulk/loaded/labels.go", "len(marks[0]) == 0 {", "len(marks[0]) == 0 || MUTATED {"},
+	{"no-inherited-label", "bulk/loaded/labels.go", "len(found) > 0 {", "len(found) > 0 && !MUTATED {"},
 	{"no-twin-in-the-way-of-an-undo", "bulk/worker/putback.go", "if undo.PutBack == nil {", "if undo.PutBack == nil || MUTATED {"},
 	{"no-doubt-of-an-undone-copy", fenceDir + "lineage.go", "if undone == nil {", "if undone == nil || MUTATED {"},
 	{"no-pair-without-keys", "bulk/lineup/census.go", "} else if r.By == Always {", "} else if r.By == Always && !MUTATED {"},

@@ -24,7 +24,7 @@ var errUnsuited = errors.New("no tick takes such a batch")
 // fitsTick goes by what is known before the files are read.
 func (s *Service) fitsTick(p *plan.Plan) bool {
 	_, hasProvenance := p.Table.Provenance()
-	isPlain := !p.Options.MarkLoaded && !p.Options.Dialect.Kind.IsLake() && !(p.NeedsDraft() && codec.New(p.Table).HasOldKey())
+	isPlain := !p.Options.MarkLoaded && !p.Options.Dialect.Kind.IsLake() && (!p.NeedsDraft() || !codec.New(p.Table).HasOldKey())
 	return hasProvenance && isPlain && 0 < p.Files && p.Files <= loaded.MostEntrantFiles && weightOf(p) <= s.loader.LargestBatch(p.Table.Shards)
 }
 
