@@ -67,6 +67,17 @@ func TestTheCheckerTellsSoundHistoriesFromDoctoredOnes(t *testing.T) {
 	indexes := func() *step {
 		return at(4, 5, altering("g", "INDEX", func(_ moment, t *table) { t.hasUnique = true }), "")
 	}
+	slowly := func(rows int) *step {
+		s := deletes(2, 9, rows)
+		s.place.unqueued = true
+		return s
+	}
+	skips := func(id int64) *step {
+		return at(5, 6, importOf(load{table: "a", batch: rowsOf("z", id), onDuplicate: "skip"}), loadAnswer(0, 1, 0))
+	}
+	inserts := at(3, 4, &step{tables: []string{"a"}, effect: func(m moment) []result {
+		return []result{commit(m, "a", change{m.step, nil, rowsOf("insert", 2).rows}, "")}
+	}}, "")
 	first, removal := adds(0, 1, "a", 1), deletes(2, 3, 1)
 	stored := loadAnswer(1, 0, 0)
 
@@ -76,6 +87,9 @@ func TestTheCheckerTellsSoundHistoriesFromDoctoredOnes(t *testing.T) {
 		"a stale read":  {[]*step{adds(0, 3, "a", 1), sees(2, "a")}, []*step{adds(0, 1, "a", 1), sees(2, "a")}},
 		"a read that goes back": {
 			[]*step{adds(0, 5, "a", 1), sees(1, "a"), sees(2, "a", 1)}, []*step{adds(0, 5, "a", 1), sees(1, "a", 1), sees(2, "a")},
+		},
+		"a skipped row that goes": {
+			[]*step{first, slowly(1), inserts, skips(2), sees(7, "a", 1, 2)}, []*step{first, slowly(1), inserts, skips(1), sees(7, "a", 1, 2)},
 		},
 		"a wrong count":              {[]*step{first, deletes(2, 3, 1)}, []*step{first, deletes(2, 3, 0)}},
 		"half of an unknown outcome": {[]*step{unknownImport(), sees(6, "a")}, []*step{unknownImport(), sees(6, "a", 1)}},
