@@ -20,3 +20,7 @@ My guess was that reading each file once had brought back 0.6.0's 1.8 floors and
 
 A worker was busy for 21 to 22 s, of which its process had 9 to 10. The rest went to the tunnel and the hypervisor. It idled at the start, for 1 to 1.5 s between tasks and builds, and for 2.5 to 4 s behind the slowest machine's last build.
 Hashing the staged files again before the publication took 1 to 6 s, with all but the slowest machine idle. Entering 80,000 files in the ledger took the coordinator 13.5 s, which was longer than the builds.
+
+## Do the idle seconds go?
+
+Work lists, overtaking slow machines early, and a ledger that helpers write each aim at one of those gaps. One machine has no slow machines and no busy coordinator, so it cannot say what they gain.
