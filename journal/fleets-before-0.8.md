@@ -24,3 +24,13 @@ Hashing the staged files again before the publication took 1 to 6 s, with all bu
 ## Do the idle seconds go?
 
 Work lists, overtaking slow machines early, and a ledger that helpers write each aim at one of those gaps. One machine has no slow machines and no busy coordinator, so it cannot say what they gain.
+
+The floor was 11.8 s, and the nights had 80,000 files. The first row met cold machines. The sums were right.
+
+| In this order | Nights, s |
+|---|---|
+| All three (`cf652c79`) | 25.5, 23.6, 24.3 |
+| And the shuffle's last round beside the last tasks (`0d42f9e1`) | 22.7, 21.0, 21.5 |
+| None of them (`c056199a`) | 22.9, 22.1, 22.8 |
+
+They gain a second, for 1.8 floors. A worker is busy for 17 s and idles for 3.5, against 4.6. So even with no idle time the night would take 1.45 floors.
