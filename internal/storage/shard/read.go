@@ -55,6 +55,14 @@ func (m *Machine) view(s *state) (storeView, error) {
 	return storeView{m, s, iter, s.installs}, err
 }
 
+// viewOf is view for a caller that holds no lock.
+func (m *Machine) viewOf(shard int) (storeView, error) {
+	s := m.shard(shard)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return m.view(s)
+}
+
 // data returns the shard's data before the change.
 func (c *change) data() (*packed.Iter, error) {
 	c.state.mu.RLock()

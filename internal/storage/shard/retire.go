@@ -132,10 +132,7 @@ func (m *Machine) wantsRetired(ctx context.Context, shard int, own, other *Load)
 	if other.Retires == nil {
 		return false, nil
 	}
-	s := m.shard(shard)
-	s.mu.RLock()
-	v, err := m.view(s)
-	s.mu.RUnlock()
+	v, err := m.viewOf(shard)
 	if err != nil {
 		return false, err
 	}
