@@ -62,16 +62,16 @@ type share struct {
 // assemble is step 2. It leaves out the members that must go alone, or later.
 func (t *tick) assemble(ctx context.Context, stored storedRows) *assembly {
 	defer timeline.Begin(ctx, "assemble")()
-	table, rows := t.codec.Schema, 0
+	table, rows, bytes := t.codec.Schema, 0, 0
 	indexes := make([]int, len(table.Indexes))
 	for i := range indexes {
 		indexes[i] = i
 	}
 	for _, m := range t.members {
-		rows += len(m.rows)
+		rows, bytes = rows+len(m.rows), bytes+len(m.Rows)
 	}
 	a := &assembly{
-		tick: t, stored: stored, takers: encode.NewTakers(ctx, t.codec, t.removals), parts: make([]part, table.Shards),
+		tick: t, stored: stored, takers: encode.NewTakers(ctx, t.codec, t.removals), parts: newParts(table.Shards, bytes),
 		claims: make(map[uint64]claim, 2*rows), nextPlace: t.job.ID + 1, streams: encode.NewStreams(t.codec, indexes), stamper: t.codec.NewStamper(),
 	}
 	t.keep(func(m *member) bool {

@@ -22,6 +22,16 @@ const (
 // part is a shard's entries of one tick, in any order. Each is as in Rows, after its file.
 type part []byte
 
+// newParts returns one for each shard, with room for the entries that some bytes of rows usually have.
+func newParts(shards, rowBytes int) []part {
+	each := 2 * rowBytes / shards
+	room, parts := make(part, shards*each), make([]part, shards)
+	for i := range parts {
+		parts[i] = room[i*each:][:0:each]
+	}
+	return parts
+}
+
 // file has an operation, and below it the position of an index.
 type file uint16
 
