@@ -213,6 +213,7 @@ func TestABatchWithNoRecordEndsWithItsGatewayAndItsLabelIsExact(t *testing.T) {
 						statements = append(statements, k.batch(fmt.Sprintf("%d,c%[1]d,1", node), fmt.Sprintf("label = 'l%d'", node)))
 						all = append(all, k.send(node, statements[node]))
 					}
+					defer noneAlone()() // not even for the keys that a lost tick still guards
 					k.Nodes[victim].Kill()
 					release()
 					survivor := (victim + 1) % len(all)

@@ -71,6 +71,9 @@ func (c *importing) apply(ctx context.Context, batch loader.Batch) (published bo
 			return answer.Outcome == loader.Published || errors.Is(context.Cause(ctx), job.ErrPublished), context.Cause(ctx)
 		}
 		c.Log.Info("applying to another loader", "answered", err == nil)
+		if err != nil {
+			_, _ = c.Catalog.LeaveLoader(ctx, batch.Table, node.ID, "") // or its ticks end with its lease
+		}
 		if !c.InOutage() {
 			failed = append(failed, node.ID)
 		}

@@ -109,7 +109,7 @@ func (s *Service) handOver(ctx context.Context, batch loader.Batch) (loader.Answ
 		waiting, cancel := context.WithTimeout(ctx, loaderLimit)
 		answer, err := loader.Load.Call(waiting, s.Client, node.Addr, batch)
 		if cancel(); err != nil {
-			answer, err = s.withdraw(ctx, batch.Member.Token)
+			answer, err = s.withdraw(ctx, batch, node.ID)
 		}
 		if err != nil || answer.Outcome != loader.Failed {
 			return answer, err
@@ -120,8 +120,8 @@ func (s *Service) handOver(ctx context.Context, batch loader.Batch) (loader.Answ
 }
 
 // withdraw fences a loader that has not answered.
-func (s *Service) withdraw(ctx context.Context, token string) (loader.Answer, error) {
-	id, err := s.Catalog.Withdraw(ctx, token)
+func (s *Service) withdraw(ctx context.Context, batch loader.Batch, node placement.NodeID) (loader.Answer, error) {
+	id, err := s.Catalog.LeaveLoader(ctx, batch.Table, node, batch.Member.Token)
 	if id == 0 || err != nil {
 		return loader.Answer{Outcome: loader.Failed}, err
 	}

@@ -44,6 +44,7 @@ type stageResult struct {
 
 func (r *stageResult) merge(other stageResult) {
 	r.Report.Merge(other.Report)
+	r.Rivals = append(r.Rivals, other.Rivals...)
 	r.Taken, r.Outdated = append(r.Taken, other.Taken...), append(r.Outdated, other.Outdated...)
 }
 

@@ -46,8 +46,9 @@ type tick struct {
 const longestTick = 15 * time.Second
 
 var (
-	errSpoiled = fault.New(fault.Conflict, "a batch has left its tick")
-	errTooSlow = fault.New(fault.Unavailable, "the tick took too long")
+	errSpoiled   = fault.New(fault.Conflict, "a batch has left its tick")
+	errOtherTick = fault.New(fault.Conflict, "another tick has some of the same keys or files")
+	errTooSlow   = fault.New(fault.Unavailable, "the tick took too long")
 )
 
 // runTick answers some of the members. The others must wait for the next.
@@ -189,6 +190,14 @@ func (t *tick) keep(stays func(*member) bool) {
 
 // heed is errSpoiled if the shards or the ledger have found anything against a member.
 func (t *tick) heed(a *assembly, staged stageResult, verdicts []loaded.Verdict) error {
+	rivals := staged.Rivals
+	for _, v := range verdicts {
+		rivals = append(rivals, v.Rivals...)
+	}
+	// Another tick is most likely one that the members have left. To send them all away would cost a load for each.
+	if len(rivals) > 0 && !slices.Contains(rivals, t.job.ID) && t.Catalog.AreTicks(rivals) {
+		return errOtherTick
+	}
 	for _, key := range staged.Taken {
 		m, err := a.ownerOf(key)
 		if err != nil {

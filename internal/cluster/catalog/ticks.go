@@ -68,13 +68,31 @@ func (c *Catalog) CloseTick(ctx context.Context, unused Hold, linked []uint64) e
 	return c.updateRehearsed(ctx, func(tx *kv.Tx) error { return fence.CloseTick(tx, unused, linked, time.Now()) })
 }
 
-// Withdraw is fence.Withdraw. After an error the batch may have been published, or may yet be.
-func (c *Catalog) Withdraw(ctx context.Context, token string) (job uint64, _ error) {
+// LeaveLoader is fence.AbortTicks, and fence.Withdraw for a batch that has a token.
+// After an error that batch may have been published, or may yet be.
+func (c *Catalog) LeaveLoader(ctx context.Context, table schema.TableID, loader placement.NodeID, token string) (job uint64, _ error) {
+	leave := func(tx *kv.Tx) (job uint64, _ error) {
+		if token != "" {
+			job = fence.Withdraw(tx, token)
+		}
+		if job == 0 {
+			fence.AbortTicks(tx, table, loader, time.Now())
+		}
+		return job, nil
+	}
 	err := c.decide(ctx, func(ctx context.Context) (err error) {
-		job, err = rehearsedResult(ctx, c, func(tx *kv.Tx) (uint64, error) { return fence.Withdraw(tx, token), nil })
+		job, err = rehearsedResult(ctx, c, leave)
 		return err
 	})
 	return job, err
+}
+
+// AreTicks reports whether this node knows all of some jobs to be ticks.
+func (c *Catalog) AreTicks(jobs []uint64) bool {
+	return !slices.ContainsFunc(jobs, func(id uint64) bool {
+		job, _ := c.UnsettledJob(id)
+		return job.Kind != fence.Tick
+	})
 }
 
 // HoldsUp reports whether this node knows of a ticket that waits for a job's. The channel is closed once that may have changed.

@@ -12,6 +12,8 @@ import (
 type Obstacles struct {
 	// Taken are another row's, or a running job's. Outdated are of rows that have changed since the load read them.
 	Taken, Outdated [][]byte `cbor:",omitempty"`
+	// Rivals are those jobs.
+	Rivals []uint64 `cbor:",omitempty"`
 }
 
 // ErrRivalLeft is for a load whose keys must be checked again.
@@ -25,6 +27,7 @@ func (s *Store) ObstaclesOf(ctx context.Context, id int, load *Load, read mvcc.S
 		if err != nil {
 			return err
 		} else if len(rivals) > 0 {
+			found.Rivals = rivals
 			return s.addContested(&found, id, load, rivals)
 		}
 		found.Taken, err = s.replica(id).Conflicts(ctx, load.ID(), limit)

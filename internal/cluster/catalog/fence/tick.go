@@ -264,6 +264,15 @@ func Withdraw(tx *kv.Tx, token string) (job uint64) {
 	return job
 }
 
+// AbortTicks ends those of a table that a loader has, whose batches are about to go to another. They would be its rivals.
+func AbortTicks(tx *kv.Tx, table schema.TableID, loader placement.NodeID, now time.Time) {
+	for _, id := range Sharers(tx, table) {
+		if job, _ := activeJob(tx, id); job.Kind == Tick && job.Coordinator == loader {
+			fail(tx, job, fault.New(fault.Unavailable, "a batch has lost the tick's loader"), now)
+		}
+	}
+}
+
 // publishMembers is part of a tick's publication, which stores the table afterwards.
 func (j Job) publishMembers(tx *kv.Tx, table *schema.Table, p Publication, now time.Time) error {
 	for _, m := range p.Members {
