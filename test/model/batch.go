@@ -72,15 +72,22 @@ func (c *client) newRows(source string, shape batchShape) batch {
 
 // newBatch also writes the files.
 func (c *client) newBatch(shape batchShape) batch {
-	b := c.newRows(fmt.Sprint("batch-", c.fresh()), shape)
+	number := c.fresh()
+	b := c.newRows(fmt.Sprint("batch-", number), shape)
 	b.url = c.url(b.name + "/*.csv")
 	file := 0
 	for rows := range slices.Chunk(b.rows, 1+shape.rows/pick(c, 1, 1, 3)) {
 		c.cluster.WriteFile(fmt.Sprintf("%s/%d.csv", b.name, file), strings.ReplaceAll(columns, " ", "")+"\n"+c.csv(rows, shape.pad))
 		file++
 	}
+	if file == 1 && number%3 != 0 {
+		b.url = strings.Replace(b.url, "/*.csv", onlyFile, 1)
+	}
 	return b
 }
+
+// onlyFile names a batch's in full. It may then join a tick before it is a job.
+const onlyFile = "/0.csv"
 
 // slowBatch is newBatch for an import that may be long. In the object store, half of them are slow to list or to read.
 func (c *client) slowBatch(shape batchShape) batch {

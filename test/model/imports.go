@@ -35,7 +35,7 @@ func importBatch(c *client) {
 	}
 }
 
-// importBurst sends batches together, so that they may be loaded as a group.
+// importBurst sends batches together, so that they may be loaded in one tick.
 func importBurst(c *client) {
 	var senders sync.WaitGroup
 	for range 3 {

@@ -32,6 +32,12 @@ func (s *step) skips() bool {
 	return strings.Contains(s.text, "'skip'") || strings.Contains(s.text, " IGNORE INTO ")
 }
 
+// mayHaveNoRecord reports whether the step is an import that a replace_where may not know of.
+func (s *step) mayHaveNoRecord() bool {
+	isJob := func(option string) bool { return strings.Contains(s.text, option) }
+	return strings.Contains(s.text, onlyFile) && !slices.ContainsFunc([]string{"detached", "skip_loaded", "replace_where", "ALSO INTO"}, isJob)
+}
+
 // takesSkipped reports whether an unqueued removal picks a row whose key a later import has skipped.
 func (s *step) takesSkipped(t *table, picked []row) bool {
 	return s.place.unqueued && t.keyed && slices.ContainsFunc(t.changes, func(c pastChange) bool {
@@ -80,7 +86,7 @@ func (s *step) waitsFor(earlier *step, now state) bool {
 			return s.answer != skippedAnswer && now[name].keyed && slices.Contains(s.place.keys, r.id)
 		}
 		return slices.Contains(earlier.place.empties, name) ||
-			s.place.removes == name && slices.Contains(earlier.place.imports, name) ||
+			s.place.removes == name && slices.Contains(earlier.place.imports, name) && !earlier.mayHaveNoRecord() ||
 			slices.ContainsFunc(earlier.doomed(name, now[name]), hasItsKey)
 	})
 }
