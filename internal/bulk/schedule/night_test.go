@@ -45,7 +45,9 @@ type night struct {
 	nodes, shardsPerNode int
 	// lapses is the share of machines and stores that are slow for five seconds of each phase.
 	lapses float64
-	seed   uint64
+	// laggards is the share that have a third to a half of the usual speed throughout.
+	laggards float64
+	seed     uint64
 	// coordinated adds the listing and the coordinator's core to the encoding.
 	coordinated bool
 
@@ -57,6 +59,8 @@ type night struct {
 type phase struct {
 	took, least float64
 	calls       int
+	// guests counts the builds away from their owners, and strangers those of them on a node with no replica.
+	guests, strangers int
 }
 
 func (n *night) now() time.Time { return time.Unix(0, 0).Add(n.elapsed) }
@@ -68,6 +72,11 @@ func (n *night) machines(count int) []machine {
 		all[i].speed = (1 + random.Float64()) / 1.5
 		if from := time.Duration(random.Float64() * float64(10*time.Second)); random.Float64() < n.lapses {
 			all[i].slowFrom, all[i].slowUntil = from, from+5*time.Second
+		}
+	}
+	for i := range all {
+		if random.Float64() < n.laggards {
+			all[i].speed = (2 + random.Float64()) / 6
 		}
 	}
 	return all
@@ -249,6 +258,10 @@ func (n *night) build() (p phase) {
 			b := &building{Attempt: a, cost: buildSeconds / shards, holders: units[a.Unit].Hosts}
 			if a.Node != units[a.Unit].Owner {
 				b.cost *= handicap
+				p.guests++
+			}
+			if !slices.Contains(b.holders, a.Node) {
+				p.strangers++
 			}
 			running = append(running, b)
 			p.calls++
@@ -323,8 +336,9 @@ func meanOf(seeds int, n night, run func(*night) phase) (mean phase) {
 		p := run(&n)
 		mean.took += p.took / float64(seeds)
 		mean.least += p.least / float64(seeds)
-		mean.calls += p.calls / seeds
+		mean.calls, mean.guests, mean.strangers = mean.calls+p.calls, mean.guests+p.guests, mean.strangers+p.strangers
 	}
+	mean.calls, mean.guests, mean.strangers = mean.calls/seeds, mean.guests/seeds, mean.strangers/seeds
 	return mean
 }
 
@@ -366,21 +380,24 @@ func TestAStallOfAllDisksHasFewShardsBuiltAgain(t *testing.T) {
 // BenchmarkModelledNight reports virtual seconds, which are the same on any machine.
 func BenchmarkModelledNight(b *testing.B) {
 	report := func(name string, n night, run func(*night) phase) {
-		b.Run(fmt.Sprintf("lapses=%v/%s", n.lapses, name), func(b *testing.B) {
+		b.Run(fmt.Sprintf("nodes=%d/lapses=%v/laggards=%v/%s", n.nodes, n.lapses, n.laggards, name), func(b *testing.B) {
 			for b.Loop() {
 				p := meanOf(20, n, run)
 				b.ReportMetric(p.took, "s")
 				b.ReportMetric(p.took-p.least, "s-lost")
 				b.ReportMetric(float64(p.calls), "calls")
+				b.ReportMetric(float64(p.guests), "guests")
+				b.ReportMetric(float64(p.strangers), "strangers")
 			}
 		})
 	}
-	for _, lapses := range []float64{0, 0.03} {
-		report("encode", night{nodes: 399, shardsPerNode: 1, lapses: lapses}, func(n *night) phase { return n.encode(b) })
-		coordinated := night{nodes: 399, shardsPerNode: 1, lapses: lapses, coordinated: true}
-		report("coordinated", coordinated, func(n *night) phase { return n.encode(b) })
-		for _, shards := range []int{2, 8, 16, 32} {
-			report(fmt.Sprint("build/shardsPerNode=", shards), night{nodes: 399, shardsPerNode: shards, lapses: lapses}, (*night).build)
+	for _, n := range []night{{nodes: 96, laggards: 0.04}, {nodes: 399}, {nodes: 399, lapses: 0.03}, {nodes: 399, laggards: 0.04}} {
+		n.shardsPerNode = 1
+		report("encode", n, func(n *night) phase { return n.encode(b) })
+		n.coordinated = true
+		report("coordinated", n, func(n *night) phase { return n.encode(b) })
+		for _, n.shardsPerNode = range []int{2, 4, 8} {
+			report(fmt.Sprint("build/shardsPerNode=", n.shardsPerNode), n, (*night).build)
 		}
 	}
 }
