@@ -147,15 +147,20 @@ func (s *Server) answer(st *stream, others int) {
 	k := kindReply
 	message, err := s.dispatch(st, others)
 	if err != nil {
-		flat := fault.From(err)
-		if flat.Kind == fault.Internal && errors.Is(err, context.Canceled) {
-			flat.Kind = fault.Unavailable // if the caller is still there, this member is stopping
-		}
-		k, message = kindFailure, must(Marshal(flat))
+		k, message = kindFailure, must(Marshal(Flatten(err)))
 	}
 	if st.ctx.Err() == nil {
 		_ = st.session.sendMessage(st.ctx, k, st.id, message) // it fails only if the caller has left
 	}
+}
+
+// Flatten returns a handler's error as its caller is to see it, or nil.
+func Flatten(err error) *fault.Error {
+	flat := fault.From(err)
+	if errors.Is(err, context.Canceled) && flat.Kind == fault.Internal {
+		flat.Kind = fault.Unavailable // if the caller is still there, this member is stopping
+	}
+	return flat
 }
 
 func (s *Server) dispatch(st *stream, others int) (response []byte, err error) {

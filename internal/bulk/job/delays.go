@@ -9,12 +9,12 @@ import (
 	"bulkhead/internal/bulk/worker"
 )
 
-// watchDelays keeps the job's explanation of its pace up to date: every two seconds, and less often in a fleet of over 100.
+// watchDelays keeps the job's explanation of its pace up to date: every two seconds, and less often in a fleet of over 40.
 func (c *Coordinator) watchDelays(ctx context.Context) {
 	layout, _ := c.Catalog.Map()
 	// A node that has stopped answering keeps its last figures.
 	nodes := map[string]delay.Totals{}
-	for wait.Sleep(ctx, max(2*time.Second, time.Duration(len(layout.Nodes))*20*time.Millisecond)) {
+	for wait.Sleep(ctx, max(2*time.Second, time.Duration(len(layout.Nodes))*50*time.Millisecond)) {
 		if c.Progress.isIdle() {
 			continue
 		}

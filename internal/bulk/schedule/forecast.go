@@ -3,7 +3,10 @@ package schedule
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
+
+	"bulkhead/internal/cluster/placement"
 )
 
 const (
@@ -11,6 +14,10 @@ const (
 	handicap = 1.3
 	// inertia is the weight of a node's earlier units in its pace.
 	inertia = 0.3
+	// A straggler has taken so many times as long as usual, and at least leastStraggle.
+	straggles, leastStraggle = 2.5, 2 * time.Second
+	// If more than one node in stragglerShare has one, the cause is common to all.
+	stragglerShare = 16
 )
 
 // pace is the nanoseconds for which a unit of size 1 holds a slot, and 0 while that is unknown.
@@ -30,6 +37,8 @@ type forecast struct {
 	pace pace
 	// ends is how long they would need for all that is left, if it could be shared out evenly.
 	ends time.Duration
+	// each is the size of that for one slot. It is known even if the pace is not.
+	each float64
 }
 
 func (s *Scheduler) foresee(now time.Time) forecast {
@@ -42,20 +51,87 @@ func (s *Scheduler) foresee(now time.Time) forecast {
 		if slots += float64(n.Slots); n.pace > 0 {
 			known, speed = known+float64(n.Slots), speed+float64(n.Slots)/float64(n.pace)
 		}
-		for _, id := range n.running {
-			size := s.units[id].size()
-			left += max(size-float64(s.age(id, n.ID, now))/float64(cmp.Or(n.pace, math.MaxFloat32)), size/4)
-		}
+		left += s.backlog(n, now)
 	}
 	if known == 0 || len(s.running) == 0 { // no estimate may keep every node waiting
-		return forecast{}
+		return forecast{each: left / max(slots, 1)}
 	}
 	usual := pace(known / speed)
-	return forecast{usual, usual.of(left / slots)}
+	return forecast{usual, usual.of(left / slots), left / slots}
+}
+
+// backlog is the size of what a node has been given, and has probably not done.
+func (s *Scheduler) backlog(n *node, now time.Time) (left float64) {
+	for _, id := range n.running {
+		size := s.units[id].size()
+		left += max(size-float64(s.age(id, n.ID, now))/float64(cmp.Or(s.paceOf(n, now), math.MaxFloat32)), size/4)
+	}
+	for _, id := range n.queued {
+		left += s.units[id].size()
+	}
+	return left
+}
+
+// shareOf is the size of what a node would do of all that is left.
+func (s *Scheduler) shareOf(n *node, now time.Time) float64 {
+	share := s.forecast.each * float64(n.Slots)
+	if s.forecast.pace > 0 {
+		share *= float64(s.forecast.pace / s.paceOf(n, now))
+	}
+	return share
+}
+
+// quickest returns the position of the host that has been so far, or 0 if that is unknown.
+func (s *Scheduler) quickest(hosts []placement.NodeID, now time.Time) (best int) {
+	paceOf := func(i int) pace {
+		if n := s.node(hosts[i]); n.pace > 0 {
+			return s.paceOf(n, now)
+		}
+		return math.MaxFloat32
+	}
+	for i := range hosts {
+		if paceOf(i) < paceOf(best) {
+			best = i
+		}
+	}
+	return best
+}
+
+// straggling lists the units that would hold up the end, the oldest first. One that is far later than usual will probably need as long again.
+func (s *Scheduler) straggling(now time.Time) (ids []int) {
+	if !s.onOwnMachines() || s.forecast.pace == 0 {
+		return nil
+	}
+	ages := map[int]time.Duration{}
+	for id := range s.running {
+		u := &s.units[id]
+		if u.done || len(u.attempts) != 1 || u.attempts[0].released {
+			continue
+		}
+		age, usual := s.knownUntil(u.attempts[0], now).Sub(u.attempts[0].since), s.forecast.pace.of(u.size())
+		if age > max(time.Duration(straggles*float64(usual)), leastStraggle) && age > s.forecast.ends {
+			ids, ages[id] = append(ids, id), age
+		}
+	}
+	slices.SortFunc(ids, func(a, b int) int { return cmp.Or(cmp.Compare(ages[b], ages[a]), a-b) })
+	return ids[:min(len(ids), 1+len(s.order)/stragglerShare)]
+}
+
+// overtake has a quick node run a straggler again before its own units, which others can still take.
+func (s *Scheduler) overtake(n *node, now time.Time) (int, bool) {
+	if len(s.stragglers) == 0 || n.pace == 0 || s.paceOf(n, now) > s.forecast.pace {
+		return 0, false
+	}
+	for _, id := range s.stragglers {
+		if u := &s.units[id]; !u.done && len(u.attempts) == 1 && !u.attempts[0].queued && u.attempts[0].node != n.ID && s.may(n, id, now) {
+			return id, true
+		}
+	}
+	return 0, false
 }
 
 // inTime is false if the others would be waiting for n to finish the unit, which they could have run themselves.
-func (s *Scheduler) inTime(n *node, id int) bool {
+func (s *Scheduler) inTime(n *node, id int, now time.Time) bool {
 	u, others := &s.units[id], s.forecast.pace
 	if u.Owner == n.ID { // steal counts the handicap too, or each would leave the unit to the other
 		others *= handicap
@@ -74,7 +150,7 @@ func (s *Scheduler) paceOf(n *node, now time.Time) pace {
 	p := cmp.Or(n.pace, s.forecast.pace)
 	if len(n.running) > 0 {
 		id := n.running[0]
-		p = max(p, pace(float64(s.age(id, n.ID, now))/s.units[id].size()))
+		p = max(p, pace(float64(s.age(id, n.ID, s.knownUntil(*s.attempt(Attempt{id, n.ID}), now)))/s.units[id].size()))
 	}
 	return p
 }
@@ -88,5 +164,5 @@ func (s *Scheduler) finishes(n *node, now time.Time) time.Duration {
 	if len(n.running) >= n.Slots {
 		first = max(each-s.age(n.running[0], n.ID, now), each/3)
 	}
-	return first + each*time.Duration((len(n.owned)+n.Slots-1)/n.Slots)
+	return first + each*time.Duration((len(n.queued)+len(n.owned)+n.Slots-1)/n.Slots)
 }

@@ -25,7 +25,7 @@ const (
 	buildSeconds, copySeconds = 8.0, 2.0
 
 	// The coordinator's core takes so long for each end of a call, and for each page of the listing.
-	messageSeconds, pageSeconds = 0.00035, 0.015
+	messageSeconds, pageSeconds = 0.0006, 0.015
 	// The first page takes the store pageTime, and all others together as long again.
 	pageTime = 200 * time.Millisecond
 
@@ -48,17 +48,19 @@ type night struct {
 	// laggards is the share that have a third to a half of the usual speed throughout.
 	laggards float64
 	seed     uint64
-	// coordinated adds the listing and the coordinator's core to the encoding.
+	// coordinated adds the listing and the coordinator's core.
 	coordinated bool
+	// oneByOne sends no unit ahead.
+	oneByOne bool
 
 	*Scheduler
 	elapsed time.Duration
 }
 
-// phase is how long a part of the night took, how long it would with no machine ever idle, and its calls.
+// phase is how long a part of the night took, how long it would with no machine ever idle, and its messages.
 type phase struct {
 	took, least float64
-	calls       int
+	messages    int
 	// guests counts the builds away from their owners, and strangers those of them on a node with no replica.
 	guests, strangers int
 }
@@ -101,7 +103,7 @@ func (n *night) beginPhase(slots int) (*Fleet, *placement.Map) {
 
 // reading is an attempt at a task.
 type reading struct {
-	Attempt
+	*trial
 	files float64 // that it has read
 }
 
@@ -164,40 +166,20 @@ func (n *night) encode(t testing.TB) (p phase) {
 	if !n.coordinated {
 		input.end()
 	}
-	var messages []func()
-	message := func(arrive func()) {
-		if n.coordinated {
-			messages = append(messages, arrive)
-		} else {
-			arrive()
-		}
-	}
-
 	var running []*reading
-	start := func(attempts []Attempt) {
-		for _, a := range attempts {
-			message(func() {
-				running = append(running, &reading{Attempt: a})
-				cores[a.Node].users++
-				stores[a.Node/2].users++
-			})
-			p.calls++
-		}
+	read, possible, c := 0, 0.0, n.newCourier(3)
+	c.succeeded = func(unit int) { read += len(input.tasks[unit].Pieces) }
+	c.begin = func(t *trial) {
+		running = append(running, &reading{trial: t})
+		cores[t.Node].users++
+		stores[t.Node/2].users++
 	}
-	read, possible := 0, 0.0
 	for ; n.Left() > 0 || !input.ended; n.elapsed += modelStep {
-		if n.elapsed%tick == 0 {
-			start(n.Start(n.now()))
-		}
-		for left := input.advance(len(messages) > 0); left > 0 && len(messages) > 0; left -= messageSeconds {
-			arrive := messages[0]
-			messages = messages[1:]
-			arrive()
-		}
+		c.step(input.advance(len(c.inbox) > 0))
 		var ended []*reading
 		running = slices.DeleteFunc(running, func(r *reading) bool {
 			r.files += filesPerNode * min(n.share(&cores[r.Node])/encodeSeconds, n.share(&stores[r.Node/2])/storeSeconds)
-			stops := int(r.files) == len(input.tasks[r.Unit].Pieces) || n.Done(r.Unit)
+			stops := int(r.files) == len(input.tasks[r.Unit].Pieces) || r.stopped
 			if stops {
 				ended = append(ended, r)
 			}
@@ -206,15 +188,9 @@ func (n *night) encode(t testing.TB) (p phase) {
 		for _, r := range ended {
 			cores[r.Node].users--
 			stores[r.Node/2].users--
-			message(func() {
-				if n.Done(r.Unit) {
-					n.Drop(r.Attempt)
-				} else {
-					read += int(r.files)
-					n.Succeed(r.Attempt, n.now())
-				}
-				start(n.StartOn(r.Node, n.now()))
-			})
+			if !r.stopped {
+				c.note(r.trial, true)
+			}
 		}
 		if possible < float64(n.nodes) {
 			p.least += modelStep.Seconds()
@@ -222,7 +198,7 @@ func (n *night) encode(t testing.TB) (p phase) {
 		}
 	}
 	require.Equal(t, len(objects), read)
-	p.took = n.elapsed.Seconds()
+	p.took, p.messages = n.elapsed.Seconds(), c.messages
 	return p
 }
 
@@ -240,9 +216,10 @@ func (n *night) mostRead(cores, stores []machine) (shares float64) {
 
 // building is an attempt at a shard. The other holders take their copies as it is written.
 type building struct {
-	Attempt
+	*trial
 	cost, built float64
 	holders     []placement.NodeID
+	ended       bool
 	copied      [placement.DefaultCopies]float64
 }
 
@@ -253,19 +230,18 @@ func (n *night) build() (p phase) {
 		n.Add(unit)
 	}
 	var running []*building
-	start := func(attempts []Attempt) {
-		for _, a := range attempts {
-			b := &building{Attempt: a, cost: buildSeconds / shards, holders: units[a.Unit].Hosts}
-			if a.Node != units[a.Unit].Owner {
-				b.cost *= handicap
-				p.guests++
-			}
-			if !slices.Contains(b.holders, a.Node) {
-				p.strangers++
-			}
-			running = append(running, b)
-			p.calls++
+	c := n.newCourier(1)
+	c.begin = func(t *trial) {
+		b := &building{trial: t, cost: buildSeconds / shards, holders: units[t.Unit].Hosts}
+		if t.Node != units[t.Unit].Owner {
+			b.cost *= handicap
+			p.guests++
 		}
+		if !slices.Contains(b.holders, t.Node) {
+			b.cost += copySeconds / shards // it sends a third copy
+			p.strangers++
+		}
+		running = append(running, b)
 	}
 	// eachPart visits what machines have to do: its progress, how far that can get now, and the cost of the whole.
 	eachPart := func(visit func(m *machine, progress *float64, limit, cost float64)) {
@@ -286,9 +262,7 @@ func (n *night) build() (p phase) {
 	}
 	possible, left := 0.0, map[*machine]float64{}
 	for ; n.Left() > 0; n.elapsed += modelStep {
-		if n.elapsed%tick == 0 {
-			start(n.Start(n.now()))
-		}
+		c.step(modelStep.Seconds() / 2) // its copies take the rest
 		if possible < float64(n.nodes)*(buildSeconds+2*copySeconds) {
 			p.least += modelStep.Seconds()
 		}
@@ -303,30 +277,21 @@ func (n *night) build() (p phase) {
 			*progress = reached
 			m.users--
 		})
-		var free []placement.NodeID
-		running = slices.DeleteFunc(running, func(b *building) bool {
-			copied := b.copied
-			slices.Sort(copied[:])
-			underWay := slices.ContainsFunc(n.units[b.Unit].attempts, func(a attempt) bool { return a.node == b.Node })
-			switch {
-			case !underWay:
-				return copied[0] == 1
-			case n.Done(b.Unit):
-				n.Drop(b.Attempt)
-				return true
+		for _, b := range slices.Clone(running) {
+			switch copied := slices.Sorted(slices.Values(b.copied[:])); {
+			case b.stopped || b.ended:
 			case copied[1] == 1:
-				n.Succeed(b.Attempt, n.now())
-			case b.built == 1 && !n.attempt(b.Attempt).released:
-				n.Release(b.Attempt, n.now())
-				free = append(free, b.Node)
+				b.ended = true
+				c.note(b.trial, true)
+			case b.built == 1 && b.hasSlot:
+				c.note(b.trial, false)
 			}
-			return false
-		})
-		for _, node := range free {
-			start(n.StartOn(node, n.now()))
 		}
+		running = slices.DeleteFunc(running, func(b *building) bool {
+			return b.stopped && b.built < 1 || slices.Min(b.copied[:]) == 1 && (b.ended || b.stopped)
+		})
 	}
-	p.took = n.elapsed.Seconds()
+	p.took, p.messages = n.elapsed.Seconds(), c.messages
 	return p
 }
 
@@ -336,9 +301,9 @@ func meanOf(seeds int, n night, run func(*night) phase) (mean phase) {
 		p := run(&n)
 		mean.took += p.took / float64(seeds)
 		mean.least += p.least / float64(seeds)
-		mean.calls, mean.guests, mean.strangers = mean.calls+p.calls, mean.guests+p.guests, mean.strangers+p.strangers
+		mean.messages, mean.guests, mean.strangers = mean.messages+p.messages, mean.guests+p.guests, mean.strangers+p.strangers
 	}
-	mean.calls, mean.guests, mean.strangers = mean.calls/seeds, mean.guests/seeds, mean.strangers/seeds
+	mean.messages, mean.guests, mean.strangers = mean.messages/seeds, mean.guests/seeds, mean.strangers/seeds
 	return mean
 }
 
@@ -382,22 +347,20 @@ func BenchmarkModelledNight(b *testing.B) {
 	report := func(name string, n night, run func(*night) phase) {
 		b.Run(fmt.Sprintf("nodes=%d/lapses=%v/laggards=%v/%s", n.nodes, n.lapses, n.laggards, name), func(b *testing.B) {
 			for b.Loop() {
-				p := meanOf(20, n, run)
+				p := meanOf(8, n, run)
 				b.ReportMetric(p.took, "s")
 				b.ReportMetric(p.took-p.least, "s-lost")
-				b.ReportMetric(float64(p.calls), "calls")
+				b.ReportMetric(float64(p.messages), "messages")
 				b.ReportMetric(float64(p.guests), "guests")
 				b.ReportMetric(float64(p.strangers), "strangers")
 			}
 		})
 	}
-	for _, n := range []night{{nodes: 96, laggards: 0.04}, {nodes: 399}, {nodes: 399, lapses: 0.03}, {nodes: 399, laggards: 0.04}} {
-		n.shardsPerNode = 1
-		report("encode", n, func(n *night) phase { return n.encode(b) })
-		n.coordinated = true
-		report("coordinated", n, func(n *night) phase { return n.encode(b) })
-		for _, n.shardsPerNode = range []int{2, 4, 8} {
-			report(fmt.Sprint("build/shardsPerNode=", n.shardsPerNode), n, (*night).build)
+	for _, n := range []night{{nodes: 96, laggards: 0.04}, {nodes: 399}, {nodes: 399, lapses: 0.03}, {nodes: 399, laggards: 0.04}, {nodes: 999, laggards: 0.04}} {
+		for _, n.oneByOne = range []bool{true, false} {
+			n.shardsPerNode, n.coordinated = 8, true
+			report(fmt.Sprint("oneByOne=", n.oneByOne, "/encode"), n, func(n *night) phase { return n.encode(b) })
+			report(fmt.Sprint("oneByOne=", n.oneByOne, "/build"), n, (*night).build)
 		}
 	}
 }

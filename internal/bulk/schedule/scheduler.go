@@ -75,9 +75,10 @@ type unit struct {
 }
 
 type attempt struct {
-	node     placement.NodeID
-	since    time.Time
-	released bool
+	node  placement.NodeID
+	since time.Time
+	// One that is queued waits on its node for a slot.
+	queued, released bool
 	// worked is how long it had a slot, once it is released.
 	worked time.Duration
 }
@@ -87,6 +88,8 @@ type node struct {
 	// owned wait for it, and hosted are all that name it among their Hosts.
 	owned, hosted []int
 	running       []int // those that hold a slot
+	queued        []int // those that it has been sent beyond its slots
+	queuedFor     int   // the slots that it had then
 	pace          pace
 	released      int
 }
@@ -110,8 +113,15 @@ type Scheduler struct {
 	// unbegun is the size of the units that wait for a slot.
 	unbegun  float64
 	forecast forecast
+	// stragglers is what straggling gave last.
+	stragglers []int
 	// holding says that released attempts are kept waiting on purpose, so that none of them is overdue.
 	holding bool
+	// These are set by DealAhead.
+	ahead bool
+	lag   time.Duration
+	// began, unless nil, is told of each attempt that takes a slot.
+	began func(unit int)
 }
 
 // New returns a Scheduler with no units and no workers.
@@ -213,10 +223,12 @@ func (s *Scheduler) Start(now time.Time) (started []Attempt) {
 	started = s.startLight(now)
 	overdue := s.overdue(now)
 	s.forecast = s.foresee(now)
+	s.stragglers = s.straggling(now)
 	var behind *node
 	for _, pick := range []func(*node) (int, bool){
-		func(n *node) (int, bool) { return s.first(n, now, &behind) },
-		func(n *node) (int, bool) { return s.steal(n, now, 0, &behind) },
+		func(n *node) (int, bool) { return s.overtake(n, now) },
+		func(n *node) (int, bool) { return s.first(n, now, &behind, anyUnit) },
+		func(n *node) (int, bool) { return s.steal(n, now, 0, &behind, anyUnit) },
 		func(n *node) (int, bool) { return s.again(n, now, overdue) },
 	} {
 		for more := true; more; {
@@ -230,26 +242,36 @@ func (s *Scheduler) Start(now time.Time) (started []Attempt) {
 			}
 		}
 	}
-	return started
-}
-
-// StartOn is the quick part of Start, for a node that has just got a free slot.
-func (s *Scheduler) StartOn(id placement.NodeID, now time.Time) []Attempt {
-	started := s.startLight(now)
-	if n := s.node(id); s.ready(n, now) {
-		unit, ok := s.first(n, now, new(*node))
-		if !ok {
-			unit, ok = s.steal(n, now, 0, new(*node))
-		}
-		if ok {
-			started = append(started, s.begin(unit, n, now))
-		}
+	for _, n := range s.order {
+		started = append(started, s.fillQueue(n, now)...)
 	}
 	return started
 }
 
+func anyUnit(int) bool { return true }
+
+// StartOn is the quick part of Start, for a node that has just got a free slot.
+func (s *Scheduler) StartOn(id placement.NodeID, now time.Time) []Attempt {
+	started := s.startLight(now)
+	n := s.node(id)
+	for s.ready(n, now) {
+		unit, ok := s.overtake(n, now)
+		if !ok {
+			unit, ok = s.first(n, now, new(*node), anyUnit)
+		}
+		if !ok {
+			unit, ok = s.steal(n, now, 0, new(*node), anyUnit)
+		}
+		if !ok {
+			break
+		}
+		started = append(started, s.begin(unit, n, now))
+	}
+	return append(started, s.fillQueue(n, now)...)
+}
+
 func (s *Scheduler) ready(n *node, now time.Time) bool {
-	return len(n.running) < n.Slots && s.free[n.Machine] > 0 && !s.backoffs.Paused(n.ID, now)
+	return len(n.running)+len(n.queued) < n.Slots && s.free[n.Machine] > 0 && !s.backoffs.Paused(n.ID, now)
 }
 
 func (s *Scheduler) may(n *node, id int, now time.Time) bool {
@@ -284,12 +306,16 @@ func (s *Scheduler) keepsUp(n *node, now time.Time) bool {
 	return n.Active && !n.Slow && !s.backoffs.Paused(n.ID, now)
 }
 
-// startLight gives each light unit to the first of its hosts that may be well, beginning after one that failed it.
+// startLight gives each light unit to the first of its hosts that may be well, beginning with the quickest, or after one that failed it.
 func (s *Scheduler) startLight(now time.Time) (started []Attempt) {
 	s.light = slices.DeleteFunc(s.light, func(id int) bool {
 		u := &s.units[id]
+		first := slices.Index(u.Hosts, u.failedOn) + 1
+		if first == 0 {
+			first = s.quickest(u.Hosts, now)
+		}
 		for i := range u.Hosts {
-			n := s.node(u.Hosts[(slices.Index(u.Hosts, u.failedOn)+1+i)%len(u.Hosts)])
+			n := s.node(u.Hosts[(first+i)%len(u.Hosts)])
 			if n.Slots > 0 && s.may(n, id, now) && (!s.backoffs.Paused(n.ID, now) || u.failedOn != 0) {
 				started = append(started, s.begin(id, n, now))
 				return true
@@ -302,22 +328,22 @@ func (s *Scheduler) startLight(now time.Time) (started []Attempt) {
 
 // first is next, but a node with time to spare begins with a unit whose owner would end well after the rest. Were all
 // to help at the end, the slowest machines would get most of their copies just as they build their last shard.
-func (s *Scheduler) first(n *node, now time.Time, behind **node) (int, bool) {
+func (s *Scheduler) first(n *node, now time.Time, behind **node, fits func(int) bool) (int, bool) {
 	if len(n.owned) > 0 && s.hasTimeToSpare(n, now) {
-		if id, ok := s.steal(n, now, s.forecast.ends, behind); ok {
+		if id, ok := s.steal(n, now, s.forecast.ends, behind, fits); ok {
 			return id, true
 		}
 	}
-	return s.next(n, now)
+	return s.next(n, now, fits)
 }
 
 // next takes a unit that waits for this node, or for any.
-func (s *Scheduler) next(n *node, now time.Time) (int, bool) {
+func (s *Scheduler) next(n *node, now time.Time, fits func(int) bool) (int, bool) {
 	for _, queue := range []*[]int{&n.owned, &s.shared, &s.short} {
 		if queue != &n.owned && !n.Active {
 			break
 		}
-		if i := slices.IndexFunc(*queue, func(id int) bool { return s.may(n, id, now) }); i >= 0 && s.inTime(n, (*queue)[i]) {
+		if i := slices.IndexFunc(*queue, func(id int) bool { return s.may(n, id, now) }); i >= 0 && fits((*queue)[i]) && s.inTime(n, (*queue)[i], now) {
 			id := (*queue)[i]
 			copy((*queue)[1:], (*queue)[:i])
 			s.unbegun -= s.units[id].size()
@@ -332,7 +358,7 @@ func (s *Scheduler) next(n *node, now time.Time) (int, bool) {
 
 // steal takes a waiting unit whose owner would finish it later than n by the margin: one that n hosts, or
 // else the last of the node that is furthest behind, which it remembers for the next thief.
-func (s *Scheduler) steal(n *node, now time.Time, margin time.Duration, behind **node) (int, bool) {
+func (s *Scheduler) steal(n *node, now time.Time, margin time.Duration, behind **node, fits func(int) bool) (int, bool) {
 	if s.waiting == 0 {
 		return 0, false
 	}
@@ -340,7 +366,7 @@ func (s *Scheduler) steal(n *node, now time.Time, margin time.Duration, behind *
 	take := func(id int) bool {
 		owner := s.node(s.units[id].Owner)
 		i := slices.Index(owner.owned, id)
-		if i < 0 || !s.may(n, id, now) || !s.inTime(n, id) || s.forecast.pace > 0 && s.may(owner, id, now) && s.finishes(owner, now) <= needs {
+		if i < 0 || !fits(id) || !s.may(n, id, now) || !s.inTime(n, id, now) || s.forecast.pace > 0 && s.may(owner, id, now) && s.finishes(owner, now) <= needs {
 			return false
 		}
 		s.unbegun -= s.units[id].size()
@@ -394,13 +420,13 @@ func (s *Scheduler) overdue(now time.Time) (ids []int) {
 	if won := len(s.units) - s.left; won > 0 {
 		mean = s.spent / time.Duration(won)
 	}
-	due := now.Add(-max(mean*5/2, min(s.longest, 5*mean)) - overdueSlack)
+	limit := max(mean*5/2, min(s.longest, 5*mean)) + overdueSlack
 	for id := range s.running {
 		u := &s.units[id]
 		if u.done || len(u.attempts) != 1 || s.holding && u.attempts[0].released {
 			continue
 		}
-		if a := u.attempts[0]; a.since.Before(due) || s.node(a.node).Slow || s.hasLapsed(u, mean, now) || s.trails(u, now) {
+		if a, seen := u.attempts[0], s.knownUntil(u.attempts[0], now); seen.Sub(a.since) > limit || s.node(a.node).Slow || s.hasLapsed(u, mean, seen) || s.trails(u, seen) {
 			ids = append(ids, id)
 		}
 	}
@@ -452,7 +478,15 @@ func (s *Scheduler) trails(u *unit, now time.Time) bool {
 
 func (s *Scheduler) onOwnMachines() bool { return len(s.free) == len(s.order) }
 
-// again is the one rule for running a unit twice: an idle node takes the oldest that is overdue.
+// knownUntil is when an attempt was last known to be under way. A node saves up its news while it has enough to do.
+func (s *Scheduler) knownUntil(a attempt, now time.Time) time.Time {
+	if n := s.node(a.node); len(n.queued) > 0 || a.released && len(n.running) > 0 {
+		return now.Add(-s.lag)
+	}
+	return now
+}
+
+// again has an idle node take the oldest unit that is overdue.
 func (s *Scheduler) again(n *node, now time.Time, overdue []int) (int, bool) {
 	for _, id := range overdue {
 		if u := &s.units[id]; len(n.running) == 0 && len(u.attempts) == 1 && u.attempts[0].node != n.ID && s.may(n, id, now) {
@@ -465,12 +499,20 @@ func (s *Scheduler) again(n *node, now time.Time, overdue []int) (int, bool) {
 func (s *Scheduler) begin(id int, n *node, now time.Time) Attempt {
 	u := &s.units[id]
 	u.attempts = append(u.attempts, attempt{node: n.ID, since: now, released: u.Light})
-	s.running[id] = struct{}{}
-	if !u.Light {
-		n.running = append(n.running, id)
+	s.occupy(id, n)
+	return Attempt{id, n.ID}
+}
+
+func (s *Scheduler) occupy(id int, n *node) {
+	if s.running[id] = struct{}{}; s.units[id].Light {
+		return
+	}
+	if n.running = append(n.running, id); n.Slots > 0 {
 		s.free[n.Machine]--
 	}
-	return Attempt{id, n.ID}
+	if s.began != nil {
+		s.began(id)
+	}
 }
 
 // Release frees the slot of an attempt that now only waits, as for a disk.
@@ -480,7 +522,7 @@ func (s *Scheduler) Release(a Attempt, now time.Time) {
 		t.worked = now.Sub(t.since)
 		n.pace.learn(t.worked, s.units[a.Unit].size())
 		n.released++
-		s.vacate(a)
+		s.vacate(a, now)
 	}
 }
 
@@ -496,11 +538,14 @@ func (s *Scheduler) letGo(now time.Time) {
 	}
 }
 
-func (s *Scheduler) vacate(a Attempt) {
+func (s *Scheduler) vacate(a Attempt, now time.Time) {
 	if t, n := s.attempt(a), s.node(a.Node); !t.released {
 		t.released, n.running = true, slices.DeleteFunc(n.running, func(id int) bool { return id == a.Unit })
 		if n.Slots > 0 {
 			s.free[n.Machine]++
+		}
+		if len(n.queued) > 0 && len(n.running) < n.Slots {
+			s.promote(n, n.queued[0], now)
 		}
 	}
 }
@@ -509,8 +554,8 @@ func (s *Scheduler) vacate(a Attempt) {
 func (s *Scheduler) Done(unit int) bool { return s.units[unit].done }
 
 // Drop ends an attempt whose unit is Done.
-func (s *Scheduler) Drop(a Attempt) {
-	s.vacate(a)
+func (s *Scheduler) Drop(a Attempt, now time.Time) {
+	s.vacate(a, now)
 	u := &s.units[a.Unit]
 	if u.attempts = slices.DeleteFunc(u.attempts, func(t attempt) bool { return t.node == a.Node }); len(u.attempts) == 0 {
 		delete(s.running, a.Unit)
@@ -521,7 +566,7 @@ func (s *Scheduler) Drop(a Attempt) {
 func (s *Scheduler) Succeed(a Attempt, now time.Time) (rivals []Attempt) {
 	took := s.age(a.Unit, a.Node, now)
 	s.Release(a, now)
-	s.Drop(a)
+	s.Drop(a, now)
 	s.spent, s.longest, s.left = s.spent+took, max(s.longest, took), s.left-1
 	s.backoffs.succeeded(a.Node)
 	u := &s.units[a.Unit]
@@ -530,6 +575,10 @@ func (s *Scheduler) Succeed(a Attempt, now time.Time) (rivals []Attempt) {
 	for _, t := range u.attempts {
 		if now.Sub(t.since) > took { // it was overtaken
 			s.backoffs.setBalked(t.node, &u.Unit, true)
+			if !t.released {
+				n := s.node(t.node)
+				n.pace = max(n.pace, pace(float64(now.Sub(t.since))/u.size()))
+			}
 		}
 		rivals = append(rivals, Attempt{a.Unit, t.node})
 	}
@@ -539,7 +588,7 @@ func (s *Scheduler) Succeed(a Attempt, now time.Time) (rivals []Attempt) {
 // Fail puts the unit back, and reports whether it is worth another attempt.
 func (s *Scheduler) Fail(a Attempt, err error, now time.Time) (retry bool) {
 	ran := s.age(a.Unit, a.Node, now)
-	s.Drop(a)
+	s.Drop(a, now)
 	s.backoffs.failed(a.Node, now)
 	u := &s.units[a.Unit]
 	u.lastFailure, u.failedOn = now, a.Node

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -35,6 +36,10 @@ type Work[T, R any] struct {
 
 	// Run makes one attempt. It may call release once, when all that is left is to wait.
 	Run func(ctx context.Context, node placement.Node, value T, release func()) (R, error)
+	// Lists, unless nil, takes the place of Run for the units that need a slot.
+	Lists *Lists[T, R]
+	// Began, unless nil, is told of each attempt that takes a slot.
+	Began func(T)
 	// Held, unless nil, is what each attempt waits for after its release. It is closed once.
 	Held <-chan struct{}
 	// Done gets each unit's one result, and returns the items that follow from it. Calls of Place, Done and Failed never overlap.
@@ -43,39 +48,48 @@ type Work[T, R any] struct {
 	Failed func(node placement.NodeID, err error) error
 }
 
-type event[R any] struct {
-	Attempt
-	released bool
-	result   R
-	err      error
+// call is how an attempt runs: on a list, or else by Run.
+type call struct {
+	list   *list
+	place  int
+	cancel context.CancelFunc
+	// abandoned says that its failure counts for nothing.
+	abandoned bool
 }
 
 type run[T, R any] struct {
 	Work[T, R]
 	*Scheduler
-	ctx      context.Context
-	layout   *placement.Map
-	values   []T
-	cancels  map[Attempt]context.CancelFunc
-	events   chan event[R]
+	ctx    context.Context
+	layout *placement.Map
+	values []T
+	calls  map[Attempt]call
+	// news brings what other goroutines have learnt, to be acted on by Do's.
+	news     chan func() error
 	draining bool
-	stopped  map[Attempt]bool // by Abandon
 	source   sourceFailures
 	needy    []int // the units that need some node
+	// queue is that of the lists, and amended has those with withdrawn items.
+	queue   uint64
+	amended []*list
 }
 
 // Do runs the units until all are done, one fails for good, or the work is drained.
 func (w Work[T, R]) Do(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &run[T, R]{Work: w, Scheduler: New(&w.Fleet.Backoffs), ctx: ctx, cancels: map[Attempt]context.CancelFunc{}, events: make(chan event[R]), stopped: map[Attempt]bool{}}
+	r := &run[T, R]{Work: w, Scheduler: New(&w.Fleet.Backoffs), ctx: ctx, calls: map[Attempt]call{}, news: make(chan func() error), queue: rand.Uint64()}
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	lastBusy := time.Now()
-	r.holding = w.Held != nil
-	r.startAll() // Place may ask the fleet
+	if r.holding = w.Held != nil; w.Began != nil {
+		r.began = func(unit int) { w.Began(r.values[unit]) }
+	}
+	if r.startAll(); w.Lists != nil { // Place may ask the fleet
+		r.DealAhead(reportEvery(len(r.order)))
+	}
 	r.add(w.Items)
-	for r.startAll(); (r.Left() > 0 || r.More != nil) && !r.drained(); {
+	for r.startAll(); (r.Left() > 0 || r.More != nil) && !r.drained(); r.tellWithdrawn() {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -87,17 +101,14 @@ func (w Work[T, R]) Do(ctx context.Context) error {
 			r.startAll()
 		case <-r.Held:
 			r.endHolding()
-		case e := <-r.events:
-			if err := r.settle(e); errors.Is(err, Drain) {
-				r.drain(errors.Is(err, Abandon))
-			} else if err != nil {
+		case act := <-r.news:
+			r.endHolding() // a result can be seen before the close that allowed it, and its wait must not count as work
+			if err := act(); err != nil {
 				return err
 			}
-			if lastBusy = time.Now(); !r.draining {
-				r.launch(r.StartOn(e.Node, lastBusy))
-			}
+			lastBusy = time.Now()
 		case <-ticker.C:
-			if r.startAll(); len(r.cancels) > 0 || r.Left() == 0 {
+			if r.startAll(); len(r.calls) > 0 || r.Left() == 0 {
 				lastBusy = time.Now()
 			}
 			if time.Since(lastBusy) > patience || slices.ContainsFunc(r.needy, r.stranded) {
@@ -106,6 +117,14 @@ func (w Work[T, R]) Do(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// post has Do's goroutine act.
+func (r *run[T, R]) post(act func() error) {
+	select {
+	case r.news <- act:
+	case <-r.ctx.Done():
+	}
 }
 
 // endHolding lets the attempts go if Held is closed.
@@ -120,11 +139,26 @@ func (r *run[T, R]) endHolding() {
 
 func (r *run[T, R]) drain(abandon bool) {
 	r.draining = true
-	for a, cancel := range r.cancels {
-		if abandon && !r.attempt(a).released {
-			r.stopped[a] = true
-			cancel()
+	for id := range r.nodes {
+		for _, a := range r.Unqueue(id) {
+			r.withdraw(a)
 		}
+	}
+	for a := range r.calls {
+		if abandon && !r.attempt(a).released {
+			r.stop(a)
+		}
+	}
+}
+
+// stop ends an attempt that is of no more use.
+func (r *run[T, R]) stop(a Attempt) {
+	if c := r.calls[a]; c.list == nil {
+		r.calls[a] = call{cancel: c.cancel, abandoned: true}
+		c.cancel()
+	} else {
+		r.Drop(a, time.Now())
+		r.withdraw(a)
 	}
 }
 
@@ -133,7 +167,7 @@ func (r *run[T, R]) drained() bool {
 	if !r.draining {
 		return false
 	}
-	for a := range r.cancels {
+	for a := range r.calls {
 		if r.layout.Nodes[a.Node].Prompt() && !r.Fleet.suspended(a.Node, time.Now()) {
 			return false
 		}
@@ -171,67 +205,103 @@ func (r *run[T, R]) startAll() {
 		r.Follow(layout.Shards)
 	}
 	r.Fleet.Update(r.layout, time.Now())
-	if r.SetWorkers(r.Fleet.Workers(r.Slots)); !r.draining {
+	r.SetWorkers(r.Fleet.Workers(r.Slots))
+	for _, a := range r.Recall(time.Now()) {
+		r.withdraw(a)
+	}
+	if !r.draining {
 		r.launch(r.Start(time.Now()))
 	}
 }
 
-func (r *run[T, R]) launch(attempts []Attempt) {
-	send := func(e event[R]) {
-		select {
-		case r.events <- e:
-		case <-r.ctx.Done():
-		}
-	}
-	for _, a := range attempts {
-		ctx, cancel := context.WithCancel(r.ctx)
-		r.cancels[a] = cancel
-		r.Fleet.use(a.Node)
-		node, value := r.layout.Nodes[a.Node], r.values[a.Unit]
-		go func() {
-			goroutines.Grow()
-			result, err := goroutines.Try("a unit of work", func() (R, error) {
-				return r.Run(ctx, node, value, func() { send(event[R]{Attempt: a, released: true}) })
-			})
-			send(event[R]{Attempt: a, result: result, err: err})
-		}()
+func (r *run[T, R]) startOn(node placement.NodeID) {
+	if !r.draining {
+		r.launch(r.StartOn(node, time.Now()))
 	}
 }
 
-func (r *run[T, R]) settle(e event[R]) error {
-	r.endHolding() // a result can be seen before the close that allowed it, and its wait must not count as work
-	now := time.Now()
-	if e.released {
-		r.Release(e.Attempt, now)
-		return nil
+func (r *run[T, R]) launch(attempts []Attempt) {
+	var listed []Attempt
+	for _, a := range attempts {
+		if r.Fleet.use(a.Node); r.Lists != nil && !r.units[a.Unit].Light {
+			listed = append(listed, a)
+		} else {
+			r.runAlone(a)
+		}
 	}
-	r.cancels[e.Attempt]()
-	delete(r.cancels, e.Attempt)
+	r.sendLists(listed)
+}
+
+func (r *run[T, R]) runAlone(a Attempt) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	r.calls[a] = call{cancel: cancel}
+	node, value := r.layout.Nodes[a.Node], r.values[a.Unit]
+	release := func() {
+		r.post(func() error {
+			r.Release(a, time.Now())
+			r.startOn(a.Node)
+			return nil
+		})
+	}
+	go func() {
+		goroutines.Grow()
+		result, err := goroutines.Try("a unit of work", func() (R, error) { return r.Run(ctx, node, value, release) })
+		cancel()
+		r.post(func() error {
+			if err := r.settle(a, result, err, time.Now()); err != nil {
+				return err
+			}
+			r.startOn(a.Node)
+			return nil
+		})
+	}()
+}
+
+// settle takes the outcome of an attempt that ended at some time.
+func (r *run[T, R]) settle(a Attempt, result R, failure error, at time.Time) error {
+	c := r.calls[a]
+	if delete(r.calls, a); c.list != nil {
+		c.list.open--
+	}
+	var err error
 	switch {
 	case r.ctx.Err() != nil:
 		return context.Cause(r.ctx)
-	case r.Scheduler.Done(e.Unit), r.stopped[e.Attempt] && e.err != nil:
-		r.Drop(e.Attempt)
+	case r.Scheduler.Done(a.Unit), c.abandoned && failure != nil:
+		r.Drop(a, at)
+	case failure == nil:
+		err = r.succeed(a, result, at)
+	default:
+		err = r.fail(a, failure, at)
+	}
+	if errors.Is(err, Drain) {
+		r.drain(errors.Is(err, Abandon))
 		return nil
-	case e.err == nil:
-		for _, rival := range r.Succeed(e.Attempt, now) {
-			r.cancels[rival]()
-		}
-		clear(r.source.nodes)
-		items, err := r.Work.Done(r.values[e.Unit], e.result)
-		r.add(items)
-		return err
 	}
-	retry := r.Fail(e.Attempt, e.err, now)
-	if u := &r.units[e.Unit]; u.lacksInput(e.err) {
-		r.Fleet.bar(u.Needs, now)
-		return e.err
+	return err
+}
+
+func (r *run[T, R]) succeed(a Attempt, result R, at time.Time) error {
+	for _, rival := range r.Succeed(a, at) {
+		r.stop(rival)
 	}
-	if !retry || fault.Is(e.err, fault.SourceDown) && r.source.isDown(e.Attempt, len(r.Fleet.Active())) {
-		return e.err
+	clear(r.source.nodes)
+	items, err := r.Work.Done(r.values[a.Unit], result)
+	r.add(items)
+	return err
+}
+
+func (r *run[T, R]) fail(a Attempt, cause error, at time.Time) error {
+	retry := r.Fail(a, cause, at)
+	if u := &r.units[a.Unit]; u.lacksInput(cause) {
+		r.Fleet.bar(u.Needs, at)
+		return cause
+	}
+	if !retry || fault.Is(cause, fault.SourceDown) && r.source.isDown(a, len(r.Fleet.Active())) {
+		return cause
 	}
 	if r.Failed != nil {
-		return r.Failed(e.Node, e.err)
+		return r.Failed(a.Node, cause)
 	}
 	return nil
 }

@@ -86,6 +86,12 @@ func (m *taskMeter) finish(result plan.Result) {
 	m.progress.Finish(m.done)
 }
 
+func (m *taskMeter) finished() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.done
+}
+
 // move goes by bytes. An index build has none, and goes by its tasks.
 func (m *taskMeter) move(task *meteredTask, to worker.Advance) {
 	task.Advance, m.rows, m.bytes = to, m.rows+to.Rows-task.Rows, m.bytes+to.Bytes-task.Bytes
@@ -101,7 +107,12 @@ func (m *taskMeter) move(task *meteredTask, to worker.Advance) {
 
 // watchTasks asks the nodes how far their tasks are, until ctx ends: each second, and less often in a fleet of over 100.
 func (c *Pipeline) watchTasks(ctx context.Context, order worker.Order) {
-	for wait.Sleep(ctx, max(time.Second, time.Duration(len(c.Participants.Active))*10*time.Millisecond)) {
+	nodes := len(c.Participants.Active)
+	for done := 0; wait.Sleep(ctx, max(time.Second, time.Duration(nodes)*10*time.Millisecond)); {
+		before := done
+		if done = c.meter.finished(); done-before >= nodes { // their results show enough
+			continue
+		}
 		for _, advances := range job.AskBusy(ctx, c.Coordinator, worker.Underway, order) {
 			for _, advance := range advances {
 				c.meter.advance(advance)

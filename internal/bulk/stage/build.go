@@ -6,8 +6,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
@@ -15,6 +15,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/worker"
+	"bulkhead/internal/bulk/worklist"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
@@ -75,14 +76,14 @@ func (l *Load) Build(ctx context.Context) error {
 	if orders.request().IsInline() && !l.rechecking {
 		todo = l.byLeader(todo)
 	}
-	orders.untilNearEnd.Store(int64(len(todo) - len(todo)/4))
+	orders.untilNearEnd = len(todo) - len(todo)/4
 	layout, _ := l.Catalog.Map()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go l.showBuild(ctx, layout, l.Totals.Bytes)
 	err = schedule.Work[shardWork, []worker.Built]{
 		Fleet: l.Fleet, Map: l.Catalog.Map, Slots: l.BuildsAtOnce,
-		Items: todo, Place: l.placeShards, Run: orders.run, Failed: l.pullFailed(layout),
+		Items: todo, Place: l.placeShards, Run: orders.run, Lists: orders.lists(), Began: orders.began, Failed: l.pullFailed(layout),
 		Done: l.acceptAll, Held: l.Relay.MayStage,
 	}.Do(ctx)
 	if l.duplicates.total > 0 && l.IfDuplicates != nil {
@@ -125,7 +126,7 @@ type buildOrders struct {
 	shunsSlow bool
 	briefed   sync.Map // the nodes that are known to have it
 	// untilNearEnd is how many builds must yet begin before only a quarter are left.
-	untilNearEnd atomic.Int64
+	untilNearEnd int
 }
 
 // request is what the round's builds have in common.
@@ -136,55 +137,78 @@ func (o *buildOrders) request() worker.BuildRequest {
 	}
 }
 
-// run returns the outcome of each of the work's shards.
-func (o *buildOrders) run(ctx context.Context, node placement.Node, work shardWork, release func()) ([]worker.Built, error) {
-	stage := worker.StageRequest{Order: o.Order, Shard: work.shard}
-	if work.prepared {
-		return only(worker.CheckKeys.Call(ctx, o.Client, node.Addr, stage))
-	}
-	if o.untilNearEnd.Add(-1) == 0 {
+func (o *buildOrders) began(shardWork) {
+	if o.untilNearEnd--; o.untilNearEnd == 0 {
 		wait.Nudge(o.Relay.NearsEnd)
 	}
-	all, err := o.send(ctx, node, work)
-	if err != nil {
-		o.briefed.Delete(node.ID)
-		return nil, err
-	}
-	o.briefed.Store(node.ID, true)
-	for _, built := range all {
-		if built.Missing != nil {
-			return nil, built.Missing.Err()
-		}
-	}
-	if all[0].Unstaged == 0 {
-		return all, nil
-	}
-	release()
-	if err := o.awaitTurnToStage(ctx); err != nil {
-		return nil, err
-	}
-	stage.Unstaged = all[0].Unstaged
-	return only(worker.Stage.Call(ctx, o.Client, node.Addr, stage))
 }
 
-func (o *buildOrders) send(ctx context.Context, node placement.Node, work shardWork) ([]worker.Built, error) {
+// requestFor is request, with what a node lacks.
+func (o *buildOrders) requestFor(node placement.NodeID) worker.BuildRequest {
 	req := o.request()
-	req.Shard, req.Owned, req.KeepsDraft = work.shard, o.Participants.Owned[node.ID], o.keepsDraft(work.shard)
-	req.Owner = o.Participants.Owners[work.shard]
-	if _, has := o.briefed.Load(node.ID); !has {
+	req.Owned = o.Participants.Owned[node]
+	if _, has := o.briefed.Load(node); !has {
 		req.Manifest = o.manifest
 	}
-	if req.IsInline() {
-		inline := worker.InlineRequest{BuildRequest: req, Shards: work.shards()}
-		if node.ID != o.Node {
-			o.Worker.Enclose(ctx, &inline, o.sources)
-		}
-		return worker.BuildInline.Call(ctx, o.Client, node.Addr, inline)
-	}
-	return only(worker.Build.Call(ctx, o.Client, node.Addr, req))
+	return req
 }
 
-func only(built worker.Built, err error) ([]worker.Built, error) { return []worker.Built{built}, err }
+func (o *buildOrders) toBuild(shard int) worker.ShardToBuild {
+	return worker.ShardToBuild{Shard: shard, Owner: o.Participants.Owners[shard], KeepsDraft: o.keepsDraft(shard)}
+}
+
+// failureOf notes whether a node has the manifest, going by an outcome of its builds.
+func (o *buildOrders) failureOf(node placement.NodeID, all []worker.Built, err error) error {
+	if err != nil {
+		o.briefed.Delete(node)
+		return err
+	}
+	o.briefed.Store(node, true)
+	for _, built := range all {
+		if built.Missing != nil {
+			return built.Missing.Err()
+		}
+	}
+	return nil
+}
+
+// lists is nil for an inline load, whose shards are already joined by node.
+func (o *buildOrders) lists() *schedule.Lists[shardWork, []worker.Built] {
+	if o.request().IsInline() {
+		return nil
+	}
+	return &schedule.Lists[shardWork, []worker.Built]{
+		Send: o.sendList, Amend: o.amendList,
+		Waits: func(ctx context.Context) { testhook.Wait(ctx, "slice-built-ahead") },
+	}
+}
+
+func (o *buildOrders) sendList(ctx context.Context, node placement.Node, header worklist.Header, todo []shardWork, report func([]worklist.Event[[]worker.Built])) error {
+	shards := make([]worker.ShardToBuild, len(todo))
+	for i, work := range todo {
+		shards[i] = o.toBuild(work.shard)
+	}
+	return worker.Build.Send(ctx, o.Client, node.Addr, header, o.requestFor(node.ID), shards, func(events []worklist.Event[[]worker.Built]) {
+		for i, e := range events {
+			events[i].Err = o.failureOf(node.ID, e.Result, e.Err)
+		}
+		report(events)
+	})
+}
+
+// run is for the work that is on no list. It returns the outcome of each of its shards.
+func (o *buildOrders) run(ctx context.Context, node placement.Node, work shardWork, _ func()) ([]worker.Built, error) {
+	if work.prepared {
+		built, err := worker.CheckKeys.Call(ctx, o.Client, node.Addr, worker.StageRequest{Order: o.Order, Shard: work.shard})
+		return []worker.Built{built}, err
+	}
+	req := worker.InlineRequest{BuildRequest: o.requestFor(node.ID), Shards: work.shards()}
+	if req.ShardToBuild = o.toBuild(work.shard); node.ID != o.Node {
+		o.Worker.Enclose(ctx, &req, o.sources)
+	}
+	all, err := worker.BuildInline.Call(ctx, o.Client, node.Addr, req)
+	return all, o.failureOf(node.ID, all, err)
+}
 
 // acceptAll returns the checks of keys that are still to make.
 func (l *Load) acceptAll(work shardWork, all []worker.Built) (checks []shardWork, _ error) {
@@ -201,7 +225,7 @@ func (l *Load) acceptAll(work shardWork, all []worker.Built) (checks []shardWork
 var errDuplicate = errors.New("there are too many duplicates to count")
 
 func (l *Load) accept(shard int, built worker.Built) error {
-	l.staged[shard] = true
+	l.staged[shard], l.checkedBy[shard] = true, built.CheckedBy
 	if l.rechecking {
 		l.rechecked.Merge(built.Report.Have[schema.PrimaryID])
 		built = worker.Built{Taken: built.Taken, Rivals: built.Rivals, Takers: built.Takers}

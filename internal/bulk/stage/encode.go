@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/worker"
+	"bulkhead/internal/bulk/worklist"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -106,12 +107,12 @@ func (c *Pipeline) RunTasks(ctx context.Context, order worker.Order, feed <-chan
 			}
 			return units
 		},
-		Run: func(ctx context.Context, node placement.Node, a plan.Assignment, _ func()) (plan.Result, error) {
-			req := worker.EncodeRequest{Order: order, Assignment: a, Owned: c.Participants.Owned[node.ID], Peers: c.Participants.Active}
-			if shard, hosted := order.Recipe.KindOf(a.Task).Host(a.Task); hosted {
-				req.Keeper = keepers[shard]
-			}
-			return worker.Encode.Call(ctx, c.Client, node.Addr, req)
+		Lists: &schedule.Lists[plan.Assignment, plan.Result]{
+			Send: func(ctx context.Context, node placement.Node, header worklist.Header, tasks []plan.Assignment, report func([]worklist.Event[plan.Result])) error {
+				req := worker.EncodeRequest{Order: order, Owned: c.Participants.Owned[node.ID], Peers: c.Participants.Active, Keepers: keepers}
+				return worker.Encode.Send(ctx, c.Client, node.Addr, header, req, tasks, report)
+			},
+			Amend: c.amendList,
 		},
 		Failed: func(node placement.NodeID, err error) error { return c.Failed(node, err, layout) },
 		Done: func(_ plan.Assignment, result plan.Result) ([]plan.Assignment, error) {
@@ -119,6 +120,11 @@ func (c *Pipeline) RunTasks(ctx context.Context, order worker.Order, feed <-chan
 			return nil, accept(result)
 		},
 	}.Do(ctx)
+}
+
+func (c *Pipeline) amendList(ctx context.Context, node placement.Node, a worklist.Amendment) error {
+	_, err := worklist.Amend.Call(ctx, c.Client, node.Addr, a)
+	return err
 }
 
 // assignIDs reserves one block for the whole load, above its explicit ids. Tasks

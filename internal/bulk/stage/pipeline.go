@@ -38,6 +38,8 @@ type Pipeline struct {
 	drafting *plan.Results
 	// keepers has, by shard, the node with the draft of a dry run.
 	keepers map[int]placement.NodeID
+	// checkedBy has, by shard, the replica that checked the latest load's keys.
+	checkedBy map[int]placement.NodeID
 	// stagedOnDisk is set if the latest load's files have rows, and did not travel inside the log.
 	stagedOnDisk bool
 	// rounds counts those of all builds, since workers keep a manifest under that number.
@@ -51,7 +53,7 @@ type Pipeline struct {
 // New returns the pipeline for a coordinator, which needs only one.
 func New(runner *job.Coordinator) *Pipeline {
 	c := &Pipeline{Coordinator: runner, Resumed: runner.Hold.Epoch > 1, meter: &taskMeter{progress: runner.Progress}, slowRounds: map[int]bool{}}
-	c.mayHaveRivals = c.Resumed
+	c.mayHaveRivals, c.checkedBy = c.Resumed, map[int]placement.NodeID{}
 	if c.MayBeBatch() && c.Hold.Epoch == 1 {
 		c.Progress.ReportRarely(c.batchReportEvery())
 	}

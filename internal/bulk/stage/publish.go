@@ -51,7 +51,7 @@ func (c *Pipeline) checkStaged(ctx context.Context) error {
 		}
 	}
 	for {
-		err := c.Store.CheckStaged(ctx, shards, c.Job.Table, c.Job.Version, c.Progress.Beat)
+		err := c.Store.CheckStaged(ctx, shards, c.checkedBy, c.Job.Table, c.Job.Version, c.Progress.Beat)
 		if fault.Is(err, fault.Corrupt) {
 			return NotVerified(err)
 		} else if !fault.Is(err, fault.Unavailable) || ctx.Err() != nil {

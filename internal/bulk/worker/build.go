@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,18 @@ type builder struct {
 	scratch, scratchDeletions []string
 }
 
+func (w *Worker) buildAndStage(ctx context.Context, req BuildRequest, shard ShardToBuild, release func() error) ([]Built, error) {
+	req.ShardToBuild = shard
+	built, err := inSession(w, unlessSlow(afterLoads((*session).build)))(ctx, req)
+	if files := built.unstaged; files != nil {
+		defer files.drop()
+		if err = cmp.Or(err, release()); err == nil {
+			built, err = inSession(w, unlessSlow((*session).stage))(ctx, StageRequest{Order: req.Order, Shard: req.Shard, files: files})
+		}
+	}
+	return []Built{built}, err
+}
+
 // build is step 4 of an import for one shard, and the reading back of step 6.
 func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err error) {
 	sources, err := s.manifest(req)
@@ -85,7 +98,7 @@ func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err
 	wave, leave := s.waveFor(ctx, req, len(sources))
 	defer leave()
 	b := s.newBuilder(ctx, req)
-	defer func() { b.close(built.Unstaged != 0) }()
+	defer func() { b.close(built.unstaged != nil) }()
 
 	streams := req.Recipe.Shuffled()
 	width := int(max(s.Memory/2/(perShard+1), 1)) // how many pulls have room for the longest row
@@ -263,5 +276,6 @@ func (b *builder) finish(ctx context.Context, claimed *codec.Table) (Built, erro
 	}
 	b.unstaged.report.Dropped, b.unstaged.report.Inherited, b.unstaged.keeps = b.shard.Dropped(), b.inherited, b.req.KeepsDraft
 	b.unstaged.report.Repeated = repeated
-	return Built{Unstaged: b.keepForStage(b.unstaged)}, nil
+	b.unstaged.detach()
+	return Built{unstaged: b.unstaged}, nil
 }

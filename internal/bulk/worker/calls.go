@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/bulk/worklist"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/placement"
@@ -16,12 +17,11 @@ import (
 
 // What a coordinator asks of a node.
 const (
-	// Encode runs a task, and keeps its output until the job ends.
-	Encode = wire.Method[EncodeRequest, plan.Result]("bulk.encode")
-	// Build makes and verifies the files of a shard, which reach its replicas as they are written.
-	Build = wire.Method[BuildRequest, Built]("bulk.build")
-	// Stage waits for a build's files to be durable, and logs them. A replica that has caught up goes on to CheckKeys.
-	Stage = wire.Method[StageRequest, Built]("bulk.stage")
+	// Encode runs tasks, and keeps their outputs until the job ends.
+	Encode = worklist.Method[EncodeRequest, plan.Assignment, plan.Result]("bulk.tasks")
+	// Build makes and verifies the files of shards, which reach their replicas as they are written. Each shard is then released.
+	// Once its files are durable they are logged, and a replica that has caught up goes on to CheckKeys. The result is one Built.
+	Build = worklist.Method[BuildRequest, ShardToBuild, []Built]("bulk.builds")
 	// CheckKeys looks for the keys of a prepared shard in a replica's store.
 	CheckKeys = wire.Method[StageRequest, Built]("bulk.checkkeys")
 	// Locate finds where keys stand in the input.
@@ -74,24 +74,33 @@ type Disk struct {
 	Usable       uint64 // what a job may take: the rest of Free is kept for rows
 }
 
-// EncodeRequest assigns a task.
+// EncodeRequest is what some tasks have in common.
 type EncodeRequest struct {
 	Order
-	Assignment plan.Assignment
+	// Assignment is the one that is being run.
+	Assignment plan.Assignment `cbor:"-"`
 	// Owned are the shards whose entries the node is to collect from its Peers meanwhile.
 	Owned []int
 	Peers []placement.NodeID
-	// Keeper, for the task of a shard in a dry run, is the node that has its draft.
-	Keeper placement.NodeID `cbor:",omitempty"`
+	// Keepers, for the tasks of shards in a dry run, has the node with each shard's draft.
+	Keepers map[int]placement.NodeID `cbor:",omitempty"`
+}
+
+// ShardToBuild is what differs between the builds of one round.
+type ShardToBuild struct {
+	Shard int
+	// Owner is the node that has collected for it.
+	Owner placement.NodeID
+	// KeepsDraft says that its rows and local indexes are those of its draft.
+	KeepsDraft bool `cbor:",omitempty"`
 }
 
 // BuildRequest assigns a shard.
 type BuildRequest struct {
 	Order
-	Shard int
-	// Owned is as in EncodeRequest. Owner is the node that has collected for this shard.
+	ShardToBuild
+	// Owned is as in EncodeRequest.
 	Owned []int
-	Owner placement.NodeID
 	// Manifest is an encoded []plan.Source. It is large, so it is left out for a node that is known to have this round's.
 	Manifest []byte
 	Round    int
@@ -100,8 +109,6 @@ type BuildRequest struct {
 	Longest int
 	// Snapshot is what a dry run compares its keys with.
 	Snapshot mvcc.Snapshot
-	// KeepsDraft says that the shard's rows and local indexes are those of its draft.
-	KeepsDraft bool
 	// ShunsSlow has the builder give up the outputs of a node that the metas find slow.
 	ShunsSlow bool
 
@@ -109,11 +116,13 @@ type BuildRequest struct {
 	collector *collector
 }
 
-// StageRequest names a shard, and for Stage the files that this node has built for it.
+// StageRequest names a shard.
 type StageRequest struct {
 	Order
-	Shard    int
-	Unstaged uint64
+	Shard int
+
+	// files are those that this node has built for it, and is to stage.
+	files *unstaged
 }
 
 // Built is the outcome of a shard.
@@ -126,13 +135,17 @@ type Built struct {
 	Rivals []uint64 `cbor:",omitempty"`
 	// Takers are the tickets of Order.Removals that may take a stored row with one of a draft's keys.
 	Takers []mvcc.Timestamp `cbor:",omitempty"`
-	// Unstaged, if set, names files that are yet to be staged, and Unchecked says that their keys are yet to be checked.
-	Unstaged  uint64 `cbor:",omitempty"`
-	Unchecked bool   `cbor:",omitempty"`
+	// Unchecked says that the shard's keys are yet to be checked.
+	Unchecked bool `cbor:",omitempty"`
 	// Missing, if set, says why nothing was built.
 	Missing *Missing `cbor:",omitempty"`
 	// KeptBy is the node that has the files of a dry run's DraftPass.
 	KeptBy placement.NodeID `cbor:",omitempty"`
+	// CheckedBy is the replica that has checked the keys, and so has the files.
+	CheckedBy placement.NodeID `cbor:",omitempty"`
+
+	// unstaged, if set, are files that are yet to be staged.
+	unstaged *unstaged
 }
 
 // Merge adds the files of other shards.

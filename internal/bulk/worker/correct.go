@@ -62,7 +62,7 @@ func (t *task) removeRows(ctx context.Context) (plan.Result, error) {
 func (t *task) applyDraft(ctx context.Context, kind plan.ApplyDraft) (plan.Result, error) {
 	return t.correct(ctx, func(c *corrector) error {
 		c.generatedFrom = kind.GeneratedFrom
-		return c.applyDraft(ctx, t.req.Keeper, t.out)
+		return c.applyDraft(ctx, t.req.Keepers[c.shard], t.out)
 	})
 }
 

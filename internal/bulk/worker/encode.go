@@ -27,6 +27,11 @@ func (s *session) segmentMemory() int {
 	return size
 }
 
+func (w *Worker) runTask(ctx context.Context, req EncodeRequest, a plan.Assignment, _ func() error) (plan.Result, error) {
+	req.Assignment = a
+	return inSession(w, unlessSlow(afterLoads((*session).runTask)))(ctx, req)
+}
+
 // runTask is step 3 of an import, for one task. Each kind of task has its case here.
 func (s *session) runTask(ctx context.Context, req EncodeRequest) (plan.Result, error) {
 	switch kind := req.Recipe.KindOf(req.Assignment.Task).(type) {

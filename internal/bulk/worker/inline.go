@@ -16,7 +16,7 @@ import (
 	"bulkhead/internal/storage/store"
 )
 
-// BuildInline is Build and Stage for several shards of an inline load, each of which has too few rows to be worth a call.
+// BuildInline is Build for several shards of an inline load, each of which has too few rows to be worth a call.
 // The first shard that is checked has the Report of all that are.
 const BuildInline = wire.Method[InlineRequest, []Built]("bulk.buildinline")
 
@@ -84,17 +84,14 @@ func (s *session) buildAll(ctx context.Context, req InlineRequest) ([]Built, err
 	})
 }
 
-// stageAll replaces each outcome that is Unstaged by that of Stage.
+// stageAll replaces each outcome whose files are unstaged by that of their staging.
 func (s *session) stageAll(ctx context.Context, req InlineRequest, all []Built) error {
 	var positions, shards []int
 	var loads []store.Load
 	for i, built := range all {
-		if built.Unstaged == 0 {
+		files := built.unstaged
+		if files == nil {
 			continue
-		}
-		files, err := s.takeUnstaged(built.Unstaged)
-		if err != nil {
-			return err
 		}
 		load, err := files.load(ctx, req.Order)
 		files.drop()

@@ -53,18 +53,15 @@ type session struct {
 	end   context.CancelFunc
 	calls sync.WaitGroup
 
-	mu            wait.Mutex
-	epoch         uint64 // 0 until the job is known to run
-	claimed       *codec.Table
-	idle          []*encode.Partitioner
-	collector     *collector
-	wave          *wave
-	finished      map[plan.OutputID]plan.Result
-	advances      map[*meter]Advance
-	manifests     map[manifestKey][]plan.Source
-	awaitingStage map[uint64]*unstaged
-	// stageOutcomes has a *stageOutcome for each of those ids that Stage was called with.
-	stageOutcomes sync.Map
+	mu        wait.Mutex
+	epoch     uint64 // 0 until the job is known to run
+	claimed   *codec.Table
+	idle      []*encode.Partitioner
+	collector *collector
+	wave      *wave
+	finished  map[plan.OutputID]plan.Result
+	advances  map[*meter]Advance
+	manifests map[manifestKey][]plan.Source
 	// dryDrafts has, by shard, the paths of the files that a dry run's DraftPass has built.
 	dryDrafts sync.Map
 }
@@ -104,15 +101,14 @@ func (w *Worker) enter(order Order) *session {
 	if w.sessions[key] == nil {
 		s := &session{
 			Worker: w, sessionKey: key, recipe: order.Recipe, version: order.Version, pulse: w.pulses.of(key.job),
-			generation:    order.Generation,
-			producer:      plan.Producer{Node: w.Node, Session: rand.Uint64()},
-			planned:       codec.New(order.Recipe.Table),
-			shuffled:      order.Recipe.Shuffled(),
-			share:         w.shareFor(order.Recipe),
-			awaitingStage: map[uint64]*unstaged{},
-			finished:      map[plan.OutputID]plan.Result{},
-			advances:      map[*meter]Advance{},
-			manifests:     map[manifestKey][]plan.Source{},
+			generation: order.Generation,
+			producer:   plan.Producer{Node: w.Node, Session: rand.Uint64()},
+			planned:    codec.New(order.Recipe.Table),
+			shuffled:   order.Recipe.Shuffled(),
+			share:      w.shareFor(order.Recipe),
+			finished:   map[plan.OutputID]plan.Result{},
+			advances:   map[*meter]Advance{},
+			manifests:  map[manifestKey][]plan.Source{},
 		}
 		s.dir = filepath.Join(w.Dir, fmt.Sprintf("job-%d-%x", key.job, s.producer.Session))
 		s.outputs = exchange.NewOutputs(w.kept, s.dir+".outputs")

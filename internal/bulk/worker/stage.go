@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -30,7 +29,7 @@ const (
 	catchUpPatience = 2 * time.Second
 )
 
-// unstaged is a shard's files between Build and Stage. They last as long as its context.
+// unstaged is a shard's files between their building and their staging. They last as long as its context.
 type unstaged struct {
 	ctx  context.Context
 	drop context.CancelFunc
@@ -47,16 +46,6 @@ func (s *session) newUnstaged(building context.Context) *unstaged {
 	d.ctx, d.drop = context.WithCancel(s.ended)
 	d.detach = context.AfterFunc(building, d.drop)
 	return d
-}
-
-// keepForStage keeps one until Stage takes it, or the job ends.
-func (s *session) keepForStage(d *unstaged) (id uint64) {
-	d.detach()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	id = rand.Uint64() | 1
-	s.awaitingStage[id] = d
-	return id
 }
 
 type stagedFile struct {
@@ -149,19 +138,6 @@ func (b *builder) isUnique(index schema.IndexID) bool {
 	return b.req.Recipe.Table.Indexes[position].Unique
 }
 
-var errFilesGone = fault.New(fault.Unavailable, "this node no longer has the files that it built")
-
-func (s *session) takeUnstaged(id uint64) (*unstaged, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	d := s.awaitingStage[id]
-	if d == nil {
-		return nil, errFilesGone
-	}
-	delete(s.awaitingStage, id)
-	return d, nil
-}
-
 // load returns what a prepare logs, once the files are durable.
 func (d *unstaged) load(ctx context.Context, order Order) (load store.Load, err error) {
 	load = store.Load{
@@ -184,42 +160,9 @@ func (d *unstaged) load(ctx context.Context, order Order) (load store.Load, err 
 	return load, err
 }
 
-// stageOutcome is that of the call which took a shard's files. It is set once done is closed.
-type stageOutcome struct {
-	done  chan struct{}
-	built Built
-	err   error
-}
-
-// stage is step 5 of an import for one shard. A call that arrives twice gets the first one's outcome,
-// or the shard would be built again.
-func (s *session) stage(ctx context.Context, req StageRequest) (Built, error) {
-	stored, repeated := s.stageOutcomes.LoadOrStore(req.Unstaged, &stageOutcome{done: make(chan struct{}), err: errFilesGone})
-	outcome := stored.(*stageOutcome)
-	if repeated {
-		select {
-		case <-outcome.done:
-			return outcome.built, outcome.err
-		case <-ctx.Done():
-			return Built{}, ctx.Err()
-		}
-	}
-	defer close(outcome.done)
-	built, err := s.logAndCheck(ctx, req)
-	if ctx.Err() == nil { // or the error is only about its caller, who has left
-		outcome.built, outcome.err = built, err
-	}
-	return built, err
-}
-
-// logAndCheck logs the files with what their reading back found, and checks their keys.
-func (s *session) logAndCheck(ctx context.Context, req StageRequest) (built Built, err error) {
-	d, err := s.takeUnstaged(req.Unstaged)
-	if err != nil {
-		return built, err
-	}
-	defer d.drop()
-	load, err := d.load(ctx, req.Order)
+// stage is step 5 of an import for one shard. It logs the files with what their reading back found, and checks their keys.
+func (s *session) stage(ctx context.Context, req StageRequest) (built Built, err error) {
+	load, err := req.files.load(ctx, req.Order)
 	if err != nil {
 		return built, err
 	}
@@ -265,7 +208,7 @@ func (s *session) checkLoad(ctx context.Context, req StageRequest, load *store.L
 	if err != nil {
 		return built, err
 	}
-	built = Built{Report: logged.Report, Repeated: logged.Repeated, Files: len(load.Files)}
+	built = Built{Report: logged.Report, Repeated: logged.Repeated, Files: len(load.Files), CheckedBy: s.Node}
 	defer timeline.Begin(ctx, "check keys")()
 	testhook.Wait(ctx, "before-conflict-check")
 	if err := s.checkUnwritten(ctx, req, load); err != nil {

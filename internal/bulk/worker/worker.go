@@ -20,6 +20,7 @@ import (
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/exchange"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/bulk/worklist"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/slowlink"
@@ -76,9 +77,9 @@ func New(config Config) (*Worker, error) {
 	}
 	w.precedence = newPrecedence(w.pulses.demand)
 	w.unclaimed = w.limit.newShare(unclaimedTurn)
-	Encode.Handle(w.Server, inSession(w, unlessSlow(afterLoads((*session).runTask))))
-	Build.Handle(w.Server, inSession(w, unlessSlow(afterLoads((*session).build))))
-	Stage.Handle(w.Server, inSession(w, unlessSlow((*session).stage)))
+	desk := worklist.NewDesk(w.Server)
+	Encode.Handle(desk, w.runTask)
+	Build.Handle(desk, w.buildAndStage)
 	BuildInline.Handle(w.Server, inSession(w, unlessSlow((*session).buildInline)))
 	CheckKeys.Handle(w.Server, inSession(w, (*session).checkKeys))
 	Locate.Handle(w.Server, inSession(w, (*session).locate))

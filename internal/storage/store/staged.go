@@ -1,11 +1,17 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
@@ -38,20 +44,88 @@ func (s *Store) StagedRows(ctx context.Context, id int, table schema.TableID, ve
 
 // CheckStaged reads a prepared load's files again, on one replica of each shard, which replaces any that are damaged.
 // It is fault.Corrupt if no replica has a good copy of one. It calls progressed after each step.
-func (s *Store) CheckStaged(ctx context.Context, ids []int, table schema.TableID, version mvcc.Timestamp, progressed func()) error {
-	if len(ids) == 0 {
-		return nil
+//
+// A shard's replica in known is asked first, since another may still be taking its copies. A whole cluster waits for
+// the last answer, so once half have come, the others get as long again before a further replica is asked too.
+func (s *Store) CheckStaged(ctx context.Context, ids []int, known map[int]placement.NodeID, table schema.TableID, version mvcc.Timestamp, progressed func()) error {
+	const leastPatience = 250 * time.Millisecond
+	layout, _ := s.catalog.Map()
+	groups := byReplicas(layout, ids, known)
+	calls, ctx := goroutines.NewGroup(ctx)
+	began, late := time.Now(), make(chan struct{})
+	var answered atomic.Int64
+	for _, group := range groups {
+		calls.Go(func() error {
+			err := askInTurn(ctx, group.replicas, late, func(ctx context.Context, node placement.NodeID) (err error) {
+				left := stagedFiles{Load: shard.LoadID{Table: table, Version: version}, Shards: group.shards}
+				for len(left.Shards) > 0 {
+					if left, err = checkStagedCall.Call(ctx, s.client, layout.Nodes[node].Addr, left); err != nil {
+						return err
+					}
+					progressed()
+				}
+				return nil
+			})
+			if answered.Add(1) == int64(len(groups)+1)/2 {
+				time.AfterFunc(max(time.Since(began), leastPatience), func() { close(late) })
+			}
+			return err
+		})
 	}
-	return s.remote.OnShards(ctx, ids, func(ctx context.Context, addr string, ids []int) (err error) {
-		left := stagedFiles{Load: shard.LoadID{Table: table, Version: version}, Shards: ids}
-		for len(left.Shards) > 0 {
-			if left, err = checkStagedCall.Call(ctx, s.client, addr, left); err != nil {
+	return calls.Wait()
+}
+
+// shardGroup is some shards that have the same replicas, in the order in which those are to be asked.
+type shardGroup struct {
+	replicas []placement.NodeID
+	shards   []int
+}
+
+func byReplicas(layout *placement.Map, ids []int, known map[int]placement.NodeID) map[string]*shardGroup {
+	groups := map[string]*shardGroup{}
+	for _, id := range ids {
+		doubt := func(node placement.NodeID) int {
+			switch {
+			case !layout.Nodes[node].Prompt():
+				return 2
+			case node != known[id]:
+				return 1
+			}
+			return 0
+		}
+		replicas := slices.SortedFunc(slices.Values(layout.Shards[id].Holders()), func(a, b placement.NodeID) int {
+			return cmp.Or(doubt(a)-doubt(b), cmp.Compare(a, b))
+		})
+		key := fmt.Sprint(replicas)
+		if groups[key] == nil {
+			groups[key] = &shardGroup{replicas: replicas}
+		}
+		groups[key].shards = append(groups[key].shards, id)
+	}
+	return groups
+}
+
+// askInTurn returns the first answer. It asks the next node if one is out of service, and once more when late is closed.
+func askInTurn(ctx context.Context, nodes []placement.NodeID, late <-chan struct{}, ask func(context.Context, placement.NodeID) error) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan error, len(nodes))
+	for asked, failed := 0, 0; failed < len(nodes); {
+		if asked < len(nodes) {
+			node := nodes[asked]
+			asked++
+			go func() { answers <- ask(ctx, node) }()
+		}
+		select {
+		case <-late:
+			late = nil
+		case err = <-answers:
+			if failed++; !fault.Is(err, fault.Unavailable, fault.NotLeader) {
 				return err
 			}
-			progressed()
 		}
-		return nil
-	})
+	}
+	return fault.New(fault.Unavailable, "no replica could check a shard's staged files: %w", err)
 }
 
 func (s *Store) checkStaged(ctx context.Context, left stagedFiles) (_ stagedFiles, err error) {
