@@ -11,8 +11,6 @@ import (
 // whenever it has begun them all. The last ones go out one at a time, to whoever is free.
 
 const (
-	// aheadShare is that part.
-	aheadShare = 0.66
 	// mostAhead bounds a list.
 	mostAhead = 32
 )
@@ -27,7 +25,9 @@ func (s *Scheduler) fillQueue(n *node, now time.Time) (dealt []Attempt) {
 	}
 	n.queuedFor = n.Slots
 	room := aheadShare*s.shareOf(n, now) - s.backlog(n, now)
-	fits := func(id int) bool { return s.units[id].size() <= room && !s.units[id].Short }
+	fits := func(id int) bool {
+		return s.units[id].size() <= room && (knob("SH", 0) == 0 || !s.units[id].Short) || s.expectsMore && len(dealt) < n.Slots && knob("FL", 1) == 1
+	}
 	for len(dealt) < mostAhead {
 		id, ok := s.first(n, now, new(*node), fits)
 		if !ok {
@@ -68,7 +68,7 @@ func (s *Scheduler) Recall(now time.Time) (recalled []Attempt) {
 }
 
 func (s *Scheduler) isOverloaded(n *node, now time.Time) bool {
-	return s.forecast.pace > 0 && s.paceOf(n, now).of(s.backlog(n, now)/float64(n.Slots)) > s.forecast.ends+s.forecast.pace.of(s.units[n.queued[0]].size())
+	return !s.expectsMore && s.forecast.pace > 0 && s.paceOf(n, now).of(s.backlog(n, now)/float64(n.Slots)) > s.forecast.ends+s.forecast.pace.of(s.units[n.queued[0]].size())
 }
 
 // Unqueue is Recall for all that wait on a node.

@@ -35,6 +35,7 @@ type desk struct {
 	running    int
 	news       []func()
 	reportedAt time.Duration
+	asked      bool
 }
 
 func (n *night) newCourier(slots int) *courier {
@@ -53,7 +54,12 @@ func (c *courier) message(arrive func()) {
 }
 
 // step gives the coordinator's core so many seconds.
+var debugStep func(*courier)
+
 func (c *courier) step(seconds float64) {
+	if debugStep != nil {
+		debugStep(c)
+	}
 	if c.elapsed%tick == 0 {
 		c.withdraw(c.Recall(c.now())...)
 		c.send(c.Start(c.now()))
@@ -79,6 +85,7 @@ func (c *courier) send(attempts []Attempt) {
 	for _, node := range slices.Sorted(maps.Keys(lists)) {
 		c.message(func() {
 			c.desks[node].waiting = append(c.desks[node].waiting, lists[node]...)
+			c.desks[node].asked = false
 			c.advance(node)
 		})
 	}
@@ -129,7 +136,8 @@ func (c *courier) note(t *trial, ended bool) {
 		}
 		c.succeeded(t.Unit)
 	})
-	if c.vacate(t); c.oneByOne || len(d.waiting) == 0 && (freed || d.running == 0) {
+	if c.vacate(t); c.oneByOne || len(d.waiting) == 0 && (freed && !d.asked || d.running == 0) {
+		d.asked = d.running < c.slots && knob("AS", 1) == 1
 		c.report(t.Node)
 	}
 }

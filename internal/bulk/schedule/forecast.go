@@ -15,7 +15,7 @@ const (
 	// inertia is the weight of a node's earlier units in its pace.
 	inertia = 0.3
 	// A straggler has taken so many times as long as usual, and at least leastStraggle.
-	straggles, leastStraggle = 2.5, 2 * time.Second
+	leastStraggle = 2 * time.Second
 	// If more than one node in stragglerShare has one, the cause is common to all.
 	stragglerShare = 16
 )
@@ -99,17 +99,18 @@ func (s *Scheduler) quickest(hosts []placement.NodeID, now time.Time) (best int)
 
 // straggling lists the units that would hold up the end, the oldest first. One that is far later than usual will probably need as long again.
 func (s *Scheduler) straggling(now time.Time) (ids []int) {
-	if !s.onOwnMachines() || s.forecast.pace == 0 {
+	if !s.onOwnMachines() || s.expectsMore || s.forecast.pace == 0 {
 		return nil
 	}
 	ages := map[int]time.Duration{}
 	for id := range s.running {
 		u := &s.units[id]
-		if u.done || len(u.attempts) != 1 || u.attempts[0].released {
+		if u.done || len(u.attempts) >= tries || slices.ContainsFunc(u.attempts, func(a attempt) bool { return a.released }) {
 			continue
 		}
-		age, usual := s.knownUntil(u.attempts[0], now).Sub(u.attempts[0].since), s.forecast.pace.of(u.size())
-		if age > max(time.Duration(straggles*float64(usual)), leastStraggle) && age > s.forecast.ends {
+		latest := u.attempts[len(u.attempts)-1]
+		age, usual := s.knownUntil(latest, now).Sub(latest.since), s.forecast.pace.of(u.size())
+		if age > max(time.Duration(straggles*float64(usual)), leastStraggle) && float64(age)*lindy > float64(s.forecast.ends) {
 			ids, ages[id] = append(ids, id), age
 		}
 	}
@@ -122,8 +123,11 @@ func (s *Scheduler) overtake(n *node, now time.Time) (int, bool) {
 	if len(s.stragglers) == 0 || n.pace == 0 || s.paceOf(n, now) > s.forecast.pace {
 		return 0, false
 	}
-	for _, id := range s.stragglers {
-		if u := &s.units[id]; !u.done && len(u.attempts) == 1 && !u.attempts[0].queued && u.attempts[0].node != n.ID && s.may(n, id, now) {
+	for i, id := range s.stragglers {
+		u := &s.units[id]
+		runsElsewhere := len(u.attempts) > 0 && !slices.ContainsFunc(u.attempts, func(a attempt) bool { return a.queued || a.node == n.ID })
+		if !u.done && runsElsewhere && s.may(n, id, now) {
+			s.stragglers = slices.Delete(s.stragglers, i, i+1)
 			return id, true
 		}
 	}
@@ -136,13 +140,13 @@ func (s *Scheduler) inTime(n *node, id int, now time.Time) bool {
 	if u.Owner == n.ID { // steal counts the handicap too, or each would leave the unit to the other
 		others *= handicap
 	}
-	return others == 0 || u.Hosts != nil && !u.Portable || (n.pace-others).of(u.size()) <= s.forecast.ends
+	return others == 0 || u.Hosts != nil && !u.Portable || (s.paceOf(n, now)*pace(caution)-others*pace(caution)).of(u.size()) <= s.forecast.ends
 }
 
 // hasTimeToSpare reports whether the node could run another's unit and still end with the fleet.
 // It trusts no node's first unit, which also collected the input of the others.
 func (s *Scheduler) hasTimeToSpare(n *node, now time.Time) bool {
-	return n.released > 1 && s.finishes(n, now) < s.forecast.ends-n.pace.of(handicap)
+	return n.released > int(trust) && s.finishes(n, now) < s.forecast.ends-n.pace.of(handicap)
 }
 
 // paceOf allows for a node that has become slower since its last unit.

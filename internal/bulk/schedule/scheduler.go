@@ -120,6 +120,8 @@ type Scheduler struct {
 	// These are set by DealAhead.
 	ahead bool
 	lag   time.Duration
+	// expectsMore says that further units will be added soon.
+	expectsMore bool
 	// began, unless nil, is told of each attempt that takes a slot.
 	began func(unit int)
 }
@@ -225,6 +227,10 @@ func (s *Scheduler) Start(now time.Time) (started []Attempt) {
 	s.forecast = s.foresee(now)
 	s.stragglers = s.straggling(now)
 	var behind *node
+	takesTurns := func(*node) bool { return true }
+	if s.ahead && s.expectsMore { // a call for each unit would fill the coordinator's core, just when it must list the rest
+		takesTurns = func(n *node) bool { return len(n.running) == 0 }
+	}
 	for _, pick := range []func(*node) (int, bool){
 		func(n *node) (int, bool) { return s.overtake(n, now) },
 		func(n *node) (int, bool) { return s.first(n, now, &behind, anyUnit) },
@@ -234,7 +240,7 @@ func (s *Scheduler) Start(now time.Time) (started []Attempt) {
 		for more := true; more; {
 			more = false
 			for _, n := range s.order {
-				if !s.ready(n, now) {
+				if !s.ready(n, now) || !takesTurns(n) {
 					continue
 				} else if id, ok := pick(n); ok {
 					started, more = append(started, s.begin(id, n, now)), true
@@ -243,6 +249,9 @@ func (s *Scheduler) Start(now time.Time) (started []Attempt) {
 		}
 	}
 	for _, n := range s.order {
+		if s.ahead && s.expectsMore {
+			started = append(started, s.fillSlots(n, now)...)
+		}
 		started = append(started, s.fillQueue(n, now)...)
 	}
 	return started
@@ -252,8 +261,10 @@ func anyUnit(int) bool { return true }
 
 // StartOn is the quick part of Start, for a node that has just got a free slot.
 func (s *Scheduler) StartOn(id placement.NodeID, now time.Time) []Attempt {
-	started := s.startLight(now)
-	n := s.node(id)
+	return slices.Concat(s.startLight(now), s.fillSlots(s.node(id), now), s.fillQueue(s.node(id), now))
+}
+
+func (s *Scheduler) fillSlots(n *node, now time.Time) (started []Attempt) {
 	for s.ready(n, now) {
 		unit, ok := s.overtake(n, now)
 		if !ok {
@@ -267,7 +278,7 @@ func (s *Scheduler) StartOn(id placement.NodeID, now time.Time) []Attempt {
 		}
 		started = append(started, s.begin(unit, n, now))
 	}
-	return append(started, s.fillQueue(n, now)...)
+	return started
 }
 
 func (s *Scheduler) ready(n *node, now time.Time) bool {
@@ -473,7 +484,10 @@ func (s *Scheduler) hasLapsed(u *unit, mean time.Duration, now time.Time) bool {
 // a build, which sends copies, its second attempt costs only a machine that had nothing to do.
 func (s *Scheduler) trails(u *unit, now time.Time) bool {
 	isTask, usual := u.Hosts == nil && u.Owner == 0, s.forecast.pace.of(u.size())
-	return isTask && s.onOwnMachines() && usual > 0 && now.Sub(u.attempts[0].since) > max(usual, leastTrail)
+	if !isTask {
+		usual = time.Duration(float64(usual) * buildTrail)
+	}
+	return !u.attempts[0].released && s.onOwnMachines() && usual > 0 && now.Sub(u.attempts[0].since) > max(usual, leastTrail)
 }
 
 func (s *Scheduler) onOwnMachines() bool { return len(s.free) == len(s.order) }

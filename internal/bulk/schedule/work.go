@@ -94,10 +94,7 @@ func (w Work[T, R]) Do(ctx context.Context) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case items, open := <-r.More:
-			if !open {
-				r.More = nil
-			}
-			r.add(items)
+			r.takeMore(items, open)
 			r.startAll()
 		case <-r.Held:
 			r.endHolding()
@@ -117,6 +114,21 @@ func (w Work[T, R]) Do(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// takeMore goes on to all that More has ready, so that a node gets its part of that in one list.
+func (r *run[T, R]) takeMore(items []T, open bool) {
+	for ready := true; ready && open; {
+		r.add(items)
+		select {
+		case items, open = <-r.More:
+		default:
+			ready = false
+		}
+	}
+	if r.expectsMore = open; !open {
+		r.More = nil
+	}
 }
 
 // post has Do's goroutine act.

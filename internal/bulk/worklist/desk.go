@@ -26,6 +26,8 @@ type queue struct {
 	slots, running int
 	waiting        []*item
 	lists          []*list
+	// asked is set once the coordinator has been told of a free slot, and has sent nothing for it.
+	asked bool
 }
 
 type list struct {
@@ -131,6 +133,7 @@ func (d *Desk) open(l *list) {
 	q := d.queues[l.Queue]
 	l.queue, d.lists[l.ID] = q, l
 	q.slots, q.lists, q.waiting = l.Slots, append(q.lists, l), append(q.waiting, l.items...)
+	q.asked = false
 	d.advance(q)
 }
 
@@ -209,7 +212,7 @@ func (d *Desk) note(n news) (held bool) {
 		it.end()
 	}
 	l.news, l.urgent = append(l.news, n), l.urgent || n.err != nil || l.Held
-	if d.advance(l.queue); freed || l.queue.running == 0 {
+	if d.advance(l.queue); freed && !l.queue.asked || l.queue.running == 0 {
 		l.queue.reportIfShort()
 	}
 	wait.Nudge(l.changed)
@@ -218,6 +221,7 @@ func (d *Desk) note(n news) (held bool) {
 
 // reportIfShort hurries all news once nothing waits, since the coordinator must then send more, or may be done.
 func (q *queue) reportIfShort() {
+	q.asked = q.running < q.slots
 	for _, l := range q.lists {
 		if len(q.waiting) == 0 && len(l.news) > 0 {
 			l.urgent = true
