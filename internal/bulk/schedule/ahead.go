@@ -11,6 +11,8 @@ import (
 // whenever it has begun them all. The last ones go out one at a time, to whoever is free.
 
 const (
+	// That part is less of units with owners, since others should get to those of a slow node early.
+	sharedAhead, ownedAhead = 0.85, 0.66
 	// mostAhead bounds a list.
 	mostAhead = 32
 )
@@ -24,9 +26,13 @@ func (s *Scheduler) fillQueue(n *node, now time.Time) (dealt []Attempt) {
 		return nil
 	}
 	n.queuedFor = n.Slots
-	room := aheadShare*s.shareOf(n, now) - s.backlog(n, now)
+	part := sharedAhead
+	if len(n.owned) > 0 {
+		part = ownedAhead
+	}
+	room := part*s.shareOf(n, now) - s.backlog(n, now)
 	fits := func(id int) bool {
-		return s.units[id].size() <= room && (knob("SH", 0) == 0 || !s.units[id].Short) || s.expectsMore && len(dealt) < n.Slots && knob("FL", 1) == 1
+		return s.units[id].size() <= room && !s.units[id].Short || s.expectsMore && len(dealt) < n.Slots
 	}
 	for len(dealt) < mostAhead {
 		id, ok := s.first(n, now, new(*node), fits)

@@ -54,12 +54,7 @@ func (c *courier) message(arrive func()) {
 }
 
 // step gives the coordinator's core so many seconds.
-var debugStep func(*courier)
-
 func (c *courier) step(seconds float64) {
-	if debugStep != nil {
-		debugStep(c)
-	}
 	if c.elapsed%tick == 0 {
 		c.withdraw(c.Recall(c.now())...)
 		c.send(c.Start(c.now()))
@@ -137,7 +132,7 @@ func (c *courier) note(t *trial, ended bool) {
 		c.succeeded(t.Unit)
 	})
 	if c.vacate(t); c.oneByOne || len(d.waiting) == 0 && (freed && !d.asked || d.running == 0) {
-		d.asked = d.running < c.slots && knob("AS", 1) == 1
+		d.asked = d.running < c.slots
 		c.report(t.Node)
 	}
 }

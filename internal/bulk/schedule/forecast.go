@@ -15,7 +15,9 @@ const (
 	// inertia is the weight of a node's earlier units in its pace.
 	inertia = 0.3
 	// A straggler has taken so many times as long as usual, and at least leastStraggle.
-	leastStraggle = 2 * time.Second
+	straggles, leastStraggle = 2.5, 2 * time.Second
+	// caution weighs how much slower a node is than others, since a slow one also varies more.
+	caution = 2
 	// If more than one node in stragglerShare has one, the cause is common to all.
 	stragglerShare = 16
 )
@@ -110,7 +112,7 @@ func (s *Scheduler) straggling(now time.Time) (ids []int) {
 		}
 		latest := u.attempts[len(u.attempts)-1]
 		age, usual := s.knownUntil(latest, now).Sub(latest.since), s.forecast.pace.of(u.size())
-		if age > max(time.Duration(straggles*float64(usual)), leastStraggle) && float64(age)*lindy > float64(s.forecast.ends) {
+		if age > max(time.Duration(straggles*float64(usual)), leastStraggle) && age > s.forecast.ends {
 			ids, ages[id] = append(ids, id), age
 		}
 	}
@@ -140,13 +142,13 @@ func (s *Scheduler) inTime(n *node, id int, now time.Time) bool {
 	if u.Owner == n.ID { // steal counts the handicap too, or each would leave the unit to the other
 		others *= handicap
 	}
-	return others == 0 || u.Hosts != nil && !u.Portable || (s.paceOf(n, now)*pace(caution)-others*pace(caution)).of(u.size()) <= s.forecast.ends
+	return others == 0 || u.Hosts != nil && !u.Portable || (s.paceOf(n, now)-others).of(caution*u.size()) <= s.forecast.ends
 }
 
 // hasTimeToSpare reports whether the node could run another's unit and still end with the fleet.
 // It trusts no node's first unit, which also collected the input of the others.
 func (s *Scheduler) hasTimeToSpare(n *node, now time.Time) bool {
-	return n.released > int(trust) && s.finishes(n, now) < s.forecast.ends-n.pace.of(handicap)
+	return n.released > 1 && s.finishes(n, now) < s.forecast.ends-n.pace.of(handicap)
 }
 
 // paceOf allows for a node that has become slower since its last unit.

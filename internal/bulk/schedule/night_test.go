@@ -175,7 +175,7 @@ func (n *night) encode(t testing.TB) (p phase) {
 		stores[t.Node/2].users++
 	}
 	for ; n.Left() > 0 || !input.ended; n.elapsed += modelStep {
-		n.expectsMore = !input.ended && knob("EM", 1) == 1
+		n.expectsMore = !input.ended
 		c.step(input.advance(len(c.inbox) > 0))
 		var ended []*reading
 		running = slices.DeleteFunc(running, func(r *reading) bool {

@@ -484,10 +484,7 @@ func (s *Scheduler) hasLapsed(u *unit, mean time.Duration, now time.Time) bool {
 // a build, which sends copies, its second attempt costs only a machine that had nothing to do.
 func (s *Scheduler) trails(u *unit, now time.Time) bool {
 	isTask, usual := u.Hosts == nil && u.Owner == 0, s.forecast.pace.of(u.size())
-	if !isTask {
-		usual = time.Duration(float64(usual) * buildTrail)
-	}
-	return !u.attempts[0].released && s.onOwnMachines() && usual > 0 && now.Sub(u.attempts[0].since) > max(usual, leastTrail)
+	return isTask && s.onOwnMachines() && usual > 0 && now.Sub(u.attempts[0].since) > max(usual, leastTrail)
 }
 
 func (s *Scheduler) onOwnMachines() bool { return len(s.free) == len(s.order) }
