@@ -106,6 +106,9 @@ func (g *game) setUp(t *testing.T, director *client) {
 			testhook.Set(hook)
 		}
 	}
+	if testhook.On("small-slices") {
+		testhook.Set("small-ledger-shares")
+	}
 	for _, node := range g.cluster.Nodes {
 		db := node.DB(database)
 		db.SetMaxIdleConns(clientsPerRound)

@@ -34,7 +34,8 @@ type reloadGuard struct {
 	attempt           loaded.Attempt
 	verdict           loaded.Verdict
 	// enter is set once the input has been read.
-	enter func(context.Context) (loaded.Verdict, error)
+	enter   func(context.Context) (loaded.Verdict, error)
+	helpers loaded.Helpers
 	// records is set if the job leaves anything in the ledger, and refused once that has refused the input.
 	records, refused bool
 }
@@ -96,6 +97,9 @@ func (g *reloadGuard) Enter(ctx context.Context, l *stage.Load) {
 		g.enter = func(ctx context.Context) (loaded.Verdict, error) { return g.enterCopy(ctx, totals) }
 	default:
 		contents := l.Results.Contents()
+		if loaded.WantsHelpers(p.Files) {
+			g.helpers = g.HelpersAmong(l.Results.Sources())
+		}
 		g.enter = func(ctx context.Context) (loaded.Verdict, error) { return g.enterFiles(ctx, contents, totals) }
 	}
 	g.startEntering(ctx, false)
@@ -179,7 +183,9 @@ func (g *reloadGuard) enterFiles(ctx context.Context, contents iter.Seq[plan.Fil
 	if p.GivesKeys(totals.NeedIDs > 0) {
 		in.FileReading = in.Reading
 	}
-	return g.ledger.EnterFiles(ctx, g.attemptOf(totals), in)
+	ledger := g.ledger
+	ledger.Helpers = g.helpers
+	return ledger.EnterFiles(ctx, g.attemptOf(totals), in)
 }
 
 // markLoaded reads the files only to know them, and takes them out of the plan.

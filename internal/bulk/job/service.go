@@ -64,6 +64,7 @@ func New(config Config, kinds Resumer) (*Service, error) {
 	s := &Service{Config: config, kinds: kinds, Worker: w, Txns: txn.NewClient(config.Catalog, config.Client), driving: map[uint64]bool{}}
 	s.Life, s.stop = context.WithCancel(context.Background())
 	s.lookout = newLookout()
+	enterShare.Handle(config.Server, s.enterShare)
 	s.adopting, s.adopted, s.unlinking = make(chan struct{}, adoptionsAtOnce), make(chan struct{}, 1), make(chan struct{}, unlinksAtOnce)
 	return s, err
 }

@@ -55,6 +55,8 @@ type Ledger struct {
 	Catalog *catalog.Catalog
 	Txns    *txn.Client
 	Table   schema.TableID
+	// Helpers may be set only for EnterFiles.
+	Helpers Helpers
 	// Progress, unless nil, is called whenever a long operation has done a part of its work.
 	Progress func()
 	// Stuck, unless nil, is called whenever the shards have kept an operation waiting for a second.

@@ -60,6 +60,9 @@ type batch struct {
 
 // write enters the Loads that produce passes to add, and the job's own record.
 func (w *writer) write(ctx context.Context, produce func(add func(stamp, Load) error) error) error {
+	if w.Helpers.AtOnce > 0 {
+		return w.writeShared(ctx, produce)
+	}
 	w.hasEnded = w.endedBefore(w.job.ID)
 	var gathered batch
 	err := produce(func(by stamp, load Load) error {

@@ -11,8 +11,8 @@ import (
 // whenever it has begun them all. The last ones go out one at a time, to whoever is free.
 
 const (
-	// That part is less of units with owners, since others should get to those of a slow node early.
-	sharedAhead, ownedAhead = 0.85, 0.66
+	// aheadShare is that part.
+	aheadShare = 0.66
 	// mostAhead bounds a list.
 	mostAhead = 32
 )
@@ -26,11 +26,7 @@ func (s *Scheduler) fillQueue(n *node, now time.Time) (dealt []Attempt) {
 		return nil
 	}
 	n.queuedFor = n.Slots
-	part := sharedAhead
-	if len(n.owned) > 0 {
-		part = ownedAhead
-	}
-	room := part*s.shareOf(n, now) - s.backlog(n, now)
+	room := aheadShare*s.shareOf(n, now) - s.backlog(n, now)
 	fits := func(id int) bool {
 		return s.units[id].size() <= room && !s.units[id].Short || s.expectsMore && len(dealt) < n.Slots
 	}
@@ -73,8 +69,13 @@ func (s *Scheduler) Recall(now time.Time) (recalled []Attempt) {
 	return recalled
 }
 
+// isOverloaded is more patient with units that have owners, which cost more anywhere else.
 func (s *Scheduler) isOverloaded(n *node, now time.Time) bool {
-	return !s.expectsMore && s.forecast.pace > 0 && s.paceOf(n, now).of(s.backlog(n, now)/float64(n.Slots)) > s.forecast.ends+s.forecast.pace.of(s.units[n.queued[0]].size())
+	limit := s.forecast.ends
+	if s.units[n.queued[0]].Owner != 0 {
+		limit += s.forecast.pace.of(1)
+	}
+	return !s.expectsMore && s.forecast.pace > 0 && s.paceOf(n, now).of(s.backlog(n, now)/float64(n.Slots)) > limit
 }
 
 // Unqueue is Recall for all that wait on a node.

@@ -323,7 +323,8 @@ func TestIdleMachinesOvertakeTheLastTasks(t *testing.T) {
 func TestOneCoreCoordinatesAFleetsTasks(t *testing.T) {
 	fleet := night{nodes: 399, shardsPerNode: 1, coordinated: true}
 	encoding := meanOf(3, fleet, func(n *night) phase { return n.encode(t) })
-	require.Less(t, encoding.took-encoding.least, 1.8, "in virtual seconds")
+	require.Less(t, encoding.took-encoding.least, 2.1, "in virtual seconds")
+	require.Less(t, encoding.messages, 25*fleet.nodes)
 }
 
 func TestAStallOfAllDisksHasFewShardsBuiltAgain(t *testing.T) {
