@@ -59,7 +59,7 @@ func (r *run[T, R]) sendLists(attempts []Attempt) {
 		for i, a := range l.attempts {
 			items[i] = r.values[a.Unit]
 		}
-		header := worklist.Header{Queue: r.queue, ID: l.id, Slots: r.node(l.node.ID).Slots, ReportEvery: r.lag, Held: l.held}
+		header := worklist.Header{Queue: r.queue, ID: l.id, Slots: r.node(l.node.ID).Slots, ReportEvery: r.lag, Held: l.held, ExpectsMore: r.expectsMore}
 		go r.sendList(l, header, items)
 	}
 }

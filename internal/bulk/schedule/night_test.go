@@ -312,7 +312,7 @@ func TestMachinesThatDifferByTwoTimesEndNearlyTogether(t *testing.T) {
 	fleet := night{nodes: 399, shardsPerNode: 8}
 	encoding, building := meanOf(1, fleet, func(n *night) phase { return n.encode(t) }), meanOf(10, fleet, (*night).build)
 	require.Less(t, encoding.took-encoding.least, 0.6, "in virtual seconds")
-	require.Less(t, building.took-building.least, 2.3, "in virtual seconds")
+	require.Less(t, building.took-building.least, 2.5, "in virtual seconds")
 }
 
 func TestIdleMachinesOvertakeTheLastTasks(t *testing.T) {

@@ -109,7 +109,7 @@ func (c *Pipeline) RunTasks(ctx context.Context, order worker.Order, feed <-chan
 		},
 		Lists: &schedule.Lists[plan.Assignment, plan.Result]{
 			Send: func(ctx context.Context, node placement.Node, header worklist.Header, tasks []plan.Assignment, report func([]worklist.Event[plan.Result])) error {
-				req := worker.EncodeRequest{Order: order, Owned: c.Participants.Owned[node.ID], Peers: c.Participants.Active, Keepers: keepers}
+				req := worker.EncodeRequest{Order: order, Owned: c.Participants.Owned[node.ID], Peers: c.Participants.Active, Keepers: keepers, AllKnown: !header.ExpectsMore}
 				return worker.Encode.Send(ctx, c.Client, node.Addr, header, req, tasks, report)
 			},
 			Amend: c.amendList,

@@ -82,6 +82,8 @@ type EncodeRequest struct {
 	// Owned are the shards whose entries the node is to collect from its Peers meanwhile.
 	Owned []int
 	Peers []placement.NodeID
+	// AllKnown is set once the listing has ended, so that a node which runs out of tasks is probably done.
+	AllKnown bool `cbor:",omitempty"`
 	// Keepers, for the tasks of shards in a dry run, has the node with each shard's draft.
 	Keepers map[int]placement.NodeID `cbor:",omitempty"`
 }
@@ -245,6 +247,8 @@ type pullRequest struct {
 	Shards        []int
 	Outputs       []plan.OutputID
 	After         int
+	// InLull has the worker wait until it has run out of tasks.
+	InLull bool `cbor:",omitempty"`
 	// Collected asks instead for what the worker has collected from the others, for one shard.
 	Collected bool `cbor:",omitempty"`
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/yield"
@@ -19,11 +20,15 @@ import (
 
 const (
 	// goodPull is the size of a pull that is well worth its call.
-	goodPull = 384 << 10
+	goodPull = 640 << 10
 	// smallPull is the size below which a call costs more than the memory for its bytes.
 	smallPull = 256 << 10
 	// leastRound keeps a few nodes from pulling after every task, and mostRound lets hundreds pull at all.
 	leastRound, mostRound = 8 << 20, 96 << 20
+	// leastFleet is how many nodes make one.
+	leastFleet = 22
+	// lullPatience is how long a pull may wait for its source to run out of tasks.
+	lullPatience = 3 * time.Second
 	// spareShare is how much of its time a machine must have been idle for a round.
 	spareShare = 0.25
 	// After longDial a dial goes on by itself, and the next one begins.
@@ -35,6 +40,8 @@ const (
 //
 // Among a few nodes a round also needs time to spare, or the memory of an inbox costs more than the overlap gains.
 // In a fleet a busy machine collects too. It then gets fewer tasks, which is cheaper than losing shards to guests.
+// A fleet's last round begins when the node has run out of tasks, and each source answers when it has too. So the
+// rest moves while the slowest tasks end.
 type collector struct {
 	*session
 	inbox *exchange.Inbox
@@ -42,7 +49,9 @@ type collector struct {
 	begin   sync.Once
 	ending  chan struct{} // a task's
 	stopped atomic.Bool
-	peers   sync.Map // of *peer, by node
+	// allKnown is set once a task has come with EncodeRequest.AllKnown.
+	allKnown atomic.Bool
+	peers    sync.Map // of *peer, by node
 }
 
 // peer admits one pull into the inbox at a time, so that none brings what another does.
@@ -72,58 +81,77 @@ func (c *collector) peer(id placement.NodeID) *peer {
 }
 
 // duringTask notes that a task runs, until the function that it returns is called.
-func (c *collector) duringTask(peers []placement.NodeID) (ended func()) {
-	if len(c.inbox.Shards()) > 0 {
-		c.begin.Do(func() { c.calls.Go(func() { c.run(c.timeline.Attach(c.yielding(c.ended)), peers) }) })
+func (c *collector) duringTask(req EncodeRequest) (ended func()) {
+	done := c.lulls.during()
+	if req.AllKnown {
+		c.allKnown.Store(true)
 	}
-	return func() { wait.Nudge(c.ending) }
+	if len(c.inbox.Shards()) > 0 {
+		c.begin.Do(func() { c.calls.Go(func() { c.run(c.timeline.Attach(c.yielding(c.ended)), req.Peers) }) })
+	}
+	return func() {
+		done()
+		wait.Nudge(c.ending)
+	}
 }
 
 func (c *collector) run(ctx context.Context, peers []placement.NodeID) {
-	width, round := make(chan struct{}, pullsAtOnce), min(max(int64(len(peers))*goodPull, leastRound), mostRound)
-	callAll := func(call func(context.Context, placement.NodeID)) {
-		defer timeline.Begin(ctx, "collect")()
-		// Each node begins after itself, so that few pairs dial each other at once.
-		for i, first := 1, slices.Index(peers, c.Node); i < len(peers) && !c.stopped.Load() && ctx.Err() == nil; i++ {
-			width <- struct{}{}
-			c.calls.Go(func() {
-				call(yield.Fork(ctx), peers[(first+i+len(peers))%len(peers)])
-				<-width
-			})
-		}
-	}
-	isFleet := round > leastRound
+	round := min(max(int64(len(peers))*goodPull, leastRound), mostRound)
+	isFleet := len(peers) >= leastFleet || testhook.On("guests-ask-owners")
 	if isFleet { // its handshakes take seconds, and the build should not begin with them
-		callAll(func(ctx context.Context, id placement.NodeID) {
-			layout, _ := c.Catalog.Map()
-			ctx, cancel := context.WithTimeout(ctx, longDial)
-			defer cancel()
-			_ = c.Client.Connect(ctx, layout.Nodes[id].Addr) // a pull will try again
-		})
+		c.callAll(ctx, peers, pullsAtOnce, c.connect)
 	}
+	var lull <-chan struct{}
 	for last, meter := int64(0), newIdleMeter(); !c.stopped.Load() && !c.inbox.Full(); {
 		select {
 		case <-c.ending:
+		case <-lull:
 		case <-ctx.Done():
 			return
+		}
+		if isFleet && c.allKnown.Load() {
+			if lull = c.lulls.coming(); lull == nil {
+				c.callAll(ctx, peers, len(peers), func(ctx context.Context, id placement.NodeID) { c.collectNew(ctx, id, true) })
+				return
+			}
 		}
 		if sealed := c.outputs.Bytes(); sealed-last >= round {
 			last = sealed
 			if isFleet || meter.idleShare() >= spareShare {
-				callAll(c.collectNew)
+				c.callAll(ctx, peers, pullsAtOnce, func(ctx context.Context, id placement.NodeID) { c.collectNew(ctx, id, false) })
 			}
 		}
 	}
 }
 
+// callAll returns once the last call has begun. Each node begins after itself, so that few pairs dial each other at once.
+func (c *collector) callAll(ctx context.Context, peers []placement.NodeID, atOnce int, call func(context.Context, placement.NodeID)) {
+	defer timeline.Begin(ctx, "collect")()
+	width := make(chan struct{}, atOnce)
+	for i, first := 1, slices.Index(peers, c.Node); i < len(peers) && !c.stopped.Load() && ctx.Err() == nil; i++ {
+		width <- struct{}{}
+		c.calls.Go(func() {
+			call(yield.Fork(ctx), peers[(first+i+len(peers))%len(peers)])
+			<-width
+		})
+	}
+}
+
+func (c *collector) connect(ctx context.Context, id placement.NodeID) {
+	layout, _ := c.Catalog.Map()
+	ctx, cancel := context.WithTimeout(ctx, longDial)
+	defer cancel()
+	_ = c.Client.Connect(ctx, layout.Nodes[id].Addr) // a pull will try again
+}
+
 // collectNew leaves a peer alone whose last pull has not ended.
-func (c *collector) collectNew(ctx context.Context, id placement.NodeID) {
+func (c *collector) collectNew(ctx context.Context, id placement.NodeID, inLull bool) {
 	p := c.peer(id)
 	select {
 	case p.turn <- struct{}{}:
 		ctx, stop := c.whilePrompt(ctx, true, id)
 		defer stop()
-		n, _ := c.collect(ctx, id, pullRequest{After: p.collected}) // a build will meet the fault again, and name it
+		n, _ := c.collect(ctx, id, pullRequest{After: p.collected, InLull: inLull}) // a build will meet the fault again, and name it
 		p.collected += n
 		<-p.turn
 	default:

@@ -81,7 +81,7 @@ func (s *session) shuffle(ctx context.Context, req EncodeRequest, run func(*task
 	defer release()
 	defer timeline.Begin(ctx, "task")()
 	if !req.Batch { // or each of its readers would call every node
-		defer s.collectorOf(req.Owned).duringTask(req.Peers)()
+		defer s.collectorOf(req.Owned).duringTask(req)()
 	}
 	partitioner, out, a := s.takePartitioner(), s.outputs.NewDraft(), req.Assignment
 	meter := &meter{s, a.ID}

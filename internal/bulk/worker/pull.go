@@ -195,6 +195,9 @@ func (w *Worker) servePull(ctx context.Context, req pullRequest, out io.Writer) 
 	s.calls.Add(1)
 	w.mu.Unlock()
 	defer s.calls.Done()
+	if req.InLull {
+		s.lulls.await(ctx, lullPatience)
+	}
 	if req.Collected {
 		return s.forward(ctx, out, req.Shards[0])
 	} else if len(req.Outputs) == 0 {

@@ -47,6 +47,7 @@ type session struct {
 	share      *share
 	*pulse
 
+	lulls       lulls
 	lastMissing atomic.Pointer[failedPull]
 
 	ended context.Context

@@ -27,6 +27,8 @@ type Header struct {
 	ReportEvery time.Duration
 	// Held keeps each item waiting after its release, until an Amendment lets the list proceed.
 	Held bool `cbor:",omitempty"`
+	// ExpectsMore tells the sender that the work does not have all its units yet.
+	ExpectsMore bool `cbor:"-"`
 }
 
 // Event is the end of an item, or its release: it has given up its slot, and only waits.

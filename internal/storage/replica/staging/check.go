@@ -3,7 +3,6 @@ package staging
 import (
 	"context"
 	"errors"
-	"io"
 	"os"
 	"time"
 
@@ -185,7 +184,7 @@ func (s *Store) compare(k key) error {
 	}
 	defer file.Close()
 	hash := xxh3.New()
-	size, err := io.Copy(hash, file)
+	size, err := copyLarge(hash, file)
 	if err != nil {
 		return err
 	}
