@@ -32,6 +32,8 @@ type queue struct {
 
 type list struct {
 	Header
+	// ctx ends when its caller leaves.
+	ctx   context.Context
 	queue *queue
 	items []*item
 	// left counts the items that have neither ended nor been withdrawn.
@@ -72,7 +74,7 @@ func NewDesk(server *wire.Server) *Desk {
 // Handle serves the method. Run may call release once, when all that is left is to wait. That fails only if ctx has ended.
 func (m Method[Common, Item, Result]) Handle(d *Desk, run func(ctx context.Context, common Common, item Item, release func() error) (Result, error)) {
 	wire.Download[request[Common, Item]](m).Handle(d.server, func(ctx context.Context, req request[Common, Item], out io.Writer) error {
-		l := &list{Header: req.Header, left: len(req.Items), changed: make(chan struct{}, 1), proceeds: make(chan struct{})}
+		l := &list{Header: req.Header, ctx: ctx, left: len(req.Items), changed: make(chan struct{}, 1), proceeds: make(chan struct{})}
 		for place, value := range req.Items {
 			it := &item{list: l, place: place, run: func(ctx context.Context, release func() error) (any, error) {
 				return goroutines.Try(string(m), func() (Result, error) { return run(ctx, req.Common, value, release) })
@@ -83,7 +85,7 @@ func (m Method[Common, Item, Result]) Handle(d *Desk, run func(ctx context.Conte
 		d.open(l)
 		defer d.close(l)
 		for {
-			news, last := d.awaitNews(ctx, l)
+			news, last := d.awaitNews(l)
 			if ctx.Err() != nil {
 				return ctx.Err()
 			} else if err := writeReport(out, eventsOf[Result](news), last); err != nil || last {
@@ -103,8 +105,8 @@ func eventsOf[Result any](news []news) []sentEvent[Result] {
 	return events
 }
 
-// awaitNews returns once a report is due, or ctx has ended.
-func (d *Desk) awaitNews(ctx context.Context, l *list) (_ []news, last bool) {
+// awaitNews returns once a report is due, or the caller has left.
+func (d *Desk) awaitNews(l *list) (_ []news, last bool) {
 	due, isDue := time.After(l.ReportEvery), false
 	for {
 		d.mu.Lock()
@@ -118,7 +120,7 @@ func (d *Desk) awaitNews(ctx context.Context, l *list) (_ []news, last bool) {
 		case <-l.changed:
 		case <-due:
 			isDue = true
-		case <-ctx.Done():
+		case <-l.ctx.Done():
 			return nil, true
 		}
 	}
@@ -175,7 +177,7 @@ func (d *Desk) amend(_ context.Context, a Amendment) (struct{}, error) {
 
 // advance fills the free slots.
 func (d *Desk) advance(q *queue) {
-	q.waiting = slices.DeleteFunc(q.waiting, func(it *item) bool { return it.over })
+	q.waiting = slices.DeleteFunc(q.waiting, func(it *item) bool { return it.over || it.list.ctx.Err() != nil })
 	for ; len(q.waiting) > 0 && q.running < q.slots; q.waiting = q.waiting[1:] {
 		it := q.waiting[0]
 		it.began, it.hasSlot, q.running = time.Now(), true, q.running+1
