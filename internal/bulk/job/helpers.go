@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
@@ -18,8 +19,8 @@ const enterShare = wire.Method[loaded.Share, []loaded.Met]("bulk.entershare")
 const (
 	// With fewer than leastHelpers the nodes have too little else to do at once. The coordinator keeps each one's share in memory.
 	leastHelpers, mostHelpers = 4, 20
-	// helperPatience is several times what a share takes on a busy machine.
-	helperPatience = 10 * time.Second
+	// A helper is given up once it has taken so many times as long as any that has finished, and at least leastPatience.
+	helperLag, leastPatience = 3, 3 * time.Second
 )
 
 func (s *Service) enterShare(ctx context.Context, share loaded.Share) ([]loaded.Met, error) {
@@ -33,12 +34,24 @@ func (c *Coordinator) HelpersAmong(sources []plan.Source) loaded.Helpers {
 	if len(sources) < leastHelpers && !testhook.On("small-ledger-shares") {
 		return loaded.Helpers{}
 	}
-	var turn atomic.Int64
+	var turn, longest atomic.Int64
 	return loaded.Helpers{AtOnce: len(sources), Enter: func(ctx context.Context, share loaded.Share) ([]loaded.Met, error) {
-		ctx, cancel := context.WithTimeout(ctx, helperPatience)
+		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
+		began := time.Now()
+		go func() {
+			for wait.Sleep(ctx, ReportEvery) {
+				if usual := time.Duration(longest.Load()); usual > 0 && time.Since(began) > max(helperLag*usual, leastPatience) {
+					cancel()
+				}
+			}
+		}()
 		layout, _ := c.Catalog.Map()
 		node := sources[turn.Add(1)%int64(len(sources))].Producer.Node
-		return enterShare.Call(ctx, c.Client, layout.Nodes[node].Addr, share)
+		found, err := enterShare.Call(ctx, c.Client, layout.Nodes[node].Addr, share)
+		if err == nil {
+			longest.Store(max(longest.Load(), int64(time.Since(began))))
+		}
+		return found, err
 	}}
 }

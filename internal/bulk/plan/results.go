@@ -43,6 +43,7 @@ func Scatter(todo []Assignment) {
 
 // Producer is one run of a worker's process. Outputs do not outlive it.
 type Producer struct {
+	_       struct{} `cbor:",toarray"` // a fleet's manifest has hundreds, and goes to each node
 	Node    placement.NodeID
 	Session uint64
 }
@@ -102,6 +103,7 @@ func (r *Result) Output() OutputID {
 
 // Source names the outputs that count, of those that one worker holds.
 type Source struct {
+	_        struct{} `cbor:",toarray"`
 	Producer Producer
 	Outputs  []OutputID
 }
