@@ -27,6 +27,8 @@ const (
 	leastRound, mostRound = 8 << 20, 96 << 20
 	// leastFleet is how many nodes make one.
 	leastFleet = 22
+	// The last round has room for a pull that waits for one of so many peers. All at once would flood the links.
+	peersPerLaggard = 16
 	// lullPatience is how long a pull may wait for its source to run out of tasks.
 	lullPatience = 3 * time.Second
 	// spareShare is how much of its time a machine must have been idle for a round.
@@ -111,7 +113,7 @@ func (c *collector) run(ctx context.Context, peers []placement.NodeID) {
 		}
 		if isFleet && c.allKnown.Load() {
 			if lull = c.lulls.coming(); lull == nil {
-				c.callAll(ctx, peers, len(peers), func(ctx context.Context, id placement.NodeID) { c.collectNew(ctx, id, true) })
+				c.callAll(ctx, peers, 2*pullsAtOnce+len(peers)/peersPerLaggard, func(ctx context.Context, id placement.NodeID) { c.collectNew(ctx, id, true) })
 				return
 			}
 		}
