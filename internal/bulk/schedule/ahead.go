@@ -20,15 +20,30 @@ const (
 // DealAhead lets attempts begin on nodes that have no free slot. News of them may then be so late.
 func (s *Scheduler) DealAhead(lag time.Duration) { s.ahead, s.lag = true, lag }
 
+// served returns the nodes that Start deals to. While units come in a trickle, one that is busy waits until several
+// have come, or the lists would fill the coordinator's core just when it must find the rest.
+func (s *Scheduler) served(now time.Time) []*node {
+	if !s.ahead || !s.expectsMore {
+		return s.order
+	} else if now.Sub(s.toppedUp) >= s.lag {
+		s.toppedUp = now
+		return s.order
+	}
+	return slices.DeleteFunc(slices.Clone(s.order), func(n *node) bool { return len(n.running) > 0 })
+}
+
 // fillQueue is for a node whose slots have just been filled, or that has begun all it was given.
 func (s *Scheduler) fillQueue(n *node, now time.Time) (dealt []Attempt) {
-	if !s.ahead || !s.onOwnMachines() || len(n.queued) > 0 || len(n.running) < n.Slots || !s.keepsUp(n, now) {
+	if !s.ahead || !s.onOwnMachines() || len(n.queued) > 0 && !s.expectsMore || len(n.running) < n.Slots || !s.keepsUp(n, now) {
 		return nil
 	}
 	n.queuedFor = n.Slots
 	room := aheadShare*s.shareOf(n, now) - s.backlog(n, now)
+	if s.expectsMore { // what is known is only a part, and a round trip takes long while the coordinator lists
+		room = s.forecast.each*float64(n.Slots) - s.backlog(n, now)
+	}
 	fits := func(id int) bool {
-		return s.units[id].size() <= room && !s.units[id].Short || s.expectsMore && len(dealt) < n.Slots
+		return s.units[id].size() <= room && !s.units[id].Short
 	}
 	for len(dealt) < mostAhead {
 		id, ok := s.first(n, now, new(*node), fits)

@@ -122,6 +122,8 @@ type Scheduler struct {
 	lag   time.Duration
 	// expectsMore says that further units will be added soon.
 	expectsMore bool
+	// toppedUp is when served last gave all nodes.
+	toppedUp time.Time
 	// began, unless nil, is told of each attempt that takes a slot.
 	began func(unit int)
 }
@@ -227,10 +229,7 @@ func (s *Scheduler) Start(now time.Time) (started []Attempt) {
 	s.forecast = s.foresee(now)
 	s.stragglers = s.straggling(now)
 	var behind *node
-	takesTurns := func(*node) bool { return true }
-	if s.ahead && s.expectsMore { // a call for each unit would fill the coordinator's core, just when it must list the rest
-		takesTurns = func(n *node) bool { return len(n.running) == 0 }
-	}
+	served := s.served(now)
 	for _, pick := range []func(*node) (int, bool){
 		func(n *node) (int, bool) { return s.overtake(n, now) },
 		func(n *node) (int, bool) { return s.first(n, now, &behind, anyUnit) },
@@ -239,8 +238,8 @@ func (s *Scheduler) Start(now time.Time) (started []Attempt) {
 	} {
 		for more := true; more; {
 			more = false
-			for _, n := range s.order {
-				if !s.ready(n, now) || !takesTurns(n) {
+			for _, n := range served {
+				if !s.ready(n, now) {
 					continue
 				} else if id, ok := pick(n); ok {
 					started, more = append(started, s.begin(id, n, now)), true
@@ -248,10 +247,7 @@ func (s *Scheduler) Start(now time.Time) (started []Attempt) {
 			}
 		}
 	}
-	for _, n := range s.order {
-		if s.ahead && s.expectsMore {
-			started = append(started, s.fillSlots(n, now)...)
-		}
+	for _, n := range served {
 		started = append(started, s.fillQueue(n, now)...)
 	}
 	return started

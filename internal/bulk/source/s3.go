@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -33,6 +34,8 @@ const (
 
 // objectStore is S3, or a server that speaks its protocol.
 type objectStore struct {
+	// decoding has a token for each page of a listing that is being decoded.
+	decoding chan struct{}
 	settings aws.Config
 	signers  atomic.Pointer[signers]
 	keys     *keyring
@@ -65,8 +68,9 @@ func newObjectStore(links network.Network, hasOpaqueETags func(bucket string) bo
 		return nil, err
 	}
 	s := &objectStore{
-		keys:  &keyring{provider: settings.Credentials},
-		usual: route{region: settings.Region}, settings: settings, hasOpaqueETags: hasOpaqueETags,
+		decoding: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		keys:     &keyring{provider: settings.Credentials},
+		usual:    route{region: settings.Region}, settings: settings, hasOpaqueETags: hasOpaqueETags,
 		quick: newTransport(links, settings, firstSilence), patient: newTransport(links, settings, retryFor),
 	}
 	custom := s.signersFor(aws.Credentials{}).client.Options().BaseEndpoint

@@ -78,12 +78,26 @@ func (c *caller) requestPage(ctx context.Context, q pageQuery) (page, error) {
 		}
 		return &text
 	}
+	// Dozens of pages arrive together. Side by side, all would be decoded late, and the tasks of the first would wait for the core.
+	hasTurn := false
+	vetInTurn := func(body []byte) error {
+		if !hasTurn {
+			c.store.decoding <- struct{}{}
+			hasTurn = true
+		}
+		return vetPage(body)
+	}
+	defer func() {
+		if hasTurn {
+			<-c.store.decoding
+		}
+	}()
 	var reply *s3.ListObjectsV2Output
 	err := c.call(ctx, func(client *s3.Client, options func(*s3.Options)) (err error) {
 		reply, err = client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{
 			Bucket: &c.bucket, Prefix: optional(q.prefix), Delimiter: optional(q.delimiter), MaxKeys: &q.size,
 			StartAfter: optional(q.after), ContinuationToken: optional(q.token), EncodingType: types.EncodingTypeUrl,
-		}, options, withSender(func(s *sender) { s.vet = vetPage }))
+		}, options, withSender(func(s *sender) { s.vet = vetInTurn }))
 		return err
 	})
 	if err != nil {
