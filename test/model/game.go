@@ -109,6 +109,9 @@ func (g *game) setUp(t *testing.T, director *client) {
 	if testhook.On("small-slices") {
 		testhook.Set("small-ledger-shares")
 	}
+	if len(g.cluster.Nodes) == 3 {
+		testhook.Set("retire-any-rows")
+	}
 	for _, node := range g.cluster.Nodes {
 		db := node.DB(database)
 		db.SetMaxIdleConns(clientsPerRound)

@@ -87,7 +87,7 @@ func (w *writer) writeShared(ctx context.Context, produce func(add func(stamp, L
 	var loads []Load
 	files := 0
 	send := func() {
-		s := Share{w.Table, stamp{Job: w.job.ID, Epoch: w.job.Epoch}, loads, w.dry, w.met != nil, w.seeksFormer, w.keysNotice}
+		s := Share{w.Table, Attempt{Job: w.job}.stamp(), loads, w.dry, w.met != nil, w.seeksFormer, w.keysNotice}
 		group.Go(func() error { return w.enterElsewhere(ctx, s) })
 		loads, files = nil, 0
 	}

@@ -22,6 +22,7 @@ const longLane = 8 * columns.BatchLen
 
 // seenLanes returns its lanes without the runs that its snapshot sees nothing of.
 func (it *Iter) seenLanes() (lanes []Lane) {
+	it.openLanes(everyLane)
 	for _, p := range it.places {
 		lanes = append(lanes, slices.DeleteFunc(slices.Clone(p.lane), func(run *Run) bool {
 			return !it.sees(run.Oldest())
@@ -40,10 +41,10 @@ func (it *Iter) newBulkPlaces(lanes []Lane) (made []*place) {
 			continue
 		}
 		p := newPlace(lane, it.records, it.only)
-		p.reader, p.files = it, it.files
+		p.reader, p.files, p.inBulk = it, it.files, true
 		isLong := func(run *Run) bool { return run.Longest > longPage }
 		// An iterator keeps its block, however long that is.
-		if lane.entries() >= longLane && !slices.ContainsFunc(lane, isLong) {
+		if lane.entries() >= longLane && !it.external && !slices.ContainsFunc(lane, isLong) {
 			p.cloneRecords()
 		}
 		made = append(made, p)
@@ -227,7 +228,7 @@ func (r *plainPages) next(page *columnPage) (more bool, _ error) {
 			return false, err
 		}
 		row := uint16(noRow)
-		if payload, live := r.decode(value); live {
+		if payload, live := r.reader.decodePlain(r.decode, key[codec.PrefixLen:], value, version); live {
 			row = uint16(r.cutter.Len())
 			r.cutter.Add(key[codec.PrefixLen:], payload)
 		}

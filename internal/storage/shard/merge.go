@@ -32,6 +32,8 @@ type Stack struct {
 	Overdue []*packed.Run
 	// Bytes is about what all the runs take. It is set only if some have masks.
 	Bytes uint64
+	// Apart are those of the settled and recent runs that no merge should take.
+	Apart map[*packed.Run]bool
 	// Unfiltered is set for an index that is not unique.
 	Unfiltered bool
 }
@@ -39,6 +41,14 @@ type Stack struct {
 // mergeable returns the recent runs that a merge can take: all but the slices of index builds.
 func (s Stack) mergeable() []*packed.Run {
 	return slices.DeleteFunc(slices.Clone(s.Recent), func(run *packed.Run) bool { return !run.Version().IsLoad() })
+}
+
+// loose leaves out of some runs those that stay apart, unless a merge that was cut short may have copied them.
+func (s Stack) loose(runs []*packed.Run) []*packed.Run {
+	if len(s.Apart) == 0 || interrupted(runs) != nil {
+		return runs
+	}
+	return slices.DeleteFunc(slices.Clone(runs), func(run *packed.Run) bool { return s.Apart[run] })
 }
 
 // Rewrites says what becomes of some runs of a Stack. None may be named twice.
@@ -84,6 +94,7 @@ func (s *state) depthOf(prefix string) int {
 
 func (m *Machine) rewriteIndex(ctx context.Context, s *state, prefix string, choose func(Stack) Rewrites) error {
 	err := m.survey(s, prefix).purge(ctx)
+	err = errors.Join(err, m.survey(s, prefix).purgeRetired(ctx))
 	err = errors.Join(err, m.survey(s, prefix).addBounds(ctx))
 	o := m.survey(s, prefix)
 	if m.tending.wasIdle(prefix, o.look) {
@@ -111,11 +122,11 @@ func (m *Machine) rewriteIndex(ctx context.Context, s *state, prefix string, cho
 	return errors.Join(err, betweenErr)
 }
 
-// prefixes lists the indexes that have runs.
+// prefixes lists the indexes that have runs or retirements.
 func (s *state) prefixes() []string {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return slices.Sorted(maps.Keys(s.runs))
+	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(s.runs)), maps.Keys(s.retired)))))
 }
 
 // overview is an index's runs at one moment.
@@ -128,13 +139,16 @@ type overview struct {
 	clean  mvcc.Timestamp
 	header header
 	look   look
+	// prefix is the index's, and retired are its retirements.
+	prefix  []byte
+	retired []*packed.Retirement
 }
 
 func (m *Machine) survey(s *state, prefix string) *overview {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	lanes, clean := s.runs[prefix], s.clean(codec.TableOf([]byte(prefix)))
-	o := &overview{m, s, s.installs, slices.Concat(lanes...), clean, s.header, look{clean: clean, at: m.now()}}
+	o := &overview{m, s, s.installs, slices.Concat(lanes...), clean, s.header, look{clean: clean, at: m.now()}, []byte(prefix), s.retired[prefix]}
 	if len(lanes) > 0 {
 		o.look.lanes = &lanes[0]
 	}
@@ -182,11 +196,14 @@ func (o *overview) newMerging(due []*packed.Run, settled bool, taken map[mvcc.Ti
 	return &merging{version: mvcc.Timestamp(version), keepsVersions: !settled}
 }
 
-// describe also lowers the clean point to the oldest deletion.
+// describe also lowers the clean point to the oldest deletion or retirement.
 func (o *overview) describe() Stack {
 	var corrections [][]*packed.Run
 	var lists, others []*packed.Run
 	safe := o.clean
+	for _, r := range o.retired {
+		o.clean = min(o.clean, r.UpTo)
+	}
 	for _, run := range o.runs {
 		if run.Deletes() {
 			o.clean = min(o.clean, run.Oldest())
@@ -207,6 +224,7 @@ func (o *overview) describe() Stack {
 	stack := o.stack(others)
 	stack.Corrections, stack.Lists = corrections, lists
 	stack.Unfiltered = !slices.ContainsFunc(o.runs, mayBeFiltered)
+	stack.Apart = o.m.keptApart(o.runs)
 	o.describeMasks(&stack)
 	return stack
 }

@@ -24,6 +24,8 @@ type Read struct {
 	Fields pages.Fields
 	// Where lets the cursor leave out entries that fail one of these constraints. It may visit any of them all the same.
 	Where []columns.Constraint
+	// Retiring, unless nil, is applied as if its load were in the snapshot.
+	Retiring *Retirement
 	// Lazy unpacks a payload only when it is asked for, since a merge leaves most cursors at a row that it never takes.
 	// Payload may then fail: it gives nothing, and Close says why.
 	Lazy bool
@@ -49,7 +51,16 @@ type storeView struct {
 func (m *Machine) view(s *state) (storeView, error) {
 	iter, err := packed.NewIter(m.db, s.runs)
 	iter.LookUpThrough(&m.unions)
+	iter.Retire(s.retired, decodePlain)
 	return storeView{m, s, iter, s.installs}, err
+}
+
+// viewOf is view for a caller that holds no lock.
+func (m *Machine) viewOf(shard int) (storeView, error) {
+	s := m.shard(shard)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return m.view(s)
 }
 
 // data returns the shard's data before the change.
@@ -113,6 +124,7 @@ func (m *Machine) open(read Read, oldest, owner mvcc.Timestamp) (*Cursor, error)
 	if err != nil {
 		return nil, err
 	}
+	read.Retiring.applyTo(view.iter, s.id, codec.TableOf(first.Lo))
 	view.iter.Only(read.Fields)
 	view.iter.Where(read.Where)
 	view.iter.SeenBy(read.Snapshot)
