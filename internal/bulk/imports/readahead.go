@@ -18,8 +18,8 @@ import (
 const (
 	// readAheadFrom is the number of files from which listing and claiming take long enough to matter.
 	readAheadFrom = 500
-	// readAheadDepth is how many tasks are kept ready for each that can run at once. They must last until the next page, or the plan.
-	readAheadDepth = 8
+	// readAheadDepth is how many tasks are kept ready for each that can run at once. They must last until the next page.
+	readAheadDepth = 4
 	// tableWatch is how soon a migration during the listing is noticed, and so bounds the work that it wastes.
 	tableWatch = 100 * time.Millisecond
 )

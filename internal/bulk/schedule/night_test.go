@@ -121,7 +121,7 @@ type listing struct {
 
 // advance returns the seconds of this step that it leaves to calls, which get half if any wait.
 func (l *listing) advance(callsWait bool) (left float64) {
-	const page, readAheadDepth = 1000, 8
+	const page, readAheadDepth = 1000, 4
 	if l.ended || l.elapsed < pageTime || l.listed > 0 && l.elapsed < 2*pageTime {
 		return modelStep.Seconds()
 	}
