@@ -30,7 +30,6 @@ The coordinator was busy for 55% of the time, at about 0.6 ms a message. Its cal
 `BenchmarkModelledNight` now charges the coordinator 0.6 ms a message in both phases, and a builder with no replica its third copy. *Laggards* are 4% of the machines, at a third to a half of the usual speed.
 The figures are seconds lost against a fleet that never idles and moves no shard, as means of eight seeds. Both columns overtake.
 
-MODEL
 
 The constants were chosen on some of those seeds. Dealing 85% ahead saved a tenth of the messages, but lost 0.1 s where machines differ. A node that falls behind must give tasks back at once: with a margin of one task, lapses cost 1.7 s and not 0.85.
 Repeating a build at 1.5 or 2 times the usual time, overtaking at 1.8, and helping after one build all lost, since their copies land on the machines that are behind.
