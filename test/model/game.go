@@ -106,6 +106,9 @@ func (g *game) setUp(t *testing.T, director *client) {
 			testhook.Set(hook)
 		}
 	}
+	if testhook.On("small-slices") {
+		testhook.Set("small-ledger-shares")
+	}
 	if len(g.cluster.Nodes) == 3 {
 		testhook.Set("retire-any-rows")
 	}

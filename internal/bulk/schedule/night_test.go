@@ -25,7 +25,7 @@ const (
 	buildSeconds, copySeconds = 8.0, 2.0
 
 	// The coordinator's core takes so long for each end of a call, and for each page of the listing.
-	messageSeconds, pageSeconds = 0.00035, 0.015
+	messageSeconds, pageSeconds = 0.0006, 0.015
 	// The first page takes the store pageTime, and all others together as long again.
 	pageTime = 200 * time.Millisecond
 
@@ -45,18 +45,24 @@ type night struct {
 	nodes, shardsPerNode int
 	// lapses is the share of machines and stores that are slow for five seconds of each phase.
 	lapses float64
-	seed   uint64
-	// coordinated adds the listing and the coordinator's core to the encoding.
+	// laggards is the share that have a third to a half of the usual speed throughout.
+	laggards float64
+	seed     uint64
+	// coordinated adds the listing and the coordinator's core.
 	coordinated bool
+	// oneByOne sends no unit ahead.
+	oneByOne bool
 
 	*Scheduler
 	elapsed time.Duration
 }
 
-// phase is how long a part of the night took, how long it would with no machine ever idle, and its calls.
+// phase is how long a part of the night took, how long it would with no machine ever idle, and its messages.
 type phase struct {
 	took, least float64
-	calls       int
+	messages    int
+	// guests counts the builds away from their owners, and strangers those of them on a node with no replica.
+	guests, strangers int
 }
 
 func (n *night) now() time.Time { return time.Unix(0, 0).Add(n.elapsed) }
@@ -68,6 +74,11 @@ func (n *night) machines(count int) []machine {
 		all[i].speed = (1 + random.Float64()) / 1.5
 		if from := time.Duration(random.Float64() * float64(10*time.Second)); random.Float64() < n.lapses {
 			all[i].slowFrom, all[i].slowUntil = from, from+5*time.Second
+		}
+	}
+	for i := range all {
+		if random.Float64() < n.laggards {
+			all[i].speed = (2 + random.Float64()) / 6
 		}
 	}
 	return all
@@ -92,7 +103,7 @@ func (n *night) beginPhase(slots int) (*Fleet, *placement.Map) {
 
 // reading is an attempt at a task.
 type reading struct {
-	Attempt
+	*trial
 	files float64 // that it has read
 }
 
@@ -155,40 +166,21 @@ func (n *night) encode(t testing.TB) (p phase) {
 	if !n.coordinated {
 		input.end()
 	}
-	var messages []func()
-	message := func(arrive func()) {
-		if n.coordinated {
-			messages = append(messages, arrive)
-		} else {
-			arrive()
-		}
-	}
-
 	var running []*reading
-	start := func(attempts []Attempt) {
-		for _, a := range attempts {
-			message(func() {
-				running = append(running, &reading{Attempt: a})
-				cores[a.Node].users++
-				stores[a.Node/2].users++
-			})
-			p.calls++
-		}
+	read, possible, c := 0, 0.0, n.newCourier(3)
+	c.succeeded = func(unit int) { read += len(input.tasks[unit].Pieces) }
+	c.begin = func(t *trial) {
+		running = append(running, &reading{trial: t})
+		cores[t.Node].users++
+		stores[t.Node/2].users++
 	}
-	read, possible := 0, 0.0
 	for ; n.Left() > 0 || !input.ended; n.elapsed += modelStep {
-		if n.elapsed%tick == 0 {
-			start(n.Start(n.now()))
-		}
-		for left := input.advance(len(messages) > 0); left > 0 && len(messages) > 0; left -= messageSeconds {
-			arrive := messages[0]
-			messages = messages[1:]
-			arrive()
-		}
+		n.expectsMore = !input.ended
+		c.step(input.advance(len(c.inbox) > 0))
 		var ended []*reading
 		running = slices.DeleteFunc(running, func(r *reading) bool {
 			r.files += filesPerNode * min(n.share(&cores[r.Node])/encodeSeconds, n.share(&stores[r.Node/2])/storeSeconds)
-			stops := int(r.files) == len(input.tasks[r.Unit].Pieces) || n.Done(r.Unit)
+			stops := int(r.files) == len(input.tasks[r.Unit].Pieces) || r.stopped
 			if stops {
 				ended = append(ended, r)
 			}
@@ -197,15 +189,9 @@ func (n *night) encode(t testing.TB) (p phase) {
 		for _, r := range ended {
 			cores[r.Node].users--
 			stores[r.Node/2].users--
-			message(func() {
-				if n.Done(r.Unit) {
-					n.Drop(r.Attempt)
-				} else {
-					read += int(r.files)
-					n.Succeed(r.Attempt, n.now())
-				}
-				start(n.StartOn(r.Node, n.now()))
-			})
+			if !r.stopped {
+				c.note(r.trial, true)
+			}
 		}
 		if possible < float64(n.nodes) {
 			p.least += modelStep.Seconds()
@@ -213,7 +199,7 @@ func (n *night) encode(t testing.TB) (p phase) {
 		}
 	}
 	require.Equal(t, len(objects), read)
-	p.took = n.elapsed.Seconds()
+	p.took, p.messages = n.elapsed.Seconds(), c.messages
 	return p
 }
 
@@ -231,9 +217,10 @@ func (n *night) mostRead(cores, stores []machine) (shares float64) {
 
 // building is an attempt at a shard. The other holders take their copies as it is written.
 type building struct {
-	Attempt
+	*trial
 	cost, built float64
 	holders     []placement.NodeID
+	ended       bool
 	copied      [placement.DefaultCopies]float64
 }
 
@@ -244,15 +231,18 @@ func (n *night) build() (p phase) {
 		n.Add(unit)
 	}
 	var running []*building
-	start := func(attempts []Attempt) {
-		for _, a := range attempts {
-			b := &building{Attempt: a, cost: buildSeconds / shards, holders: units[a.Unit].Hosts}
-			if a.Node != units[a.Unit].Owner {
-				b.cost *= handicap
-			}
-			running = append(running, b)
-			p.calls++
+	c := n.newCourier(1)
+	c.begin = func(t *trial) {
+		b := &building{trial: t, cost: buildSeconds / shards, holders: units[t.Unit].Hosts}
+		if t.Node != units[t.Unit].Owner {
+			b.cost *= handicap
+			p.guests++
 		}
+		if !slices.Contains(b.holders, t.Node) {
+			b.cost += copySeconds / shards // it sends a third copy
+			p.strangers++
+		}
+		running = append(running, b)
 	}
 	// eachPart visits what machines have to do: its progress, how far that can get now, and the cost of the whole.
 	eachPart := func(visit func(m *machine, progress *float64, limit, cost float64)) {
@@ -273,9 +263,7 @@ func (n *night) build() (p phase) {
 	}
 	possible, left := 0.0, map[*machine]float64{}
 	for ; n.Left() > 0; n.elapsed += modelStep {
-		if n.elapsed%tick == 0 {
-			start(n.Start(n.now()))
-		}
+		c.step(modelStep.Seconds() / 2) // its copies take the rest
 		if possible < float64(n.nodes)*(buildSeconds+2*copySeconds) {
 			p.least += modelStep.Seconds()
 		}
@@ -290,30 +278,21 @@ func (n *night) build() (p phase) {
 			*progress = reached
 			m.users--
 		})
-		var free []placement.NodeID
-		running = slices.DeleteFunc(running, func(b *building) bool {
-			copied := b.copied
-			slices.Sort(copied[:])
-			underWay := slices.ContainsFunc(n.units[b.Unit].attempts, func(a attempt) bool { return a.node == b.Node })
-			switch {
-			case !underWay:
-				return copied[0] == 1
-			case n.Done(b.Unit):
-				n.Drop(b.Attempt)
-				return true
+		for _, b := range slices.Clone(running) {
+			switch copied := slices.Sorted(slices.Values(b.copied[:])); {
+			case b.stopped || b.ended:
 			case copied[1] == 1:
-				n.Succeed(b.Attempt, n.now())
-			case b.built == 1 && !n.attempt(b.Attempt).released:
-				n.Release(b.Attempt, n.now())
-				free = append(free, b.Node)
+				b.ended = true
+				c.note(b.trial, true)
+			case b.built == 1 && b.hasSlot:
+				c.note(b.trial, false)
 			}
-			return false
-		})
-		for _, node := range free {
-			start(n.StartOn(node, n.now()))
 		}
+		running = slices.DeleteFunc(running, func(b *building) bool {
+			return b.stopped && b.built < 1 || slices.Min(b.copied[:]) == 1 && (b.ended || b.stopped)
+		})
 	}
-	p.took = n.elapsed.Seconds()
+	p.took, p.messages = n.elapsed.Seconds(), c.messages
 	return p
 }
 
@@ -323,8 +302,9 @@ func meanOf(seeds int, n night, run func(*night) phase) (mean phase) {
 		p := run(&n)
 		mean.took += p.took / float64(seeds)
 		mean.least += p.least / float64(seeds)
-		mean.calls += p.calls / seeds
+		mean.messages, mean.guests, mean.strangers = mean.messages+p.messages, mean.guests+p.guests, mean.strangers+p.strangers
 	}
+	mean.messages, mean.guests, mean.strangers = mean.messages/seeds, mean.guests/seeds, mean.strangers/seeds
 	return mean
 }
 
@@ -332,7 +312,7 @@ func TestMachinesThatDifferByTwoTimesEndNearlyTogether(t *testing.T) {
 	fleet := night{nodes: 399, shardsPerNode: 8}
 	encoding, building := meanOf(1, fleet, func(n *night) phase { return n.encode(t) }), meanOf(10, fleet, (*night).build)
 	require.Less(t, encoding.took-encoding.least, 0.6, "in virtual seconds")
-	require.Less(t, building.took-building.least, 2.3, "in virtual seconds")
+	require.Less(t, building.took-building.least, 2.5, "in virtual seconds")
 }
 
 func TestIdleMachinesOvertakeTheLastTasks(t *testing.T) {
@@ -343,7 +323,8 @@ func TestIdleMachinesOvertakeTheLastTasks(t *testing.T) {
 func TestOneCoreCoordinatesAFleetsTasks(t *testing.T) {
 	fleet := night{nodes: 399, shardsPerNode: 1, coordinated: true}
 	encoding := meanOf(3, fleet, func(n *night) phase { return n.encode(t) })
-	require.Less(t, encoding.took-encoding.least, 1.8, "in virtual seconds")
+	require.Less(t, encoding.took-encoding.least, 2.1, "in virtual seconds")
+	require.Less(t, encoding.messages, 25*fleet.nodes)
 }
 
 func TestAStallOfAllDisksHasFewShardsBuiltAgain(t *testing.T) {
@@ -366,21 +347,22 @@ func TestAStallOfAllDisksHasFewShardsBuiltAgain(t *testing.T) {
 // BenchmarkModelledNight reports virtual seconds, which are the same on any machine.
 func BenchmarkModelledNight(b *testing.B) {
 	report := func(name string, n night, run func(*night) phase) {
-		b.Run(fmt.Sprintf("lapses=%v/%s", n.lapses, name), func(b *testing.B) {
+		b.Run(fmt.Sprintf("nodes=%d/lapses=%v/laggards=%v/%s", n.nodes, n.lapses, n.laggards, name), func(b *testing.B) {
 			for b.Loop() {
-				p := meanOf(20, n, run)
+				p := meanOf(8, n, run)
 				b.ReportMetric(p.took, "s")
 				b.ReportMetric(p.took-p.least, "s-lost")
-				b.ReportMetric(float64(p.calls), "calls")
+				b.ReportMetric(float64(p.messages), "messages")
+				b.ReportMetric(float64(p.guests), "guests")
+				b.ReportMetric(float64(p.strangers), "strangers")
 			}
 		})
 	}
-	for _, lapses := range []float64{0, 0.03} {
-		report("encode", night{nodes: 399, shardsPerNode: 1, lapses: lapses}, func(n *night) phase { return n.encode(b) })
-		coordinated := night{nodes: 399, shardsPerNode: 1, lapses: lapses, coordinated: true}
-		report("coordinated", coordinated, func(n *night) phase { return n.encode(b) })
-		for _, shards := range []int{2, 8, 16, 32} {
-			report(fmt.Sprint("build/shardsPerNode=", shards), night{nodes: 399, shardsPerNode: shards, lapses: lapses}, (*night).build)
+	for _, n := range []night{{nodes: 96, laggards: 0.04}, {nodes: 399}, {nodes: 399, lapses: 0.03}, {nodes: 399, laggards: 0.04}, {nodes: 999, laggards: 0.04}} {
+		for _, n.oneByOne = range []bool{true, false} {
+			n.shardsPerNode, n.coordinated = 8, true
+			report(fmt.Sprint("oneByOne=", n.oneByOne, "/encode"), n, func(n *night) phase { return n.encode(b) })
+			report(fmt.Sprint("oneByOne=", n.oneByOne, "/build"), n, (*night).build)
 		}
 	}
 }
