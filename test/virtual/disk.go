@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,6 +25,7 @@ type disk struct {
 	unsynced map[uint64][]overwritten
 	// beforeSync, if set, is called with mu held.
 	beforeSync func()
+	syncs      atomic.Int64
 }
 
 // overwritten is what a file had before a write.
@@ -117,6 +119,7 @@ func (f *file) Sync() error {
 		f.disk.beforeSync()
 	}
 	delete(f.disk.unsynced, f.inode)
+	f.disk.syncs.Add(1)
 	return nil
 }
 

@@ -24,7 +24,8 @@ type fabric struct {
 	delays    map[link]time.Duration
 	paused    map[netip.Addr]bool
 	// dark are the machines that have no power, and so do not even refuse a connection.
-	dark map[netip.Addr]bool
+	dark      map[netip.Addr]bool
+	packetsTo map[netip.Addr]int64
 }
 
 // link is one direction between two machines.
@@ -36,6 +37,7 @@ func newFabric(seed uint64) *fabric {
 	return &fabric{
 		random: rand.New(rand.NewPCG(seed, 0)), listeners: map[string]*listener{}, conns: map[*conn]bool{},
 		cut: map[link]bool{}, delays: map[link]time.Duration{}, paused: map[netip.Addr]bool{}, dark: map[netip.Addr]bool{},
+		packetsTo: map[netip.Addr]int64{},
 	}
 }
 
