@@ -108,9 +108,12 @@ func (c *Cluster) awaitStill() {
 
 // DB returns a pool of root's connections to a node, with a default database unless that is empty.
 // To bound a statement, give it a context. It is never sent twice.
-func (m *Member) DB(database string) *sql.DB {
+func (m *Member) DB(database string) *sql.DB { return m.DBAs("root", m.cluster.password, database) }
+
+// DBAs is DB for any user.
+func (m *Member) DBAs(user, password, database string) *sql.DB {
 	config := mysql.NewConfig()
-	config.User, config.Passwd, config.Addr, config.DBName = "root", m.cluster.password, m.addr(sqlPort), database
+	config.User, config.Passwd, config.Addr, config.DBName = user, password, m.addr(sqlPort), database
 	config.TLSConfig, config.Logger = "skip-verify", new(mysql.NopLogger)
 	config.DialFunc = func(ctx context.Context, _, addr string) (net.Conn, error) {
 		return m.cluster.clients.Dial(ctx, &net.Dialer{Timeout: 3 * time.Second}, addr)

@@ -333,3 +333,13 @@ func divides(e sqlparser.Expr) (found bool) {
 	}, e)
 	return found
 }
+
+// AsWritten returns the placeholder that CorrectTree has made an operand of, or else the operand.
+func AsWritten(operand sqlparser.Expr) sqlparser.Expr {
+	if injected, ok := operand.(sqlparser.InjectedExpr); ok && len(injected.Children) == 1 {
+		if value, ok := injected.Children[0].(*sqlparser.SQLVal); ok && value.Type == sqlparser.ValArg {
+			return value
+		}
+	}
+	return operand
+}

@@ -77,6 +77,9 @@ func (a *Admin) CatchUp(ctx context.Context, view *catalog.View) error {
 	return a.Refresh(ctx)
 }
 
+// AccountsVersion rises after the grants that this node goes by have changed.
+func (a *Admin) AccountsVersion() uint64 { return a.accounts.version.Load() }
+
 // Refresh reads the accounts from the catalog, so that every change confirmed before the call holds here.
 func (a *Admin) Refresh(ctx context.Context) error {
 	data, version, err := a.Catalog.Users(ctx)

@@ -41,6 +41,7 @@ type connection struct {
 	// sentAhead is the bytes that they hold for their next executions.
 	sentAhead int
 	cursors   int
+	points    points
 	// command is the memory of the command at hand, and of what was sent ahead.
 	command commandRoom
 	// files are those that the client has sent for an import to come.
@@ -147,7 +148,7 @@ func (c *connection) query(text string) error {
 	for more := true; more && c.failed == nil && c.alive.Err() == nil && !session.Of(c.session).Released; more = text != "" {
 		err := c.withRoom(text, func(ctx *sql.Context) (err error) {
 			var stmt Statement
-			if stmt, text, err = c.gateway.Parse(ctx, text, c.conn.Capabilities&mysql.CapabilityClientMultiStatements != 0); err != nil {
+			if stmt, text, err = c.parse(ctx, text, c.conn.Capabilities&mysql.CapabilityClientMultiStatements != 0); err != nil {
 				return err
 			}
 			return c.execute(ctx, stmt, reply{more: text != ""})
@@ -190,6 +191,9 @@ func (c *connection) execute(ctx *sql.Context, stmt Statement, how reply) (err e
 	defer func() { c.unwatch() }() // readFile replaces it
 	started := time.Now()
 	if stmt, err = c.gateway.Resolve(ctx, stmt); err == nil {
+		if !stmt.keepsSettings() {
+			c.points.forget()
+		}
 		if kind, _ := kindOf(stmt); kind.ChangesData() {
 			c.files.Precede(stmt.Parsed)
 		}
@@ -242,6 +246,7 @@ func (c *connection) setOption(body []byte) error {
 func (c *connection) reset() error {
 	c.files.Release()
 	c.closeHandles()
+	c.points.forget()
 	ctx, err := c.startSession(c.conn, c.session.GetCurrentDatabase())
 	if err != nil {
 		c.left(err)

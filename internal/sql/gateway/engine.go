@@ -51,6 +51,9 @@ func correct(ctx *sql.Context, _ *analyzer.Analyzer, n sql.Node, _ *plan.Scope, 
 
 // start plans a statement and starts to run it.
 func (g *Gateway) start(ctx *sql.Context, stmt Statement) (schema sql.Schema, rows sql.RowIter, err error) {
+	if stmt.shortcut.point != nil {
+		return g.startPoint(ctx, stmt)
+	}
 	if analyze, ok := stmt.Parsed.(*sqlparser.Analyze); ok {
 		if err := g.planner.AuthorizeAnalyze(ctx, analyze); err != nil {
 			return nil, nil, err
@@ -70,8 +73,10 @@ func (g *Gateway) start(ctx *sql.Context, stmt Statement) (schema sql.Schema, ro
 	}
 	sql.IncrementStatusVariable(ctx, "Questions", 1)
 	ctx.ClearWarnings()
+	accounts := g.admin.AccountsVersion()
 	node, err := g.planner.Plan(ctx, stmt.Parsed, stmt.Bindings)
 	if err == nil {
+		g.notePoint(ctx, stmt, node.Schema(ctx), accounts)
 		schema, rows, _, err = g.engine.PrepQueryPlanForExecution(ctx, stmt.Text, node, &sql.QueryFlags{})
 	}
 	return schema, rows, err

@@ -73,6 +73,7 @@ type Gateway struct {
 	started   time.Time
 	engine    *sqle.Engine
 	planner   planner.Planner
+	provider  *backend.Provider
 	admin     *admin.Admin
 	memory    *memory.Budget
 	slowLog   slowLog
@@ -113,6 +114,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	definitions := &ddl.Runner{Catalog: config.Catalog, Bulk: config.Bulk}
 	provider := backend.NewProvider(config.Catalog, nodes)
 	provider.AuthorizePast = g.admin.AuthorizePast
+	g.provider = provider
 	g.engine = newEngine(provider, g.admin.Parser(definitions.Parser(sqlexpr.Parser{Parser: sql.DefaultMySQLParser})))
 	g.planner = planner.Planner{
 		Engine: g.engine, Nodes: nodes, Spilling: spilling,

@@ -94,7 +94,7 @@ func (c *connection) executeHandle(h *handle, body []byte) error {
 				return err
 			}
 		}
-		stmt, err := c.gateway.bind(ctx, h.statement, values)
+		stmt, err := c.bind(ctx, h.statement, values)
 		if err != nil {
 			return err
 		}

@@ -223,7 +223,7 @@ func (g *Gateway) treeOf(ctx *sql.Context, p *session.Prepared) (Statement, erro
 
 // correct readies a statement's tree for planning, once. A prepared statement then keeps it.
 func (s Statement) correct() error {
-	if s.kept != nil && s.kept == s.prepared.Tree.Value() {
+	if s.shortcut.point != nil || s.kept != nil && s.kept == s.prepared.Tree.Value() {
 		return nil
 	}
 	err := errors.Join(annotate(s.Parsed), sqlexpr.CorrectTree(s.Parsed))

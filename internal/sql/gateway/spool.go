@@ -57,7 +57,7 @@ func (c *connection) spool(ctx *sql.Context, stmt Statement, how reply) (err err
 	if len(schema) == 0 || types.IsOkResultSchema(schema) {
 		return c.sendOutcome(ctx, rows, flags, how.total)
 	}
-	result := encoder{fields: fieldsOf(ctx, schema), printed: printable(schema, stmt, how.binary), binary: how.binary}
+	result := encoderOf(ctx, stmt, schema, how.binary)
 	if how.cursorOf != nil {
 		return c.openCursor(ctx, how.cursorOf, result, rows)
 	}
@@ -94,7 +94,7 @@ func (c *connection) sendHeading(fields []*query.Field, flags uint16) {
 	c.sendColumns(fields, flags)
 }
 
-func (c *connection) openCursor(ctx *sql.Context, h *handle, result encoder, rows sql.RowIter) (err error) {
+func (c *connection) openCursor(ctx *sql.Context, h *handle, result *encoder, rows sql.RowIter) (err error) {
 	if h.cursor, err = newCursor(c.gateway.planner.Spilling.Dir); err != nil {
 		return err
 	}
@@ -131,8 +131,12 @@ type encoder struct {
 	binary  bool
 }
 
+func newEncoder(ctx *sql.Context, stmt Statement, heading sql.Schema, binary bool) *encoder {
+	return &encoder{fields: fieldsOf(ctx, heading), printed: printable(heading, stmt, binary), binary: binary}
+}
+
 // each calls take with each row's message, which lasts until take returns.
-func (e encoder) each(ctx *sql.Context, rows sql.RowIter, take func([]byte) error) error {
+func (e *encoder) each(ctx *sql.Context, rows sql.RowIter, take func([]byte) error) error {
 	account, reserved := session.Of(ctx).Account(), int64(0)
 	defer func() { account.Shrink(reserved) }()
 	var counted int

@@ -44,6 +44,7 @@ type Statement struct {
 	kept     *session.Tree             // or nil, if prepared is not to keep Parsed
 	// cutsBlobs is set if sqlexpr.TypeBlobs has changed Parsed, in a way that cannot be spelled for workers.
 	cutsBlobs bool
+	shortcut  shortcut
 }
 
 // Run executes a statement in ctx's session, which NewSession made. An autocommit
