@@ -15,6 +15,8 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"bulkhead/internal/base/brief"
 )
 
 // root is a variable for tests.
@@ -126,6 +128,13 @@ func (f *File) Read() []byte {
 // so that nobody takes that for current. An error says that neither was possible.
 func (f *File) WriteAt(b []byte, offset int) error {
 	if f == nil {
+		return nil
+	}
+	written := 0
+	if raw, err := f.file.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { written, _ = brief.WriteAt(fd, b, offset) }) // the ordinary write meets any error again
+	}
+	if written == len(b) {
 		return nil
 	}
 	_, err := f.file.WriteAt(b, int64(offset))

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"bulkhead/internal/base/brief"
 )
 
 // keepAlive keeps a firewall from forgetting an idle connection, and ends one whose other machine is gone.
@@ -84,10 +86,7 @@ func (s *socket) Read(p []byte) (int, error) {
 // tryRead reports false if there is nothing to read yet.
 func (s *socket) tryRead(fd uintptr) bool {
 	b := borrow(maxFrame)
-	n, err := unix.Read(int(fd), b.bytes[:cap(b.bytes)])
-	for errors.Is(err, unix.EINTR) {
-		n, err = unix.Read(int(fd), b.bytes[:cap(b.bytes)])
-	}
+	n, err := brief.Read(fd, b.bytes[:cap(b.bytes)])
 	switch {
 	case n > 0:
 		s.arrived, s.unread = b, b.bytes[:n]
@@ -156,7 +155,12 @@ func (s *socket) flush(hasTurn bool) {
 	}
 	if s.raw != nil {
 		_ = s.raw.Write(func(fd uintptr) bool { // drain meets any error again
-			n, _ := unix.Writev(int(fd), b.unsent)
+			var n int
+			if len(b.unsent) == 1 {
+				n, _ = brief.Write(fd, b.unsent[0])
+			} else {
+				n, _ = unix.Writev(int(fd), b.unsent)
+			}
 			b.skip(max(n, 0))
 			return true
 		})

@@ -15,6 +15,7 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
+	"bulkhead/internal/base/brief"
 	"bulkhead/internal/sql/gateway/protocol"
 )
 
@@ -48,6 +49,7 @@ func (l clients) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
+		conn = brief.Conn(conn)
 		_ = conn.SetDeadline(time.Now().Add(l.patience)) // fails only if it is closed, as the first read will tell
 		select {
 		case l.places <- struct{}{}:
