@@ -5,6 +5,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"bulkhead/internal/base/goroutines"
 )
 
 // Batcher gathers the requests that arrive while a batch is served into the next
@@ -37,7 +39,7 @@ func (b *Batcher[Req, Resp]) Do(ctx context.Context, request Req) (response Resp
 	g.requests = append(g.requests, request)
 	if !b.serving {
 		b.serving = true
-		go b.drain()
+		goroutines.Go(b.drain)
 	}
 	b.mu.Unlock()
 

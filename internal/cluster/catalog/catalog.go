@@ -94,11 +94,12 @@ type Catalog struct {
 	herald herald
 	marks  volatile.Place
 	// confirmed outlasts the process once Reached has been called.
-	confirmed *confirmed.Marks
-	stamps    batch.Batcher[stampRequest, stamp]
-	changes   changes
-	latest    atomic.Pointer[stamp]
-	counters  [keptCounters]atomic.Pointer[counter]
+	confirmed  *confirmed.Marks
+	stamps     batch.Batcher[stampRequest, stamp]
+	idRequests batch.Batcher[tables.IDRequest, takenIDs]
+	changes    changes
+	latest     atomic.Pointer[stamp]
+	counters   [keptCounters]atomic.Pointer[counter]
 	// view is the newest that Now has read.
 	view atomic.Pointer[View]
 	// member is this process, once it has joined.
@@ -145,7 +146,7 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	c := &Catalog{metas: metas, mirror: newMirror(), tableIDs: make(line, 1), jobIDs: make(line, 1), silence: time.NewTicker(patience)}
 	c.rehearsed, c.joining, c.reporting = make(line, 24), make(line, 1), make(line, 4)
 	c.claiming = make(line, 4)
-	c.stamps.Serve, c.submissions.Serve = c.fetchStamps, c.recordSubmissions
+	c.stamps.Serve, c.submissions.Serve, c.idRequests.Serve = c.fetchStamps, c.recordSubmissions, c.takeIDs
 	c.current, c.outdated = context.WithCancelCause(context.Background())
 	c.confirmed, c.marks = confirmed.New(), config.Marks
 	c.startKeeper()

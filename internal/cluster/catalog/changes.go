@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"sync/atomic"
 
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -15,6 +16,8 @@ type changes struct {
 	era   string
 	// last is this node's metarpc.LastCommits.
 	last [metarpc.Slots]atomic.Uint64
+	// lastLead is that of the last metarpc.Stamps.
+	lastLead atomic.Uint64
 }
 
 func (c *changes) note(slots []metarpc.Slot, known mvcc.Timestamp, era string) {
@@ -35,6 +38,16 @@ func (c *changes) note(slots []metarpc.Slot, known mvcc.Timestamp, era string) {
 func (c *Catalog) LastChange(at mvcc.Timestamp, table schema.TableID, shard int) mvcc.Timestamp {
 	committed := mvcc.Timestamp(c.changes.last[metarpc.SlotOf(table, shard)].Load())
 	return max(mvcc.At(at.Revision(), 0), min(committed, at))
+}
+
+// LastLead is for any timestamp that this Catalog has given out. A shard's leader that a majority has confirmed since
+// either of the two was given out has had no successor whose commands that timestamp sees. It is 0 if that is not known.
+func (c *Catalog) LastLead() mvcc.Timestamp { return mvcc.Timestamp(c.changes.lastLead.Load()) }
+
+// AnnounceLead raises the LastLead of all later timestamps.
+func (c *Catalog) AnnounceLead(ctx context.Context) error {
+	_, err := c.stamps.Do(ctx, stampRequest{leads: true})
+	return err
 }
 
 // Era names the founding of the catalog. Timestamps of different eras need not be in order.

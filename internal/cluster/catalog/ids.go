@@ -1,8 +1,11 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"sync"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/schema"
@@ -32,11 +35,55 @@ func (c *Catalog) RaiseAutoIncrement(ctx context.Context, t *schema.Table, first
 func (c *Catalog) ReserveAutoIncrementIn(ctx context.Context, viewStamp int64, t *schema.Table, count, above uint64,
 ) (first uint64, err error) {
 	request := tables.IDRequest{Table: t.ID, LastLoad: t.LastLoad, Count: count, Above: above, View: viewStamp}
-	first, err = call(ctx, c.metas, metarpc.TakeIDs, request, hedgeAfter)
+	if above == 0 && count > 0 && count <= fewIDs {
+		var got takenIDs
+		got, err = c.idRequests.Do(ctx, request)
+		first, err = got.first, cmp.Or(err, got.err)
+	} else {
+		first, err = call(ctx, c.metas, metarpc.TakeIDs, request, hedgeAfter)
+	}
 	if err == nil {
 		c.counters[t.ID%keptCounters].Store(&counter{t, first})
 	}
 	return first, err
+}
+
+// fewIDs is the most for which a request shares its call.
+const fewIDs = 1 << 10
+
+type takenIDs struct {
+	first uint64
+	err   error
+}
+
+// takeIDs makes one call for all the requests that differ only in their counts.
+func (c *Catalog) takeIDs(requests []tables.IDRequest) ([]takenIDs, error) {
+	alike := map[tables.IDRequest][]int{}
+	for i, request := range requests {
+		request.Count = 0
+		alike[request] = append(alike[request], i)
+	}
+	answers := make([]takenIDs, len(requests))
+	take := func(all tables.IDRequest) (uint64, error) {
+		return call(c.life, c.metas, metarpc.TakeIDs, all, hedgeAfter)
+	}
+	var calls sync.WaitGroup
+	for all, members := range alike {
+		calls.Go(func() {
+			for _, i := range members {
+				all.Count += requests[i].Count
+			}
+			next, err := take(all)
+			for _, i := range members {
+				answers[i], next = takenIDs{next, err}, next+requests[i].Count
+				if fault.Is(err, fault.BadInput) && len(members) > 1 { // the values that are left may do for some
+					answers[i].first, answers[i].err = take(requests[i])
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return answers, nil
 }
 
 const keptCounters = 64

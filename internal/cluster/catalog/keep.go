@@ -29,6 +29,12 @@ type keeper struct {
 	saves  batch.Batcher[struct{}, struct{}]
 }
 
+func (k *keeper) raise(revision int64) {
+	for kept := k.kept.Load(); kept < revision && !k.kept.CompareAndSwap(kept, revision); {
+		kept = k.kept.Load()
+	}
+}
+
 func (c *Catalog) startKeeper() {
 	c.keeper.rounds.Serve = func(revisions []int64) ([]struct{}, error) {
 		callers := make([]struct{}, len(revisions))
@@ -51,6 +57,18 @@ func (c *Catalog) keep(ctx context.Context, revision int64) error {
 		return nil
 	}
 	_, err := c.keeper.rounds.Do(ctx, revision)
+	return err
+}
+
+// keepForAll is keep that then tells the elected meta, which tells the other nodes with their timestamps. One note serves all.
+func (c *Catalog) keepForAll(ctx context.Context, revision int64) error {
+	if revision <= c.keeper.kept.Load() {
+		return nil
+	}
+	err := c.keep(ctx, revision)
+	if err == nil {
+		go c.Now(c.life) //nolint:errcheck // the others then take their own notes
+	}
 	return err
 }
 
@@ -116,7 +134,7 @@ func (c *Catalog) noteAllSeen() error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	case <-noted:
-		c.keeper.kept.Store(seen.Revision)
+		c.keeper.raise(seen.Revision)
 		return nil
 	}
 }

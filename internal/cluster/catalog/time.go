@@ -21,9 +21,9 @@ type stamp struct {
 
 // stampRequest is one caller's part of a metarpc.StampRequest.
 type stampRequest struct {
-	commits bool
-	locks   RowLocks
-	writes  []metarpc.Slot
+	commits, leads bool
+	locks          RowLocks
+	writes         []metarpc.Slot
 }
 
 // RowLocks is what CommitStamp tells the meta.
@@ -48,19 +48,19 @@ func (c *Catalog) AtLeast(ctx context.Context, at mvcc.Timestamp) (mvcc.Timestam
 // All its prewrites must be logged, and writes must have the slot of each: readers go by LastChange.
 func (c *Catalog) CommitStamp(ctx context.Context, locks RowLocks, writes []metarpc.Slot,
 ) (at, lastLocked mvcc.Timestamp, view *View, err error) {
-	s, err := c.stamps.Do(ctx, stampRequest{true, locks, writes})
+	s, err := c.stamps.Do(ctx, stampRequest{commits: true, locks: locks, writes: writes})
 	if err == nil {
-		err = c.keep(ctx, s.at.Revision())
+		err = c.keepForAll(ctx, s.at.Revision())
 	}
 	return s.at, s.lastLocked, s.view, err
 }
 
 func (c *Catalog) fetchStamps(requests []stampRequest) ([]stamp, error) {
 	view := c.view.Load()
-	request := metarpc.StampRequest{Count: len(requests), Known: c.changes.known, Schema: view.Stamp}
+	request := metarpc.StampRequest{Count: len(requests), Known: c.changes.known, Schema: view.Stamp, Noted: c.keeper.kept.Load()}
 	hasLocks := slices.ContainsFunc(requests, func(r stampRequest) bool { return len(r.locks.Locked)+len(r.locks.Written) > 0 })
 	for _, r := range requests {
-		request.Commits = request.Commits || r.commits
+		request.Commits, request.Leads = request.Commits || r.commits, request.Leads || r.leads
 		request.Writes = append(request.Writes, r.writes...)
 		if hasLocks {
 			request.Locks = append(request.Locks, r.locks)
@@ -71,6 +71,8 @@ func (c *Catalog) fetchStamps(requests []stampRequest) ([]stamp, error) {
 		return nil, err
 	}
 	c.changes.note(got.Changed, got.First+mvcc.Timestamp(len(requests)-1), c.Era())
+	c.changes.lastLead.Store(uint64(got.LastLead))
+	c.keeper.raise(got.Noted)
 	if view.Stamp != got.Schema {
 		if view, err = tables.NextView(c.life, c.metas, got.Schemas, view); err != nil {
 			return nil, err

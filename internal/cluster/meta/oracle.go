@@ -9,6 +9,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -46,6 +47,9 @@ type oracle struct {
 	reserved precedence.Book
 	commits  metarpc.LastCommits
 	moments  moments
+	// lastLead and noted are as in metarpc.Stamps.
+	lastLead mvcc.Timestamp
+	noted    int64
 }
 
 // elect also raises the revision, which gives the counter a fresh start.
@@ -123,6 +127,7 @@ func (o *oracle) serve(ctx context.Context, requests []metarpc.StampRequest) ([]
 		stamps[i] = metarpc.Stamps{First: last + 1, Schema: now.schema}
 		last += mvcc.Timestamp(request.Count)
 		stamps[i].Changed = o.commits.Exchange(request, last)
+		stamps[i].LastLead, stamps[i].Noted = o.exchangeLeads(request, last), o.exchangeNotes(request, now)
 	}
 	if last.Revision() != now.revision {
 		// The counter has run out. The callers ask again, at the next revision.
@@ -140,6 +145,23 @@ func (o *oracle) serve(ctx context.Context, requests []metarpc.StampRequest) ([]
 		}
 	}
 	return stamps, nil
+}
+
+// exchangeLeads takes a request whose timestamps end at last. All leaders count as new at the first request of a term,
+// and at the first after an upgrade from 0.7.0, whose leaders announce nothing.
+func (o *oracle) exchangeLeads(request metarpc.StampRequest, last mvcc.Timestamp) mvcc.Timestamp {
+	if compat.Active() >= 7 && (request.Leads || o.lastLead == 0) {
+		o.lastLead = last
+	}
+	return o.lastLead
+}
+
+// exchangeNotes passes over the revisions of other terms, which may be those of a catalog that was set back.
+func (o *oracle) exchangeNotes(request metarpc.StampRequest, now reading) int64 {
+	if request.Noted >= now.elected && request.Noted <= now.revision {
+		o.noted = max(o.noted, request.Noted)
+	}
+	return o.noted
 }
 
 // exchange records a commit's locks, and returns when its writes were last locked by another.

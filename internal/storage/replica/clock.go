@@ -18,11 +18,13 @@ func (h *Host) keepTime() {
 		awake := slices.Collect(maps.Keys(h.awake))
 		h.mu.RUnlock()
 		missed := map[placement.NodeID]bool{}
+		h.logs.Cork.Hold() // so that all heartbeats to a peer share a packet
 		for _, g := range awake {
 			if leader := g.tick(); leader != 0 {
 				missed[leader] = true
 			}
 		}
+		h.logs.Cork.Release()
 		// Raft's own timeout allows for a leader whose disk stalls. One whose whole process is quiet gets less.
 		for leader := range missed {
 			if h.config.Client.Liveness(h.layout.Load().Nodes[leader].Addr).Overdue() {
@@ -39,8 +41,20 @@ func (h *Host) keepTime() {
 }
 
 // wake keeps the group ticking for a while.
-func (g *group) wake() {
-	g.busyAt = g.now
+func (g *group) wake() { g.wakeFor(idleTicks) }
+
+// wakeForRequest lets a leader go back to sleep at the next tick, if all are in step by then. In a large cluster a shard's
+// requests lie far apart, and a second of heartbeats would cost more than the request.
+func (g *group) wakeForRequest() {
+	if g.leads() {
+		g.wakeFor(1)
+	} else {
+		g.wakeAll()
+	}
+}
+
+func (g *group) wakeFor(ticks int) {
+	g.sleepAt = max(g.sleepAt, g.now+ticks)
 	if !g.awake {
 		clear(g.followers) // no ticks have passed, but much time may have
 		g.setAwake(true)

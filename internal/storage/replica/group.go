@@ -54,7 +54,7 @@ type group struct {
 	// Times, in ticks while awake.
 	awake      bool
 	now        int
-	busyAt     int // the last request
+	sleepAt    int // the earliest at which a leader lets the group sleep
 	ledAt      int // the last sign of a leader
 	leadingAt  int // the last tick as the leader
 	stoodAt    int // the start of its last candidacy
@@ -68,6 +68,7 @@ type group struct {
 	called            call
 
 	// As a leader.
+	announced lead
 	followers map[membership.ID]follower
 	lagsSince map[membership.ID]int
 	sending   map[membership.ID]bool // snapshots on their way
@@ -253,7 +254,7 @@ func (g *group) admit(e envelope) bool {
 	case pb.MsgTimeoutNow:
 		return g.trusted
 	case pb.MsgReadIndex:
-		g.wake()
+		g.wakeForRequest()
 		return g.trusted && g.leads()
 	case pb.MsgHeartbeatResp:
 		return !g.leads() || m.GetTerm() != g.raft.BasicStatus().GetTerm() || g.heedsHeartbeat(membership.ID(m.GetFrom()))

@@ -74,6 +74,8 @@ type Config struct {
 	Reached map[int]placement.Position
 	// Confirming, if set, is called before any proposal up to that entry returns. It must not block.
 	Confirming func(shard int, entry placement.Position)
+	// AnnounceLead, if set, must succeed in each term before its leader logs a command: see Tenure.
+	AnnounceLead func(context.Context) error
 	// Incarnation is that of this process, and Predecessor that of the node's last one, or 0.
 	Incarnation, Predecessor uint64
 	// Cutoffs are those that the Directory has from earlier runs.

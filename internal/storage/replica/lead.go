@@ -72,7 +72,7 @@ func (g *group) tickLeader() {
 		}
 	})
 	moving := g.converge(layout, fit, relief)
-	if inStep && !moving && g.settled() && g.now-g.busyAt >= idleTicks {
+	if inStep && !moving && g.settled() && g.now >= g.sleepAt {
 		g.setAwake(false) // this tick's heartbeats tell the followers
 	}
 	heir := g.raft.BasicStatus().LeadTransferee

@@ -47,15 +47,26 @@ func (h *Host) Propose(ctx context.Context, shard int, command []byte, files []F
 	if err != nil {
 		return nil, err
 	}
-	var p *Proposal
-	err = g.asLeader(ctx, func() bool {
-		p = g.propose(data)
-		return p != nil
-	})
-	if err != nil {
-		return nil, err
+	for {
+		var p *Proposal
+		var unannounced lead
+		err := g.asLeader(ctx, func() bool {
+			if !g.hasAnnouncedLead() {
+				unannounced = g.lead()
+				return true
+			}
+			p = g.propose(data)
+			return p != nil
+		})
+		if err != nil {
+			return nil, err
+		} else if p != nil {
+			return p.Await(ctx)
+		}
+		if err := g.announceLead(ctx, unannounced); err != nil {
+			return nil, err
+		}
 	}
-	return p.Await(ctx)
 }
 
 // Command is one for a shard's Machine, without files.
@@ -74,8 +85,8 @@ func (h *Host) ProposeAll(commands []Command) []*Proposal {
 		data, err := payload{Command: command.Data}.encode()
 		if g := h.group(command.Shard); g != nil && err == nil {
 			g.mu.Lock()
-			if g.leads() && g.serves() {
-				g.wake()
+			if g.leads() && g.serves() && g.hasAnnouncedLead() {
+				g.wakeForRequest()
 				proposals[i] = g.propose(data)
 			}
 			g.mu.Unlock()
@@ -227,7 +238,7 @@ func (g *group) await(ctx context.Context, try func() (done bool, err error)) er
 		case g.verdict.Outcome == membership.Lost:
 			return fault.New(fault.Corrupt, "shard %d is lost: %s", g.shard, g.problem())
 		}
-		g.wakeAll()
+		g.wakeForRequest()
 		if done, err := try(); done || err != nil {
 			return err
 		}

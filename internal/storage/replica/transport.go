@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"bulkhead/internal/base/memory"
-	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/membership"
@@ -100,18 +99,14 @@ type outbox struct {
 	mu      sync.Mutex
 	queued  []byte
 	running bool
-	// due sends the unhurried messages, unless another message takes them along first. It is nil while none waits.
-	due *time.Timer
 }
 
-// unhurried reports whether no client waits for a message: it only raises a commit index, or is a heartbeat that confirms no read.
-// With their answers, those are over half of all messages. They wait a quarter of a tick to share another's packet.
+// unhurried reports whether no client waits for a message, since it only raises a commit index or answers one that does.
+// It leaves with the next other message, which is the next tick's heartbeat at the latest.
 func unhurried(e envelope) bool {
 	switch m := e.message; m.GetType() {
 	case pb.MsgApp:
 		return len(m.GetEntries()) == 0
-	case pb.MsgHeartbeat, pb.MsgHeartbeatResp:
-		return len(m.GetContext()) == 0
 	case pb.MsgAppResp:
 		return e.flags&flagNothingNew != 0 && !m.GetReject()
 	}
@@ -146,8 +141,6 @@ func (t *transport) send(e envelope) {
 	box.queued = queued
 	if !unhurried(e) {
 		t.host.logs.Cork.Nudge(box.filled)
-	} else if box.due == nil {
-		box.due = time.AfterFunc(t.host.config.Tick/4, func() { wait.Nudge(box.filled) })
 	}
 	if !box.running {
 		box.running = true
@@ -185,10 +178,6 @@ func (b *outbox) take(spent []byte) []byte {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.due != nil {
-		b.due.Stop()
-		b.due = nil
-	}
 	taken := b.queued
 	b.queued = spent[:0]
 	return taken

@@ -25,35 +25,48 @@ type caughtUp struct {
 	incarnation replica.Incarnation
 	// since is what had been heard when its last barrier began.
 	since mvcc.Timestamp
+	// ledSince is the same for the last that began in tenure.
+	tenure   replica.Tenure
+	ledSince mvcc.Timestamp
 	// missed is the last change for which GetHere had to decline, and warming is set while it has a barrier running.
 	missed  mvcc.Timestamp
 	warming bool
 }
 
 // need is what a reader asks of a replica, as remote.Key has it. If lastChange is 0, that is all confirmed writes.
-type need struct{ at, lastChange mvcc.Timestamp }
+type need struct{ at, lastChange, lastLead mvcc.Timestamp }
+
+func needOf(key remote.Key) need { return need{key.Snapshot.At, key.LastChange, key.LastLead} }
+
+// standing is what a replica says of itself.
+type standing struct {
+	incarnation replica.Incarnation
+	tenure      replica.Tenure
+	settled     bool
+}
 
 // check reports whether a replica is known to meet a need. If not, pass records a barrier that began after the call.
-func (b *barriers) check(era string, id int, in replica.Incarnation, n need) (met bool, pass func()) {
+func (b *barriers) check(era string, id int, is standing, n need) (met bool, pass func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.shards == nil || b.era != era {
 		b.era, b.heard, b.shards = era, 0, map[int]*caughtUp{}
 	}
 	known := b.shards[id]
-	if known == nil || known.incarnation != in {
-		known = &caughtUp{incarnation: in}
+	if known == nil || known.incarnation != is.incarnation {
+		known = &caughtUp{incarnation: is.incarnation}
 		b.shards[id] = known
 	}
 	b.heard = max(b.heard, n.at)
-	if known.since >= n.lastChange {
+	unrivalled := n.lastLead != 0 && known.ledSince >= min(n.lastLead, n.at)
+	if known.since >= n.lastChange || is.settled && is.tenure == known.tenure && unrivalled {
 		return true, nil
 	}
 	heard := b.heard
 	return false, func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		known.since = max(known.since, heard)
+		known.since, known.tenure, known.ledSince = max(known.since, heard), is.tenure, heard
 	}
 }
 
@@ -73,13 +86,18 @@ func (b *barriers) startWarming(id int, n need) (done func(), ok bool) {
 	}, known.warming
 }
 
+// meets is check for this node's replica. pass is nil if that is unfit, or the reader needs all confirmed writes.
 func (s *Store) meets(id int, n need) (met bool, pass func()) {
-	if n.lastChange != 0 {
-		if incarnation, ok := s.host.Incarnation(id); ok {
-			return s.barriers.check(s.catalog.Era(), id, incarnation, n)
-		}
+	if n.lastChange == 0 {
+		return false, nil
 	}
-	return false, func() {}
+	incarnation, fit := s.host.Incarnation(id)
+	if !fit {
+		return false, nil
+	}
+	is := standing{incarnation: incarnation}
+	is.tenure, is.settled = s.host.Tenure(id)
+	return s.barriers.check(s.catalog.Era(), id, is, n)
 }
 
 // catchUp returns once this node's replicas have applied all that was committed before the call.
@@ -91,7 +109,7 @@ func (s *Store) catchUp(ctx context.Context, shards []int) error {
 func (s *Store) catchUpFor(ctx context.Context, shards []int, needAt func(position int) need) error {
 	behind := map[int]func(){}
 	for i, id := range shards {
-		if behind[id] != nil {
+		if _, listed := behind[id]; listed {
 			continue
 		} else if met, pass := s.meets(id, needAt(i)); !met {
 			behind[id] = pass
@@ -99,7 +117,7 @@ func (s *Store) catchUpFor(ctx context.Context, shards []int, needAt func(positi
 	}
 	barrier := func(ctx context.Context, id int) error {
 		err := s.host.ReadBarrier(ctx, id)
-		if err == nil {
+		if err == nil && behind[id] != nil {
 			behind[id]()
 		}
 		return err
@@ -119,13 +137,12 @@ func (s *Store) catchUpFor(ctx context.Context, shards []int, needAt func(positi
 
 // GetHere implements remote.Local.
 func (s *Store) GetHere(ctx context.Context, key remote.Key) (item remote.Item, ok bool) {
-	id, n := codec.ShardOf(key.Key), need{key.Snapshot.At, key.LastChange}
-	incarnation, fit := s.host.Incarnation(id)
-	if !fit || n.lastChange == 0 || !s.enter() {
+	id, n := codec.ShardOf(key.Key), needOf(key)
+	met, pass := s.meets(id, n)
+	if !met && pass == nil || !s.enter() {
 		return item, false
 	}
 	defer s.users.Done()
-	met, pass := s.barriers.check(s.catalog.Era(), id, incarnation, n)
 	if met {
 		s.noteStatement(codec.IndexOf(key.Key))
 		values, err := s.machine.GetSome(ctx, key.Snapshot, key.Fields, [][]byte{key.Key})

@@ -4,17 +4,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"bulkhead/internal/storage/replica"
 )
 
 func TestABarrierCountsOnlyForWhatWasHeardBeforeIt(t *testing.T) {
 	var b barriers
 	meets := func(era string, shard int, n need) bool {
-		met, _ := b.check(era, shard, replica.Incarnation{}, n)
+		met, _ := b.check(era, shard, standing{}, n)
 		return met
 	}
-	met, pass := b.check("first", 0, replica.Incarnation{}, need{at: 10, lastChange: 5})
+	met, pass := b.check("first", 0, standing{}, need{at: 10, lastChange: 5})
 	require.False(t, met)
 	require.False(t, meets("first", 1, need{at: 20, lastChange: 15}))
 	require.False(t, meets("first", 0, need{at: 10, lastChange: 5}), "the barrier is still running")

@@ -33,7 +33,7 @@ const (
 // Keys are spread by hash, so the key that one shard's share of the page reaches is about where the page ends.
 func (s *Store) page(ctx context.Context, req remote.PageRequest) (remote.Page, error) {
 	s.noteStatement(req.Range.Index)
-	needAt := func(i int) need { return need{req.Snapshot.At, req.LastChanges[i]} }
+	needAt := func(i int) need { return need{req.Snapshot.At, req.LastChanges[i], req.LastLead} }
 	if err := s.catchUpFor(ctx, req.Range.Shards, needAt); err != nil {
 		return remote.Page{}, err
 	}

@@ -57,7 +57,7 @@ func (s *Store) get(ctx context.Context, keys []remote.Key) ([]remote.Item, erro
 	for i, k := range keys {
 		shards[i] = codec.ShardOf(k.Key)
 	}
-	needAt := func(i int) need { return need{keys[i].Snapshot.At, keys[i].LastChange} }
+	needAt := func(i int) need { return needOf(keys[i]) }
 	if err := s.catchUpFor(ctx, shards, needAt); err != nil {
 		return nil, err
 	}
@@ -73,6 +73,13 @@ func (s *Store) get(ctx context.Context, keys []remote.Key) ([]remote.Item, erro
 		others.Go(func() error { return s.lookUp(ctx, part) })
 	}
 	return items, cmp.Or(s.lookUp(ctx, lookups[:share]), others.Wait())
+}
+
+func (s *Store) getSinceLead(ctx context.Context, req remote.LedKeys) ([]remote.Item, error) {
+	for i := range req.Keys {
+		req.Keys[i].LastLead = req.LastLead
+	}
+	return s.get(ctx, req.Keys)
 }
 
 // lookup is a key, and the place for its answer.

@@ -153,8 +153,9 @@ func hostConfig(c Config, watch *damage.Watch) replica.Config {
 	return replica.Config{
 		Incarnation: incarnation, Predecessor: predecessor,
 		Node: c.Node, Dir: raftDir(c.Dir), DataDir: c.DataDir, Disk: c.Disk, Marks: c.Marks, Directory: c.Catalog, Confirming: c.Catalog.NoteConfirmed,
-		CopyLimit: func() int64 { return c.Catalog.Settings().RateLimit },
-		Server:    c.Server, Client: c.Client, Memory: c.Memory / 4, Events: watch.Listener(), LogFailed: c.Restart,
+		AnnounceLead: c.Catalog.AnnounceLead,
+		CopyLimit:    func() int64 { return c.Catalog.Settings().RateLimit },
+		Server:       c.Server, Client: c.Client, Memory: c.Memory / 4, Events: watch.Listener(), LogFailed: c.Restart,
 		Quarantined: watch.Record().Quarantined, Reached: c.Reached, Cutoffs: c.Cutoffs, Urgent: shard.OfTransaction,
 	}
 }

@@ -35,6 +35,7 @@ func (t *Txn) Scan(r Range) *Iterator {
 	t.tracked.noteRange()
 	locked := t.startReading(r)
 	stored := t.client.shards.Scan(r, snapshot)
+	stored.LastLead = t.lastLead()
 	stored.LastChange = func(id int) mvcc.Timestamp { return t.lastChange(snapshot.At, r.Table, id) }
 	t.mu.Lock()
 	defer t.mu.Unlock()

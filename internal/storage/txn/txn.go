@@ -198,6 +198,13 @@ func (t *Txn) lastChange(at mvcc.Timestamp, table schema.TableID, shard int) mvc
 	return t.client.catalog.LastChange(at, table, shard)
 }
 
+func (t *Txn) lastLead() mvcc.Timestamp {
+	if !t.stamped {
+		return 0
+	}
+	return t.client.catalog.LastLead()
+}
+
 // TablesOf finds tables in a view.
 func TablesOf(view *catalog.View) Tables {
 	return func(id schema.TableID) *schema.Table {
@@ -225,6 +232,7 @@ func (t *Txn) getBeside(ctx context.Context, keys [][]byte, own []*write, fields
 	items := make([]Item, len(keys))
 	var asked []remote.Key
 	var positions []int
+	lastLead := t.lastLead()
 	for i, key := range keys {
 		t.Cover(key) // even under an own write, which RollbackTo may undo
 		if own := own[i]; own != nil {
@@ -237,7 +245,7 @@ func (t *Txn) getBeside(ctx context.Context, keys [][]byte, own []*write, fields
 		}
 		t.tracked.noteKey(key)
 		lastChange := t.lastChange(snapshot.At, codec.TableOf(key), codec.ShardOf(key))
-		asked = append(asked, remote.Key{Key: key, Snapshot: snapshot, LastChange: lastChange, Fields: fields})
+		asked = append(asked, remote.Key{Key: key, Snapshot: snapshot, LastChange: lastChange, LastLead: lastLead, Fields: fields})
 		positions = append(positions, i)
 	}
 	answers, err := t.fetch(ctx, asked)

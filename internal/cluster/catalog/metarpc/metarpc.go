@@ -113,6 +113,10 @@ type StampRequest struct {
 	// Writes are the slots of those commits, and Known is the last timestamp that the node has had.
 	Writes []Slot `cbor:",omitempty"`
 	Known  mvcc.Timestamp
+	// Leads is set if one of them is for a shard's new leader.
+	Leads bool `cbor:",omitempty"`
+	// Noted is a revision that the node knows to be noted: see package notary.
+	Noted int64 `cbor:",omitempty"`
 }
 
 // RowLocks names, by hashes, what a committing transaction has only locked, and what it has written.
@@ -137,6 +141,10 @@ type Stamps struct {
 	LastLocked []mvcc.Timestamp
 	// Changed has each slot with a commit after the request's Known, unless that was in an earlier revision than First.
 	Changed []Slot `cbor:",omitempty"`
+	// LastLead is no lower than the timestamps of any earlier request with Leads. It is 0 before cluster version 7.
+	LastLead mvcc.Timestamp `cbor:",omitempty"`
+	// Noted is the highest of any request in this term.
+	Noted int64 `cbor:",omitempty"`
 }
 
 // PollTime is the longest that a meta holds a Poll.

@@ -43,6 +43,7 @@ type Log struct {
 	terms  []membership.Position // the first entry of each term
 	bytes  int64
 	queued int
+	tail   tail
 }
 
 // New starts an empty log for a shard that has none.
@@ -151,9 +152,12 @@ func (l *Log) Append(m *pb.Message, done func()) {
 		return l.put(b, entries)
 	}, func() {
 		if reset {
-			l.base, l.last, l.terms, l.bytes = base, base.Index, nil, 0
+			l.base, l.last, l.terms, l.bytes, l.tail = base, base.Index, nil, 0, tail{}
 		}
 		l.written(entries)
+		if len(entries) > 0 {
+			l.tail.add(entries)
+		}
 		done()
 	})
 }

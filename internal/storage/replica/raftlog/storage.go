@@ -73,6 +73,9 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	if lo <= s.base.Index {
 		return nil, raft.ErrCompacted
 	}
+	if kept := s.tail.get(lo, hi); kept != nil && maxSize >= 2*tailBytes {
+		return kept, nil
+	}
 	var entries []*pb.Entry
 	var total uint64
 	get, done := s.getterFor(lo, hi)

@@ -18,6 +18,7 @@ const (
 	ProposeCall = wire.Method[Proposal, Led[shard.Result]]("shard.propose")
 	StatusCall  = wire.Method[Inquiry, Led[shard.Outcome]]("shard.status")
 	GetCall     = wire.Method[[]Key, []Item]("shard.get")
+	GetLedCall  = wire.Method[LedKeys, []Item]("shard.get-led")
 	ScanCall    = wire.Method[PageRequest, Page]("shard.scan")
 	SweepCall   = wire.Method[Sweep, struct{}]("shard.sweep")
 )
@@ -60,6 +61,22 @@ type Key struct {
 	LastChange mvcc.Timestamp
 	// Fields are as in shard.Read.
 	Fields pages.Fields
+	// LastLead is that of catalog.Catalog, or 0. It travels in LedKeys, since 0.7.0 takes no longer Key.
+	LastLead mvcc.Timestamp `cbor:"-"`
+}
+
+// LedKeys are keys with their LastLead, which is 0 until the cluster has version 7.
+type LedKeys struct {
+	_        struct{} `cbor:",toarray"`
+	Keys     []Key
+	LastLead mvcc.Timestamp
+}
+
+func (c *Client) getFrom(ctx context.Context, addr string, keys []Key) ([]Item, error) {
+	if lastLead := keys[0].LastLead; lastLead != 0 {
+		return GetLedCall.Call(ctx, c.wire, addr, LedKeys{Keys: keys, LastLead: lastLead})
+	}
+	return GetCall.Call(ctx, c.wire, addr, keys)
 }
 
 // Item is what a key holds.
@@ -78,7 +95,7 @@ type Local interface {
 // mostHere is how many keys a client tries to read by itself. More are better shared among the nodes.
 const mostHere = 16
 
-// Get returns an item for each key, with one call to each node.
+// Get returns an item for each key, with one call to each node. All keys have one LastLead.
 func (c *Client) Get(ctx context.Context, keys []Key) ([]Item, error) {
 	if len(keys) == 0 {
 		return nil, nil
@@ -105,7 +122,7 @@ func (c *Client) Get(ctx context.Context, keys []Key) ([]Item, error) {
 				asked, request = append(asked, i), append(request, keys[i])
 			}
 		}
-		answers, err := GetCall.Call(ctx, c.wire, addr, request)
+		answers, err := c.getFrom(ctx, addr, request)
 		for i, item := range answers {
 			items[asked[i]] = item
 		}

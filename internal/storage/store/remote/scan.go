@@ -96,6 +96,7 @@ type PageRequest struct {
 	Snapshot mvcc.Snapshot
 	// LastChanges has a Key.LastChange for each of the shards.
 	LastChanges []mvcc.Timestamp
+	LastLead    mvcc.Timestamp `cbor:",omitempty"`
 	// The page ends once it has this many entries, or bytes.
 	Entries, Bytes int
 	// Long is set once a scan has outlasted its first round, and is worth several cores.
@@ -151,6 +152,8 @@ func (u *upTo) Next() bool {
 type Scanner struct {
 	// LastChange, if set before Next, gives a shard's Key.LastChange.
 	LastChange func(shard int) mvcc.Timestamp
+	// LastLead is as in Key.
+	LastLead mvcc.Timestamp
 
 	client   *Client
 	left     Range
@@ -257,7 +260,7 @@ func (s *Scanner) fetch(ctx context.Context, r Range, entries int) (fetched roun
 			Range: r, Snapshot: s.snapshot, LastChanges: make([]mvcc.Timestamp, len(shards)), Long: entries > firstRound,
 			Entries: max(entries*len(shards)/total, FewestEntries), Bytes: max(size*len(shards)/total, 16<<10),
 		}
-		request.Range.Shards = shards
+		request.Range.Shards, request.LastLead = shards, s.LastLead
 		for i := 0; s.LastChange != nil && i < len(shards); i++ {
 			request.LastChanges[i] = s.LastChange(shards[i])
 		}
