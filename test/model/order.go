@@ -32,6 +32,14 @@ func (s *step) skips() bool {
 	return strings.Contains(s.text, "'skip'") || strings.Contains(s.text, " IGNORE INTO ")
 }
 
+// takesSkipped reports whether an unqueued removal picks a row whose key a later import has skipped.
+func (s *step) takesSkipped(t *table, picked []row) bool {
+	return s.place.unqueued && t.keyed && slices.ContainsFunc(t.changes, func(c pastChange) bool {
+		wasSkipped := func(r row) bool { return slices.Contains(c.by.place.keys, r.id) && indexOfKey(c.added, r.id) < 0 }
+		return c.by != nil && c.by.skips() && s.precedes(c.by) && slices.ContainsFunc(picked, wasSkipped)
+	})
+}
+
 // notLater returns each set of the rows that a step may see, when it removes or changes rows. There are several
 // if an import was sent at about the same time, since its rows are then all later or all not.
 // So it is with any later INSERT … SELECT, whose rows have no protection, but may be published after a job has looked.
@@ -64,7 +72,7 @@ func (s *step) doomed(name string, t *table) []row {
 // waitsFor reports whether s must let an earlier step end first, which is yet to take effect.
 // A label that attaches only repeats what was sent before.
 func (s *step) waitsFor(earlier *step, now state) bool {
-	if earlier.place.unqueued && !s.skips() {
+	if earlier.place.unqueued {
 		return false
 	}
 	return s.answer != attachedAnswer && slices.ContainsFunc(s.place.imports, func(name string) bool {

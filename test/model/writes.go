@@ -18,6 +18,10 @@ type edit struct {
 // effect picks rows in a snapshot, and needs them unchanged when it takes effect.
 func (e edit) effect(m moment) (results []result) {
 	for _, picked := range m.step.notLater(where(m.read[e.table].rows, e.picks.fits)) {
+		if m.step.takesSkipped(m.now[e.table], picked) {
+			results = append(results, impossible("a later import has skipped one of its rows")...)
+			continue
+		}
 		results = append(results, commit(m, e.table, e.change(m.step, picked), affected(len(picked))))
 	}
 	return results
