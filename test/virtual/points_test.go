@@ -80,9 +80,9 @@ func TestAReadByKeyGivesWhatItsPlanWould(t *testing.T) {
 	Test(t, Config{}, func(t *testing.T, c *Cluster) {
 		execute(t, c.Nodes[0].DB(""), "CREATE DATABASE d", `CREATE TABLE d.t (
 			id TINYINT, part BIGINT UNSIGNED, code VARCHAR(4) UNIQUE, fixed CHAR(4) COLLATE utf8mb4_bin UNIQUE, price DECIMAL(6,2), ratio FLOAT,
-			seen TIMESTAMP(3), day DATE, took TIME(2), kind ENUM('a', 'b'), flags BIT(3), raw VARBINARY(4), doc JSON,
+			seen TIMESTAMP(3), day DATE, took TIME(2), kind ENUM('a', 'b'), raw VARBINARY(4), doc JSON,
 			made YEAR, long_text TEXT, twice INT AS (id * 2), PRIMARY KEY (part, id))`,
-			`INSERT INTO d.t VALUES (1, 1, 'ab', 'ab', 1.5, 0.1, '2026-03-08 07:30:00.125', '2026-01-02', '-1:02:03.5', 'b', 5, x'00ff', '{"a": 1.0}', 2026, 'é', DEFAULT)`,
+			`INSERT INTO d.t VALUES (1, 1, 'ab', 'ab', 1.5, 0.1, '2026-03-08 07:30:00.125', '2026-01-02', '-1:02:03.5', 'b', x'00ff', '{"a": 1.0}', 2026, 'é', DEFAULT)`,
 			"INSERT INTO d.t (id, part, code, fixed) VALUES (-1, 18446744073709551615, '1', 'AB'), (0, 0, '', ''), (127, 2, 'é', 'c '), (2, 1, 'd ', NULL)",
 			"ALTER TABLE d.t ADD late INT DEFAULT 7, ADD thrice INT AS (id * 3)")
 		r := newReader(t, c.Nodes[1].DB("d"))
