@@ -12,3 +12,17 @@ var reads = []Mutation{
 	{"stale-delta-log", "bulk/lake/delta.go", "\tp := &replay{",
 		"if MUTATED && len(log.commits) > 1 { log.commits = log.commits[:len(log.commits)-1] }\n\tp := &replay{"},
 }
+
+// These let a leader answer a read without asking its followers. Each gives old rows in test/virtual.
+var leads = []Mutation{
+	{"no-announcement-of-a-lead", "storage/replica/tenure.go", "g.announced == g.lead() ||", "MUTATED || g.announced == g.lead() ||"},
+	{"no-news-of-leads", "cluster/meta/oracle.go", "request.Leads ||", "request.Leads && !MUTATED ||"},
+	{"no-barrier-after-a-lead", "storage/store/barrier.go", "known.ledSince >= min(", "known.ledSince != 0 && MUTATED || known.ledSince >= min("},
+}
+
+// These keep a connection from reading by a plan that no longer holds.
+var points = []Mutation{
+	{"point-outlives-its-table", "sql/gateway/point.go", "p.defined != view.Defined", "p.defined != view.Defined && !MUTATED"},
+	{"point-outlives-its-grant", "sql/gateway/point.go", "p.accounts != g.admin.AccountsVersion()", "p.accounts != g.admin.AccountsVersion() && !MUTATED"},
+	{"point-outlives-its-settings", "sql/gateway/connection.go", "if !stmt.keepsSettings() {", "if !stmt.keepsSettings() && !MUTATED {"},
+}

@@ -69,10 +69,10 @@ func TestALoneStatementSendsAndSyncsLittle(t *testing.T) {
 			text string
 			most statementCosts
 		}{
-			{"SELECT * FROM t WHERE id = %d", statementCosts{99, 99, 99}},
-			{"SELECT * FROM t WHERE tracking = 'T%d'", statementCosts{99, 99, 99}},
-			{"UPDATE t SET charge = charge + 1 WHERE id = %d", statementCosts{99, 99, 99}},
-			{"INSERT INTO t VALUES (1000 + %d, 'new %[1]d', 0)", statementCosts{199, 99, 99}},
+			{"SELECT * FROM t WHERE id = %d", statementCosts{Messages: 5, ToMeta: 1.3}},
+			{"SELECT * FROM t WHERE tracking = 'T%d'", statementCosts{Messages: 8, ToMeta: 1.3}},
+			{"UPDATE t SET charge = charge + 1 WHERE id = %d", statementCosts{Messages: 44, Syncs: 6.5, ToMeta: 7}},
+			{"INSERT INTO t VALUES (1000 + %d, 'new %[1]d', 0)", statementCosts{Messages: 49, Syncs: 12.5, ToMeta: 6}},
 		} {
 			spent := costOf(t, c, dbs, func(n int) string { return fmt.Sprintf(kind.text, n) })
 			t.Logf("%s: %+v", kind.text, spent)

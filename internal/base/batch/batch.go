@@ -16,6 +16,8 @@ type Batcher[Req, Resp any] struct {
 	Serve func([]Req) ([]Resp, error)
 	// Rest is a pause after each batch, in which the next one grows.
 	Rest time.Duration
+	// OnCaller has a caller that finds no batch under way serve its own. That spares two wake-ups, but it cannot give up.
+	OnCaller bool
 
 	mu      sync.Mutex
 	next    *group[Req, Resp]
@@ -37,21 +39,43 @@ func (b *Batcher[Req, Resp]) Do(ctx context.Context, request Req) (response Resp
 	}
 	g, i := b.next, len(b.next.requests)
 	g.requests = append(g.requests, request)
-	if !b.serving {
-		b.serving = true
-		goroutines.Go(b.drain)
+	isFirst := !b.serving
+	if b.serving = true; isFirst && b.OnCaller {
+		b.next = nil
+		b.mu.Unlock()
+		b.serveOwn(g)
+		return g.response(i)
 	}
 	b.mu.Unlock()
+	if isFirst {
+		goroutines.Go(b.drain)
+	}
 
 	select {
 	case <-ctx.Done():
 		return response, context.Cause(ctx)
 	case <-g.done:
+		return g.response(i)
 	}
+}
+
+func (g *group[Req, Resp]) response(i int) (none Resp, _ error) {
 	if g.err != nil {
-		return response, g.err
+		return none, g.err
 	}
 	return g.responses[i], nil
+}
+
+// serveOwn leaves those who have come meanwhile to another goroutine, even if Serve panics.
+func (b *Batcher[Req, Resp]) serveOwn(g *group[Req, Resp]) {
+	defer func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if b.serving = b.next != nil; b.serving {
+			goroutines.Go(b.drain)
+		}
+	}()
+	g.responses, g.err = b.Serve(g.requests)
 }
 
 func (b *Batcher[Req, Resp]) drain() {

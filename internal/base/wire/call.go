@@ -40,9 +40,13 @@ func (c *Client) newCall(ctx context.Context, addr string) *call {
 
 func (c *call) urgent() bool { return c.caller.Value(urgentKey{}) != nil }
 
+func encodeCall(name string, req any) ([]byte, error) {
+	return Encode(encoding, append([]byte{byte(len(name))}, name...), req)
+}
+
 // connect finds the call a connection, and returns its first message.
 func (c *call) connect(k kind, name string, req any) ([]byte, error) {
-	message, err := Encode(encoding, append([]byte{byte(len(name))}, name...), req)
+	message, err := encodeCall(name, req)
 	if err != nil {
 		return nil, err
 	}

@@ -49,6 +49,16 @@ type dial struct {
 
 func (l *lane) connected() bool { return l.session != nil && l.session.ctx.Err() == nil }
 
+// mainSession is nil unless the main lane is connected.
+func (p *peer) mainSession() *session {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.main.connected() {
+		return nil
+	}
+	return p.main.session
+}
+
 // takeLane counts a call on the lane that suits it.
 func (p *peer) takeLane(bulk bool) *lane {
 	best := &p.main

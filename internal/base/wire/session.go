@@ -274,7 +274,7 @@ func (s *session) receiveMessage(st *stream, k kind, calls int) error {
 		goroutines.Go(func() { s.server.answer(st, calls) })
 	case kindReply:
 		s.remove(st)
-		st.cancel(answered{})
+		st.takeReply()
 	case kindFailure:
 		failure := new(fault.Error)
 		if err := Unmarshal(st.message, failure); err != nil {

@@ -46,6 +46,9 @@ type stream struct {
 	// message is the request or the response. The session's reader owns it until it is whole.
 	message []byte
 
+	// ending is set for a call that Start has made.
+	ending atomic.Pointer[ending]
+
 	// changed tells of data or of credit. A stream flows one way, so only one goroutine waits.
 	changed chan struct{}
 	mu      sync.Mutex

@@ -9,7 +9,6 @@ import (
 
 	"bulkhead/internal/base/batch"
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
@@ -49,6 +48,7 @@ type herald struct {
 func (c *Catalog) startHerald() {
 	h := &c.herald
 	h.fresh, h.recent, h.news = placement.Positions{}, placement.Positions{}, make(chan struct{}, 1)
+	h.rounds.OnCaller = true
 	h.rounds.Serve = func(callers []struct{}) ([]struct{}, error) {
 		news := c.takeNews(&h.fresh)
 		if len(news.Positions) == 0 {
@@ -104,10 +104,7 @@ func (c *Catalog) tellMostMetas(news confirmed.News) error {
 	ask := func(addr string, method metarpc.Telling) {
 		if slices.Contains(addrs, addr) && !slices.Contains(asking, addr) {
 			asking = append(asking, addr)
-			goroutines.Go(func() {
-				missing, err := method.Call(ctx, c.metas.client, addr, news)
-				answers <- answer{addr, method, missing, err}
-			})
+			method.Start(ctx, c.metas.client, addr, news, func(missing int, err error) { answers <- answer{addr, method, missing, err} })
 		}
 	}
 	began, pause := time.Now(), heraldHedge

@@ -14,7 +14,6 @@ import (
 
 	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -93,11 +92,8 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 			meta := next
 			if next = (next + 1) % len(asked); !asked[meta] {
 				asked[meta] = true
-				goroutines.Go(func() {
-					request := metarpc.Request[Req]{From: r.name, Seen: r.witness.get(), Body: req}
-					reply, err := method.Call(ctx, client, addrs[meta], request)
-					answers <- answer{meta, reply, err}
-				})
+				request := metarpc.Request[Req]{From: r.name, Seen: r.witness.get(), Body: req}
+				method.Start(ctx, client, addrs[meta], request, func(reply metarpc.Reply[Resp], err error) { answers <- answer{meta, reply, err} })
 				return
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/metarpc"
 )
@@ -40,9 +39,9 @@ func (s *server) allegiance(context.Context, struct{}) (allegiance, error) {
 
 // leadCheck confirms a term, for one caller at a time.
 type leadCheck struct {
-	// own is this meta's allegiance, and ask gets another's.
+	// own is this meta's allegiance, and ask begins to get another's. A failure names no leader.
 	own func() allegiance
-	ask func(ctx context.Context, addr string) (allegiance, error)
+	ask func(ctx context.Context, addr string, done func(allegiance, error))
 	// others returns the other metas, and how many of them make a majority with this one.
 	others func() (addrs []string, needed int)
 	// quickest are those that made the last majority.
@@ -57,8 +56,8 @@ func (s *session) newLeadCheck() *leadCheck {
 			own, _ := s.allegiance(context.Background(), struct{}{}) // it never fails
 			return own
 		},
-		ask: func(ctx context.Context, addr string) (allegiance, error) {
-			return askAllegiance.Call(ctx, s.client, addr, struct{}{})
+		ask: func(ctx context.Context, addr string, done func(allegiance, error)) {
+			askAllegiance.Start(ctx, s.client, addr, struct{}{}, done)
 		},
 		others: func() (addrs []string, needed int) {
 			for name, addr := range s.peers() {
@@ -91,10 +90,7 @@ func (c *leadCheck) confirm(ctx context.Context) (marked uint64, ok bool) {
 		for _, addr := range addrs {
 			if slices.Contains(others, addr) && !slices.Contains(asked, addr) {
 				asked, pending = append(asked, addr), pending+1
-				goroutines.Go(func() {
-					theirs, _ := c.ask(ctx, addr) // a failure names no leader
-					answers <- answer{theirs, addr}
-				})
+				c.ask(ctx, addr, func(theirs allegiance, _ error) { answers <- answer{theirs, addr} })
 			}
 		}
 	}

@@ -42,14 +42,15 @@ func TestALeadNeedsAMajorityOfItsOwnEra(t *testing.T) {
 				others:   func() ([]string, int) { return slices.Sorted(maps.Keys(c.others)), len(c.others) / 2 },
 				quickest: []string{"a", "removed"},
 				limit:    10 * askOthersAfter,
-				ask: func(ctx context.Context, addr string) (allegiance, error) {
-					theirs, listed := c.others[addr]
-					if !listed {
-						return c.own, nil
-					} else if theirs == silent {
-						<-ctx.Done()
+				ask: func(ctx context.Context, addr string, done func(allegiance, error)) {
+					switch theirs, listed := c.others[addr]; {
+					case !listed:
+						done(c.own, nil)
+					case theirs == silent:
+						context.AfterFunc(ctx, func() { done(theirs, ctx.Err()) })
+					default:
+						done(theirs, nil)
 					}
-					return theirs, ctx.Err()
 				},
 			}
 			if c.marked != 0 {

@@ -79,6 +79,7 @@ func (s *session) serveTerm(ctx context.Context, newLeader <-chan struct{}) {
 
 	t := &term{session: s, ctx: ctx, oracle: oracle{store: s.store, deposed: end}, ids: map[schema.TableID]*tables.IDBlock{}}
 	t.stamps.Serve = func(requests []metarpc.StampRequest) ([]metarpc.Stamps, error) { return t.oracle.serve(ctx, requests) }
+	t.stamps.OnCaller = true
 	t.oracle.confirm, t.oracle.applied = s.newLeadCheck().confirm, s.etcd.AppliedIndex
 	t.chart.nodes = s.ExpectNodes
 	t.joins.Serve, t.births.Serve, t.markings.Serve = t.recordJoins, t.recordBirths, t.serveMarkings

@@ -291,11 +291,19 @@ func (c *connection) endsWithOK() bool {
 func (c *connection) sendEnd(flags uint16) { c.send(protocol.End(c.status(flags), c.endsWithOK())) }
 
 // sendColumns ends the list with the flags, if there are any or the client needs an end.
-func (c *connection) sendColumns(fields []*query.Field, flags uint16) {
-	for _, field := range fields {
-		c.send(protocol.Column(field))
+func (c *connection) sendColumns(columns [][]byte, flags uint16) {
+	for _, column := range columns {
+		c.send(column)
 	}
-	if len(fields) > 0 && (flags != 0 || !c.endsWithOK()) {
+	if len(columns) > 0 && (flags != 0 || !c.endsWithOK()) {
 		c.sendEnd(flags)
 	}
+}
+
+func columnsOf(fields []*query.Field) [][]byte {
+	columns := make([][]byte, len(fields))
+	for i, field := range fields {
+		columns[i] = protocol.Column(field)
+	}
+	return columns
 }

@@ -19,8 +19,11 @@ func readsAsUTF8(characterSet string) bool {
 // checkEncoding refuses what would need converting, since every statement and parameter is read as UTF-8.
 // A client that declares UTF-8 may still put any bytes in a binary string.
 func checkEncoding(ctx *sql.Context, text string) error {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf }) {
+		return nil
+	}
 	declared, err := ctx.GetSessionVariable(ctx, "character_set_client")
-	if name := fmt.Sprint(declared); err == nil && !readsAsUTF8(name) && strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf }) {
+	if name := fmt.Sprint(declared); err == nil && !readsAsUTF8(name) {
 		return fault.NotSupported("text other than ASCII in %s (connect with utf8mb4)", name)
 	}
 	return err

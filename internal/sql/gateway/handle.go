@@ -38,8 +38,8 @@ func (c *connection) prepare(text string) error {
 		}
 		c.handles[c.lastHandle] = &handle{statement: statement, parameters: protocol.Parameters{Count: statement.Parameters}}
 		c.send(protocol.Prepared(c.lastHandle, len(fields), statement.Parameters))
-		c.sendColumns(slices.Repeat([]*query.Field{placeholderField}, statement.Parameters), 0)
-		c.sendColumns(fields, 0)
+		c.sendColumns(slices.Repeat([][]byte{protocol.Column(placeholderField)}, statement.Parameters), 0)
+		c.sendColumns(columnsOf(fields), 0)
 		return nil
 	})
 }

@@ -56,9 +56,13 @@ func (s Statement) isAudited() bool {
 // logStatement writes an audited statement's first line before it runs, so that it leaves a trace even if the node then dies.
 func (c *connection) logStatement(ctx *sql.Context, stmt Statement) (ended func(error)) {
 	started, audited := time.Now(), stmt.isAudited()
-	options := stmt.parserOptions(ctx)
+	options := func() sqlparser.ParserOptions { return stmt.parserOptions(ctx) }
+	if !stmt.keepsSettings() {
+		before := options()
+		options = func() sqlparser.ParserOptions { return before }
+	}
 	if audited {
-		loggerOf(ctx, c.conn, stmt.Text, options).Info("statement began", inAuditLog)
+		loggerOf(ctx, c.conn, stmt.Text, options()).Info("statement began", inAuditLog)
 	}
 	return func(err error) {
 		took, code := time.Since(started), 0
@@ -67,12 +71,12 @@ func (c *connection) logStatement(ctx *sql.Context, stmt Statement) (ended func(
 		}
 		switch {
 		case audited:
-			loggerOf(ctx, c.conn, stmt.Text, options).Info("statement ended", inAuditLog, "seconds", took.Seconds(), "error", code)
+			loggerOf(ctx, c.conn, stmt.Text, options()).Info("statement ended", inAuditLog, "seconds", took.Seconds(), "error", code)
 		case slices.Contains(denials, code):
-			loggerOf(ctx, c.conn, stmt.Text, options).Info("statement denied", inAuditLog, "error", code)
+			loggerOf(ctx, c.conn, stmt.Text, options()).Info("statement denied", inAuditLog, "error", code)
 		case took <= session.LongQueryTime(ctx):
 		case c.gateway.slowLog.limit.Allow():
-			loggerOf(ctx, c.conn, stmt.Text, options).Info("slow statement", inSlowLog, "seconds", took.Seconds(), "error", code,
+			loggerOf(ctx, c.conn, stmt.Text, options()).Info("slow statement", inSlowLog, "seconds", took.Seconds(), "error", code,
 				"unlogged", c.gateway.slowLog.unlogged.Swap(0))
 		default:
 			c.gateway.slowLog.unlogged.Add(1)
@@ -80,7 +84,7 @@ func (c *connection) logStatement(ctx *sql.Context, stmt Statement) (ended func(
 	}
 }
 
-// parserOptions tell a statement's strings from its names. Call it before the statement runs, which may change sql_mode.
+// parserOptions tell a statement's strings from its names. Call it before a statement runs that may change sql_mode.
 func (s Statement) parserOptions(ctx *sql.Context) sqlparser.ParserOptions {
 	if s.prepared != nil {
 		return sql.NewSqlModeFromString(fmt.Sprint(s.prepared.Mode)).ParserOptions()

@@ -57,8 +57,10 @@ func (p *packets) readCommand(admit func(length int) error, patience time.Durati
 			command = slices.Grow(command, size)
 		}
 		for left := size; left > 0; {
-			_ = p.peer.SetReadDeadline(time.Now().Add(patience))
 			part := min(left, longCommand)
+			if part > p.peer.from.Buffered() {
+				_ = p.peer.SetReadDeadline(time.Now().Add(patience))
+			}
 			command, left = slices.Grow(command, part)[:len(command)+part], left-part
 			if _, err := io.ReadFull(p.peer.from, command[len(command)-part:]); err != nil {
 				return nil, err

@@ -61,7 +61,7 @@ func (c *connection) spool(ctx *sql.Context, stmt Statement, how reply) (err err
 	if how.cursorOf != nil {
 		return c.openCursor(ctx, how.cursorOf, result, rows)
 	}
-	c.sendHeading(result.fields, 0)
+	c.sendHeading(result, 0)
 	err = result.each(ctx, rows, func(row []byte) error {
 		c.send(row)
 		return c.failed
@@ -89,9 +89,9 @@ func (c *connection) sendOutcome(ctx *sql.Context, rows sql.RowIter, flags uint1
 	return err
 }
 
-func (c *connection) sendHeading(fields []*query.Field, flags uint16) {
-	c.send(protocol.AppendInt(nil, uint64(len(fields))))
-	c.sendColumns(fields, flags)
+func (c *connection) sendHeading(result *encoder, flags uint16) {
+	c.send(protocol.AppendInt(nil, uint64(len(result.columns))))
+	c.sendColumns(result.columns, flags)
 }
 
 func (c *connection) openCursor(ctx *sql.Context, h *handle, result *encoder, rows sql.RowIter) (err error) {
@@ -106,7 +106,7 @@ func (c *connection) openCursor(ctx *sql.Context, h *handle, result *encoder, ro
 		c.closeCursor(h)
 		return err
 	}
-	c.sendHeading(result.fields, mysql.ServerCursorExists)
+	c.sendHeading(result, mysql.ServerCursorExists)
 	return nil
 }
 
@@ -126,13 +126,16 @@ func eachRow(ctx *sql.Context, rows sql.RowIter, take func(sql.Row) error) error
 
 // encoder makes messages of a result's rows.
 type encoder struct {
-	fields  []*query.Field
+	fields []*query.Field
+	// columns are the messages that describe the fields.
+	columns [][]byte
 	printed sql.Schema
 	binary  bool
 }
 
 func newEncoder(ctx *sql.Context, stmt Statement, heading sql.Schema, binary bool) *encoder {
-	return &encoder{fields: fieldsOf(ctx, heading), printed: printable(heading, stmt, binary), binary: binary}
+	fields := fieldsOf(ctx, heading)
+	return &encoder{fields: fields, columns: columnsOf(fields), printed: printable(heading, stmt, binary), binary: binary}
 }
 
 // each calls take with each row's message, which lasts until take returns.
