@@ -94,15 +94,24 @@ func (c *Pipeline) correctorOf(shard int) schedule.Unit {
 	return unit
 }
 
-// verifyCorrections holds the deletions to the rows that the tasks found, in every index, and what came of a draft to the input.
-func (l *Load) verifyCorrections(table *schema.Table) error {
-	found, deleted := &l.Totals.Corrected, cmp.Or(l.Built.Report.Deleted, new(verify.Report))
-	if staged, removed := deleted.Have[schema.PrimaryID], found.Removed.Have[schema.PrimaryID]; staged != removed {
-		return fmt.Errorf("of the rows to remove, %s", rowsDiffer(staged.Count, removed.Count))
+// VerifyDeletions holds those that are staged to the rows that were found to go, in every index.
+func VerifyDeletions(table *schema.Table, staged *verify.Report, removed verify.Report) error {
+	deleted := cmp.Or(staged.Deleted, new(verify.Report))
+	if have, want := deleted.Have[schema.PrimaryID], removed.Have[schema.PrimaryID]; have != want {
+		return fmt.Errorf("of the rows to remove, %s", rowsDiffer(have.Count, want.Count))
 	}
-	calledFor := verify.Report{Want: found.Removed.Want, Have: deleted.Have}
+	calledFor := verify.Report{Want: removed.Want, Have: deleted.Have}
 	if err := cmp.Or(deleted.Compare(table, nil), calledFor.Compare(table, nil)); err != nil {
 		return fmt.Errorf("of the entries to remove: %w", err)
+	}
+	return nil
+}
+
+// verifyCorrections holds the deletions to the rows that the tasks found, and what came of a draft to the input.
+func (l *Load) verifyCorrections(table *schema.Table) error {
+	found := &l.Totals.Corrected
+	if err := VerifyDeletions(table, &l.Built.Report, found.Removed); err != nil {
+		return err
 	}
 	if read := l.Totals.Rows; l.Plan.Pass == plan.FinalPass {
 		read.Merge(l.Plan.Drafted.Dropped)
@@ -115,7 +124,7 @@ func (l *Load) verifyCorrections(table *schema.Table) error {
 			return fmt.Errorf("with those that are left out, %s", rowsDiffer(read.Count-again, drafted.Count-again))
 		}
 	}
-	return nil
+	return l.verifyRetirement()
 }
 
 // CountCorrections completes the job's figures, and the load's totals, with those of its draft.
@@ -125,7 +134,7 @@ func (l *Load) CountCorrections() {
 	l.Progress.Update(func(p *catalog.Progress) {
 		p.Rows, p.ReplacedRows = int64(l.Totals.Rows.Count), found.Replaced
 		p.DuplicateRows = int64(draft.Dropped.Count + found.Skipped.Count)
-		p.DeletedRows = int64(found.Removed.Have[schema.PrimaryID].Count) - found.Replaced
+		p.DeletedRows = found.RemovedRows() - found.Replaced
 		if warning := l.Plan.WarningOfNewKeys(draft.Rows.Count, draft.NeedIDs); !strings.Contains(p.Doubt, warning) { // the job may have begun again
 			p.Doubt = strings.TrimPrefix(p.Doubt+"; "+warning, "; ")
 		}

@@ -30,38 +30,45 @@ func (it *Iter) Sharing(ctx context.Context, deletions, candidates []*Run) (shar
 	deleted := &Iter{records: it.records, runs: Runs{}.With(deletions...), files: it.files}
 	deleted.Within(deletions[0].Prefix(), indexEnd(deletions[0].Prefix()))
 	merger := deleted.newKeyMerger()
-	var probers []laneProber
-	for _, lane := range Arrange(candidates) {
-		if lane.Err() != nil { // it may have any key
-			sharing = append(sharing, lane...)
-			continue
+	f := foresight{ahead: deleted, unreadable: func(*Union, error) {}} // the next import discards it
+	var unions []*Union
+	if it.lookups != nil {
+		unions = it.lookups.Of(deletions[0].Prefix())
+	}
+	var readable []*Run
+	for _, run := range candidates {
+		if (Lane{run}).Err() != nil { // it may have any key
+			sharing = append(sharing, run)
+		} else {
+			readable = append(readable, run)
 		}
+	}
+	f.add(readable, unions, func(lane Lane) laneProber {
 		l := newLaneProber(lane, it.records)
-		if it.lookups != nil {
-			l.unions = it.lookups.Of(lane[0].Prefix())
-		}
-		if Lane(deletions).entries()*filterKeys > lane.entries() { // it will read most of the filters
+		if Lane(deletions).entries()*filterKeys > lane.entries() { // it may read most of the filters
 			l.filters.files = it.files
 		}
-		probers = append(probers, l)
-	}
+		return l
+	})
 	defer func() {
 		deleted.leave()
-		for _, l := range probers {
-			err = errors.Join(err, l.close())
-		}
+		err = errors.Join(err, f.close())
 	}()
+	take := func(l laneProber, keys *Keys, _ []match) error {
+		found, err := l.takeSharing(keys)
+		sharing = append(sharing, found...)
+		return cmp.Or(err, yield.Pause(ctx))
+	}
 	var keys Keys
 	for len(sharing) < len(candidates) {
 		if err := merger.readKeys(ctx, &keys); err != nil || len(keys.Bare) == 0 {
 			return sharing, err
 		}
-		for _, l := range probers {
-			found, err := l.takeSharing(&keys)
-			if err = cmp.Or(err, yield.Pause(ctx)); err != nil {
+		for i := range f.groups {
+			if err := f.askGroup(ctx, &f.groups[i], &keys, &keys, take); err != nil {
 				return nil, err
 			}
-			sharing = append(sharing, found...)
+			f.groups[i].forgetEmptied()
 		}
 	}
 	return sharing, nil
@@ -108,14 +115,15 @@ func (m *Merger) readKeys(ctx context.Context, k *Keys) error {
 }
 
 // OnlyDeletedBy is for a snapshot just before a load. It leaves out the runs of an index that have none of the keys
-// which the load has deleted. As with Where, that uncovers no older value. It must come before Within.
+// which the load has deleted or retired. As with Where, that uncovers no older value. It must come before Within.
 func (it *Iter) OnlyDeletedBy(ctx context.Context, index []byte, load mvcc.Timestamp) error {
+	retired := slices.DeleteFunc(slices.Clone(it.retiring.all.Of(index)), func(r *Retirement) bool { return r.Version != load })
 	var own, kept, candidates []*Run
 	for _, run := range slices.Concat(it.runs.Of(index)...) {
 		switch {
 		case run.Deletes() && run.Oldest() <= load && load <= run.Version():
 			own = append(own, run)
-		case run.Deletes():
+		case run.Deletes(), anyMayEnd(retired, run):
 			kept = append(kept, run)
 		case run.Oldest() < load:
 			candidates = append(candidates, run)

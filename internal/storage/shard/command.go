@@ -136,12 +136,16 @@ type Load struct {
 	Files      []LoadFile
 	// Report holds the builder's digests, for whoever coordinates the job.
 	Report []byte
+	// Retires, unless nil, removes rows for which the load has no deletions. Every shard of the table has the same.
+	Retires *Retirement `cbor:",omitempty" since:"7"`
 	// Shared marks a load that is prepared beside others of its table. Its End gives the version of its entries.
 	Shared bool `cbor:",omitempty"`
 	// Inline marks a load that is no draft, and whose prepare has the Contents of its Files: see inline.go.
 	Inline   bool     `cbor:",omitempty"`
 	Contents [][]byte `cbor:",omitempty"`
 	inline   *inlineFiles
+	// ReadAt, unless 0, is when it read the rows that it deletes, in place of its Version.
+	ReadAt mvcc.Timestamp `cbor:",omitempty" since:"7"`
 	// Draft marks a job's sorted input, which is not published as it is. It keeps writers off its
 	// keys while the job compares them with the store, and makes its real load at a later version.
 	Draft bool `cbor:",omitempty"`
@@ -158,8 +162,10 @@ type LoadFile struct {
 	Unique bool
 	// Deletes is set if its run is of packed.Deletions.
 	Deletes bool `cbor:",omitempty"`
-	// Aside marks a draft's rows whose keys were stored when it was built.
+	// Aside marks a draft's rows whose keys were stored when it was built. In an inline load it marks the last file, if that only guards its keys.
 	Aside bool `cbor:",omitempty"`
+	// Plain marks the few deletions of an inline load, and the entries that take their keys. Only those are linked unpacked.
+	Plain bool `cbor:",omitempty" since:"7"`
 	// Kept marks a file of the draft, which gets the load's version when it is linked. The shard sets it.
 	Kept bool `cbor:",omitempty"`
 	replica.File

@@ -88,7 +88,7 @@ func (m *Machine) Conflicts(ctx context.Context, shard int, id LoadID, limit int
 }
 
 // keyChecksFor returns how many large loads may be checked at once beside a cache of some size. A check holds a chunk of
-// keys, their probes, and a segment of each union filter.
+// keys, and the hashes of a million.
 func keyChecksFor(cache int64) int64 {
 	const memoryPerCheck = 12 << 20
 	return max(cache/memoryPerCheck, 1)
@@ -113,12 +113,13 @@ func (v *storeView) collisions(ctx context.Context, load *Load, found *findings)
 	}
 	deleted, err := openDeletions(deletions)
 	defer func() { err = errors.Join(err, deleted.close()) }()
-	if err == nil && len(deleted) > 0 {
+	if err == nil && (len(deleted) > 0 || load.Retires != nil) {
 		err = v.checkUntouched(load, deleted)
 	}
+	load.Retires.applyTo(v.iter, shard, load.Table)
 	// Older indexes come first, or an unfinished one could use up the limit and hide what decides the load's fate.
 	for _, f := range slices.SortedStableFunc(slices.Values(load.Files), func(a, b LoadFile) int { return cmp.Compare(a.Index, b.Index) }) {
-		if f.unique() && !f.Deletes && err == nil {
+		if f.unique() && !f.Aside && !f.Deletes && err == nil {
 			err = v.collisionsOf(ctx, load, f, deleted, found)
 		}
 	}
@@ -126,7 +127,7 @@ func (v *storeView) collisions(ctx context.Context, load *Load, found *findings)
 }
 
 func (v *storeView) collisionsOf(ctx context.Context, load *Load, f LoadFile, deleted deletedKeys, found *findings) error {
-	if load.Inline && len(deleted) == 0 {
+	if load.Inline && (len(deleted) == 0 || !f.Plain && slices.ContainsFunc(load.Files, LoadFile.isPlain)) {
 		return v.probeInline(ctx, load, f, found)
 	}
 	open := func() (*packed.Iter, error) { return v.m.openLoadFile(v.state.id, load, f) }

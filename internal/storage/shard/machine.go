@@ -71,7 +71,9 @@ type Machine struct {
 	keyChecks *semaphore.Weighted
 	// leastMasked is the entries from which collection masks a run, and leaves its pages.
 	leastMasked int64
-	dataDir     string
+	// mostApart is the constant, but for tests.
+	mostApart int64
+	dataDir   string
 	// scratch holds files on their way into the store.
 	scratch      string
 	scratchFiles atomic.Uint64
@@ -128,6 +130,8 @@ type state struct {
 	queueHeads map[schema.TableID]queueEntry
 	// runs also changes when some are rewritten, so even who applies reads it under mu.
 	runs packed.Runs
+	// retired changes likewise, when some are purged.
+	retired packed.Retirements
 	// placed has the runs that prepared loads have put into the store, or are about to: see place.go.
 	placed []placedRun
 	// placing is held, before erasing, by whoever places or ends a load that has files, or replaces all data.
@@ -162,7 +166,7 @@ func Open(c Config) (*Machine, error) {
 	fs := c.Options.FS
 	m := &Machine{
 		node: c.Node, options: c.Options, fs: fs, filePath: c.FilePath, repair: c.Repair, room: c.Room,
-		now: c.Now, eraseAfter: c.EraseAfter, sweepLogs: c.SweepLogs, leastMasked: smallLoad, memoryFS: vfs.NewMem(),
+		now: c.Now, eraseAfter: c.EraseAfter, sweepLogs: c.SweepLogs, leastMasked: smallLoad, mostApart: mostApart, memoryFS: vfs.NewMem(),
 		jobsAtWork: yield.JobsAtWork, keyChecks: semaphore.NewWeighted(keyChecksFor(c.Options.CacheSize)),
 		dataDir: fs.PathJoin(c.Dir, "data"), scratch: fs.PathJoin(c.Dir, "scratch"), poolsPath: fs.PathJoin(c.Dir, "pools"),
 		shards: map[int]*state{},
@@ -255,7 +259,7 @@ func (m *Machine) load(s *state) error {
 			return err
 		}
 	}
-	if err := errors.Join(m.loadSafePoints(s), m.loadQueueHeads(s), m.loadInline(s), m.loadLastDecided(s)); err != nil {
+	if err := errors.Join(m.loadSafePoints(s), m.loadQueueHeads(s), m.loadInline(s), m.loadLastDecided(s), m.loadRetirements(s)); err != nil {
 		return err
 	}
 	return walk(m.db, kindSpan(s.id, kindLocks), func(_, value []byte) (bool, error) {
