@@ -17,6 +17,8 @@ p.add_argument("--memory", default="256MiB")
 p.add_argument("--random-key", action="store_true", help="make invoice_ref the primary key")
 p.add_argument("--late", action="store_true", help="date 1%% of each night up to a week earlier")
 p.add_argument("--corrections", action="store_true", help="replace 1%% of a night, spread over the last week")
+p.add_argument("--together", type=int, default=1, help="send so many of the kept nights back to back")
+p.add_argument("--pause", type=float, default=6, help="seconds after each expiry")
 a = p.parse_args()
 
 TABLE = """CREATE TABLE shipments (id BIGINT NOT NULL, tracking_number VARCHAR(32) NOT NULL,
@@ -114,21 +116,31 @@ def survey(path, night):
     return rows, cents, [line.split(",") for line in plain]
 
 
-def load(night):
+def write(night):
+    """Writes a night's files, and returns the survey of each."""
+    folder = f"{data}/{night}"
+    run("bench", "data", folder, "--rows", a.rows, "--files", max(a.rows // 18750, 1), "--night", night)
+    return [survey(f"{folder}/{name}", night) for name in sorted(os.listdir(folder))]
+
+
+def import_into(table, night):
+    return f"IMPORT INTO {table} FROM 'file://{data}/{night}/*.csv'"
+
+
+def load(*nights):
     shutil.rmtree(data, ignore_errors=True)
-    run("bench", "data", data, "--rows", a.rows, "--files", max(a.rows // 18750, 1), "--night", night)
-    samples[night] = []
-    with multiprocessing.get_context("fork").Pool(4) as pool:
-        for rows, cents, sample in pool.starmap(survey, [(f"{data}/{name}", night) for name in sorted(os.listdir(data))]):
+    for night, surveys in zip(nights, writers.map(write, nights)):
+        samples[night] = []
+        for rows, cents, sample in surveys:
             rows_of_day.update(rows)
             cents_of_day.update(cents)
             samples[night] += sample
-    charge("import", sql, f"IMPORT INTO shipments FROM 'file://{data}/*.csv'")
+    charge("import", sql, *(import_into("shipments", night) for night in nights))
 
 
-def load_as_first():
+def load_as_first(night):
     sql("CREATE TABLE fresh LIKE shipments")
-    first_imports.append(measure(sql, f"IMPORT INTO fresh FROM 'file://{data}/*.csv'")["cpu"])
+    first_imports.append(measure(sql, import_into("fresh", night))["cpu"])
     sql("DROP TABLE fresh")
 
 
@@ -168,16 +180,16 @@ def report(title, sums, n):
     print(title + ":", ", ".join(f"{k} {v / n:.4g}" for k, v in sums.items()), flush=True)
 
 
+writers = multiprocessing.get_context("fork").Pool(min(a.together, len(os.sched_getaffinity(0))))
 try:
     run("up", "--dir", cluster, "--file-root", work, "--nodes", 1, "--meta", 1, "--shards", 2, "--memory", a.memory, "--port", 0)
     pid = next(m["pid"] for m in json.load(open(cluster + "/cluster.json"))["processes"] if m["role"] == "node")
     run("sql", "--dir", cluster, "CREATE DATABASE freight")
     sql(TABLE % KEY, "SET GLOBAL version_retention_seconds = 1")  # so that a few seconds stand for a day
-    for night in range(1, a.kept + 1):
-        load(night)
-        charge("upkeep", settle, 0.25 if night < a.kept else 8)
-        if night in (3, a.kept):
-            report(f"mean of the first {night} nights", spent, night)
+    for night in range(1, a.kept + 1, a.together):
+        load(*range(night, min(night + a.together, a.kept + 1)))
+        charge("upkeep", settle, 0.25 if night + a.together <= a.kept else 7)
+    report(f"mean of the first {a.kept} nights", spent, a.kept)
     full, sizes, reads, probes = disk(), [], collections.Counter(), 0
     spent.clear()
     for night in range(a.kept + 1, a.kept + a.nights + 1):
@@ -186,11 +198,11 @@ try:
         if a.corrections:
             correct(night)
         charge("expiry", sql, f"DELETE FROM shipments WHERE shipped_at < '{day(oldest)}'")
-        charge("upkeep", lambda: (time.sleep(6), settle(1)))
+        charge("upkeep", lambda: (time.sleep(a.pause), settle(0.5 if night < a.kept + a.nights else 7)))
         sizes.append(disk() / full)
         if night % 3 == 0:
             reads.update(cold_reads(oldest, night))
-            load_as_first()
+            load_as_first(night)
             probes += 1
     report("a night under expiry", spent, a.nights)
     first = sum(first_imports) / probes
