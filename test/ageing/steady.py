@@ -19,6 +19,7 @@ p.add_argument("--late", action="store_true", help="date 1%% of each night up to
 p.add_argument("--corrections", action="store_true", help="replace 1%% of a night, spread over the last week")
 p.add_argument("--together", type=int, default=1, help="send so many of the kept nights back to back")
 p.add_argument("--pause", type=float, default=6, help="seconds after each expiry")
+p.add_argument("--beside", action="store_true", help="only show how the kept nights' upkeep shares the node with reads")
 a = p.parse_args()
 
 TABLE = """CREATE TABLE shipments (id BIGINT NOT NULL, tracking_number VARCHAR(32) NOT NULL,
@@ -72,6 +73,13 @@ def settle(quiet):
     while time.time() - busy < quiet:
         if measure(time.sleep, 0.25)["cpu"] > 0.035:
             busy = time.time()
+
+
+def read_for(seconds):
+    end = time.time() + seconds
+    while time.time() < end:
+        sql("SELECT * FROM shipments WHERE tracking_number = 'none'")
+        time.sleep(0.4)
 
 
 def stored_files():
@@ -188,6 +196,10 @@ try:
     sql(TABLE % KEY, "SET GLOBAL version_retention_seconds = 1")  # so that a few seconds stand for a day
     for night in range(1, a.kept + 1, a.together):
         load(*range(night, min(night + a.together, a.kept + 1)))
+        if a.beside and night + a.together > a.kept:
+            used = [measure(read_for, 3) for _ in range(10)]
+            print("cores in use beside reads, every 3 s:", *(f"{u['cpu'] / u['wall']:.2f}" for u in used))
+            sys.exit()
         charge("upkeep", settle, 0.25 if night + a.together <= a.kept else 7)
     report(f"mean of the first {a.kept} nights", spent, a.kept)
     full, sizes, reads, probes = disk(), [], collections.Counter(), 0
