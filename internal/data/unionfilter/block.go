@@ -79,9 +79,9 @@ func countOf(groups []tally) (n int64) {
 func (s shape) blocks() int { return 1 << s.blockBits }
 
 // bucketOf counts from the file's first.
-func (s shape) bucketOf(p Print) uint64 { return uint64(p) >> (groupBits + s.restBits) }
+func (s shape) bucketOf(p Print) uint64 { return uint64(p) >> ((groupBits + s.restBits) % 64) }
 func (s shape) blockOf(p Print) int     { return int(s.bucketOf(p) >> bucketBits) }
-func (s shape) restOf(p Print) uint64   { return uint64(p) >> groupBits & (1<<s.restBits - 1) }
+func (s shape) restOf(p Print) uint64   { return uint64(p) >> groupBits & (1<<(s.restBits%64) - 1) }
 
 // lastOf returns the highest print in one of 2^bits equal ranges.
 func lastOf(part int, bits uint) Print { return Print(uint64(part+1)<<(64-bits) - 1) }
@@ -90,9 +90,9 @@ type block []byte
 
 func (b block) end(bucket uint64) uint { return uint(binary.LittleEndian.Uint16(b[2*bucket:])) }
 
-// entry may read into the checksum.
-func (b block) entry(at, width uint) uint64 {
-	return binary.LittleEndian.Uint64(b[entriesAt+at/8:]) >> (at % 8) & (1<<(width%64) - 1)
+// bitsAt returns at least an entry's bits from one on. It may read into the checksum.
+func bitsAt(entries []byte, at uint) uint64 {
+	return binary.LittleEndian.Uint64(entries[at/8:at/8+wordLen]) >> (at % 8)
 }
 
 // appendEntries appends a block's prints, which are in the order of their buckets.
@@ -110,15 +110,19 @@ func (s shape) appendEntries(dst []byte, prints []Print) []byte {
 	return binary.LittleEndian.AppendUint64(dst, word)
 }
 
-// appendMatches appends the block's prints that have the hash of one.
-func (s shape) appendMatches(dst []Print, b block, sought Print) []Print {
-	bucket, rest, from := s.bucketOf(sought)%buckets, s.restOf(sought), uint(0)
-	if bucket > 0 {
-		from = b.end(bucket - 1)
-	}
-	for at, end := from*s.width, b.end(bucket)*s.width; at < end; at += s.width {
-		if entry := b.entry(at, s.width); entry>>(s.groupBits%64) == rest {
-			dst = append(dst, sought.Hash()|Print(entry&(1<<s.groupBits-1)))
+// appendMatches appends the block's prints that have the hash of one of some.
+func (s shape) appendMatches(dst []Print, b block, sought ...Print) []Print {
+	entries, width, ownGroup := b[entriesAt:], s.width, uint64(1)<<s.groupBits-1
+	restMask := (uint64(1)<<width - 1) &^ ownGroup
+	for _, p := range sought {
+		bucket, rest, from := s.bucketOf(p)%buckets, s.restOf(p)<<(s.groupBits%64), uint(0)
+		if bucket > 0 {
+			from = b.end(bucket - 1)
+		}
+		for at, end := from*width, b.end(bucket)*width; at < end; at += width {
+			if entry := bitsAt(entries, at); entry&restMask == rest {
+				dst = append(dst, p.Hash()|Print(entry&ownGroup))
+			}
 		}
 	}
 	return dst
@@ -133,11 +137,13 @@ func (s shape) decode(prints []Print, b block, number int) {
 			prints[next] += step
 		}
 	}
-	bucket, at, ownGroup := Print(number)*buckets*step, uint(0), uint64(1)<<s.groupBits-1
+	entries, width, ownGroup := b[entriesAt:], s.width, uint64(1)<<s.groupBits-1
+	restMask, scale := (uint64(1)<<width-1)&^ownGroup, uint64(1)<<(groupBits-s.groupBits)
+	bucket, at := Print(number)*buckets*step, uint(0)
 	for i, steps := range prints {
-		entry := b.entry(at, s.width)
-		bucket, at = bucket+steps, at+s.width
-		prints[i] = bucket | Print(entry>>(s.groupBits%64)<<groupBits|entry&ownGroup)
+		entry := bitsAt(entries, at)
+		bucket, at = bucket+steps, at+width
+		prints[i] = bucket | Print(entry&restMask*scale|entry&ownGroup)
 	}
 }
 

@@ -108,11 +108,7 @@ func (f *Filter) Ask(ctx context.Context, sought *Pile) (matches []Print, err er
 	r := f.newReader(sought.Len())
 	for i := 0; i < len(sought.parts) && err == nil; i++ {
 		r.announce(sought.parts[i:])
-		err = r.visit(ctx, sought.parts[i], func(b block, own []Print) {
-			for _, p := range own {
-				matches = f.shape.appendMatches(matches, b, p)
-			}
-		})
+		err = r.visit(ctx, sought.parts[i], func(b block, own []Print) { matches = f.shape.appendMatches(matches, b, own...) })
 	}
 	return matches, errors.Join(err, r.close())
 }

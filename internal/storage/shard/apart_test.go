@@ -58,3 +58,14 @@ func TestPressureRisesAsRoomRunsOut(t *testing.T) {
 	}
 	require.InDelta(t, 1, last, 0.001)
 }
+
+func TestANightGetsAFilterAtOnceOnlyIfItOverlapsTheOthers(t *testing.T) {
+	night := func(n int64, first, last byte) []*packed.Run {
+		return []*packed.Run{claimedRun(t, mvcc.At(n, 0), []byte{first}, []byte{last}, 1000)}
+	}
+	covers := []cover{{keys: 1000, runs: night(1, 0, 9)}}
+	due, _ := pickUnion(night(2, 0, 9), covers)
+	require.Len(t, due, 1)
+	due, _ = pickUnion(night(2, 10, 19), covers)
+	require.Empty(t, due)
+}

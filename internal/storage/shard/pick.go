@@ -340,12 +340,13 @@ type cover struct {
 
 // pickUnion returns the runs that a new union filter should read and the filters that it should absorb, if one is due.
 func pickUnion(uncovered []*packed.Run, covers []cover) (due []*packed.Run, absorbed []cover) {
-	var covered int64
+	var covered []*packed.Run
 	for _, c := range covers {
-		covered += entries(c.runs)
+		covered = append(covered, c.runs...)
 	}
-	// A night does not wait for company, since it cannot be covered once it has lost an entry.
-	if covered > 0 && mostApart*entries(uncovered) >= covered || depth(slices.Clone(uncovered)) >= leastUnited {
+	// A night does not wait for company, since it cannot be covered once it has lost an entry. One of rising keys needs no filter.
+	isNight := len(covered) > 0 && mostApart*entries(uncovered) >= entries(covered) && depth(slices.Concat(covered, uncovered)) > depth(covered)
+	if isNight || depth(slices.Clone(uncovered)) >= leastUnited {
 		due = uncovered
 	}
 	isStale := func(c cover) bool { return 2*entries(c.runs) < c.keys }
