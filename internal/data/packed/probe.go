@@ -147,7 +147,7 @@ func (it *Iter) NewProber(lo, hi []byte, unions []*Union, unreadable func(*Union
 		return nil, err
 	}
 	newLane := func(lane Lane) laneProber { return newLaneProber(lane, p.Plain) }
-	rest := slices.Concat(it.runs.Read(lo)...)
+	rest := slices.Concat(it.unretired(it.runs.Read(lo))...)
 	// Deletions come first, since older runs need not be asked for the keys that those have.
 	p.add(slices.DeleteFunc(slices.Clone(rest), func(run *Run) bool { return !run.Deletes() }), nil, newLane)
 	p.add(slices.DeleteFunc(rest, (*Run).Deletes), unions, newLane)

@@ -81,7 +81,8 @@ func (h *header) unlinkedExcept(table schema.TableID, snapshot mvcc.Snapshot, pa
 	if p == nil {
 		return nil
 	}
-	return &Blocked{Load: new(p.Load.ID()), Published: p.Load.Version == snapshot.LastLoad}
+	// A tick may have claimed its table at the version under which the one before it was published.
+	return &Blocked{Load: new(p.Load.ID()), Published: p.Load.Version == snapshot.LastLoad && !p.Load.Shared}
 }
 
 // Prepared returns the shard's prepared loads.
@@ -149,6 +150,9 @@ func (c *change) end(e *End) error {
 			c.set(endedKey(c.state.id, load.Version), nil)
 			load = load.publishedAs(e.Version)
 		}
+		if e.Published {
+			c.linkRetirement(load)
+		}
 		if e.Published && len(load.Files) > 0 {
 			if err := c.link(e.Load.Version, load); err != nil {
 				return err
@@ -176,7 +180,7 @@ func (c *change) link(preparedAt mvcc.Timestamp, load *Load) error {
 		return err
 	} else if small {
 		c.keepRewritesOut()
-		return c.linkUnpacked(load)
+		return c.linkUnpacked(load, func(LoadFile) bool { return true })
 	}
 	if load.Inline {
 		return c.linkInline(load)
