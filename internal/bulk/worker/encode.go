@@ -27,6 +27,11 @@ func (s *session) segmentMemory() int {
 	return size
 }
 
+func (w *Worker) runTask(ctx context.Context, req EncodeRequest, a plan.Assignment, _ func() error) (plan.Result, error) {
+	req.Assignment = a
+	return inSession(w, unlessSlow(afterLoads((*session).runTask)))(ctx, req)
+}
+
 // runTask is step 3 of an import, for one task. Each kind of task has its case here.
 func (s *session) runTask(ctx context.Context, req EncodeRequest) (plan.Result, error) {
 	switch kind := req.Recipe.KindOf(req.Assignment.Task).(type) {
@@ -76,7 +81,7 @@ func (s *session) shuffle(ctx context.Context, req EncodeRequest, run func(*task
 	defer release()
 	defer timeline.Begin(ctx, "task")()
 	if !req.Batch { // or each of its readers would call every node
-		defer s.collectorOf(req.Owned).duringTask(req.Peers)()
+		defer s.collectorOf(req.Owned).duringTask(req)()
 	}
 	partitioner, out, a := s.takePartitioner(), s.outputs.NewDraft(), req.Assignment
 	meter := &meter{s, a.ID}
