@@ -69,3 +69,20 @@ func TestANightGetsAFilterAtOnceOnlyIfItOverlapsTheOthers(t *testing.T) {
 	due, _ = pickUnion(night(2, 10, 19), covers)
 	require.Empty(t, due)
 }
+
+func TestALargeWindowIsMaskedOnlyForSeveralRetiredNightsAtOnce(t *testing.T) {
+	const nights = longMerge/smallLoad + 1
+	r := newRig(t)
+	for night := range nights + 1 {
+		r.importNight(night, smallLoad, 1)
+	}
+	r.rewriteRuns(mergeSettled)
+	for night, masked := range []int{1, 1, 1, 1, 1 + gatheredLanes} {
+		load := r.claimToRetire(ranks(night, night))
+		r.publishAll(load)
+		r.collectAll(r.now())
+		r.rewriteRuns(func(Stack) Rewrites { return Rewrites{} })
+		require.EqualValues(t, (nights+1-masked)*smallLoad, entries(r.runs()), night)
+	}
+	require.Empty(t, r.shard(testShard).retired)
+}

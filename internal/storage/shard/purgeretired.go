@@ -36,7 +36,17 @@ func (o *overview) purgeRetired(ctx context.Context) error {
 	if len(due) == 0 {
 		return nil
 	}
-	err := o.purgeRetiredRuns(ctx, due)
+	whole, partly := o.retiredRuns(due)
+	if len(whole) > 0 {
+		if err := o.newRewrite(whole, nil).remove(whole); err != nil {
+			return err
+		}
+	}
+	// Masks free no room, and each night's would take a pass over the whole window that it lies in.
+	if len(due) < gatheredLanes && entries(partly) >= longMerge && o.purgedLately(indexOf(o.prefix)) {
+		return nil
+	}
+	err := o.maskRetired(ctx, due, partly)
 	for rest := indexOf(o.prefix).span(o.state.id); rest.Lo != nil && err == nil; {
 		rest.Lo, err = o.purgeRetiredPlain(ctx, due, rest)
 	}
@@ -44,14 +54,17 @@ func (o *overview) purgeRetired(ctx context.Context) error {
 		testhook.Wait(ctx, "mid-purge")
 		err = o.forget(due)
 	}
+	if err == nil {
+		o.notePurge(indexOf(o.prefix))
+	}
 	if errors.Is(err, errGone) {
 		return nil
 	}
 	return err
 }
 
-func (o *overview) purgeRetiredRuns(ctx context.Context, due []*packed.Retirement) error {
-	var whole, partly []*packed.Run
+// retiredRuns returns those that some retirements end, and those of which they may end a part.
+func (o *overview) retiredRuns(due []*packed.Retirement) (whole, partly []*packed.Run) {
 	for _, run := range o.runs {
 		if slices.ContainsFunc(due, func(r *packed.Retirement) bool { return r.EndsAll(run) }) {
 			whole = append(whole, run)
@@ -59,11 +72,10 @@ func (o *overview) purgeRetiredRuns(ctx context.Context, due []*packed.Retiremen
 			partly = append(partly, run)
 		}
 	}
-	if len(whole) > 0 {
-		if err := o.newRewrite(whole, nil).remove(whole); err != nil {
-			return err
-		}
-	}
+	return whole, partly
+}
+
+func (o *overview) maskRetired(ctx context.Context, due []*packed.Retirement, partly []*packed.Run) error {
 	for _, run := range partly {
 		p := purge{o.newRewrite([]*packed.Run{run}, nil)}
 		err := p.cleanRun(ctx, run, func(now *packed.Run, pause func() error) (*packed.Cover, error) {
