@@ -41,6 +41,7 @@ type connection struct {
 	// sentAhead is the bytes that they hold for their next executions.
 	sentAhead int
 	cursors   int
+	points    points
 	// command is the memory of the command at hand, and of what was sent ahead.
 	command commandRoom
 	// files are those that the client has sent for an import to come.
@@ -149,7 +150,7 @@ func (c *connection) query(text string) error {
 	for more, whole := true, len(text); more && c.failed == nil && c.alive.Err() == nil && !session.Of(c.session).Released; more = text != "" {
 		err := c.inTurn(text, len(text) < whole, func(ctx *sql.Context) (err error) {
 			var stmt Statement
-			if stmt, text, err = c.gateway.Parse(ctx, text, c.conn.Capabilities&mysql.CapabilityClientMultiStatements != 0); err != nil {
+			if stmt, text, err = c.parse(ctx, text, c.conn.Capabilities&mysql.CapabilityClientMultiStatements != 0); err != nil {
 				return err
 			}
 			return c.execute(ctx, stmt, reply{more: text != ""})
@@ -192,6 +193,9 @@ func (c *connection) execute(ctx *sql.Context, stmt Statement, how reply) (err e
 	defer func() { c.unwatch() }() // readFile replaces it
 	started := time.Now()
 	if stmt, err = c.gateway.Resolve(ctx, stmt); err == nil {
+		if !stmt.keepsSettings() {
+			c.points.forget()
+		}
 		if kind, _ := kindOf(stmt); kind.ChangesData() {
 			c.files.Precede(stmt.Parsed)
 		}
@@ -241,6 +245,7 @@ func (c *connection) setOption(body []byte) error {
 func (c *connection) reset() error {
 	c.files.Release()
 	c.closeHandles()
+	c.points.forget()
 	ctx, err := c.startSession(c.conn, c.session.GetCurrentDatabase())
 	if err != nil {
 		c.left(err)
@@ -285,11 +290,19 @@ func (c *connection) endsWithOK() bool {
 func (c *connection) sendEnd(flags uint16) { c.send(protocol.End(c.status(flags), c.endsWithOK())) }
 
 // sendColumns ends the list with the flags, if there are any or the client needs an end.
-func (c *connection) sendColumns(fields []*query.Field, flags uint16) {
-	for _, field := range fields {
-		c.send(protocol.Column(field))
+func (c *connection) sendColumns(columns [][]byte, flags uint16) {
+	for _, column := range columns {
+		c.send(column)
 	}
-	if len(fields) > 0 && (flags != 0 || !c.endsWithOK()) {
+	if len(columns) > 0 && (flags != 0 || !c.endsWithOK()) {
 		c.sendEnd(flags)
 	}
+}
+
+func columnsOf(fields []*query.Field) [][]byte {
+	columns := make([][]byte, len(fields))
+	for i, field := range fields {
+		columns[i] = protocol.Column(field)
+	}
+	return columns
 }

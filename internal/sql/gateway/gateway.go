@@ -67,16 +67,17 @@ type Config struct {
 
 // Gateway is a node's SQL server.
 type Gateway struct {
-	queues  queues
-	life    context.Context
-	config  Config
-	started time.Time
-	engine  *sqle.Engine
-	planner planner.Planner
-	admin   *admin.Admin
-	memory  *memory.Budget
-	slowLog slowLog
-	refused refusedRemovals
+	queues   queues
+	life     context.Context
+	config   Config
+	started  time.Time
+	engine   *sqle.Engine
+	planner  planner.Planner
+	admin    *admin.Admin
+	memory   *memory.Budget
+	slowLog  slowLog
+	refused  refusedRemovals
+	provider *backend.Provider
 	// connections holds each open *mysql.Conn by its id.
 	connections sync.Map
 
@@ -113,6 +114,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	definitions := &ddl.Runner{Catalog: config.Catalog, Bulk: config.Bulk}
 	provider := backend.NewProvider(config.Catalog, nodes)
 	provider.AuthorizePast = g.admin.AuthorizePast
+	g.provider = provider
 	g.engine = newEngine(provider, g.admin.Parser(definitions.Parser(sqlexpr.Parser{Parser: sql.DefaultMySQLParser})))
 	g.planner = planner.Planner{
 		Engine: g.engine, Nodes: nodes, Spilling: spilling,
