@@ -37,5 +37,7 @@ var coordination = []Mutation{
 	{"no-shards-in-the-last-check", "bulk/migrate/indexcheck.go", "!some.Has(shard)", "!some.Has(shard) && !MUTATED"},
 	{"no-rivals-of-a-group", "storage/store/obstacles.go", "len(rivals) > 0", "len(rivals) > 0 && !MUTATED"},
 	{"no-keys-of-an-undone-member", "bulk/worker/undo.go", "row.After); !isOwn ||", "row.After); !isOwn && !MUTATED ||"},
+	{"no-marks-from-helpers", "bulk/loaded/helpers.go", "len(found) == 0", "len(found) == 0 || MUTATED"},
+	{"lost-replies-of-helpers", "bulk/loaded/helpers.go", "Enter(ctx, s)\n\tif err != nil {", "Enter(ctx, s)\n\tif err != nil || MUTATED {"}, // a fault, and no guard
 	{"no-search-for-rival-files", "bulk/loaded/verdict.go", "!slices.Contains(jobs, job)", "!slices.Contains(jobs, job) || MUTATED"},
 }

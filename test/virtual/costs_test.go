@@ -56,7 +56,7 @@ func TestANightReadsEachFileOnceAndSendsLittleBesideItsRows(t *testing.T) {
 	spent, input := costsOfImport(t, Config{Nodes: nodes, Shards: shards}, files, rowsPerFile)
 	require.Equal(t, input, spent.Read)
 	require.LessOrEqual(t, spent.Requests, int64(files+40), "besides the files, only the listing")
-	require.LessOrEqual(t, spent.Sent.Calls, int64(2200))
+	require.LessOrEqual(t, spent.Sent.Calls, int64(1800))
 	require.LessOrEqual(t, spent.Sent.Messages, int64(9000))
 	require.LessOrEqual(t, spent.Sent.Bytes, int64(120*files*rowsPerFile))
 }
