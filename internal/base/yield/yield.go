@@ -44,8 +44,9 @@ type Gate struct {
 	duty   duty
 	born   time.Time
 	// busyUntil, like all times here, counts from born, so that setting the clock changes nothing.
-	busyUntil atomic.Int64
-	jobsUntil atomic.Int64
+	busyUntil  atomic.Int64
+	jobsUntil  atomic.Int64
+	aheadUntil atomic.Int64
 }
 
 // NewGate returns a gate for one core, which is open until there is a statement.
@@ -146,10 +147,13 @@ func Pause(ctx context.Context) error {
 		moved()
 	}
 	if t, ok := ctx.Value(stretchKey{}).(*stretch); ok {
+		t.stayBack(ctx)
 		t.pay(ctx)
 		if rest, ok := ctx.Value(restKey{}).(func(context.Context) bool); ok && rest(ctx) {
 			t.began.Store(int64(t.gate.now()))
 		}
+	} else {
+		noteAhead(ctx)
 	}
 	return context.Cause(ctx)
 }

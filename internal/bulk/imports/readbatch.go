@@ -48,7 +48,7 @@ func (c *importing) readBatch(ctx context.Context, p *plan.Plan, guard *reloadGu
 	c.Progress.Enter(job.PhaseEncode)
 	testhook.Wait(ctx, "before-input")
 	r := batchReader{importing: c, plan: p, table: codec.New(p.Table), results: plan.NewResults(p.Tasks), rows: make([]loader.Rows, len(p.Tasks))}
-	totals, err := r.readAll(yield.Exempt(ctx))
+	totals, err := r.readAll(c.Store.Gate().Ahead(ctx))
 	if err != nil {
 		return batch, err
 	}
@@ -119,12 +119,12 @@ func (r *batchReader) run(ctx context.Context, todo []plan.Assignment) error {
 		a := todo[i]
 		made := make(loader.Rows, 0, a.Bytes()+a.Bytes()/4)
 		results[i], err = encode.Read(ctx, r.Sources, &r.plan.Recipe, r.table, a, func(rows encode.Rows) error {
-			r.Progress.Beat()
 			before := len(made)
 			if made = made.Append(rows.Batch); room.Add(int64(before-len(made))) < 0 {
 				return errUnsuited
 			}
-			return nil
+			r.Progress.Beat()
+			return yield.Pause(ctx)
 		})
 		results[i].Task, results[i].FirstID, r.rows[r.results.Position(a.ID)] = a.ID, a.FirstID, made
 		return err

@@ -11,6 +11,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/timeline"
+	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/stage"
@@ -77,7 +78,7 @@ func (t *tick) assemble(ctx context.Context, stored storedRows) *assembly {
 	t.keep(func(m *member) bool {
 		err := a.add(ctx, m)
 		switch {
-		case errors.Is(err, errLater):
+		case errors.Is(err, errLater), err != nil && ctx.Err() != nil:
 			m.isUrgent = true
 		case err != nil:
 			m.sendAway(Alone)
@@ -106,7 +107,7 @@ func (a *assembly) add(ctx context.Context, m *member) (err error) {
 	for shard, p := range a.parts {
 		lengths[shard] = len(p)
 	}
-	if err := cmp.Or(a.checkUnproven(ctx, m), a.addRows(&s), a.addDeletions(ctx, &s), a.addGuards(&s)); err != nil {
+	if err := cmp.Or(a.checkUnproven(ctx, m), a.addRows(ctx, &s), a.addDeletions(ctx, &s), a.addGuards(&s)); err != nil {
 		a.takeBack(lengths)
 		return err
 	}
@@ -127,7 +128,7 @@ func (a *assembly) takeBack(lengths []int) {
 	}
 }
 
-func (a *assembly) addRows(s *share) error {
+func (a *assembly) addRows(ctx context.Context, s *share) error {
 	var received verify.Digest
 	var leftOut []int
 	first, shift := 0, int64(s.files.Files.Origin-s.Files.Files.Origin)
@@ -151,7 +152,7 @@ func (a *assembly) addRows(s *share) error {
 			return nil
 		}
 		s.added.Merge(a.hasher.Rows(rows))
-		return a.route(rows, adds)
+		return cmp.Or(a.route(rows, adds), yield.Pause(ctx))
 	})
 	if err == nil && (received != s.Digest || int(s.added.Count)+len(s.isLeftOut) != len(s.rows)) {
 		return stage.NotVerified(errors.New("the rows of a batch differ from those that its tasks read"))

@@ -58,6 +58,9 @@ func (t *tick) stageAll(ctx context.Context, a *assembly) (all stageResult, _ er
 		for _, shard := range shards {
 			req.Parts = append(req.Parts, a.parts[shard])
 		}
+		if err := yield.Pause(ctx); err != nil {
+			return err
+		}
 		result, err := stageCall.Call(ctx, t.Client, addr, req)
 		if err == nil {
 			mu.Lock()
@@ -71,7 +74,10 @@ func (t *tick) stageAll(ctx context.Context, a *assembly) (all stageResult, _ er
 
 // stage prepares no shard before it has packed all, so that their entries share the log's syncs and packets.
 func (s *Service) stage(ctx context.Context, req stageRequest) (all stageResult, _ error) {
-	ctx = yield.Exempt(ctx)
+	ctx = s.Store.Gate().Ahead(ctx)
+	if err := yield.Pause(ctx); err != nil {
+		return all, err
+	}
 	table, err := s.tables.of(ctx, s.Catalog, req.Table, req.Generation)
 	if err != nil {
 		return all, err

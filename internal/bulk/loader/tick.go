@@ -12,7 +12,6 @@ import (
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/timeline"
-	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -53,7 +52,7 @@ var (
 
 // runTick answers some of the members. The others must wait for the next.
 func (l *line) runTick(life context.Context, members []*member) {
-	ctx, cancel := context.WithTimeoutCause(yield.Exempt(life), min(longestTick, l.StallLimit()/2), errTooSlow)
+	ctx, cancel := context.WithTimeoutCause(l.Store.Gate().Ahead(life), min(longestTick, l.StallLimit()/2), errTooSlow)
 	defer cancel()
 	steps := new(timeline.Timeline)
 	ctx = steps.Attach(ctx)
