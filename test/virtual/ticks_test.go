@@ -356,6 +356,38 @@ func TestStalledBatchesKeepNoOtherOut(t *testing.T) {
 	})
 }
 
+func TestBatchesGoToOtherLoadersOnceOneIsFullAndAreThenRefused(t *testing.T) {
+	t.Parallel()
+	Test(t, Config{Shards: 1}, func(t *testing.T, c *Cluster) {
+		const batches, rows = 120, 1500 // more than three loaders of so small a table keep waiting
+		testhook.Set("always-group")
+		defer noneAlone()()
+		createTable(t, c)
+		release := testhook.Set("before-group")
+		refusals := make([]error, batches)
+		var sending sync.WaitGroup
+		for i := range batches {
+			c.WriteFile(fmt.Sprint(i, ".csv"), nightFile(i, rows))
+			sending.Go(func() { _, refusals[i] = c.Nodes[i%3].DB("d").Exec(fmt.Sprintf("IMPORT INTO t FROM 'file://%d.csv'", i)) })
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(moment)
+		release()
+		sending.Wait()
+		loaded := 0
+		for _, refusal := range refusals {
+			if refusal == nil {
+				loaded++
+			} else {
+				require.ErrorContains(t, refusal, "1297")
+			}
+		}
+		require.Greater(t, loaded, batches/2)
+		require.Less(t, loaded, batches)
+		require.Equal(t, loaded*rows, count(t, c.Nodes[0].DB("d"), "SELECT COUNT(*) FROM t"))
+	})
+}
+
 func TestLoadDataGoesThroughATick(t *testing.T) {
 	withTicks(t, func(k *ticking) {
 		defer noneAlone()()

@@ -36,7 +36,7 @@ func (s *Service) prefersTick(table *schema.Table, own uint64) bool {
 			loads++
 		}
 	}
-	isBusy := loads*table.Shards >= leastSparedShards || s.Catalog.TickingNode(table.ID) != 0 || s.Catalog.SeatsAreTaken(table)
+	isBusy := loads*table.Shards >= leastSparedShards || len(s.Catalog.TickingNodes(table.ID)) > 0 || s.Catalog.SeatsAreTaken(table)
 	return (isBusy || testhook.On("always-group")) && s.Catalog.Settings().RateLimit <= 0
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"bulkhead/internal/base/admission"
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
@@ -28,7 +29,7 @@ import (
 
 const (
 	// readPatience bounds its listing and reading, and migrationPatience its wait for the table.
-	readPatience, migrationPatience = 2 * time.Second, 3 * time.Second
+	readPatience, migrationPatience = 4 * time.Second, 3 * time.Second
 	// After loadersPatience it tries no other loader. One that is alive answers long before loaderLimit, even if its
 	// ticks fail. To give up on that sooner would only spoil a tick whenever the cluster is slow.
 	loadersPatience, loaderLimit = 10 * time.Second, 40 * time.Second
@@ -100,21 +101,25 @@ func (s *Service) readUnrecorded(
 	return batch, func() { s.batches.Release(bytes) }, nil
 }
 
-// handOver gives an error only if nobody can say what has become of the batch.
+// handOver refuses a batch for which no loader has room, since a job would only wait longer, and cost more.
+// After any other error nobody can say what has become of it.
 func (s *Service) handOver(ctx context.Context, batch loader.Batch) (loader.Answer, error) {
-	var failed []placement.NodeID
-	for began := time.Now(); len(failed) < mostLoaders && time.Since(began) < loadersPatience && ctx.Err() == nil; {
-		node := s.loader.NodeFor(batch.Table, failed)
-		batch.Member.Token = rand.Text()
+	var tried []placement.NodeID
+	for began := time.Now(); len(tried) < mostLoaders && time.Since(began) < loadersPatience && ctx.Err() == nil; {
+		node := s.loader.NodeFor(batch.Table, tried)
+		batch.Member.Token, batch.Insists = rand.Text(), len(tried) == mostLoaders-1
 		waiting, cancel := context.WithTimeout(ctx, loaderLimit)
 		answer, err := loader.Load.Call(waiting, s.Client, node.Addr, batch)
 		if cancel(); err != nil {
 			answer, err = s.withdraw(ctx, batch, node.ID)
 		}
-		if err != nil || answer.Outcome != loader.Failed {
+		switch {
+		case answer.Outcome == loader.Full && batch.Insists:
+			return answer, admission.ErrOverloaded
+		case err != nil || answer.Outcome != loader.Failed && answer.Outcome != loader.Full:
 			return answer, err
 		}
-		failed = append(failed, node.ID)
+		tried = append(tried, node.ID)
 	}
 	return loader.Answer{Outcome: loader.Queue}, nil
 }

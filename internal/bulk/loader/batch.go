@@ -39,6 +39,8 @@ type Batch struct {
 	Sender string
 	// Patience is how long it may wait for a migration.
 	Patience time.Duration
+	// Insists is set if it has no other loader to try.
+	Insists bool
 }
 
 // ShapeOf stands for all that a table's rows are made and judged by. A loader derives their entries itself, so no
@@ -60,6 +62,8 @@ const (
 	Queue
 	// Failed is for one whose ticks keep failing, through no fault of its own.
 	Failed
+	// Full is for one that should try the next loader, since this one is behind.
+	Full
 )
 
 // Answer has the Job of a batch that is Published.

@@ -62,6 +62,16 @@ func (l *line) waitingBytes() (bytes int64) {
 	return bytes
 }
 
+// turnsAway reports whether another loader would be worth its ticks. For a batch that insists, only the memory counts.
+func (l *line) turnsAway(m *member) bool {
+	const waitingTicks, worthATick = 3, 4
+	bytes := l.waitingBytes()
+	if m.Insists {
+		return bytes > waitingTicks*l.room
+	}
+	return bytes > l.room || bytes > l.room/worthATick && time.Since(l.waiting[0].arrivedAt) > l.pace.linger()
+}
+
 func (l *line) serve(ctx context.Context) {
 	for l.awaitMembers(ctx) || !l.close(ctx) {
 		testhook.Wait(ctx, "before-group")

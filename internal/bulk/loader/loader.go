@@ -3,7 +3,7 @@
 // rows to one node for each table. That loads all that are waiting in a tick: see tick.go.
 //
 // A loader never fails a batch. Whatever is in the way of one, it sends that away to be an ordinary job, which waits
-// or fails as any does. Two loaders for one table only make the ticks smaller.
+// or fails as any does. Once a loader is behind, another takes the batches that it turns away.
 package loader
 
 import (
@@ -40,8 +40,8 @@ func New(runner *job.Service) *Service {
 
 // room is how many bytes of rows a tick takes.
 func (s *Service) room(shards int) int64 {
-	const memoryShare = 16
-	return min(worker.InlineLimit(shards), s.Memory/memoryShare)
+	const memoryShare, perShard = 16, 32 << 10
+	return min(max(worker.InlineLimit(shards), perShard*int64(shards)), s.Memory/memoryShare)
 }
 
 // LargestBatch bounds an input that gains by a tick. A larger one costs by its rows, which all nodes can share.
@@ -50,16 +50,18 @@ func (s *Service) LargestBatch(shards int) int64 {
 	return min(perShard*int64(shards), s.room(shards), job.BatchBytes)
 }
 
-// NodeFor returns a table's loader. That is the one at work, unless it has failed the caller.
-func (s *Service) NodeFor(table schema.TableID, failed []placement.NodeID) placement.Node {
+// NodeFor returns a table's loader, but none that the caller has tried. Those at work come first, and in the same order
+// for all callers, so that a second one stops as soon as the first keeps up.
+func (s *Service) NodeFor(table schema.TableID, tried []placement.NodeID) placement.Node {
 	layout, _ := s.Catalog.Map()
-	suits := func(node placement.Node) bool { return node.Prompt() && !slices.Contains(failed, node.ID) }
-	if ticking := layout.Nodes[s.Catalog.TickingNode(table)]; suits(ticking) {
-		return ticking
-	}
+	ticking := s.Catalog.TickingNodes(table)
 	chosen, highest := layout.Nodes[s.Node], uint64(0)
 	for id, node := range layout.Nodes {
-		if rank := xxh3.HashSeed(binary.BigEndian.AppendUint64(nil, uint64(id)), uint64(table)); rank > highest && suits(node) {
+		rank := xxh3.HashSeed(binary.BigEndian.AppendUint64(nil, uint64(id)), uint64(table)) >> 1
+		if slices.Contains(ticking, id) {
+			rank |= 1 << 63
+		}
+		if rank > highest && node.Prompt() && !slices.Contains(tried, id) {
 			chosen, highest = node, rank
 		}
 	}
@@ -72,7 +74,7 @@ func (s *Service) load(ctx context.Context, batch Batch) (Answer, error) {
 		return Answer{}, err
 	}
 	if !s.join(m) {
-		return Answer{Outcome: Queue}, nil
+		return Answer{Outcome: Full}, nil
 	}
 	if m.isJob() {
 		slog.Info("waiting for a tick", "job", batch.Member.Hold.Job)
@@ -86,9 +88,8 @@ func (s *Service) load(ctx context.Context, batch Batch) (Answer, error) {
 	}
 }
 
-// join reports false if there is no memory for a batch that could wait as a job. Seats bound those that already are.
+// join reports false if it turns a batch away. Seats bound those that are jobs.
 func (s *Service) join(m *member) bool {
-	const waitingTicks = 4
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l := s.lines[m.Table]
@@ -96,7 +97,7 @@ func (s *Service) join(m *member) bool {
 		l = s.newLine(m)
 		s.lines[m.Table] = l
 		go l.serve(s.Life)
-	} else if !m.isJob() && l.waitingBytes() > waitingTicks*l.room {
+	} else if !m.isJob() && l.turnsAway(m) {
 		return false
 	}
 	l.add(m)

@@ -101,12 +101,12 @@ func (c *Catalog) HoldsUp(hold Hold) (bool, <-chan struct{}) {
 	return state.Queue.HoldsUp(hold.Ticket()), changed
 }
 
-// TickingNode returns the coordinator of a table's latest unsettled tick that this node knows of, or 0.
-func (c *Catalog) TickingNode(table schema.TableID) placement.NodeID {
-	for _, job := range slices.Backward(c.Claimed()) {
+// TickingNodes returns the loaders of a table's unsettled ticks that this node knows of.
+func (c *Catalog) TickingNodes(table schema.TableID) (nodes []placement.NodeID) {
+	for _, job := range c.Claimed() {
 		if job.Kind == fence.Tick && job.Table == table && job.Epoch == 1 {
-			return job.Coordinator
+			nodes = append(nodes, job.Coordinator)
 		}
 	}
-	return 0
+	return nodes
 }
