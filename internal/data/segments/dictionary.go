@@ -14,8 +14,8 @@ import (
 // none is the code of an entry that has no word in a lane. A code below it is a literal, of ^code bytes.
 const none = 0
 
-// longestWord keeps a dictionary small, since every builder gets it from every worker.
-const longestWord = 64
+// longestWord lets any head of a shaped cell be a word. A key with literals there would be sorted as text.
+const longestWord = longestShaped
 
 // dictionary numbers the distinct words of a lane, from 1.
 type dictionary struct {

@@ -85,6 +85,8 @@ type sourceLane struct {
 	// position is that of to in the pile, or of a spare block.
 	position int
 	codes    []int64 // the pile's, by the codebook's
+	// stems is nil unless its literals are abridged.
+	stems [][]byte
 }
 
 type foreignColumn struct {
@@ -211,7 +213,7 @@ func (p *pile) survey(parts []Part) (sources map[*Codebook]*source, order []*sou
 		if err != nil {
 			return nil, nil, 0, err
 		}
-		s.count, p.entries, literals = s.count+n, p.entries+n, literals+len(text)
+		s.count, p.entries, literals = s.count+n, p.entries+n, literals+len(text)+part.expandedLen()
 	}
 	return sources, order, literals, nil
 }
@@ -229,10 +231,23 @@ func (s *source) widen(f *frame) {
 }
 
 // words calls visit with each word of a lane.
-func (e *entry) words(lane int, visit func(word []byte)) {
-	for rest := e.Words[lane]; len(rest) > 0; rest = rest[1+rest[0]:] {
-		visit(rest[1 : 1+rest[0]])
+func (e *entry) words(lane int, visit func(word []byte)) { eachWord(e.Words[lane], visit) }
+
+func eachWord(list []byte, visit func(word []byte)) {
+	for len(list) > 0 {
+		end := 1 + int(list[0])
+		visit(list[1:end])
+		list = list[end:]
 	}
+}
+
+// stems returns nil for a lane that does not abridge its literals.
+func (e *entry) stems(lane int) (stems [][]byte) {
+	if list, abridges := e.Stems[lane]; abridges {
+		stems = [][]byte{}
+		eachWord(list, func(stem []byte) { stems = append(stems, stem) })
+	}
+	return stems
 }
 
 // chooseShape takes the shape of most entries. A key keeps its pieces only if they order as its cells do:
@@ -292,7 +307,7 @@ func (p *pile) connect(s *source) (blocks int) {
 		for k, l := range c.lanes {
 			from, to := s.spans[len(s.lanes)], sourceLane{to: l, position: c.first + k}
 			if l.dictionary != nil {
-				to.codes = p.intern(l, e, k)
+				to.codes, to.stems = p.intern(l, e, k), e.stems(k)
 				if from.least < none {
 					l.literals += s.count
 					l.widen(span{none, 1, 0})
@@ -378,8 +393,11 @@ func (p *pile) takeLiterals(lanes []sourceLane, text *columns.Cell, from, to int
 			if code := &p.values[l.position][i]; *code >= none {
 				*code = l.codes[*code]
 			} else {
-				d := l.to.dictionary
-				d.words = append(d.words, text.Take(uint32(^*code)))
+				d, word := l.to.dictionary, text.Take(uint32(^*code))
+				if l.stems != nil {
+					word = expand(&p.text, word, l.stems)
+				}
+				d.words = append(d.words, word)
 				*code = int64(len(d.words) - 1)
 			}
 		}

@@ -34,7 +34,7 @@ func (s *Segment) Part(partition int) Part {
 type Part struct {
 	Codebook *Codebook
 	Frame    []byte
-	// Data is a count of entries, their literals, and their records.
+	// Data is a count of entries, the bytes of literals that stems have abridged, the literals, and the records.
 	Data []byte
 }
 
@@ -44,14 +44,22 @@ func (p Part) Len() int {
 	return int(n)
 }
 
+// expandedLen is what the literals that have stems will take beside Data.
+func (p Part) expandedLen() int {
+	_, head := binary.Uvarint(p.Data)
+	n, _ := binary.Uvarint(p.Data[max(head, 0):])
+	return int(n)
+}
+
 // split takes Data apart, given the part's frame.
 func (p Part) split(f *frame) (entries int, literals, records []byte, err error) {
 	n, head := binary.Uvarint(p.Data)
-	if head <= 0 || n*uint64(f.bytes()) > uint64(len(p.Data)-head) {
+	_, more := binary.Uvarint(p.Data[max(head, 0):])
+	if head <= 0 || more <= 0 || n*uint64(f.bytes()) > uint64(len(p.Data)-head-more) {
 		return 0, nil, nil, errDamaged
 	}
 	end := len(p.Data) - int(n)*f.bytes()
-	return int(n), p.Data[head:end], p.Data[end:], nil
+	return int(n), p.Data[head+more : end], p.Data[end:], nil
 }
 
 var errDamaged = fault.New(fault.Corrupt, "a part of a task's output cannot be decoded")
@@ -91,6 +99,8 @@ type entry struct {
 	Shape shape
 	// Words has, for each lane, a byte of length and the text of each word.
 	Words [][]byte
+	// Stems has the same of stems, for the lanes that abridge their literals.
+	Stems map[int][]byte
 }
 
 // entries must not be changed.

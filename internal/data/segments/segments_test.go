@@ -41,6 +41,10 @@ func drawField(r *rand.Rand, inKey bool) field {
 			return pick(r, "", " ", "a", "\x00\x01", "on the way", "delivered at the door today")
 		},
 		func(r *rand.Rand) string { return strings.Repeat(pick(r, "la", "\x02"), r.IntN(150)) },
+		func(r *rand.Rand) string { // from templates, some of which differ only after a stem's key
+			return pick(r, "left at the dock; ref ", "left at the dock, wet; ref ", strings.Repeat("long ", 60), fmt.Sprint(r.IntN(400), " cartons were dented: ")) +
+				fmt.Sprint(number(r), pick(r, "", "!", "?"))
+		},
 	}
 	usual, other, rarely := pick(r, texts...), pick(r, texts...), pick(r, 3, 200, 1e9, 1e9)
 	text := func(r *rand.Rand) []byte {

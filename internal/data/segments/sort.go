@@ -18,7 +18,9 @@ import (
 type Emit func(batch *columns.Batch, repeats []int) error
 
 // SortMemory is about what Sort needs for a part, beside the part itself.
-func SortMemory(p Part) int64 { return int64(len(p.Data))*5/4 + int64(p.Len())*32 }
+func SortMemory(p Part) int64 {
+	return int64(len(p.Data))*5/4 + int64(p.expandedLen()) + int64(p.Len())*32
+}
 
 // Sort emits the entries of parts in the order of their keys. None may be empty, and
 // together they have under 2 GiB. It calls taken once it no longer needs them.

@@ -37,9 +37,9 @@ type Writer struct {
 	batches []heldBatch
 	held    []int64 // their records, a word at a time
 	spans   []span  // their lanes'
-	// entries and sizes have each partition's count, and the bytes of its literals.
-	entries, sizes []uint32
-	literals       int
+	// entries and sizes have each partition's count, and the bytes of its literals. expanded has those of its abridged ones, whole.
+	entries, sizes, expanded []uint32
+	literals, allExpanded    int
 
 	marks      block
 	cells      [columns.BatchLen]columns.Cell
@@ -64,18 +64,24 @@ type lane struct {
 	framed     span        // in the last one's frame
 	dictionary *dictionary // nil unless the values are codes
 	literals   []byte
+	stems      *stems // nil unless it abridges its literals
 }
 
 // NewWriter returns a Writer for up to 65,536 partitions.
 func NewWriter(layout columns.Layout, partitions int) *Writer {
-	return &Writer{layout: layout, partitions: partitions, entries: make([]uint32, partitions), sizes: make([]uint32, partitions)}
+	return &Writer{
+		layout: layout, partitions: partitions,
+		entries: make([]uint32, partitions), sizes: make([]uint32, partitions), expanded: make([]uint32, partitions),
+	}
 }
 
 // Len is the number of entries since the last Seal.
 func (w *Writer) Len() int { return len(w.to) }
 
-// Memory is what those entries take until they are sealed.
-func (w *Writer) Memory() int { return w.literals + 2*len(w.to) + 8*len(w.held) + 24*len(w.spans) }
+// Memory is what those entries take until they are sealed. It counts abridged literals whole, as their reader needs them.
+func (w *Writer) Memory() int {
+	return w.literals + w.allExpanded + 2*len(w.to) + 8*len(w.held) + 24*len(w.spans)
+}
 
 // Add copies a batch, of up to columns.BatchLen entries in the Writer's layout. Entry i goes to partition to[i].
 func (w *Writer) Add(b *columns.Batch, to []uint16) {
@@ -151,8 +157,12 @@ func (w *Writer) train(b *columns.Batch) {
 			l := &lane{framed: only(0)}
 			if coded {
 				l.dictionary = newDictionary(&w.text, dictionaryRoom)
-				if len(column.shape) > 0 && k == oddLane || !repeat(c.Text, column.shape.wordsOf(k, c.Cells)) {
+				words := column.shape.wordsOf(k, c.Cells)
+				if len(column.shape) > 0 && k == oddLane || !repeat(c.Text, words) {
 					l.dictionary.room = 0
+				}
+				if beginAlike(c.Text, words) {
+					l.stems = new(stems)
 				}
 			}
 			column.lanes, w.lanes = append(column.lanes, l), append(w.lanes, l)
@@ -200,6 +210,9 @@ func (w *Writer) addWords(l *lane, text []byte, cells []columns.Cell, marks []in
 	size := l.dictionary.code(codes, text, cells, marks, mark)
 	if size == 0 {
 		return
+	} else if l.stems != nil {
+		w.addAbridged(l, text, cells, codes, size)
+		return
 	}
 	w.literals += size
 	at, to := uint32(len(l.literals)), w.to[len(w.to)-len(codes):]
@@ -209,6 +222,25 @@ func (w *Writer) addWords(l *lane, text []byte, cells []columns.Cell, marks []in
 			columns.CopyCell(room, at, text, cells[i])
 			at += cells[i].Len
 			w.sizes[to[i]] += cells[i].Len
+		}
+	}
+}
+
+// addAbridged takes the literals among some cells, which have size bytes. Their codes get the lengths that they are written in.
+func (w *Writer) addAbridged(l *lane, text []byte, cells []columns.Cell, codes []int64, size int) {
+	l.literals = pool.Slices[byte]{}.Grow(l.literals, size+len(cells))
+	to := w.to[len(w.to)-len(codes):]
+	for i, code := range codes {
+		if code >= none {
+			continue
+		}
+		at := len(l.literals)
+		l.literals = l.stems.abridge(l.literals, cells[i].In(text))
+		written := len(l.literals) - at
+		codes[i], w.literals = ^int64(written), w.literals+written
+		if w.sizes[to[i]] += uint32(written); l.literals[at] != whole {
+			w.expanded[to[i]] += cells[i].Len
+			w.allExpanded += int(cells[i].Len)
 		}
 	}
 }
@@ -306,6 +338,8 @@ func (w *Writer) Discard() {
 	w.to, w.batches, w.held, w.spans, w.literals = w.to[:0], w.batches[:0], w.held[:0], w.spans[:0], 0
 	clear(w.entries)
 	clear(w.sizes)
+	clear(w.expanded)
+	w.allExpanded = 0
 	for _, l := range w.lanes {
 		if l.literals = l.literals[:0]; cap(l.literals) > oversized {
 			l.literals = nil
@@ -325,14 +359,17 @@ func (w *Writer) Close() {
 // lay makes the segment's Data. It turns entries and sizes into the places at which each partition's records and literals begin.
 func (w *Writer) lay(s *Segment) {
 	size := len(w.to)*w.frame.bytes() + w.literals
-	for _, n := range w.entries {
-		size += (bits.Len32(n) + 6) / 7
+	for p, n := range w.entries {
+		if n > 0 {
+			size += (bits.Len32(n)+6)/7 + (bits.Len32(w.expanded[p]|1)+6)/7
+		}
 	}
 	s.Data, s.Ends = pool.Get(size), make([]uint32, w.partitions)
 	var at uint32
 	for p, n := range w.entries {
 		if n > 0 {
 			at += uint32(binary.PutUvarint(s.Data[at:], uint64(n)))
+			at += uint32(binary.PutUvarint(s.Data[at:], uint64(w.expanded[p])))
 		}
 		w.sizes[p], w.entries[p] = at, at+w.sizes[p]
 		at = w.entries[p] + n*uint32(w.frame.bytes())
@@ -407,6 +444,9 @@ func (w *Writer) publishCodebook() {
 		if l.dictionary != nil {
 			words += len(l.dictionary.words) // an empty word adds no text
 		}
+		if l.stems != nil {
+			words += len(l.stems.words)
+		}
 	}
 	if words == w.written {
 		return
@@ -417,6 +457,12 @@ func (w *Writer) publishCodebook() {
 		for k, l := range c.lanes {
 			if l.dictionary == nil {
 				continue
+			}
+			if l.stems != nil {
+				if entries[i].Stems == nil {
+					entries[i].Stems = map[int][]byte{}
+				}
+				entries[i].Stems[k] = l.stems.words
 			}
 			for _, word := range l.dictionary.words[1:] {
 				entries[i].Words[k] = append(append(entries[i].Words[k], byte(word.Len)), word.In(w.text)...)
