@@ -3,13 +3,7 @@ package sources_test
 import (
 	"bytes"
 	"fmt"
-	"maps"
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -90,22 +84,10 @@ func TestDamageFailsTheImportWhateverTheFormatAndTheChecksum(t *testing.T) {
 func TestDamageFailsTheImportOfAnObjectWithOnlyAnETag(t *testing.T) {
 	t.Parallel()
 	server := testcluster.S3(t)
-	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: server.Addr})
-	listed := regexp.MustCompile(`<Checksum\w+>\w*</Checksum\w+>`)
-	older := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		reply := httptest.NewRecorder()
-		forward.ServeHTTP(reply, r)
-		maps.Copy(w.Header(), reply.Header())
-		maps.DeleteFunc(w.Header(), func(name string, _ []string) bool {
-			return strings.HasPrefix(name, "X-Amz-Checksum") || name == "Content-Length" && r.URL.Query().Has("list-type")
-		})
-		w.WriteHeader(reply.Code)
-		_, _ = w.Write(listed.ReplaceAll(reply.Body.Bytes(), nil))
-	}))
-	t.Cleanup(older.Close)
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Metas: 1, Mutable: true, Env: testcluster.S3Env(older.URL)})
+	older, _ := withOnlyETags(t, server.Addr)
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Metas: 1, Mutable: true, Env: testcluster.S3Env(older)})
 	require.NoError(t, os.Mkdir(server.Dir+"/bucket", 0o700))
-	for _, count := range []int{10, 30_000} { // the second is read in pieces
+	for _, count := range []int{10, 30_000} {
 		c, key, content := connect(t, cluster, notes), fmt.Sprint(count, ".csv"), []byte("id,note\n")
 		for id := range count {
 			content = fmt.Appendf(content, "%d,%s\n", id, strings.Repeat("seven", 20))

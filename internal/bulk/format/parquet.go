@@ -30,6 +30,7 @@ func (r *Reader) readParquet(ctx context.Context, piece Piece) error {
 	if err != nil {
 		return parquetError(err, 0)
 	}
+	defer file.Close()
 	places, index, err := r.matchParquet(ctx, file)
 	if err != nil {
 		return err

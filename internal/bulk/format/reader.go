@@ -1,6 +1,7 @@
 package format
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -15,7 +16,7 @@ import (
 // 50 ms to first byte, it keeps up with files that take a millisecond to parse.
 const maxPrefetch = 64
 
-// Reader reads pieces of files into a sink. Its buffers take under 1 MiB,
+// Reader reads pieces of files into a sink. Its buffers take under 1 MiB, besides what it has postponed,
 // and it serves one goroutine at a time.
 type Reader struct {
 	sources  *source.Sources
@@ -48,6 +49,7 @@ type Reader struct {
 	}
 	// ahead holds the requests that were sent for pieces not yet begun.
 	ahead     map[Piece]io.ReadCloser
+	postponed *source.Postponed
 	sightings []Sighting
 	contents  content.Files
 	// factors are for sampleRows.
@@ -96,6 +98,15 @@ type sinkError struct{ error }
 // of which only Start counts. A piece that began at a wrong guess may fail for
 // no fault of the file, so confirm that Start before believing the error.
 func (r *Reader) Read(ctx context.Context, pieces []Piece, sink Sink) ([]Extent, error) {
+	r.postponed = r.sources.Postpone(len(pieces))
+	extents, err := r.readPieces(ctx, pieces, sink)
+	if ctx.Err() != nil {
+		return extents, cmp.Or(err, ctx.Err())
+	}
+	return extents, cmp.Or(r.postponed.Settle(), err) // damage may be why a row is bad
+}
+
+func (r *Reader) readPieces(ctx context.Context, pieces []Piece, sink Sink) ([]Extent, error) {
 	defer r.dropPrefetched()
 	defer r.opener.Close()
 	defer r.window.close()
@@ -198,12 +209,14 @@ func (r *Reader) prefetch(ctx context.Context, piece Piece) bool {
 	return file != nil
 }
 
-func (r *Reader) open(ctx context.Context, piece Piece) (io.ReadCloser, error) {
-	if file := r.ahead[piece]; file != nil {
-		delete(r.ahead, piece)
-		return file, nil
+func (r *Reader) open(ctx context.Context, piece Piece) (_ io.ReadCloser, err error) {
+	file := r.ahead[piece]
+	delete(r.ahead, piece)
+	if file == nil {
+		file, err = r.opener.Open(ctx, piece.Object, r.firstSpan(piece))
 	}
-	return r.opener.Open(ctx, piece.Object, r.firstSpan(piece))
+	r.postponed.Take(file)
+	return file, err
 }
 
 func (r *Reader) dropPrefetched() {

@@ -37,6 +37,7 @@ func readParquet(ctx context.Context, sources *source.Sources, lease *source.Lea
 	if err != nil {
 		return err
 	}
+	defer file.Close()
 	var names []string
 	var positions []int
 	for position, name := range file.Names() {

@@ -78,18 +78,33 @@ func checksumInHeaders(header http.Header) checksum {
 
 func (o Object) checksumName() string { return cmp.Or(o.Checksum, "MD5") }
 
+// largestReadWhole bounds an object that one task reads because its ETag may be its only checksum. That takes a core a few
+// seconds. A larger one is shared, and downloaded once more.
+const largestReadWhole = 256 << 20
+
 // IsCheckedWhole reports whether the object's checksum has no shares, so that one reader must see all of its bytes.
 func (o Object) IsCheckedWhole() bool {
-	a := crcNamed(o.Checksum)
-	return a.new != nil && a.polynomial == 0
+	if a := crcNamed(o.Checksum); a.new != nil {
+		return a.polynomial == 0
+	}
+	return o.Remote() && o.Size <= largestReadWhole && md5ETag.MatchString(o.Version)
 }
 
 // checkWhole fails once a whole object has passed that differs from its checksum.
 func (d *download) checkWhole() error {
-	switch {
-	case !d.whole.isDone() || bytes.Equal(d.whole.sum(), d.whole.value):
+	if !d.whole.isDone() {
 		return nil
-	case d.whole.presumedIn != "":
+	} else if copied, ok := d.whole.hash.(*copying); ok {
+		d.whole.hash = nil
+		return d.postponed.add(d, copied.text)
+	} else if bytes.Equal(d.whole.sum(), d.whole.value) {
+		return nil
+	}
+	return d.wrongSum()
+}
+
+func (d *download) wrongSum() error {
+	if d.whole.presumedIn != "" {
 		return d.wrongETag()
 	}
 	return damaged(d.object.URL, d.whole.name)

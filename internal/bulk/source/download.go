@@ -34,6 +34,8 @@ type download struct {
 	// whole sums an object that is read from end to end, and part the span of ShareOf.
 	whole, part summing
 	parts       *assumedParts
+	// postponed, if set, checks the whole object if its checksum is an MD5 sum.
+	postponed *Postponed
 	// partEnds is what askPartEnds has found, or nil.
 	partEnds []int64
 	// ignoresETag is for a backup's files. Their own sums tell a damaged chain from a store that is down.
@@ -122,6 +124,9 @@ func (d *download) readOnce(p []byte) (int, error) {
 	}
 	d.whole.cutAt(d.partEnds)
 	n, err := d.body.Read(p[:min(int64(len(p)), d.end-d.offset)])
+	if d.offset == 0 && n > 0 {
+		d.beginCopy()
+	}
 	d.whole.add(d.offset, p[:n])
 	d.part.add(d.offset, p[:n])
 	d.noteFailure(err)

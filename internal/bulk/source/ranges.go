@@ -19,11 +19,13 @@ type Ranges struct {
 	// crc is that of the object's shares, if it has any.
 	crc   algorithm
 	reads []rangeRead
+	// pass is nil until an object that IsCheckedWhole is read in order.
+	pass *pass
 }
 
 type rangeRead struct {
 	*Tap
-	// checked is nil unless the object is in a store.
+	// checked is nil unless the object has shares.
 	checked *summing
 }
 
@@ -34,19 +36,16 @@ func (r rangeRead) passed() Span {
 
 // NewRanges starts with nothing read.
 func (s *Sources) NewRanges(o Object) *Ranges {
-	crc := o.sharedCRC()
-	if o.IsCheckedWhole() {
-		crc = algorithms[0]
-	}
-	return &Ranges{sources: s, object: o, crc: crc, parts: new(assumedParts)}
+	return &Ranges{sources: s, object: o, crc: o.sharedCRC(), parts: new(assumedParts)}
 }
 
 // Note takes a reader of a span from Open or Prefetch, which must not have been read yet. Read the result in its place.
 func (l *Ranges) Note(reader io.ReadCloser, span Span) io.ReadCloser {
 	read := rangeRead{Tap: NewTap(reader, span.Start, span)}
-	if d, ok := reader.(*download); ok {
+	if d, ok := reader.(*download); ok && !l.object.IsCheckedWhole() {
 		d.parts, read.checked = l.parts, d.sumPart(l.crc, span)
 	}
+	l.pass.expect(read.Tap)
 	l.reads = append(l.reads, read)
 	return read.Tap
 }
@@ -59,6 +58,10 @@ func (l *Ranges) Settle(ctx context.Context, own Span) (sum content.Sum, share S
 	if at >= 0 && own == whole { // that download has checked itself
 		_, sum = l.reads[at].Passed()
 		return sum, share, nil
+	}
+	if l.object.IsCheckedWhole() {
+		sum, err := l.finishPass(ctx)
+		return sum, share, err
 	}
 	isChecked := l.object.Remote() && !l.parts.areUnknown()
 	tiles, others, gaps := l.tile(own)
@@ -85,7 +88,7 @@ func (l *Ranges) Settle(ctx context.Context, own Span) (sum content.Sum, share S
 			share.Add(r.checked.share(whole.End))
 		}
 	}
-	if !isChecked || l.object.IsCheckedWhole() { // the one gap of the latter was all of it
+	if !isChecked {
 		return sum, Share{}, nil
 	}
 	share, err = l.withStored(ctx, own, share)
@@ -104,7 +107,7 @@ func (l *Ranges) tile(own Span) (tiles, others []rangeRead, gaps []Span) {
 	for _, r := range l.reads {
 		switch span := r.passed(); {
 		case span.Start == span.End:
-		case span.Start >= next && span.End <= own.End && !l.object.IsCheckedWhole():
+		case span.Start >= next && span.End <= own.End:
 			tiles, gaps, next = append(tiles, r), append(gaps, Span{Start: next, End: span.Start}), span.End
 		default:
 			others = append(others, r)

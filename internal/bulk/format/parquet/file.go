@@ -19,13 +19,16 @@ import (
 	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/format/weight"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/columns"
 )
 
 const (
 	maxFooterSize = 64 << 20
 	// blockSize is the most that is fetched in one go. A larger row group is streamed by column.
 	blockSize = 1 << 20
-	magic     = "PAR1"
+	// largestTail is for a file that is downloaded from end to end anyway. Up to this size its footer gets no request of its own.
+	largestTail = 4 << 20
+	magic       = "PAR1"
 )
 
 // Error is a fault in the file, as opposed to a failure to fetch it.
@@ -62,13 +65,15 @@ type File struct {
 	// block holds the file's bytes from blockStart.
 	block      []byte
 	blockStart int64
+	// passed is the memory of the blocks that come in order.
+	passed []byte
 	// leased is what the lease was asked for pages, and held what they take.
 	leased, held int64
 }
 
 // Tail is the part of o that Open needs first: all of a small file.
 func Tail(o source.Object) source.Span {
-	if o.Size <= blockSize {
+	if o.Size <= blockSize || o.IsCheckedWhole() && o.Size <= largestTail {
 		return source.Span{End: o.Size}
 	}
 	return source.Span{Start: o.Size - blockSize/4, End: o.Size}
@@ -77,6 +82,11 @@ func Tail(o source.Object) source.Span {
 // Open reads the footer. Tail must read the span that Tail gives.
 func Open(ctx context.Context, config Config, tail io.ReadCloser) (*File, error) {
 	span := Tail(config.Object)
+	if size := span.End - span.Start; size > blockSize {
+		if err := config.Lease.Grow(ctx, size); err != nil {
+			return nil, err
+		}
+	}
 	f := &File{Config: config, block: make([]byte, span.End-span.Start), blockStart: span.Start}
 	f.ranges = f.Sources.NewRanges(f.Object)
 	if _, err := io.ReadFull(f.ranges.Note(tail, span), f.block); err != nil {
@@ -221,20 +231,37 @@ func (f *File) inBlock(span source.Span) bool {
 // fetch returns a span of the file. It reads on to fill a block, for the sake of small row groups.
 func (f *File) fetch(ctx context.Context, span source.Span) ([]byte, error) {
 	if !f.inBlock(span) {
-		wider := source.Span{Start: span.Start, End: min(max(span.End, span.Start+blockSize), f.Object.Size)}
+		wider, kept := source.Span{Start: span.Start, End: min(max(span.End, span.Start+blockSize), f.Object.Size)}, []byte(nil)
+		if f.inBlock(source.Span{Start: span.Start, End: span.Start}) { // bytes that come twice are fetched a third time to be checked
+			kept = f.block[span.Start-f.blockStart:]
+			wider.Start += int64(len(kept))
+		}
 		in, err := f.Sources.Open(ctx, f.Object, wider)
 		if err != nil {
 			return nil, err
 		}
 		in = f.ranges.Note(in, wider)
-		f.block, f.blockStart = make([]byte, wider.End-wider.Start), wider.Start
-		_, err = io.ReadFull(in, f.block)
+		f.block, f.blockStart = make([]byte, wider.End-span.Start), span.Start
+		_, err = io.ReadFull(in, f.block[copy(f.block, kept):])
 		if err = errors.Join(err, in.Close()); err != nil {
 			return nil, err
 		}
 	}
 	return f.block[span.Start-f.blockStart : span.End-f.blockStart], nil
 }
+
+// passes reports whether a row group can come with the download that checks the file. It must then be held whole.
+func (f *File) passes(group source.Span) bool {
+	return group.Start < group.End && !f.inBlock(group) && f.ranges.CanPass(group.Start) && group.End-group.Start <= f.Lease.Limit()/2
+}
+
+func (f *File) pass(ctx context.Context, group source.Span) error {
+	f.block, f.blockStart = columns.Resize(&f.passed, int(group.End-group.Start)), group.Start
+	return f.ranges.Pass(ctx, f.block, group.Start)
+}
+
+// Close ends the download that checks the file, if Check has not.
+func (f *File) Close() { f.ranges.Close() }
 
 // reserve makes the lease hold total bytes for pages.
 func (f *File) reserve(ctx context.Context, total int64) error {

@@ -73,14 +73,21 @@ func (r *Rows) Start(ctx context.Context, group int) (rows int64, err error) {
 		c.memory = max(c.memory, min(pageMemory(span.End-span.Start, c.chunk.TotalUncompressedSize, c.chunk.NumValues), usualPageMemory))
 		memory += c.memory
 	}
+	passes := f.passes(all)
+	if passes {
+		memory += all.End - all.Start
+	}
 	// Asking once for all columns keeps waiting readers from each holding a part.
 	if err := f.reserve(ctx, memory); err != nil {
 		return 0, err
 	}
-	if len(r.leaves) > 0 && all.End-all.Start <= blockSize {
-		if _, err := f.fetch(ctx, all); err != nil {
-			return 0, err
-		}
+	if passes {
+		err = f.pass(ctx, all)
+	} else if len(r.leaves) > 0 && all.End-all.Start <= blockSize {
+		_, err = f.fetch(ctx, all)
+	}
+	if err != nil {
+		return 0, err
 	}
 	for _, c := range r.leaves {
 		if err := c.start(ctx); err != nil {
