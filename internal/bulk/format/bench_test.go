@@ -89,15 +89,17 @@ func BenchmarkRead(b *testing.B) {
 	files := shipmentFiles(b, rows)
 	perRow := func(b *testing.B) { b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rows), "ns/row") }
 	for name, content := range files {
-		b.Run(name, func(b *testing.B) {
-			reader, pieces := input{name: name, content: content, columns: shipmentColumns}.open(b, b.TempDir())
-			reader.columns.SamplesAllRows = false // as for a table with a key
-			for b.Loop() {
-				_, err := reader.Read(b.Context(), pieces, &counter{})
-				require.NoError(b, err)
-			}
-			perRow(b)
-		})
+		for table, samples := range map[string]bool{"keyed": false, "keyless": true} {
+			b.Run(name+"/"+table, func(b *testing.B) {
+				reader, pieces := input{name: name, content: content, columns: shipmentColumns}.open(b, b.TempDir())
+				reader.columns.SamplesAllRows = samples
+				for b.Loop() {
+					_, err := reader.Read(b.Context(), pieces, &counter{})
+					require.NoError(b, err)
+				}
+				perRow(b)
+			})
+		}
 	}
 	plain := []byte(files["plain.csv"])
 	b.Run("standard library", func(b *testing.B) {

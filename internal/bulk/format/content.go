@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/columns"
 )
 
 // Contents describes each of the pieces that the last Read has finished.
@@ -75,17 +76,33 @@ func (r *Reader) sampleRows(first, end int) {
 		if column.Same != nil {
 			continue
 		}
-		for i, cell := range column.Cells[first:end] {
-			switch {
-			case !HasText(cell):
-			case column.Numbers != nil:
+		cells := column.Cells[first:end]
+		if column.Numbers == nil {
+			addHashes(hashes[:len(cells)], column.Text, cells, factor)
+			continue
+		}
+		for i, cell := range cells {
+			if HasText(cell) {
 				hashes[i] += uint32(xxh3.Hash(column.Numbers.Spell(first+i)) * factor >> 32)
-			default:
-				hashes[i] += uint32(xxh3.Hash(column.Text[cell.At:cell.End()]) * factor >> 32)
 			}
 		}
 	}
 	r.content.Sample.Add(hashes[:end-first])
+}
+
+// addHashes adds a term to the hash of each row whose cell has text. It takes the cells' own hashes many at a time.
+func addHashes(rows []uint32, text []byte, cells []columns.Cell, factor uint64) {
+	var filled [BatchLen + 1]columns.Cell
+	var places [BatchLen + 1]uint16
+	var hashes [BatchLen]uint64
+	n := 0
+	for i, cell := range cells { // with no branch, since NULLs come at random
+		filled[n], places[n] = cell, uint16(i)
+		n += int(uint64(absentAt-int64(cell.At)) >> 63)
+	}
+	for i, hash := range columns.AppendHashes(hashes[:0], text, filled[:n]) {
+		rows[places[i]] += uint32(hash * factor >> 32)
+	}
 }
 
 // factorsOf tells a target's columns apart by their names.
