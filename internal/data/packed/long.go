@@ -57,7 +57,7 @@ func (p *place) payload(i int) ([]byte, error) {
 		}
 		s.page.Keep(p.kept)
 		s.page.Only(p.only)
-		if _, err := s.page.Payload(i); err != nil { // which decodes all, while the store still has the page at hand
+		if err := s.page.DecodePayloads(); err != nil { // while the store still has the page at hand
 			return nil, err
 		}
 		s.of = p

@@ -13,8 +13,10 @@ const (
 	// A page is full at either of these, which bound the time that reading one entry takes.
 	fullEntries = columns.BatchLen
 	fullBytes   = 40 << 10
-	// A batch may be this much larger and still make one page, not a full one and a sliver.
-	batchBytes = 48 << 10
+	// A batch may be this much larger and still make one page. Each of two would have all of its dictionaries.
+	batchBytes = 64 << 10
+	// A larger one is cut into pages of up to this.
+	partBytes = 48 << 10
 	// Each of its entries may have so many bytes more. They are a row's provenance, which a page holds about once.
 	sharedBytes = 16
 
@@ -93,9 +95,13 @@ func Split(batch *columns.Batch, page func(part *columns.Batch, size int) error)
 	if total < fullBytes || unshared < batchBytes && longest(batch) < fullBytes {
 		return page(batch, total)
 	}
+	parts := 1
+	if unshared >= batchBytes {
+		parts += unshared / partBytes
+	}
 	room := pool.Slices[uint32]{}.Get(batch.Len)
 	defer pool.Slices[uint32]{}.Put(room)
-	sizes, target := columns.EntrySizes(room[:0], batch.Columns, batch.Len), total/(1+unshared/batchBytes)+1
+	sizes, target := columns.EntrySizes(room[:0], batch.Columns, batch.Len), total/parts+1
 	var part columns.Batch
 	from, size := 0, 0
 	for i, n := range sizes {

@@ -174,15 +174,21 @@ func (d *decoder) frame(values []int64, flags byte) {
 		bitpack.Unpack(values, packed[:len(packed)+bitpack.PaddingInt64], width)
 	}
 	if flags&patched != 0 {
-		n := d.count(len(values))
-		places, highs := d.ints.take(n), d.ints.take(n)
-		d.frame(places, d.byte()&shiftMask)
-		d.frame(highs, d.byte()&shiftMask)
-		for i, place := range d.below(places, len(values)) {
+		places, highs := d.patches(len(values))
+		for i, place := range places {
 			values[place] |= highs[i] << width
 		}
 	}
 	if shift := flags & shiftMask; shift != 0 || base != 0 {
 		lanes.Widen(values, base, uint(shift))
 	}
+}
+
+// patches reads those of a sequence of n.
+func (d *decoder) patches(n int) (places, highs []int64) {
+	count := d.count(n)
+	places, highs = d.ints.take(count), d.ints.take(count)
+	d.frame(places, d.byte()&shiftMask)
+	d.frame(highs, d.byte()&shiftMask)
+	return d.below(places, n), highs
 }

@@ -17,7 +17,9 @@ type Page struct {
 	header
 	keys, payloads decoder
 	only           Fields
-	unpacked       bool
+	// The first payload that is asked for may be picked out. The next one has all unpacked.
+	asked, unpacked bool
+	picked          []byte
 	// stored is how many entries it was built with, and kept is nil unless Keep has hidden some.
 	stored int
 	kept   []uint32
@@ -25,7 +27,7 @@ type Page struct {
 
 // Open decodes a page's keys. It keeps referring to encoded. After an error the page is empty.
 func (p *Page) Open(encoded []byte) error {
-	p.entries, p.only, p.unpacked, p.kept = 0, nil, false, nil
+	p.entries, p.only, p.asked, p.unpacked, p.kept = 0, nil, false, false, nil
 	h, err := parseHeader(encoded)
 	if err != nil {
 		return err
@@ -109,17 +111,38 @@ func (p *Page) Keys() []columns.Column {
 // The layout is then more than a hint: the page must have been built with the right one, or with none.
 func (p *Page) Only(fields Fields) { p.only = fields }
 
-// Payload returns the payload of entry i. The first call decodes the columns of all.
+var errPayloads = fault.New(fault.Corrupt, "the payloads of a page cannot be decoded")
+
+// Payload returns the payload of entry i. A scan, which begins at 0 or asks again, has the columns of all decoded.
 func (p *Page) Payload(i int) ([]byte, error) {
-	if !p.unpacked {
-		if p.unpacked = p.payloads.decode(p.packedPayloads, p.stored, p.only); !p.unpacked {
-			return nil, fault.New(fault.Corrupt, "the payloads of a page cannot be decoded")
-		}
+	isFirst := !p.asked
+	if p.asked = true; isFirst && (i > 0 || p.entries == 1) && p.stored >= leastToPick {
 		if p.kept != nil {
-			p.payloads.keep(p.kept)
+			i = int(p.kept[i])
 		}
+		var ok bool
+		if p.picked, ok = p.payloads.pick(p.picked[:0], p.packedPayloads, p.stored, i, p.only); !ok {
+			return nil, errPayloads
+		}
+		return p.picked[:len(p.picked):len(p.picked)], nil
+	}
+	if err := p.DecodePayloads(); err != nil {
+		return nil, err
 	}
 	return p.payloads.entry(i), nil
+}
+
+// DecodePayloads decodes those of all entries, after which the page no longer refers to its encoded bytes for them.
+func (p *Page) DecodePayloads() error {
+	if p.asked = true; p.unpacked {
+		return nil
+	} else if p.unpacked = p.payloads.decode(p.packedPayloads, p.stored, p.only); !p.unpacked {
+		return errPayloads
+	}
+	if p.kept != nil {
+		p.payloads.keep(p.kept)
+	}
+	return nil
 }
 
 // Search returns the first entry whose key is not below key, or Len.

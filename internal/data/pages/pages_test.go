@@ -37,6 +37,13 @@ func requireRoundTrip(t testing.TB, layout columns.Layout, entries []entry) {
 			}
 			again.Add(e.key, e.payload)
 		}
+		for i := len(got) - 1; i >= 0; i -= 7 { // each by itself
+			require.NoError(t, p.Open(encoded))
+			p.Keep([]uint32{uint32(i)})
+			payload, err := p.Payload(0)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(entries[i].payload, payload), "entry %d alone is %.200x", i, payload)
+		}
 		require.True(t, bytes.Equal(encoded, again.Finish(nil)), "the same entries made another page")
 		entries = entries[len(got):]
 	})
@@ -142,7 +149,7 @@ func TestOnlySomeFields(t *testing.T) {
 			require.NoError(t, c.DecodeRow(row, append(make([]byte, codec.PrefixLen), key...), payload, want))
 			return row
 		}
-		var p pages.Page
+		var p, alone pages.Page
 		pack(pages.NewBuilder([]columns.Layout{rows.layout, rows.layout, {}}[r.IntN(3)]), rows.entries, func(encoded []byte) {
 			require.NoError(t, p.Open(encoded))
 			p.Only(c.Fields(0, want))
@@ -150,6 +157,11 @@ func TestOnlySomeFields(t *testing.T) {
 				part, err := p.Payload(i)
 				require.NoError(t, err)
 				require.Equal(t, decode(whole.key, whole.payload), decode(whole.key, part), "seed %d", seed)
+				require.NoError(t, alone.Open(encoded))
+				alone.Only(c.Fields(0, want))
+				picked, err := alone.Payload(i)
+				require.NoError(t, err)
+				require.True(t, bytes.Equal(part, picked), "seed %d", seed)
 			}
 			rows.entries = rows.entries[p.Len():]
 		})
@@ -208,6 +220,9 @@ func readOrRefuse(t testing.TB, p *pages.Page, encoded []byte) bool {
 	for _, fields := range someThenAll {
 		err = p.Open(encoded)
 		p.Only(fields)
+		if err == nil && p.Len() > 0 { // this one is picked out
+			_, err = p.Payload(p.Len() / 2)
+		}
 		for i := 0; i < p.Len() && err == nil; i++ {
 			p.Key(i)
 			_, err = p.Payload(i)

@@ -239,9 +239,9 @@ func BenchmarkShapes(b *testing.B) {
 			packed, size := packAll(indexes[:])
 			ofRows, _ := packAll(indexes[:1])
 			var p pages.Page
-			read := func(encoded []byte, step int) {
+			read := func(encoded []byte, first, step int) {
 				err := p.Open(encoded)
-				for i := 0; i < p.Len() && err == nil; i += step {
+				for i := first; i < p.Len() && err == nil; i += step {
 					p.Key(i)
 					_, err = p.Payload(i)
 				}
@@ -250,8 +250,8 @@ func BenchmarkShapes(b *testing.B) {
 			var packing, unpacking, probing time.Duration
 			for b.Loop() {
 				packing += timed(indexes[:], func(index index) { pack(pages.NewBuilder(index.layout), index.entries, func([]byte) {}) })
-				unpacking += timed(packed, func(page []byte) { read(page, 1) })
-				probing += timed(ofRows, func(page []byte) { read(page, rows) })
+				unpacking += timed(packed, func(page []byte) { read(page, 0, 1) })
+				probing += timed(ofRows, func(page []byte) { read(page, 20, rows) })
 			}
 			b.ReportMetric(float64(size)/rows, "B/row")
 			b.ReportMetric(float64(snappySize(indexes[:]))/rows, "snappy-B/row")
