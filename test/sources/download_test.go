@@ -96,3 +96,38 @@ func TestAnObjectWithOnlyAnETagIsDownloadedOnce(t *testing.T) {
 	}
 	c.requireCount(0)
 }
+
+func TestTasksShareAnUploadInPartsAndCheckItsETag(t *testing.T) {
+	t.Parallel()
+	server := testcluster.S3(t)
+	endpoint, sent := withOnlyETags(t, server.Addr)
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Metas: 1, Env: testcluster.S3Env(endpoint)})
+	require.NoError(t, os.Mkdir(server.Dir+"/nights", 0o700))
+	const part, size = 5 << 20, 16 << 20
+	fileOf := func(note string) string {
+		text := []byte("id,note\n")
+		for id := 0; len(text) < size; id++ {
+			text = fmt.Appendf(text, "%d,\"%s\"\n", id, note)
+		}
+		return string(text)
+	}
+	plain := fileOf(strings.Repeat("seven", 200))
+	for key, c := range map[string]struct {
+		content string
+		second  int
+		isOnce  bool
+	}{
+		"even.csv": {plain, part, true}, "uneven.csv": {plain, part + 9, false},
+		// Each value holds lines that read as rows, so the pieces begin wrongly, and are read again from within their parts.
+		"lines.csv": {fileOf(strings.Repeat("7,seven\n", 12_345)), part, false},
+	} {
+		client := connect(t, cluster, "CREATE TABLE t (id INT PRIMARY KEY, note MEDIUMTEXT)")
+		from := uploads{t, testcluster.S3Client(server.Addr)}.inParts(key, c.content, part, c.second, part)
+		sent.Store(0)
+		client.load(from, "dry_run")
+		require.Equal(t, c.isOnce, sent.Load() < size*11/10, key)
+		at := 2*part + strings.IndexByte(c.content[2*part:], 'v')
+		server.WriteFile("nights/"+key, []byte(c.content[:at]+"w"+c.content[at+1:]))
+		client.refused(importOf(from, ""), "opaque_etag_buckets")
+	}
+}

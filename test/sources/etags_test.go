@@ -24,18 +24,22 @@ func (u uploads) whole(key, content string) string {
 	return "s3://nights/" + key
 }
 
-// inParts gives the same bytes another ETag than whole does.
-func (u uploads) inParts(key, content string) string {
+// inParts gives the same bytes another ETag than whole does. The last part takes what the others leave.
+func (u uploads) inParts(key, content string, sizes ...int) string {
 	ctx, bucket := u.t.Context(), new("nights")
 	upload, err := u.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: &key})
 	require.NoError(u.t, err)
-	part, err := u.client.UploadPart(ctx, &s3.UploadPartInput{
-		Bucket: bucket, Key: &key, UploadId: upload.UploadId, PartNumber: new(int32(1)), Body: strings.NewReader(content),
-	})
-	require.NoError(u.t, err)
+	var parts []types.CompletedPart
+	for i, size := range append(sizes, len(content)) {
+		size, number := min(size, len(content)), new(int32(i+1))
+		part, err := u.client.UploadPart(ctx, &s3.UploadPartInput{
+			Bucket: bucket, Key: &key, UploadId: upload.UploadId, PartNumber: number, Body: strings.NewReader(content[:size]),
+		})
+		require.NoError(u.t, err)
+		parts, content = append(parts, types.CompletedPart{ETag: part.ETag, PartNumber: number}), content[size:]
+	}
 	_, err = u.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
-		Bucket: bucket, Key: &key, UploadId: upload.UploadId,
-		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{ETag: part.ETag, PartNumber: new(int32(1))}}},
+		Bucket: bucket, Key: &key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 	})
 	require.NoError(u.t, err)
 	return "s3://nights/" + key

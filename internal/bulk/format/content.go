@@ -71,6 +71,7 @@ func (r *Reader) sampleRows(first, end int) {
 		return
 	}
 	var hashes [BatchLen]uint32
+	var hasher cellHasher
 	for slot, factor := range r.factors {
 		column := &r.batch.Columns[slot]
 		if column.Same != nil {
@@ -78,7 +79,7 @@ func (r *Reader) sampleRows(first, end int) {
 		}
 		cells := column.Cells[first:end]
 		if column.Numbers == nil {
-			addHashes(hashes[:len(cells)], column.Text, cells, factor)
+			hasher.add(hashes[:len(cells)], column.Text, cells, factor)
 			continue
 		}
 		for i, cell := range cells {
@@ -90,18 +91,22 @@ func (r *Reader) sampleRows(first, end int) {
 	r.content.Sample.Add(hashes[:end-first])
 }
 
-// addHashes adds a term to the hash of each row whose cell has text. It takes the cells' own hashes many at a time.
-func addHashes(rows []uint32, text []byte, cells []columns.Cell, factor uint64) {
-	var filled [BatchLen + 1]columns.Cell
-	var places [BatchLen + 1]uint16
-	var hashes [BatchLen]uint64
+// cellHasher is the memory in which a column's cells are hashed many at a time.
+type cellHasher struct {
+	filled [BatchLen + 1]columns.Cell
+	places [BatchLen + 1]uint16
+	hashes [BatchLen]uint64
+}
+
+// add adds a term to the hash of each row whose cell has text.
+func (h *cellHasher) add(rows []uint32, text []byte, cells []columns.Cell, factor uint64) {
 	n := 0
 	for i, cell := range cells { // with no branch, since NULLs come at random
-		filled[n], places[n] = cell, uint16(i)
+		h.filled[n], h.places[n] = cell, uint16(i)
 		n += int(uint64(absentAt-int64(cell.At)) >> 63)
 	}
-	for i, hash := range columns.AppendHashes(hashes[:0], text, filled[:n]) {
-		rows[places[i]] += uint32(hash * factor >> 32)
+	for i, hash := range columns.AppendHashes(h.hashes[:0], text, h.filled[:n]) {
+		rows[h.places[i]] += uint32(hash * factor >> 32)
 	}
 }
 

@@ -27,13 +27,22 @@ func Cut(o source.Object, dialect Dialect, size int64) ([]Piece, error) {
 	if err != nil {
 		return nil, err
 	}
+	var part int64 // a Parquet file's pieces are not where its parts are
+	if kind != Parquet {
+		part = o.PartSize()
+	}
 	count := int64(1)
-	if compression == "" && !o.IsCheckedWhole() && (dialect.Encoding == "" || kind == Parquet || kind == Avro) {
+	if compression == "" && (part > 0 || !o.IsCheckedWhole()) && (dialect.Encoding == "" || kind == Parquet || kind == Avro) {
 		count = max((Weight(o, dialect)+size/2)/size, 1)
+	}
+	step := o.Size / count
+	if part > 0 && count > 1 {
+		step = max((step+part/2)/part, 1) * part
+		count = (o.Size + step - 1) / step
 	}
 	pieces := make([]Piece, count)
 	for i := range count {
-		pieces[i] = Piece{Object: o, Start: o.Size / count * i, End: o.Size / count * (i + 1), Exact: i == 0}
+		pieces[i] = Piece{Object: o, Start: step * i, End: step * (i + 1), Exact: i == 0}
 	}
 	pieces[count-1].End = o.Size
 	return pieces, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -34,14 +35,21 @@ func (r *Reader) addShare(ctx context.Context, piece Piece) (err error) {
 	if gap.Start == gap.End {
 		return nil
 	}
+	isAll := piece.Object.PartSize() > 0 // the sum of a part cannot be joined from two
+	if isAll {
+		gap, r.extent.Share = cut, source.Share{}
+	}
 	file, err := r.opener.Open(ctx, piece.Object, gap)
 	if err != nil {
 		return err
 	}
 	defer closeInput(file)
 	summed := source.ShareOf(file, gap)
-	if _, err := io.CopyN(io.Discard, file, gap.End-gap.Start); err != nil {
+	var fetched content.Sum
+	if _, err := io.CopyN(&fetched, file, gap.End-gap.Start); err != nil {
 		return err
+	} else if isAll && fetched != r.content.Stored {
+		return source.Damaged(piece.Object)
 	}
 	share, err := summed(ctx)
 	r.extent.Share.Add(share)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/cespare/xxhash/v2"
+	"github.com/fxamacker/cbor/v2"
 	"github.com/minio/crc64nvme"
 	"github.com/zeebo/xxh3"
 
@@ -79,7 +80,7 @@ func checksumInHeaders(header http.Header) checksum {
 func (o Object) checksumName() string { return cmp.Or(o.Checksum, "MD5") }
 
 // largestReadWhole bounds an object that one task reads because its ETag may be its only checksum. That takes a core a few
-// seconds. A larger one is shared, and downloaded once more.
+// seconds. A larger one is shared, and downloaded once more unless it has a PartSize.
 const largestReadWhole = 256 << 20
 
 // IsCheckedWhole reports whether the object's checksum has no shares, so that one reader must see all of its bytes.
@@ -118,6 +119,9 @@ func mismatch(algorithm string) string {
 func damaged(url, algorithm string) error {
 	return fault.New(fault.SourceDown, "%s: %s", url, mismatch(algorithm))
 }
+
+// Damaged is the error for an object of which two downloads differ.
+func Damaged(o Object) error { return damaged(o.URL, o.checksumName()) }
 
 // summing hashes the bytes of one span of a download as they pass.
 type summing struct {
@@ -177,6 +181,9 @@ type Share struct {
 	Bytes int64
 	// CRC includes the store's own value if the span is the first, so that the shares of a sound object cancel out.
 	CRC uint64
+	// PartSums has the MD5 sums of the span's parts, if the object has a PartSize. The first span says whether they decide.
+	PartSums    cbor.ByteString `cbor:",omitempty" since:"7"`
+	PartsDecide bool            `cbor:",omitempty" since:"7"`
 }
 
 // ShareOf prepares to sum a span of a reader from Open or Prefetch, which must not have been read yet. The function
@@ -187,6 +194,7 @@ func ShareOf(reader io.Reader, span Span) func(context.Context) (Share, error) {
 		return func(context.Context) (Share, error) { return Share{}, nil }
 	}
 	d.sumPart(d.object.sharedCRC(), span)
+	d.sumETagParts(span)
 	return func(ctx context.Context) (Share, error) { return d.share(ctx, span) }
 }
 
@@ -223,7 +231,9 @@ func (d *download) share(ctx context.Context, span Span) (Share, error) {
 	if part.left.Start != part.left.End {
 		return Share{}, nil
 	}
-	return d.withStored(ctx, span, part.share(d.object.Size))
+	share := part.share(d.object.Size)
+	share.PartSums = cbor.ByteString(bytes.Join(d.etagParts.ended, nil))
+	return d.withStored(ctx, span, share)
 }
 
 // withStored adds the store's own value to the share of the span that has the first byte.
@@ -233,6 +243,10 @@ func (d *download) withStored(ctx context.Context, span Span, share Share) (Shar
 	}
 	isListed := crcNamed(d.object.Checksum).new != nil
 	if !isListed && d.hasSummingETag() && md5ETag.MatchString(d.object.Version) {
+		var err error
+		if share.PartsDecide, err = d.areETagPartsGuessed(ctx); share.PartsDecide || err != nil {
+			return share, err
+		}
 		return d.withWhole(ctx, share)
 	}
 	stored, err := d.storedChecksum(ctx)
@@ -293,17 +307,22 @@ func (d *download) storedChecksum(ctx context.Context) (stored checksum, err err
 	return stored, err
 }
 
-// Add takes in the share of a span that does not overlap those so far.
+// Add takes in the share of the span that follows those so far. Only PartSums depend on that order.
 func (s *Share) Add(other Share) {
 	s.Bytes, s.CRC = s.Bytes+other.Bytes, s.CRC^other.CRC
+	s.PartSums, s.PartsDecide = s.PartSums+other.PartSums, s.PartsDecide || other.PartsDecide
 }
 
 // Mismatch is the cause to report if the shares that were added cover the object and differ from its checksum. Otherwise it is empty.
 func (s Share) Mismatch(o Object) string {
-	if s.Bytes != o.Size || s.CRC == 0 {
-		return ""
+	switch {
+	case s.Bytes != o.Size:
+	case s.PartsDecide && s.missesETag(o):
+		return etagMismatch(o, "ETag")
+	case !s.PartsDecide && s.CRC != 0:
+		return mismatch(o.checksumName())
 	}
-	return mismatch(o.checksumName())
+	return ""
 }
 
 func number(bigEndian []byte) (n uint64) {

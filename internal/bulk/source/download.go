@@ -31,9 +31,9 @@ type download struct {
 	body        io.ReadCloser
 	// await, if set, waits for a request that was sent ahead.
 	await func() error
-	// whole sums an object that is read from end to end, and part the span of ShareOf.
-	whole, part summing
-	parts       *assumedParts
+	// whole sums an object that is read from end to end, part the span of ShareOf, and etagParts that span's parts.
+	whole, part, etagParts summing
+	parts                  *assumedParts
 	// postponed, if set, checks the whole object if its checksum is an MD5 sum.
 	postponed *Postponed
 	// partEnds is what askPartEnds has found, or nil.
@@ -129,6 +129,7 @@ func (d *download) readOnce(p []byte) (int, error) {
 	}
 	d.whole.add(d.offset, p[:n])
 	d.part.add(d.offset, p[:n])
+	d.etagParts.add(d.offset, p[:n])
 	d.noteFailure(err)
 	d.offset += int64(n)
 	if err != nil || d.offset == d.end {

@@ -50,6 +50,11 @@ func (d *download) hasSummingETag() bool {
 
 // wrongETag ends the import at once, since another node would only download the file to find the same.
 func (d *download) wrongETag() error {
-	return fault.New(fault.BadInput, "%s: its bytes do not match the MD5 checksum in its %s, so they were damaged in the store or on the way. "+
-		"If this store's ETags are no MD5 sums, name the bucket in SET GLOBAL opaque_etag_buckets = '%s'", d.object.URL, d.whole.presumedIn, d.bucket)
+	return fault.New(fault.BadInput, "%s: %s", d.object.URL, etagMismatch(d.object, d.whole.presumedIn))
+}
+
+func etagMismatch(o Object, header string) string {
+	bucket, _ := splitURL(o.URL)
+	return "its bytes do not match the MD5 checksum in its " + header + ", so they were damaged in the store or on the way. " +
+		"If this store's ETags are no MD5 sums, name the bucket in SET GLOBAL opaque_etag_buckets = '" + bucket + "'"
 }

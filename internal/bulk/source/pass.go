@@ -63,7 +63,7 @@ func (l *Ranges) Pass(ctx context.Context, text []byte, at int64) error {
 		if _, err := io.ReadFull(l.pass.in, next); err != nil {
 			return err
 		} else if !l.pass.add(next) {
-			return damaged(l.object.URL, l.object.checksumName())
+			return Damaged(l.object)
 		} else if err := yield.Pause(ctx); err != nil {
 			return err
 		}
@@ -104,7 +104,7 @@ func (l *Ranges) finishPass(ctx context.Context) (content.Sum, error) {
 	l.Close()
 	sum, err := l.finishPass(ctx)
 	if err == nil && sum != first.sum {
-		err = damaged(l.object.URL, l.object.checksumName())
+		err = Damaged(l.object)
 	}
 	return sum, err
 }

@@ -77,7 +77,7 @@ func (l *Ranges) Settle(ctx context.Context, own Span) (sum content.Sum, share S
 	}
 	for i, r := range fetched[:len(again)] {
 		if r.sum != others[i].sum {
-			return sum, share, damaged(l.object.URL, l.object.checksumName())
+			return sum, share, Damaged(l.object)
 		}
 	}
 	tiles = append(tiles, fetched[len(again):]...)
@@ -93,7 +93,7 @@ func (l *Ranges) Settle(ctx context.Context, own Span) (sum content.Sum, share S
 	}
 	share, err = l.withStored(ctx, own, share)
 	if err == nil && share.Mismatch(l.object) != "" {
-		err = damaged(l.object.URL, l.object.checksumName())
+		err = Damaged(l.object)
 	}
 	return sum, share, err
 }
