@@ -59,6 +59,8 @@ type rowTally struct {
 	want, first []Digest
 	inserted    []insertedEntries
 
+	// inValue marks the columns that a row's value has.
+	inValue []bool
 	// inKey has each indexed column of the table as keys spell it.
 	inKey      []columns.Column
 	spelled    []columns.Scratch
@@ -93,6 +95,9 @@ func newRowTally(c *codec.Table, shard int, indexes []int) *rowTally {
 		table: c, shard: shard, insert: insert, fields: c.Fields(0, insert.indexed),
 		want: make([]Digest, n), first: make([]Digest, n), inserted: make([]insertedEntries, n),
 		inKey: make([]columns.Column, width), spelled: make([]columns.Scratch, width),
+	}
+	for position := range width {
+		t.inValue = append(t.inValue, c.InValue(position))
 	}
 	for position := range n {
 		t.layouts = append(t.layouts, c.Layout(position).WithRest()) // an entry that is too long must count too
@@ -145,7 +150,7 @@ func (t *rowTally) insertRow(rows *columns.Batch, i int) error {
 func (t *rowTally) spellColumns(rows *columns.Batch) bool {
 	s, field := t.table.Schema, 0
 	for position, indexed := range t.insert.indexed {
-		inKey, inValue := slices.Index(s.Indexes[0].Columns, position), t.table.InValue(position)
+		inKey, inValue := slices.Index(s.Indexes[0].Columns, position), t.inValue[position]
 		if inValue {
 			field++
 		}
@@ -168,15 +173,13 @@ func (t *rowTally) spell(position int, c *columns.Column, n int) columns.Column 
 	}
 	spelled := &t.spelled[position]
 	spelled.Reset()
+	if c.Numbers == nil {
+		t.table.AddAsInserted(spelled, position, c)
+		return spelled.Column(c.Field)
+	}
 	for i := range n {
-		var stored []byte
-		if c.Numbers == nil {
-			stored = c.Cells[i].In(c.Text)
-		} else {
-			t.value = c.AppendField(t.value[:0], i)
-			stored = t.value
-		}
-		spelled.Add(t.table.AppendInKey(spelled.Text, position, stored))
+		t.value = c.AppendField(t.value[:0], i)
+		spelled.Add(t.table.AppendInKey(spelled.Text, position, t.value))
 	}
 	return spelled.Column(c.Field)
 }
@@ -193,8 +196,9 @@ func (t *rowTally) addByColumn(position int, rows *columns.Batch) (first Digest)
 	if index.Unique {
 		// Only an entry with a NULL lies on its row's shard, and has the row's key in its own.
 		keys := t.keys.Join(nil, t.parts, nil, rows.Len)
+		mayHaveNull := slices.ContainsFunc(t.parts, func(c columns.Column) bool { return columns.LensOf(c.Cells).Least <= 1 })
 		for i, cell := range keys.Cells {
-			if !t.hasNull(i) {
+			if !mayHaveNull || !t.hasNull(i) {
 				t.sums[i] = termOfShard(int(t.table.ShardFor(cell.In(keys.Text))))
 			}
 		}
