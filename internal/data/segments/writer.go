@@ -309,11 +309,7 @@ func (w *Writer) Seal() *Segment {
 	}
 	w.frame.reset()
 	for _, l := range w.lanes {
-		if l.dictionary != nil {
-			l.framed = l.span
-		} else if !l.framed.holds(l.span) || l.framed.width() > l.span.width() {
-			l.framed = l.span.rounded()
-		}
+		l.reframe()
 		w.frame.add(l.framed)
 	}
 	s := &Segment{Codebook: w.codebook, Frame: w.frame.appendBinary(nil)}
@@ -330,6 +326,20 @@ func (w *Writer) Seal() *Segment {
 		w.codebook = nil
 	}
 	return s
+}
+
+// reframe keeps the lane's place in the last segment's frame if that wastes no bit, so that no batch is packed again.
+func (l *lane) reframe() {
+	s := l.span
+	switch {
+	case l.dictionary != nil && s.least >= none: // a wider span would have codes without words
+		l.framed = s
+	case l.framed.holds(s) && l.framed.width() <= s.width():
+	case l.dictionary != nil: // the next literal may be a little longer
+		l.framed = span{s.most - (1<<s.width()-1)<<s.shift, s.most, s.shift}
+	default:
+		l.framed = s.rounded()
+	}
 }
 
 // Discard drops the entries since the last Seal.
