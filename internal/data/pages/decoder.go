@@ -110,7 +110,7 @@ func (d *decoder) eachField(s section, only Fields, visit func(field int)) (ok b
 		if used += literals; only != nil && !only[i] && inAll {
 			continue
 		}
-		if literals > 0 && (!d.inflate(s.literals) || used > int(d.literals.Len)) {
+		if literals > 0 && (!d.inflate(s, only) || used > int(d.literals.Len)) {
 			return false
 		}
 		d.rest, d.unread = encoded, cell{At: d.literals.At + uint32(used-literals), Len: uint32(literals)}
@@ -140,18 +140,32 @@ func (d *decoder) decode(s section, entries int, only Fields) (ok bool) {
 	return true
 }
 
-// inflate makes the literals ready, when the first field needs them.
-func (d *decoder) inflate(compressed []byte) (ok bool) {
+// inflate makes the literals ready, when the first field needs them. It may leave out those after the last field that only has.
+func (d *decoder) inflate(s section, only Fields) (ok bool) {
 	if d.literals.Len > 0 {
 		return true
 	}
-	n, err := s2.DecodedLen(compressed)
+	n, err := s2.DecodedLen(s.literals)
 	if err != nil || n > maxSectionBytes {
 		return false
 	}
-	d.literals, d.text = cell{At: uint32(len(d.text)), Len: uint32(n)}, slices.Grow(d.text, n+n/64) // or the next column would copy a long row
-	_, err = s2.Decode(columns.Extend(&d.text, n), compressed)
+	at := len(d.text)
+	if needed := s.literalsOf(len(only)); only != nil && needed <= n/mostOfPrefix && inflatePrefix(columns.Extend(&d.text, needed), s.literals) {
+		d.literals = cell{At: uint32(at), Len: uint32(needed)}
+		return true
+	}
+	d.literals, d.text = cell{At: uint32(at), Len: uint32(n)}, slices.Grow(d.text[:at], n+n/64) // or the next column would copy a long row
+	_, err = s2.Decode(columns.Extend(&d.text, n), s.literals)
 	return err == nil
+}
+
+// literalsOf is how many bytes the first fields take.
+func (s section) literalsOf(fields int) (size int) {
+	for r := (reader{rest: s.fields}); fields > 0 && len(r.rest) > 0; fields-- {
+		size += r.count(2*maxSectionBytes) >> 1
+		r.counted()
+	}
+	return size
 }
 
 // nulls stands in for n fields.
