@@ -26,16 +26,22 @@ type Iter struct {
 	where          []columns.Constraint
 	snapshot       *mvcc.Snapshot
 	everyCopy      bool
-	denied         func(error)
-	unions         unionChecks
-	files          Files
-	lookups        Unions
+	// external is set if records reads a file outside any store, and so cannot be cloned.
+	external bool
+	denied   func(error)
+	unions   unionChecks
+	files    Files
+	lookups  Unions
+	// lookup is that of a span of one key, once it is needed.
+	lookup *lookup
 
 	// prefix is that of the index, and lo and hi are without it.
 	prefix, lo, hi []byte
 	reverse        bool
 	places         []*place
-	spare          sparePage
+	// closed are the lanes that have no place yet. Spans of one key leave most so.
+	closed []Lane
+	spare  sparePage
 	// holder is the last run that FirstIn was given, and the number of its place.
 	holder struct {
 		run  *Run
@@ -92,7 +98,7 @@ func OpenFile(options *pebble.Options, f sstable.ReadableFile) (*Iter, error) {
 	if err != nil {
 		return nil, errors.Join(err, iter.Close())
 	}
-	return &Iter{records: iter, runs: Runs{}.With(run)}, nil
+	return &Iter{records: iter, runs: Runs{}.With(run), external: true}, nil
 }
 
 // AddPlain takes over the entries of a file that is all plain, and reads them together with its own file's run.
@@ -121,14 +127,15 @@ func (it *Iter) Within(lo, hi []byte) {
 	if it.sources = it.sources[:0]; it.plain != nil {
 		it.plain.SetBounds(mvcc.Bare(lo), mvcc.Bare(hi))
 	}
-	if prefix := lo[:codec.PrefixLen]; !bytes.Equal(prefix, it.prefix) {
-		it.enter(prefix)
-	}
-	it.lo, it.hi = bytes.Clone(lo[codec.PrefixLen:]), nil
-	if rest, ok := bytes.CutPrefix(hi, it.prefix); ok {
+	prefix := lo[:codec.PrefixLen]
+	it.lo, it.hi, it.lookup = bytes.Clone(lo[codec.PrefixLen:]), nil, nil
+	if rest, ok := bytes.CutPrefix(hi, prefix); ok {
 		it.hi = append([]byte{}, rest...)
 	} else if !bytes.Equal(hi, indexEnd(lo)) {
 		it.err = fault.New(fault.Internal, "a read from %.32x to %.32x leaves its index", lo, hi)
+	}
+	if !bytes.Equal(prefix, it.prefix) {
+		it.enter(prefix)
 	}
 }
 
@@ -151,11 +158,26 @@ func (it *Iter) enter(prefix []byte) {
 	}
 	for _, lane := range lanes {
 		it.err = cmp.Or(it.err, lane.Err())
+	}
+	if it.closed = append(it.closed, lanes...); it.lookups == nil || len(lanes) < manyLanes {
+		it.openLanes(everyLane)
+	}
+}
+
+func everyLane(Lane) bool { return true }
+
+// openLanes gives a place to each closed lane that is wanted.
+func (it *Iter) openLanes(wanted func(Lane) bool) {
+	it.closed = slices.DeleteFunc(it.closed, func(lane Lane) bool {
+		if !wanted(lane) {
+			return false
+		}
 		p := newPlace(lane, it.records, it.only)
 		p.reader, p.number, p.denied, p.spare = it, len(it.places), it.denied, &it.spare
 		p.files = it.files
 		it.places = append(it.places, p)
-	}
+		return true
+	})
 }
 
 // openRecords reports whether the runs' records can be read.
@@ -182,26 +204,38 @@ func (it *Iter) leave() {
 	for _, p := range it.places {
 		p.release()
 	}
-	it.places, it.spare.of, it.holder.run = it.places[:0], nil, nil
+	it.places, it.closed, it.spare.of, it.holder.run = it.places[:0], it.closed[:0], nil, nil
 }
 
 // First moves to the span's first entry, and sets the direction forwards.
 func (it *Iter) First() bool {
 	seek := func(p *place) bool { return p.seekGE(it.lo, it.hi) }
-	if rest, ok := bytes.CutPrefix(it.hi, it.lo); ok && string(rest) == "\x00" && len(it.places) > 1 {
-		seek = it.keySeeker()
+	if len(it.places)+len(it.closed) > 1 && it.isOneKey() {
+		l := it.lookupOfKey()
+		it.openLanes(l.mayBeIn)
+		seek = l.seek
+	} else {
+		it.openLanes(everyLane)
 	}
 	return it.start(false, it.plain != nil && it.plain.First(), seek)
 }
 
+// isOneKey reports whether its span is.
+func (it *Iter) isOneKey() bool {
+	rest, extends := bytes.CutPrefix(it.hi, it.lo)
+	return extends && string(rest) == "\x00"
+}
+
 // SeekGE is like First, from a user key of the span on.
 func (it *Iter) SeekGE(key []byte) bool {
+	it.openLanes(everyLane)
 	from := bytes.Clone(key[codec.PrefixLen:]) // key may be its own
 	return it.start(false, it.plain != nil && it.plain.SeekGE(mvcc.Bare(key)), func(p *place) bool { return p.seekGE(from, it.hi) })
 }
 
 // Last moves to the span's last entry, and sets the direction backwards.
 func (it *Iter) Last() bool {
+	it.openLanes(everyLane)
 	return it.start(true, it.plain != nil && it.plain.Last(), func(p *place) bool { return p.seekLT(it.lo, it.hi) })
 }
 
@@ -398,6 +432,7 @@ func (it *Iter) Error() error {
 // Close releases it, and returns Error.
 func (it *Iter) Close() error {
 	it.leave()
+	it.err = cmp.Or(it.err, it.unions.close())
 	for _, iter := range []*pebble.Iterator{it.plain, it.records} {
 		if iter != nil {
 			it.err = cmp.Or(it.err, iter.Close())
