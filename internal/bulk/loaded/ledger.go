@@ -55,12 +55,16 @@ type Ledger struct {
 	Catalog *catalog.Catalog
 	Txns    *txn.Client
 	Table   schema.TableID
+	// Helpers may be set only for EnterFiles.
+	Helpers Helpers
 	// Progress, unless nil, is called whenever a long operation has done a part of its work.
 	Progress func()
 	// Stuck, unless nil, is called whenever the shards have kept an operation waiting for a second.
 	Stuck func()
 	// Basis, unless nil, is told of the marks that skip_loaded finds.
 	Basis *Basis
+	// guest is set for a member of a tick.
+	guest *guest
 }
 
 func (l Ledger) of(table schema.TableID) Ledger {

@@ -16,7 +16,7 @@ import (
 	"bulkhead/internal/storage/store"
 )
 
-// BuildInline is Build and Stage for several shards of an inline load, each of which has too few rows to be worth a call.
+// BuildInline is Build for several shards of an inline load, each of which has too few rows to be worth a call.
 // The first shard that is checked has the Report of all that are.
 const BuildInline = wire.Method[InlineRequest, []Built]("bulk.buildinline")
 
@@ -76,7 +76,7 @@ func (s *session) buildAll(ctx context.Context, req InlineRequest) ([]Built, err
 	}
 	req.collector = &collector{session: s, inbox: inbox}
 	all := make([]Built, len(req.Shards))
-	return all, inParallel(ctx, s.ownCores(), len(all), func(ctx context.Context, i int) (err error) {
+	return all, InParallel(ctx, s.ownCores(), len(all), func(ctx context.Context, i int) (err error) {
 		one := req.BuildRequest
 		one.Shard = req.Shards[i]
 		all[i], err = s.build(ctx, one)
@@ -84,17 +84,14 @@ func (s *session) buildAll(ctx context.Context, req InlineRequest) ([]Built, err
 	})
 }
 
-// stageAll replaces each outcome that is Unstaged by that of Stage.
+// stageAll replaces each outcome whose files are unstaged by that of their staging.
 func (s *session) stageAll(ctx context.Context, req InlineRequest, all []Built) error {
 	var positions, shards []int
 	var loads []store.Load
 	for i, built := range all {
-		if built.Unstaged == 0 {
+		files := built.unstaged
+		if files == nil {
 			continue
-		}
-		files, err := s.takeUnstaged(built.Unstaged)
-		if err != nil {
-			return err
 		}
 		load, err := files.load(ctx, req.Order)
 		files.drop()
@@ -127,9 +124,9 @@ func (s *session) stageAll(ctx context.Context, req InlineRequest, all []Built) 
 		return err
 	}
 	if slices.Contains(applied, false) { // those wait for their leaders
-		return inParallel(ctx, len(loads), len(loads), check)
+		return InParallel(ctx, len(loads), len(loads), check)
 	}
-	return inParallel(ctx, s.ownCores(), len(loads), check)
+	return InParallel(ctx, s.ownCores(), len(loads), check)
 }
 
 func (w *Worker) ownCores() int {
@@ -137,8 +134,8 @@ func (w *Worker) ownCores() int {
 	return max(layout.OwnCores(w.Node), 1)
 }
 
-// inParallel takes some steps, up to width of them at once.
-func inParallel(ctx context.Context, width, steps int, step func(ctx context.Context, i int) error) error {
+// InParallel takes some steps, up to width of them at once.
+func InParallel(ctx context.Context, width, steps int, step func(ctx context.Context, i int) error) error {
 	work := func(ctx context.Context, first int) (err error) {
 		for i := first; i < steps && err == nil; i += width {
 			err = step(ctx, i)

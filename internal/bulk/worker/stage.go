@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -16,6 +15,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
@@ -30,7 +30,7 @@ const (
 	catchUpPatience = 2 * time.Second
 )
 
-// unstaged is a shard's files between Build and Stage. They last as long as its context.
+// unstaged is a shard's files between their building and their staging. They last as long as its context.
 type unstaged struct {
 	ctx  context.Context
 	drop context.CancelFunc
@@ -47,16 +47,6 @@ func (s *session) newUnstaged(building context.Context) *unstaged {
 	d.ctx, d.drop = context.WithCancel(s.ended)
 	d.detach = context.AfterFunc(building, d.drop)
 	return d
-}
-
-// keepForStage keeps one until Stage takes it, or the job ends.
-func (s *session) keepForStage(d *unstaged) (id uint64) {
-	d.detach()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	id = rand.Uint64() | 1
-	s.awaitingStage[id] = d
-	return id
 }
 
 type stagedFile struct {
@@ -149,25 +139,15 @@ func (b *builder) isUnique(index schema.IndexID) bool {
 	return b.req.Recipe.Table.Indexes[position].Unique
 }
 
-var errFilesGone = fault.New(fault.Unavailable, "this node no longer has the files that it built")
-
-func (s *session) takeUnstaged(id uint64) (*unstaged, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	d := s.awaitingStage[id]
-	if d == nil {
-		return nil, errFilesGone
-	}
-	delete(s.awaitingStage, id)
-	return d, nil
-}
-
 // load returns what a prepare logs, once the files are durable.
 func (d *unstaged) load(ctx context.Context, order Order) (load store.Load, err error) {
 	load = store.Load{
 		Job: order.Hold.Job, Epoch: order.Hold.Epoch, Table: order.Recipe.Table.ID, Version: order.Version,
 		IndexBuild: !order.Recipe.WritesRows(), Shared: order.Shared,
 		Draft: order.Recipe.Pass == plan.DraftPass, KeepsDraft: d.keeps,
+	}
+	if order.Retiring != nil {
+		load.Retires = order.Retiring.For(codec.New(order.Recipe.Table), order.Version)
 	}
 	defer timeline.Begin(ctx, "replicate")()
 	for _, file := range d.files {
@@ -184,42 +164,9 @@ func (d *unstaged) load(ctx context.Context, order Order) (load store.Load, err 
 	return load, err
 }
 
-// stageOutcome is that of the call which took a shard's files. It is set once done is closed.
-type stageOutcome struct {
-	done  chan struct{}
-	built Built
-	err   error
-}
-
-// stage is step 5 of an import for one shard. A call that arrives twice gets the first one's outcome,
-// or the shard would be built again.
-func (s *session) stage(ctx context.Context, req StageRequest) (Built, error) {
-	stored, repeated := s.stageOutcomes.LoadOrStore(req.Unstaged, &stageOutcome{done: make(chan struct{}), err: errFilesGone})
-	outcome := stored.(*stageOutcome)
-	if repeated {
-		select {
-		case <-outcome.done:
-			return outcome.built, outcome.err
-		case <-ctx.Done():
-			return Built{}, ctx.Err()
-		}
-	}
-	defer close(outcome.done)
-	built, err := s.logAndCheck(ctx, req)
-	if ctx.Err() == nil { // or the error is only about its caller, who has left
-		outcome.built, outcome.err = built, err
-	}
-	return built, err
-}
-
-// logAndCheck logs the files with what their reading back found, and checks their keys.
-func (s *session) logAndCheck(ctx context.Context, req StageRequest) (built Built, err error) {
-	d, err := s.takeUnstaged(req.Unstaged)
-	if err != nil {
-		return built, err
-	}
-	defer d.drop()
-	load, err := d.load(ctx, req.Order)
+// stage is step 5 of an import for one shard. It logs the files with what their reading back found, and checks their keys.
+func (s *session) stage(ctx context.Context, req StageRequest) (built Built, err error) {
+	load, err := req.files.load(ctx, req.Order)
 	if err != nil {
 		return built, err
 	}
@@ -265,7 +212,10 @@ func (s *session) checkLoad(ctx context.Context, req StageRequest, load *store.L
 	if err != nil {
 		return built, err
 	}
-	built = Built{Report: logged.Report, Repeated: logged.Repeated, Files: len(load.Files)}
+	built = Built{Report: logged.Report, Repeated: logged.Repeated, Files: len(load.Files), CheckedBy: s.Node}
+	if built.Retiring, err = s.checkRetirement(ctx, req, load); err != nil {
+		return built, err
+	}
 	defer timeline.Begin(ctx, "check keys")()
 	testhook.Wait(ctx, "before-conflict-check")
 	if err := s.checkUnwritten(ctx, req, load); err != nil {
