@@ -28,11 +28,39 @@ The coordinator was busy for 55% of the time, at about 0.6 ms a message. Its cal
 ## The model
 
 `BenchmarkModelledNight` now charges the coordinator 0.6 ms a message in both phases, and a builder with no replica its third copy. *Laggards* are 4% of the machines, at a third to a half of the usual speed.
-The figures are seconds lost against a fleet that never idles and moves no shard, as means of eight seeds. Both columns overtake.
+The figures are seconds lost against a fleet that never idles and moves no shard, as means of eight seeds. Each node has 200 files and eight shards.
 
+| Nodes | Phase | One by one | And overtaking | Lists | And overtaking | Messages without and with lists |
+|---|---|--:|--:|--:|--:|---|
+| 96, with laggards | Tasks | 1.15 | 1.15 | 0.83 | 0.83 | 5,000, 2,800 |
+| | Builds | 5.04 | 4.59 | 5.24 | 4.47 | 2,300, 1,900 |
+| 399 | Tasks | 2.75 | 2.76 | 1.91 | 1.91 | 13,000, 9,500 |
+| | Builds | 2.83 | 2.69 | 2.64 | 2.63 | 9,600, 6,900 |
+| 399, with laggards | Builds | 6.87 | 6.40 | 7.32 | 6.18 | 9,700, 7,000 |
+| 999, with laggards | Tasks | 7.0 | 7.0 | 8.8 | 8.8 | 14,400, 14,900 |
+| | Builds | 20.3 | 26.8 | 10.0 | 12.1 | 29,000, 18,000 |
+
+So **one core still cannot coordinate 1,000 nodes** at that price of a message. There it lists 200,000 files for six seconds, and tasks are so large that a list has only one. Its own delay then makes healthy units look late.
+The next step would be a tree, in which one node of each twenty passes lists on and gathers reports.
 
 The constants were chosen on some of those seeds. Dealing 85% ahead saved a tenth of the messages, but lost 0.1 s where machines differ. A node that falls behind must give tasks back at once: with a margin of one task, lapses cost 1.7 s and not 0.85.
 Repeating a build at 1.5 or 2 times the usual time, overtaking at 1.8, and helping after one build all lost, since their copies land on the machines that are behind.
+
+## On 96 machines
+
+Another fleet had a floor of 11.8 s. Each row is a new cluster, in this order, with nights of 360 million rows in 80,000 files. Sums were right. The first cluster met cold machines, and later clusters have tended to be faster.
+
+| | Nights, s | Ledger, s | Last hashing, s | The coordinator's calls |
+|---|---|--:|--:|--:|
+| All but the last round (cf652c79) | 25.5, 23.6, 24.3 | | | |
+| All (0d42f9e1) | 22.7, 21.0, 21.5 | 4.5 to 6.0 | 0.2 to 0.5 | 3,600 |
+| Before (c056199a) | 22.9, 22.1, 22.8 | 11.8 in the second | 0.6 | 10,300 |
+
+That gains about 1 s, and leaves **1.8 floors** against a goal of 1.25. This fleet had no machine as slow as the first one's. The gain is the ledger's and the hashing's: the builds took no less, and the tasks 0.5 s more.
+A worker was busy for 17 s, which alone is 1.45 floors. It idled for 1.6 s at the start, 0.7 s while its store set the pace, 0.3 s before the builds and 1.3 s at the end.
+
+The start had become worse. To save messages, a page's tasks went to few nodes, several each. But a round trip takes long while 64 goroutines decode pages, so the others starved.
+Tasks are now dealt evenly, and pages are decoded in turn. Keeping twice as many tasks ready lost 0.4 s in the model of 399, since no short ones were then left for the end.
 
 ## Wrong guesses
 

@@ -117,7 +117,10 @@ func (s *Scheduler) straggling(now time.Time) (ids []int) {
 		}
 	}
 	slices.SortFunc(ids, func(a, b int) int { return cmp.Or(cmp.Compare(ages[b], ages[a]), a-b) })
-	return ids[:min(len(ids), 1+len(s.order)/stragglerShare)]
+	if len(ids) > 1+len(s.order)/stragglerShare {
+		return nil
+	}
+	return ids
 }
 
 // overtake has a quick node run a straggler again before its own units, which others can still take.
