@@ -34,3 +34,8 @@ The floor was 11.8 s, and the nights had 80,000 files. The first row met cold ma
 | None of them (`c056199a`) | 22.9, 22.1, 22.8 |
 
 They gain a second, for 1.8 floors. A worker is busy for 17 s and idles for 3.5, against 4.6. So even with no idle time the night would take 1.45 floors.
+
+## Does the table stay live?
+
+Ticks and admission were built against counts on the virtual clock. A tick waits for the slowest of 96 machines, and each message costs a tunnel, so only a fleet can give the batches' 99th percentile.
+The question is what that is in a busy hour and at rush hour, each with a quarter of the statements, and what fills first.
