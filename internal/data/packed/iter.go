@@ -32,6 +32,7 @@ type Iter struct {
 	unions   unionChecks
 	files    Files
 	lookups  Unions
+	retiring retiring
 	// lookup is that of a span of one key, once it is needed.
 	lookup *lookup
 
@@ -152,7 +153,7 @@ func (it *Iter) enter(prefix []byte) {
 	if it.plain == nil {
 		lanes = it.runs.Of(prefix)
 	}
-	lanes = allowing(lanes, it.where)
+	lanes, it.retiring.seen = it.unretired(allowing(lanes, it.where)), it.retirementsOf(prefix)
 	if len(lanes) > 0 && !it.openRecords() {
 		return
 	}
@@ -388,8 +389,10 @@ func (it *Iter) Version() mvcc.Timestamp { return it.sources[0].version }
 // Packed reports whether the entry lies in a run. All such are live, unless Deleted.
 func (it *Iter) Packed() bool { return it.sources[0].place != nil }
 
-// Deleted reports whether the entry is one of a load's Deletions.
-func (it *Iter) Deleted() bool { return it.sources[0].deletes }
+// Deleted reports whether the entry is one of a load's Deletions, or retired.
+func (it *Iter) Deleted() bool {
+	return it.sources[0].deletes || len(it.retiring.seen) > 0 && it.RetiredAt() != 0
+}
 
 // Value returns the stored value's tag, and what follows it.
 func (it *Iter) Value() (tag byte, rest []byte, err error) {

@@ -59,10 +59,13 @@ func (m *Machine) Outdated(shard int, id LoadID, read mvcc.Snapshot) (_ [][]byte
 	return found.keys, errors.Join(err, v.iter.Close())
 }
 
-// Contested returns the unique keys of a prepared inline load that a job's prepared loads guard too.
+// Contested returns the unique keys of a prepared inline load that a job's prepared loads guard too, or would retire.
 func (m *Machine) Contested(shard int, own *Load, job uint64) ([][]byte, error) {
 	var found findings
-	var err error
+	v, err := m.viewOf(shard)
+	if err != nil {
+		return nil, err
+	}
 	files := m.newStaged(shard)
 	for _, other := range m.Prepared(shard) {
 		if other.Job != job || err != nil {
@@ -70,11 +73,14 @@ func (m *Machine) Contested(shard int, own *Load, job uint64) ([][]byte, error) 
 		}
 		err = own.eachKey(LoadFile.unique, func(key []byte) error {
 			_, has, err := files.find(&other, key)
+			if !has && err == nil && other.Retires != nil && seekKey(v.iter, key) {
+				has, err = other.wouldEnd(v.iter)
+			}
 			if has {
 				found.add(key)
 			}
 			return err
 		})
 	}
-	return found.keys, errors.Join(err, files.close())
+	return found.keys, errors.Join(err, files.close(), v.iter.Close())
 }
