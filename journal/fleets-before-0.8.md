@@ -39,3 +39,18 @@ They gain a second, for 1.8 floors. A worker is busy for 17 s and idles for 3.5,
 
 Ticks and admission were built against counts on the virtual clock. A tick waits for the slowest of 96 machines, and each message costs a tunnel, so only a fleet can give the batches' 99th percentile.
 The question is what that is in a busy hour and at rush hour, each with a quarter of the statements, and what fills first.
+
+The busy hour ran at `2ad3b7c6`, with five batches, 500 reads and 500 writes a second. Nothing was refused, and the sums and CHECK TABLE passed. A night alone took 17.9 and 17.5 s. No floor was run.
+
+| | The job, s | 99% of batches, s | Of reads, ms | Of inserts, ms |
+|---|--:|--:|--:|--:|
+| No job | | 1.7 | 67 | 124 |
+| The night | 27.1 | 9.1 | 421 | 475 |
+| Corrections | 13.3 | 4.0 | 121 | 194 |
+| The expiry, before retirement | 16.6 | 3.9 | 145 | 250 |
+| The index | 25.1 | 4.4 | 124 | 214 |
+
+Beside the night a tick took 1 to 3 s, of which more than half went to assembling its members' rows on the loader's one core.
+
+**The rush hour failed** (`054fe97f`, with 50 batches, 2,500 reads and 1,250 writes a second). The night took 39 s and its corrections 36. Ticks of 50 batches then took 3 s, and batches that had waited became jobs.
+Admission let that backlog grow to 2,000. The expiry waited 151 s for the earlier batches that replace rows, and then took 4.1 s. I stopped the run there, so no sum was checked.
