@@ -22,14 +22,16 @@ var forUsers = []string{"sql", "bulk", "data", "storage/store"}
 
 // housekeeping has the functions whose goroutines do neither: they watch clocks and members, or look after the store.
 var housekeeping = []string{
-	"bulk/job.Run", "bulk/stage.Build", "bulk/job.coordinate", "bulk/imports.joinGroup", "bulk/migrate.linkCommitted", "bulk/stage.RunTasks",
+	"bulk/job.Run", "bulk/stage.Build", "bulk/job.coordinate", "bulk/migrate.linkCommitted", "bulk/stage.RunTasks",
 	"bulk/job.runWatched", "bulk/job.watchShards", "bulk/loaded.watch", "bulk/worker.Run", "bulk/worker.drop", "sql/admin.follow",
 	"storage/store.GetHere", "storage/store.Open", "storage/store.place", "storage/store.resolveLingering", "storage/store.startRewriting",
 	"storage/store/remote.findLeader", "storage/store/remote.recheck", "bulk/imports.apply", "bulk/imports.awaitTurnAlone",
+	"bulk/job.HelpersAmong", "bulk/loader.close", "bulk/loader.link", "bulk/schedule.letProceed", "bulk/schedule.tellWithdrawn",
+	"sql/admin.awaitImport", "storage/store.askInTurn",
 	// These only fetch bytes.
-	"bulk/worker.duringTask", "bulk/worker.run", "sql/parallel.open",
-	// This recovers further in, so that it can still abort its job.
-	"bulk/job.drive",
+	"bulk/worker.duringTask", "bulk/worker.callAll", "sql/parallel.open",
+	// These recover further in, so that they can still fail their job, tick or item.
+	"bulk/job.drive", "bulk/loader.join", "bulk/worklist.advance",
 }
 
 func TestWorkForUsersRecoversOnEveryGoroutine(t *testing.T) {
