@@ -110,7 +110,7 @@ func (a *Admin) prepareImport(call *statement.Call, request importRequest) (none
 	access.Detached = detached
 	return imports.Import{
 		Table: t, Columns: request.columns, URLs: request.urls, From: from, Options: options, Removes: removes, Transform: transform,
-		Session: call.Session.ID(), Access: access, TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
+		Session: call.ID(), Access: access, TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
 		KeepZeroID: sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero), Connection: sqltype.ConnectionOf(call.Context),
 	}, nil
 }
