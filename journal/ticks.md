@@ -26,7 +26,8 @@ The streams' messages are mostly probes, which the delay provokes. Checking a ti
 | How do files enter the ledger? | One transaction for each tick, beside the staging, by the same rules as any import's. | Marks as keys of the load. They would need runs, merges and checks for an index that no table has. |
 | Are all batches loaded so? | Only on a busy or a wide table. A lone batch on a few shards gains nothing, and as a job it outlives its node. | |
 
-The price of having no record is that a `replace_where` cannot wait for such a batch.
+A `replace_where` cannot wait for a batch that has no record. The first version let both succeed and said so in the manual, which left a night in the table twice. A tester found that.
+Such a batch is now refused with 1213, and one that becomes a job enters the queue under its first number. To have the removal ask every gateway would spare the refusal, and is not built.
 
 ## What each later change gave
 

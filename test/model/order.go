@@ -86,7 +86,7 @@ func (s *step) waitsFor(earlier *step, now state) bool {
 			return s.answer != skippedAnswer && now[name].keyed && slices.Contains(s.place.keys, r.id)
 		}
 		return slices.Contains(earlier.place.empties, name) ||
-			s.place.removes == name && slices.Contains(earlier.place.imports, name) && !earlier.mayHaveNoRecord() ||
+			s.place.removes == name && slices.Contains(earlier.place.imports, name) ||
 			slices.ContainsFunc(earlier.doomed(name, now[name]), hasItsKey)
 	})
 }

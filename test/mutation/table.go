@@ -30,7 +30,7 @@ var order = []Mutation{
 	{"no-wait-for-earlier-imports", waits, "return r == Replace ||", "return r == Replace && (earlier != Append || !MUTATED) ||"},
 	{"no-single-removal", waits, "r == Remove &&", "r == Remove && (earlier == Correct || !MUTATED) &&"},
 	{"no-wait-for-a-correction", waits, "&& earlier != Append\n", "&& earlier != Append && (earlier != Correct || !MUTATED)\n"},
-	{"batches-wait-for-removals", waits, "return earlier && t.Role.follows(other.Role)", "return earlier && (t.Role.follows(other.Role) || other.Role.IsRemoval() && MUTATED)"},
+	{"batches-wait-for-removals", waits, "return earlier && t.Role.Follows(other.Role)", "return earlier && (t.Role.Follows(other.Role) || other.Role.IsRemoval() && MUTATED)"},
 }
 
 const (

@@ -150,7 +150,7 @@ func (a *actor) observeMembers(revision int64, published []fence.Job) {
 		a.tables = append(a.tables, tableChange{at: mvcc.At(revision, 0), table: table, published: a.statements[job.Source]})
 		for _, other := range published[:i] {
 			a.count("imports published as one")
-			if job.RowTicket() == other.RowTicket() {
+			if job.Ticket == other.Ticket {
 				a.fail("undo: jobs %d and %d have one version and one ticket", job.ID, other.ID)
 			}
 		}

@@ -368,7 +368,9 @@ func TestBatchesGoToOtherLoadersOnceOneIsFullAndAreThenRefused(t *testing.T) {
 		var sending sync.WaitGroup
 		for i := range batches {
 			c.WriteFile(fmt.Sprint(i, ".csv"), nightFile(i, rows))
-			sending.Go(func() { _, refusals[i] = c.Nodes[i%3].DB("d").Exec(fmt.Sprintf("IMPORT INTO t FROM 'file://%d.csv'", i)) })
+			sending.Go(func() {
+				_, refusals[i] = c.Nodes[i%3].DB("d").Exec(fmt.Sprintf("IMPORT INTO t FROM 'file://%d.csv'", i))
+			})
 			time.Sleep(time.Millisecond)
 		}
 		time.Sleep(moment)

@@ -58,7 +58,7 @@ func (c *importing) planAt(ctx context.Context, table *schema.Table, origin mvcc
 	if err != nil {
 		return nil, err
 	}
-	recipe.Origin, recipe.RowOrigin, recipe.Ticket = origin, c.Catalog.Origins().Import(c.Job.ID), c.Job.RowTicket()
+	recipe.Origin, recipe.RowOrigin, recipe.Ticket = origin, c.Catalog.Origins().Import(c.Job.ID), c.Job.Ticket
 	if c.Spec.From != nil {
 		return plan.Copy(recipe), nil
 	}

@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/skips"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltext"
@@ -159,7 +160,7 @@ func (g *Gateway) tryInTurn(ctx *sql.Context, stmt Statement, kind session.Kind)
 
 // lost reports whether a statement surely changed nothing, and may succeed on a new snapshot.
 func lost(err error) bool {
-	if errors.Is(err, txn.ErrUnknown) || errors.Is(err, backend.ErrLaterRow) || skips.IsRefusal(err) {
+	if errors.Is(err, txn.ErrUnknown) || errors.Is(err, backend.ErrLaterRow) || errors.Is(err, fence.ErrOvertaken) || skips.IsRefusal(err) {
 		return false
 	}
 	return fault.Is(err, fault.Conflict, fault.TooOld, fault.Unavailable, fault.NotLeader)

@@ -48,10 +48,10 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 	if earlier, attached, err := Attach(tx, job); attached || err != nil {
 		return earlier, attached, err
 	}
-	if err := cmp.Or(checkConverted(tx), job.checkBacklog(tx)); err != nil {
+	if err := cmp.Or(checkConverted(tx), job.checkBacklog(tx), job.checkNotOvertaken(tx, order.Last)); err != nil {
 		return Job{}, false, err
 	}
-	job.ID = nextJobID(tx)
+	job.ID, job.Ticket = nextJobID(tx), cmp.Or(job.Sent, job.Ticket)
 	if err := job.issueTicket(tx, table); err != nil {
 		return Job{}, false, err
 	}

@@ -44,7 +44,7 @@ type Job struct {
 	Kind Kind
 	// Ticket is the job's number in the order of all work. It never changes, and partners have the same. A job of 0.7 has none.
 	Ticket mvcc.Timestamp `cbor:",omitempty" since:"7"`
-	// Sent, unless 0, is what its rows get in place of that: it has been a batch with no record. See order.NumberAt.
+	// Sent, unless 0, is the Ticket that a batch has had since before its record. See order.NumberAt.
 	Sent mvcc.Timestamp `cbor:",omitempty" since:"7"`
 	// Database and TableName are what the job is for. Table had that name when the statement
 	// was read or, once Claimed, at the claim.

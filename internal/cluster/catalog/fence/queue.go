@@ -117,6 +117,7 @@ func (j *Job) issueTicket(tx *kv.Tx, table *schema.Table) error {
 	}
 	if j.Kind != DryRun {
 		putTicket(tx, ticket)
+		noteRemoval(tx, ticket)
 	}
 	return nil
 }

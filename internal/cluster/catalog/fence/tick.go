@@ -114,8 +114,8 @@ func Board(tx *kv.Tx, hold Hold, members []Member) (b Boarding, _ error) {
 	queue := peekQueue(tx)
 	for _, m := range members {
 		job, err := tick.memberJob(tx, m)
-		waits := err == nil && m.Record != nil && queue.Blocker(tick.batchTicket(job.RowTicket())) != nil
-		b.Admissions = append(b.Admissions, Admission{Refusal: err, Waits: waits, Ticket: job.RowTicket()})
+		waits := err == nil && m.Record != nil && queue.Blocker(tick.batchTicket(job.Ticket)) != nil
+		b.Admissions = append(b.Admissions, Admission{Refusal: err, Waits: waits, Ticket: job.Ticket})
 	}
 	b.Removals = queue.RemovalsAhead(tick.Name(), order.Last)
 	return b, nil
@@ -142,7 +142,7 @@ func (j Job) memberJob(tx *kv.Tx, m Member) (Job, error) {
 		}
 		job.Ticket, job.Sent = place.Number, 0
 	}
-	return job, cmp.Or(j.checkFellow(job), job.Access.Locks.Check(tx))
+	return job, cmp.Or(j.checkFellow(job), job.Access.Locks.Check(tx), job.checkNotOvertaken(tx, j.Ticket))
 }
 
 func (j Job) heldMember(tx *kv.Tx, hold Hold) (Job, error) {
@@ -171,9 +171,6 @@ func (j Job) MayJoinTick() bool {
 
 // OnlyAddsFiles reports whether the job neither copies a table nor changes a stored row.
 func (j Job) OnlyAddsFiles() bool { return j.role() == order.Append && !j.copies() }
-
-// RowTicket is the ticket that an import gives its rows.
-func (j Job) RowTicket() mvcc.Timestamp { return cmp.Or(j.Sent, j.Ticket) }
 
 // hadNoRecord reports whether the job was recorded only by its tick's publication.
 func (j Job) hadNoRecord() bool { return j.Group != 0 && j.Epoch == 0 }

@@ -72,7 +72,7 @@ func logLoad(tx *kv.Tx, job Job, p Publication) error {
 			load.Removes = p.Removes
 		}
 		if job.Group != 0 {
-			load.Ticket = job.RowTicket()
+			load.Ticket = job.Ticket
 		}
 		tx.Put(load.key(), load)
 	}

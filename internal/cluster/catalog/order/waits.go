@@ -105,7 +105,7 @@ func (q Queue) waits(t, other *Ticket) bool {
 	case t.wasPassedBy(other):
 		return true
 	case other.Role.IsLoad():
-		return earlier && t.Role.follows(other.Role)
+		return earlier && t.Role.Follows(other.Role)
 	case t.Role == Replace && other.Backfill && earlier: // which may move rows out of its condition
 		return true
 	case other.Stage == Claimed:
@@ -123,9 +123,9 @@ func (t *Ticket) wasPassedBy(load *Ticket) bool {
 	return t.Passed && (load.Role == Correct || load.Batch) && load.Stage == Claimed && (t.Stage != Waiting || load.Entered <= t.Entered)
 }
 
-// follows says which earlier loads a load waits for, whatever their keys are. It needs no others to end first, since
+// Follows says which earlier loads a load waits for, whatever their keys are. It needs no others to end first, since
 // none of them touches a later import's rows.
-func (r Role) follows(earlier Role) bool {
+func (r Role) Follows(earlier Role) bool {
 	return r == Replace || r == Remove && earlier != Append
 }
 
