@@ -62,6 +62,9 @@ A worker was busy for 17 s, which alone is 1.45 floors. It idled for 1.6 s at th
 The start had become worse. To save messages, a page's tasks went to few nodes, several each. But a round trip takes long while 64 goroutines decode pages, so the others starved.
 Tasks are now dealt evenly, and pages are decoded in turn. Keeping twice as many tasks ready lost 0.4 s in the model of 399, since no short ones were then left for the end.
 
+A third fleet ran that, among other changes (054fe97f), with fewer files: nights took 18.3 and 17.7 s. Machines still idled for a third of the first two seconds, though the coordinator did too.
+They had their tasks and waited for the stores, and the first round of pulls was not yet due. So a machine that is a quarter idle now begins a round at a third of the size. **That has not been timed.**
+
 ## Wrong guesses
 
 - **That partitioning by node would save much.** A partitioner takes 117 ns a row for 48 shards, 120 for 3,200 and 131 for 8,000. A shard from 1,200 writers builds in 300 ns a row, against 270 from one. A codebook is 700 bytes. So segments stay as they were.

@@ -33,6 +33,8 @@ const (
 	lullPatience = 3 * time.Second
 	// spareShare is how much of its time a machine must have been idle for a round.
 	spareShare = 0.25
+	// In a fleet, such a machine begins a round that is earlyBy times smaller, since its store sets its pace meanwhile.
+	earlyBy = 3
 	// After longDial a dial goes on by itself, and the next one begins.
 	longDial = 2 * time.Second
 )
@@ -117,11 +119,17 @@ func (c *collector) run(ctx context.Context, peers []placement.NodeID) {
 				return
 			}
 		}
-		if sealed := c.outputs.Bytes(); sealed-last >= round {
+		sealed := c.outputs.Bytes()
+		isDue := sealed-last >= round
+		if !isDue && (!isFleet || sealed-last < round/earlyBy) {
+			continue
+		}
+		begins := isFleet && isDue || meter.idleShare() >= spareShare
+		if isDue || begins {
 			last = sealed
-			if isFleet || meter.idleShare() >= spareShare {
-				c.callAll(ctx, peers, pullsAtOnce, func(ctx context.Context, id placement.NodeID) { c.collectNew(ctx, id, false) })
-			}
+		}
+		if begins {
+			c.callAll(ctx, peers, pullsAtOnce, func(ctx context.Context, id placement.NodeID) { c.collectNew(ctx, id, false) })
 		}
 	}
 }
