@@ -27,6 +27,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
 
+      - alert: BulkheadOverloaded
+        expr: rate(bulkhead_admission_refused_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is offered more {{ $labels.queue }} than the cluster carries. Send fewer, or add nodes."
+
       - alert: BulkheadJobFailed
         # It fires for a day, or until a job of the same kind succeeds on that table.
         expr: >-

@@ -146,7 +146,8 @@ func (t *stretch) pay(ctx context.Context) {
 	busy := int64(now) < t.gate.busyUntil.Load()
 	if busy && now-time.Duration(t.offered.Load()) > offerEvery {
 		offerCore()
-		t.offered.Store(int64(t.gate.now()))
+		back := t.gate.now()
+		t.offered.Store(int64(back + min(back-now, mostCharge))) // it keeps the core for as long as others have had it
 	}
 	if busy {
 		if rest := t.gate.duty.rest(); rest > 0 {
