@@ -18,6 +18,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"golang.org/x/time/rate"
 
+	"bulkhead/internal/base/batch"
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
@@ -77,6 +78,7 @@ type Gateway struct {
 	memory  *memory.Budget
 	slowLog slowLog
 	refused refusedRemovals
+	logins  batch.Batcher[struct{}, struct{}]
 	// connections holds each open *mysql.Conn by its id.
 	connections sync.Map
 
@@ -95,7 +97,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	shared := cmp.Or(config.Memory, math.MaxInt64)
 	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin), memory: memory.NewBudget(shared)}
 	g.started, g.slowLog.limit = time.Now(), rate.NewLimiter(slowLinesPerSecond, slowLinesAtOnce)
-	g.queues = newQueues(config.Catalog.Behind)
+	g.queues, g.logins.Serve = newQueues(config.Catalog.Behind), g.refreshAccounts
 
 	sqlexpr.SetNode(int64(config.Node))
 	config.Store.SetFilter(pushdown.CompileFilter)

@@ -66,7 +66,7 @@ func (g *Gateway) findAccount(peer *client, user string) *requestedAccount {
 	}
 	ctx, cancel := context.WithTimeoutCause(context.Background(), refreshTimeout, errNoAccounts)
 	defer cancel()
-	if err := g.admin.Refresh(ctx); err != nil {
+	if _, err := g.logins.Do(ctx, struct{}{}); err != nil {
 		return &requestedAccount{err: g.unlessStopping(toMySQL(err))}
 	}
 	found := g.admin.Accounts().Login(user, from.AddrPort().Addr())
@@ -74,6 +74,13 @@ func (g *Gateway) findAccount(peer *client, user string) *requestedAccount {
 		return &requestedAccount{}
 	}
 	return &requestedAccount{account: found, credential: g.admin.Keyring.Open(found)}
+}
+
+// refreshAccounts serves all the logins that wait with one read of the catalog, since they come in crowds under overload.
+func (g *Gateway) refreshAccounts(logins []struct{}) ([]struct{}, error) {
+	ctx, cancel := context.WithTimeoutCause(context.Background(), refreshTimeout, errNoAccounts)
+	defer cancel()
+	return logins, g.admin.Refresh(ctx)
 }
 
 type loginMethod struct {

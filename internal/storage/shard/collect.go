@@ -22,8 +22,8 @@ import (
 // the time for which it holds up the shard's writes.
 const collectBatch = 512
 
-// collectBytes is what a Collect may hold: a page for each key, as it was and as it will be.
-const collectBytes = collectBatch * 128 << 10
+// collectBytes is what a Collect may hold for each key: its page, as it was and as it will be.
+const collectBytes = 128 << 10
 
 // Garbage is what a shard could collect.
 type Garbage struct {
@@ -163,7 +163,7 @@ func (c *change) collect(command *Collect) error {
 	}
 	if len(s.runs) > 0 {
 		c.endTurn()
-		c.endTurn = memory.TakeTurn(collectBytes)
+		c.endTurn = memory.TakeTurn(collectBytes * len(due.entries))
 	}
 	c.keepRewritesOut()
 	iter, err := c.data()

@@ -43,7 +43,7 @@ func (c *change) rehearseCollect(iter *packed.Iter, command *Collect) error {
 	if err != nil {
 		return err
 	}
-	defer memory.TakeTurn(collectBytes)()
+	defer memory.TakeTurn(collectBytes * len(due.entries))()
 	c.batch = c.m.db.NewBatch()
 	c.pruneAll(iter, new(packed.Eraser), due.entries, safe, command.Drop)
 	return errors.Join(c.err, c.batch.Close())
