@@ -20,6 +20,8 @@ type Turn struct {
 	// counts is set while it is among the queue's turns, between older and newer.
 	counts, hasBegun bool
 	older, newer     *Turn
+	// isAside keeps its end from showing that the queue's work moves.
+	isAside bool
 }
 
 func (q *Queue) begin(t *Turn, now time.Time) {
@@ -80,7 +82,7 @@ func (t *Turn) End(abandoned bool) {
 	if !t.hasBegun {
 		q.leaveLine(t)
 		return
-	} else if t.users > 0 {
+	} else if t.users > 0 || t.isAside {
 		return
 	}
 	q.endedAt = now
@@ -118,6 +120,7 @@ func StepAside(ctx context.Context) {
 	}
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
+	t.isAside = true
 	t.queue.free(t)
 	t.queue.call(time.Now())
 }

@@ -47,6 +47,7 @@ func SeizeTurn(bytes int) (done func()) {
 		return func() {}
 	}
 	steps.Lock()
+	defer steps.Unlock()
 	return steps.hold(bytes)
 }
 
@@ -110,17 +111,18 @@ func (t *turns) take(bytes int) (done func()) {
 		case <-time.After(left):
 		}
 	}
-	return t.hold(bytes)
+	done = t.hold(bytes)
+	taken := t.taken
+	t.Unlock()
+	MakeRoom(taken)
+	return done
 }
 
-// hold begins a turn, and unlocks t.
+// hold begins a turn, and needs the lock.
 func (t *turns) hold(bytes int) (done func()) {
 	own := &turn{bytes, time.Now()}
 	t.held = append(t.held, own)
 	t.taken += bytes
-	taken := t.taken
-	t.Unlock()
-	MakeRoom(taken)
 	return func() {
 		t.Lock()
 		defer t.Unlock()

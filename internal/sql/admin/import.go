@@ -128,18 +128,20 @@ func (a *Admin) submitImport(call *statement.Call, parts []imports.Import) ([]ca
 // awaitImport waits for the jobs unless they are detached. See statement.Await for cancels.
 func (a *Admin) awaitImport(call *statement.Call, first imports.Import, submitted []catalog.Job, cancels func() bool) ([]catalog.Job, error) {
 	if first.Access.Detached {
-		go a.keepTurn(submitted[0].ID, admission.Prolong(call))
+		go a.keepTurn(call.Context.Context, submitted[0].ID, admission.Prolong(call))
 		return submitted, nil
 	}
 	return a.awaitAll(call, submitted, cancels)
 }
 
 // keepTurn has a detached job count as the statement that waited for it would. By the time limit its turn has lapsed.
-func (a *Admin) keepTurn(job uint64, done func()) {
+func (a *Admin) keepTurn(statement context.Context, job uint64, done func()) {
 	defer done()
 	ctx, cancel := context.WithTimeout(a.Bulk.Life, deadline.Call)
 	defer cancel()
-	_, _ = a.Catalog.Await(ctx, job) // its client asks for the outcome
+	if _, err := a.Catalog.Await(ctx, job); err != nil {
+		admission.StepAside(statement)
+	}
 }
 
 // awaitAll is statement.Await for the jobs of one statement. Partners have one outcome, but dry runs each their own.
