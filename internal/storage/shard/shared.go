@@ -37,7 +37,7 @@ func guardsItsKeys(*Load) bool { return true }
 
 // publishedAs returns a shared load as it is linked.
 func (l Load) publishedAs(version mvcc.Timestamp) *Load {
-	l.Version, l.Files = version, slices.Clone(l.Files)
+	l.Version, l.Files = version, slices.DeleteFunc(slices.Clone(l.Files), func(f LoadFile) bool { return f.Aside && l.Inline })
 	for i := range l.Files {
 		l.Files[i].Kept = true
 	}
@@ -77,6 +77,9 @@ func (s *state) hasPrepared(id LoadID) bool {
 }
 
 func (m *Machine) overlap(ctx context.Context, shard int, own, other *Load) (bool, error) {
+	if wants, err := m.wantsRetired(ctx, shard, own, other); wants || err != nil {
+		return wants, err
+	}
 	if may, err := mayOverlap(own, other); !may || err != nil {
 		return false, err
 	}
