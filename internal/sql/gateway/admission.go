@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"os"
 	"runtime"
 	"runtime/metrics"
-	"strconv"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -34,12 +32,6 @@ func newQueues(cutOff func() bool) queues {
 		Name: "batches", Turns: max(batchesPerCore*cores, leastBatches),
 		Patience: 6 * time.Second, Longest: time.Minute, Target: time.Second,
 		Grace: 2 * time.Second, Quiet: 5 * time.Second, LongestTurn: 20 * time.Second,
-	}
-	if n, err := strconv.Atoi(os.Getenv("TRIAL_STATEMENTS")); err == nil {
-		statements.Turns = n
-	}
-	if n, err := strconv.Atoi(os.Getenv("TRIAL_BATCHES")); err == nil {
-		batches.Turns = n
 	}
 	if testhook.On("few-turns") {
 		statements.Turns, batches.Turns = 2, 1
