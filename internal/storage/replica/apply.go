@@ -164,6 +164,9 @@ func (g *group) finishRun(entries []*pb.Entry, run []payload, commands []Entry, 
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	last := entries[len(entries)-1]
+	if g.applyStuck() {
+		g.unstuckAt = time.Now()
+	}
 	g.appliedAt = time.Now()
 	g.lastApplied = placement.Position{Term: last.GetTerm(), Index: last.GetIndex()}
 	if len(g.proposals) > 0 && g.host.config.Confirming != nil {

@@ -89,6 +89,7 @@ type group struct {
 	committed []applyBatch
 	applying  bool
 	appliedAt time.Time // when applying began, or last got further. A follower may sleep meanwhile, so ticks would not do.
+	unstuckAt time.Time
 	applyErr  error
 	applied   uint64
 	machineAt uint64
@@ -184,7 +185,7 @@ func (g *group) mayElect(last membership.Position) bool { return g.trusted || g.
 
 // fit reports whether this replica can be counted on, and could lead.
 func (g *group) fit() bool {
-	return g.serves() && !g.host.degraded() && !g.refusesFiles() && !g.catchingUp() && !g.applyStuck()
+	return g.serves() && !g.host.degraded() && !g.refusesFiles() && !g.catchingUp() && !g.appliesBadly()
 }
 
 func (g *group) refusesFiles() bool {
@@ -204,6 +205,11 @@ func (g *group) stuck() bool {
 // applyStuck reports whether committed entries wait for a store that takes none. Such a node still answers and votes.
 func (g *group) applyStuck() bool {
 	return g.applying && time.Since(g.appliedAt) > g.host.ticks(stallTicks)
+}
+
+// appliesBadly lasts for a while. Where all stores keep stalling, passing the lead around would only add elections.
+func (g *group) appliesBadly() bool {
+	return g.applyStuck() || !g.unstuckAt.IsZero() && time.Since(g.unstuckAt) < g.host.ticks(refusalTicks)
 }
 
 func (g *group) logStuck() bool { return g.now-g.writtenAt > stallTicks || g.awaitsRoom() }
