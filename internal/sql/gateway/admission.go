@@ -3,6 +3,7 @@ package gateway
 import (
 	"runtime"
 	"runtime/metrics"
+	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -14,8 +15,12 @@ import (
 	"bulkhead/internal/sql/session"
 )
 
-// queues are what a node's clients wait at. Statements and batches have one each, so that neither starves the other.
-type queues struct{ statements, batches *admission.Queue }
+// queues are what a node's clients wait at. Each class of work has its own, so that none starves another.
+type queues struct {
+	statements, batches *admission.Queue
+	// patterns are the imports with a wildcard. A night is one of those, and must not be refused for a flood of single files.
+	patterns *admission.Queue
+}
 
 // newQueues takes a function that reports whether the metas are out of reach.
 func newQueues(cutOff func() bool) queues {
@@ -36,7 +41,9 @@ func newQueues(cutOff func() bool) queues {
 	if testhook.On("few-turns") {
 		statements.Turns, batches.Turns = 2, 1
 	}
-	return queues{admission.NewQueue(statements), admission.NewQueue(batches)}
+	patterns := batches
+	patterns.Name = "patterns"
+	return queues{admission.NewQueue(statements), admission.NewQueue(batches), admission.NewQueue(patterns)}
 }
 
 func processorsAreBusy() bool {
@@ -48,7 +55,7 @@ func processorsAreBusy() bool {
 
 // Queues returns those at which clients wait.
 func (g *Gateway) Queues() []*admission.Queue {
-	return []*admission.Queue{g.queues.statements, g.queues.batches}
+	return []*admission.Queue{g.queues.statements, g.queues.batches, g.queues.patterns}
 }
 
 // queueFor goes by a statement's first words, since a refusal must cost far less than the statement. It returns nil for
@@ -69,6 +76,8 @@ func (c *connection) queueFor(text string) (*admission.Queue, admission.Standing
 	case "import", "send":
 		if c.files.HoldsAny() { // they have their place in the table's queue, and others may wait for that
 			return queues.batches, admission.Urgent
+		} else if strings.Contains(text, "*") {
+			return queues.patterns, admission.New
 		}
 		return queues.batches, admission.New
 	}

@@ -68,6 +68,7 @@ type Config struct {
 
 // Gateway is a node's SQL server.
 type Gateway struct {
+<<<<<<< HEAD
 	queues  queues
 	life    context.Context
 	config  Config
@@ -79,6 +80,19 @@ type Gateway struct {
 	slowLog slowLog
 	refused refusedRemovals
 	logins  batch.Batcher[struct{}, struct{}]
+=======
+	queues   queues
+	life     context.Context
+	config   Config
+	started  time.Time
+	engine   *sqle.Engine
+	planner  planner.Planner
+	admin    *admin.Admin
+	memory   *memory.Budget
+	slowLog  slowLog
+	refused  refusedRemovals
+	provider *backend.Provider
+>>>>>>> trunk
 	// connections holds each open *mysql.Conn by its id.
 	connections sync.Map
 
@@ -115,6 +129,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	definitions := &ddl.Runner{Catalog: config.Catalog, Bulk: config.Bulk}
 	provider := backend.NewProvider(config.Catalog, nodes)
 	provider.AuthorizePast = g.admin.AuthorizePast
+	g.provider = provider
 	g.engine = newEngine(provider, g.admin.Parser(definitions.Parser(sqlexpr.Parser{Parser: sql.DefaultMySQLParser})))
 	g.planner = planner.Planner{
 		Engine: g.engine, Nodes: nodes, Spilling: spilling,
