@@ -68,19 +68,6 @@ type Config struct {
 
 // Gateway is a node's SQL server.
 type Gateway struct {
-<<<<<<< HEAD
-	queues  queues
-	life    context.Context
-	config  Config
-	started time.Time
-	engine  *sqle.Engine
-	planner planner.Planner
-	admin   *admin.Admin
-	memory  *memory.Budget
-	slowLog slowLog
-	refused refusedRemovals
-	logins  batch.Batcher[struct{}, struct{}]
-=======
 	queues   queues
 	life     context.Context
 	config   Config
@@ -92,7 +79,7 @@ type Gateway struct {
 	slowLog  slowLog
 	refused  refusedRemovals
 	provider *backend.Provider
->>>>>>> trunk
+	logins   batch.Batcher[struct{}, struct{}]
 	// connections holds each open *mysql.Conn by its id.
 	connections sync.Map
 
