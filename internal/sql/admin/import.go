@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/base/admission"
 	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/bulk/imports"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
@@ -110,7 +111,7 @@ func (a *Admin) prepareImport(call *statement.Call, request importRequest) (none
 	access.Detached = detached
 	return imports.Import{
 		Table: t, Columns: request.columns, URLs: request.urls, From: from, Options: options, Removes: removes, Transform: transform,
-		Session: call.Session.ID(), Access: access, TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
+		Session: call.ID(), Access: access, TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
 		KeepZeroID: sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero), Connection: sqltype.ConnectionOf(call.Context),
 	}, nil
 }
@@ -139,7 +140,8 @@ func (a *Admin) keepTurn(statement context.Context, job uint64, done func()) {
 	defer done()
 	ctx, cancel := context.WithTimeout(a.Bulk.Life, deadline.Call)
 	defer cancel()
-	if _, err := a.Catalog.Await(ctx, job); err != nil {
+	_, err := goroutines.Try("watching a detached job", func() (catalog.Job, error) { return a.Catalog.Await(ctx, job) })
+	if err != nil {
 		admission.StepAside(statement)
 	}
 }
