@@ -119,6 +119,10 @@ func (c client) printStatus(r health.Report) error {
 		for _, waiter := range fence.Waiters {
 			waiters = append(waiters, waiter.String())
 		}
+		const mostShown = 10
+		if more := len(waiters) - mostShown; more > 0 {
+			waiters = append(waiters[:mostShown], fmt.Sprint(more, " more"))
+		}
 		if len(waiters) > 0 {
 			line += "; waiting: " + strings.Join(waiters, ", then ")
 		}

@@ -27,7 +27,7 @@ var housekeeping = []string{
 	"storage/store.GetHere", "storage/store.Open", "storage/store.place", "storage/store.resolveLingering", "storage/store.startRewriting",
 	"storage/store/remote.findLeader", "storage/store/remote.recheck", "bulk/imports.apply", "bulk/imports.awaitTurnAlone",
 	"bulk/job.HelpersAmong", "bulk/loader.close", "bulk/loader.link", "bulk/schedule.letProceed", "bulk/schedule.tellWithdrawn",
-	"sql/admin.awaitImport", "storage/store.askInTurn",
+	"storage/store.askInTurn",
 	// These only fetch bytes.
 	"bulk/worker.duringTask", "bulk/worker.callAll", "sql/parallel.open",
 	// These recover further in, so that they can still fail their job, tick or item.
