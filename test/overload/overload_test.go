@@ -206,7 +206,7 @@ func TestWhatGoesOnDuringOverload(t *testing.T) {
 	})
 }
 
-func TestAnUploadFromAPipeOutlastsRefusals(t *testing.T) {
+func TestANightAndAnUploadFromAPipeOutlastAFloodOfBatches(t *testing.T) {
 	onCluster(t, func(t *testing.T, c *virtual.Cluster, db *sql.DB) {
 		slowDown(c)
 		load, batch := crowd{t: t, db: db}, batchOf(c)
@@ -214,7 +214,9 @@ func TestAnUploadFromAPipeOutlastsRefusals(t *testing.T) {
 		load.offer(8*peak, 10*time.Second, batch)
 		require.Positive(t, load.refused.Load())
 		var other sync.WaitGroup
-		other.Go(func() { load.offer(8*peak, 3*time.Second, batch) })
+		other.Go(func() { load.offer(8*peak, 6*time.Second, batch) })
+		c.WriteFile("night/a.csv", "id,tracking\n-2,-2\n")
+		execute(t, db, "IMPORT INTO t FROM 'file://night/*.csv'")
 		pipe := io.NopCloser(strings.NewReader("id,tracking\n-1,-1\n"))
 		file := sqlclient.File{Name: "a.csv", Once: true, Open: func() (io.ReadCloser, error) { return pipe, nil }}
 		job, err := sqlclient.Submit(t.Context(), db, sqlclient.Import{Table: "t", Files: []sqlclient.File{file}})
