@@ -54,3 +54,8 @@ Beside the night a tick took 1 to 3 s, of which more than half went to assemblin
 
 **The rush hour failed** (`054fe97f`, with 50 batches, 2,500 reads and 1,250 writes a second). The night took 39 s and its corrections 36. Ticks of 50 batches then took 3 s, and batches that had waited became jobs.
 Admission let that backlog grow to 2,000. The expiry waited 151 s for the earlier batches that replace rows, and then took 4.1 s. I stopped the run there, so no sum was checked.
+
+## Do more loaders carry the rush hour?
+
+`ee312ad1` gives a table up to three loaders, refuses what they cannot take, and holds a small node's bulk work back for a tick. Both causes showed only on one-core machines.
+The questions are whether the rush hour now ends with right sums while a zone is killed and a node and the elected meta restart, what the retired expiry takes, and how far the night is from the floor and from 0.7.0.
