@@ -34,8 +34,12 @@ func (m *model) importNight() {
 		added = append(added, r)
 	}
 	m.load(added, "")
-	if m.oneIn(5) {
+	if m.oneIn(4) {
 		m.removed = added
+		for _, r := range m.some(added, m.IntN(3)) { // a row that was put back by hand counts as unchanged
+			m.inTransaction(fmt.Sprint("DELETE FROM t WHERE id = ", r.id))
+			m.exec("INSERT INTO t (%s) VALUES (%s)", allColumns, r.text())
+		}
 		m.undo(before)
 	}
 }

@@ -153,7 +153,7 @@ func (c *changing) takeBack(ctx context.Context, undone fence.PastLoad) error {
 		return err
 	}
 	l.CountCorrections()
-	restored, removed := int64(l.Totals.Rows.Count), int64(l.Totals.Corrected.Removed.Have[schema.PrimaryID].Count)
+	restored, removed := int64(l.Totals.Rows.Count), l.Totals.Corrected.RemovedRows()
 	if restored != undone.Removed || removed != undone.Added {
 		return stage.NotVerified(fmt.Errorf("job %d added %d rows and removed %d, but %d and %d were found",
 			undone.Job, undone.Added, undone.Removed, removed, restored))

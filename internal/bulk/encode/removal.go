@@ -15,14 +15,14 @@ import (
 
 // Selection finds the stored rows that meet a condition. It belongs to one goroutine.
 type Selection struct {
-	ctx        context.Context
-	table      *codec.Table
-	matcher    *sqltype.Matcher
-	reads      []bool // by column
-	backfiller *codec.Backfiller
-	reader     *codec.RowReader
-	row        []codec.Value
-	others     []int
+	ctx              context.Context
+	table            *codec.Table
+	matcher          *sqltype.Matcher
+	reads            []bool // by column
+	backfiller       *codec.Backfiller
+	reader           *codec.RowReader
+	row              []codec.Value
+	others, extremes []int
 }
 
 // NewSelection binds a condition to the table. It stops between any two rows once ctx ends, since a condition can be costly.
@@ -31,13 +31,18 @@ func NewSelection(ctx context.Context, table *codec.Table, where schema.Conditio
 	if err != nil {
 		return nil, err
 	}
+	return SelectionBy(ctx, table, matcher), nil
+}
+
+// SelectionBy is NewSelection for a matcher of the table's.
+func SelectionBy(ctx context.Context, table *codec.Table, matcher *sqltype.Matcher) *Selection {
 	width := len(table.Schema.Columns)
 	s := &Selection{ctx: ctx, table: table, matcher: matcher, reads: make([]bool, width), reader: table.NewRowReader(matcher.Columns()), row: make([]codec.Value, width)}
 	for _, position := range matcher.Columns() {
 		s.reads[position] = true
 	}
 	s.backfiller = table.NewBackfiller(s.reads)
-	return s, nil
+	return s
 }
 
 // Fields are those of a row's payload that it reads, and those of the columns that also marks.
@@ -96,9 +101,24 @@ func failsOnRow(cause error) error {
 	return err.WithCode(fault.From(cause).Code)
 }
 
+// allMatch judges only a few rows, and may report false though all match.
+func (s *Selection) allMatch(rows *columns.Batch) (all bool) {
+	if !s.matcher.IsBox() {
+		return false
+	}
+	s.extremes, all = s.reader.Extremes(s.extremes[:0], rows)
+	for i := 0; i < len(s.extremes) && all; i++ {
+		all, _ = s.matcher.Matches(s.reader.Read(rows, s.extremes[i])) // a row that fails it does not match
+	}
+	return all && len(s.extremes) > 0
+}
+
 // findOthers lists the rows that do not meet the condition.
 func (s *Selection) findOthers(rows *columns.Batch) error {
 	s.others = s.others[:0]
+	if s.allMatch(rows) {
+		return s.ctx.Err()
+	}
 	for i := range rows.Len {
 		if err := s.ctx.Err(); err != nil {
 			return err

@@ -121,6 +121,8 @@ type Corrected struct {
 	Removed verify.Report
 	// Retired counts the rows that go without deletions, and InHoles the others that go from the same stretches.
 	Retired, InHoles int64 `cbor:",omitempty"`
+	// MetRetired counts those of the retired rows that a task has found by itself, as an undo does all.
+	MetRetired int64 `cbor:",omitempty"`
 	// Replaced of the removed rows make way for rows of the draft.
 	Replaced int64
 	// Picked counts the rows that meet a backfill's condition, and Changed those to which any UPDATE gives other values.
@@ -146,6 +148,7 @@ func (c *Corrected) Merge(o Corrected) {
 	c.Removed.Merge(o.Removed)
 	c.Retired += o.Retired
 	c.InHoles += o.InHoles
+	c.MetRetired += o.MetRetired
 	c.Replaced += o.Replaced
 	c.Picked += o.Picked
 	c.Changed += o.Changed

@@ -6,6 +6,7 @@ import (
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/storage/shard"
 )
 
@@ -14,6 +15,17 @@ import (
 type Retiring struct {
 	// Stretches are where nearly all rows go. Ranks is what is left of them, without any row that stays.
 	Stretches, Ranks columns.Intervals
+}
+
+// Doomed returns a matcher for the rows that the job removes, or nil if only its tasks can tell. An undo has one if it
+// takes back an import that only added rows.
+func (r *Recipe) Doomed(t *schema.Table) (*sqltype.Matcher, error) {
+	if r.Removes != nil {
+		return sqltype.NewMatcher(t, *r.Removes)
+	} else if undo, is := r.Correction.Kind.(UndoLoad); is && undo.Load.Ticket != 0 && undo.Load.Removed == 0 {
+		return sqltype.NewImportMatcher(t, undo.Load.Ticket), nil
+	}
+	return nil, nil
 }
 
 // MayRetire reports whether rows of a table can be retired. Their first field must have a rank of its own. An index

@@ -28,8 +28,10 @@ func mostIntervals(shards int) int {
 // planRetirement gives the order of a removal what it can retire.
 func (l *Load) planRetirement(ctx context.Context) error {
 	p := l.Plan
-	if p.Removes == nil || p.Options.DryRun || p.Pass == plan.DraftPass || testhook.On("retire-no-rows") {
+	if p.Options.DryRun || p.Pass == plan.DraftPass {
 		return nil
+	} else if doomed, err := p.Doomed(p.Table); doomed == nil {
+		return err
 	}
 	table, err := l.Table(ctx)
 	if err != nil || !plan.MayRetire(table) {
@@ -79,7 +81,7 @@ func (l *Load) findStretches(ctx context.Context) (stretches columns.Intervals, 
 	return stretches, err
 }
 
-// verifyRetirement holds the rows that readers will miss to those that have met the condition.
+// verifyRetirement holds the rows that readers will miss to those that have met the condition, or that an undo has found.
 func (l *Load) verifyRetirement() error {
 	if l.Order.Retiring == nil {
 		return nil
@@ -87,8 +89,13 @@ func (l *Load) verifyRetirement() error {
 	if l.Built.Retiring != l.Plan.Table.Shards {
 		return fmt.Errorf("%d of %d shards retire rows", l.Built.Retiring, l.Plan.Table.Shards)
 	}
-	if found := l.Totals.Corrected; found.Retired+found.InHoles != l.screened {
-		return fmt.Errorf("%d rows would be retired and %d deleted beside them, but %d meet the condition", found.Retired, found.InHoles, l.screened)
+	found := l.Totals.Corrected
+	due := l.screened - found.InHoles
+	if l.Plan.Removes == nil {
+		due = found.MetRetired
+	}
+	if found.Retired != due {
+		return fmt.Errorf("%d rows would be retired, but %d should", found.Retired, due)
 	}
 	return nil
 }

@@ -83,7 +83,7 @@ func (t *task) correct(ctx context.Context, rest func(*corrector) error) (_ plan
 	c.removal = encode.NewRemoval(c.table, shard)
 	c.add = func(rows *columns.Batch) error { return added.Add(rows, shard, out) }
 	c.remove = func(rows *columns.Batch) error {
-		if rows.Len == 0 {
+		if c.dropRetired(rows); rows.Len == 0 {
 			return nil
 		} else if err := c.removal.Reduce(ctx, rows); err != nil {
 			return err
@@ -97,6 +97,9 @@ func (t *task) correct(ctx context.Context, rest func(*corrector) error) (_ plan
 	}
 	if err == nil {
 		err = rest(c)
+	}
+	if err == nil {
+		err = c.countRetired(ctx)
 	}
 	if err == nil {
 		err = removed.Flush(deletions)
@@ -122,14 +125,10 @@ func (c *corrector) removeSelected(ctx context.Context) error {
 	var judged, counted int64
 	scan := c.scanOf(ctx, lo, hi, c.removal.Columns())
 	scan.Where, scan.Recount, scan.Retiring = c.selection.Constraints(), &counted, c.retiring.For(c.table, c.snapshot.At)
-	if err := c.countRetired(ctx, scan.Retiring); err != nil {
-		return err
-	}
 	err := c.Store.ScanBatches(ctx, scan, c.table.Layout(0), func(rows *columns.Batch) error {
 		return c.selection.Each(rows, func(matches *columns.Batch, of int) error {
 			judged += int64(of)
 			c.noteLongest(matches)
-			c.countInStretches(matches)
 			return c.remove(matches)
 		})
 	})

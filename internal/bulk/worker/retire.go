@@ -18,7 +18,7 @@ import (
 // What a removal asks before its tasks, to learn which rows it can retire. A rank is always that of the first field of
 // a row's primary key. Both answers follow from the rows at the job's version alone, so every coordinator gets the same.
 const (
-	// FindStretches returns the ranks at which nearly all of a shard's rows meet the recipe's condition.
+	// FindStretches returns the ranks at which nearly all of a shard's rows go.
 	FindStretches = wire.Method[StretchesRequest, columns.Intervals]("bulk.findstretches")
 	// Screen judges every row that a shard has in some stretches.
 	Screen = wire.Method[ScreenRequest, Screened]("bulk.screen")
@@ -62,10 +62,11 @@ func (s *session) withSurveyor(ctx context.Context, order Order, shard int, use 
 	if err != nil {
 		return err
 	}
-	selection, err := encode.NewSelection(ctx, table, *order.Recipe.Removes)
+	doomed, err := order.Recipe.Doomed(table.Schema)
 	if err != nil {
 		return err
 	}
+	selection := encode.SelectionBy(ctx, table, doomed)
 	whole := s.wholeShard(ctx, table.Schema, order.Version, shard)
 	whole.Fields = selection.Fields(nil)
 	return fault.AboutStored(use(surveyor{table, selection, s.Store, whole}))
@@ -217,7 +218,8 @@ func (s *session) screen(ctx context.Context, req ScreenRequest) (found Screened
 }
 
 // countRetired finds how many of the shard's rows the load retires, by counting them with and without that.
-func (c *corrector) countRetired(ctx context.Context, retirement *store.Retirement) error {
+func (c *corrector) countRetired(ctx context.Context) error {
+	retirement := c.retiring.For(c.table, c.snapshot.At)
 	if retirement == nil {
 		return nil
 	}
@@ -237,13 +239,23 @@ func (c *corrector) countRetired(ctx context.Context, retirement *store.Retireme
 	return nil
 }
 
-// countInStretches notes the rows that the screening has counted, but that need deletions all the same.
-func (c *corrector) countInStretches(rows *columns.Batch) {
-	for i := 0; i < rows.Len && c.retiring != nil; i++ {
-		if c.retiring.Stretches.Covers(rows.Columns[0].Rank(i)) {
+// dropRetired leaves the rows that need deletions, and counts those of them that the screening has counted too.
+func (c *corrector) dropRetired(rows *columns.Batch) {
+	if c.retiring == nil {
+		return
+	}
+	left := make([]uint32, 0, rows.Len)
+	for i := range rows.Len {
+		rank := rows.Columns[0].Rank(i)
+		if c.retiring.Ranks.Covers(rank) {
+			c.result.Corrected.MetRetired++
+			continue
+		} else if c.retiring.Stretches.Covers(rank) {
 			c.result.Corrected.InHoles++
 		}
+		left = append(left, uint32(i))
 	}
+	rows.Keep(left)
 }
 
 // checkRetirement returns 1 if a shard has logged one. That must be the order's, for every index that the catalog has.

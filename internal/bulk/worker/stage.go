@@ -123,6 +123,9 @@ func (f pacedFile) Write(p []byte) (int, error) {
 
 // create opens an SST that reaches the shard's other replicas as it is written.
 func (b *builder) create(ctx context.Context, as store.LoadFile) (io.WriteCloser, error) {
+	if as.Deletes {
+		testhook.Wait(ctx, "before-deletions")
+	}
 	as.Unique = b.isUnique(as.Index)
 	pace := func(n int) error { return b.pace(ctx, n) }
 	if b.req.Recipe.Options.DryRun {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/lanes"
 )
 
 // RowReader reads some columns of batches of rows as values. It belongs to one goroutine.
@@ -50,4 +51,19 @@ func (r *RowReader) Read(rows *columns.Batch, i int) []Value {
 		}
 	}
 	return r.row
+}
+
+// Extremes appends the rows that have the least and the greatest value of each of its columns. It reports false unless
+// all of those are numbers that are stored in the order of their values, with no NULL.
+func (r *RowReader) Extremes(dst []int, rows *columns.Batch) (_ []int, known bool) {
+	for _, s := range r.sources {
+		c := &rows.Columns[s.column]
+		if c.Numbers == nil || c.Cells != nil || rows.Len == 0 || s.lossy() || s.fixed != nil {
+			return dst, false
+		}
+		numbers := c.Numbers[:rows.Len]
+		least, most, _ := lanes.Bounds(numbers)
+		dst = append(dst, slices.Index(numbers, least), slices.Index(numbers, most))
+	}
+	return dst, true
 }

@@ -66,6 +66,11 @@ func (r *Retirement) EndsAll(run *Run) bool {
 	return !run.Deletes() && run.Version() <= r.UpTo && r.Ranks.Covers(r.Field.boundsIn(run))
 }
 
+// HasRow reports whether the user key of a row has one of its ranks, if it is the primary index's.
+func (r *Retirement) HasRow(key []byte) bool {
+	return r.Ranks.Covers(r.Field.rankIn(new(columns.Cutter), key[codec.PrefixLen:], nil))
+}
+
 // Retirements has those of each index by its prefix, the oldest first. It is replaced, never modified.
 type Retirements map[string][]*Retirement
 

@@ -27,8 +27,12 @@ type Matcher struct {
 	// columns are all that it reads, and boxed those that the rest do.
 	columns, boxed []int
 	row            sql.Row
+	// isBox is as IsBox says.
+	isBox bool
 	// line is the condition's, if the table has tickets.
 	line mvcc.Timestamp
+	// leastTicket is nil for a condition.
+	leastTicket *codec.Value
 }
 
 // NewMatcher binds a condition to t's columns.
@@ -66,6 +70,7 @@ func NewMatcher(t *schema.Table, c schema.Condition) (_ *Matcher, err error) {
 			m.rest, m.boxed = append(m.rest, part), append(m.boxed, reads...)
 		}
 	}
+	m.isBox = len(m.rest) == 0 && !slices.ContainsFunc(m.parts, func(part sql.Expression) bool { return !isRange(part) })
 	if p, ok := t.Provenance(); ok && c.Line != 0 {
 		m.line, m.columns = c.Line, append(m.columns, p.Ticket)
 		m.tests = append(m.tests, func(row []codec.Value) bool { return !schema.IsLater(mvcc.Timestamp(row[p.Ticket].Int), c.Line) })
@@ -74,6 +79,38 @@ func NewMatcher(t *schema.Table, c schema.Condition) (_ *Matcher, err error) {
 	m.ctx.ClearWarnings() // those of the constants that were tried
 	return m, nil
 }
+
+// NewImportMatcher finds the rows that the import with a ticket has brought. The table must have tickets.
+func NewImportMatcher(t *schema.Table, ticket mvcc.Timestamp) *Matcher {
+	p, _ := t.Provenance()
+	isOwn := func(row []codec.Value) bool { return mvcc.Timestamp(row[p.Ticket].Int) == ticket }
+	return &Matcher{
+		tester: tester{table: t}, tests: []Test{isOwn}, columns: []int{p.Ticket}, isBox: true,
+		line: ticket, leastTicket: &codec.Value{Int: int64(ticket)},
+	}
+}
+
+// isRange reports whether a condition that has a Test only keeps columns between constants.
+func isRange(condition sql.Expression) bool {
+	sides := condition.Children()
+	switch condition.(type) {
+	case *expression.And:
+		return isRange(sides[0]) && isRange(sides[1])
+	case *expression.Between, *expression.Equals, *expression.LessThan, *expression.LessThanOrEqual,
+		*expression.GreaterThan, *expression.GreaterThanOrEqual:
+		return len(slices.DeleteFunc(slices.Clone(sides), isConstant)) == 1
+	}
+	return false
+}
+
+func isConstant(e sql.Expression) bool {
+	_, is := e.(*expression.Literal)
+	return is
+}
+
+// IsBox reports whether the condition only keeps each of its columns within a range. Rows with no NULL there then all
+// match if those with the least and the greatest value of each column do.
+func (m *Matcher) IsBox() bool { return m.isBox }
 
 func (m *Matcher) isTimestamp(position int) bool {
 	return m.table.Columns[position].Type.Kind == schema.Timestamp
@@ -153,7 +190,7 @@ func (m *Matcher) Matches(row []codec.Value) (bool, error) {
 // Bounds returns values that a column of every matching row lies between, both included. Either may be nil.
 func (m *Matcher) Bounds(position int) (least, most *codec.Value) {
 	if p, _ := m.table.Provenance(); m.line != 0 && position == p.Ticket {
-		return nil, &codec.Value{Int: int64(m.line)}
+		return m.leastTicket, &codec.Value{Int: int64(m.line)}
 	}
 	return m.bounds(m.parts, position)
 }

@@ -41,17 +41,18 @@ func (l *Load) uniqueSpans(shard int) []Span {
 	return spans
 }
 
-// Contenders returns the transactions that hold a lock on a staged key. They
+// Contenders returns the transactions that hold a lock on a staged key or a retiring row. They
 // must be resolved before Conflicts; later ones were checked at their prewrite.
 func (m *Machine) Contenders(shard int, id LoadID) (_ []LockOwner, err error) {
 	s := m.shard(shard)
 	s.mu.RLock()
 	load, err := s.preparedLoad(id)
-	var locks []lock
+	var locks, retiring []lock
 	if err == nil {
 		for _, span := range load.uniqueSpans(shard) {
 			locks = append(locks, s.locks.writing(span, math.MaxUint64)...)
 		}
+		retiring = s.locksOnRetiring(load)
 	}
 	s.mu.RUnlock()
 
@@ -61,7 +62,7 @@ func (m *Machine) Contenders(shard int, id LoadID) (_ []LockOwner, err error) {
 		err = errors.Join(err, failure)
 		return !found
 	})
-	return ownersOf(locks), errors.Join(err, staged.close())
+	return ownersOf(append(locks, retiring...)), errors.Join(err, staged.close())
 }
 
 // Conflicts returns up to limit staged keys that another row has or had.

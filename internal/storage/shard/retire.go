@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"bulkhead/internal/base/wire"
@@ -110,6 +111,16 @@ func (s *state) retiringLoads() (loads []LoadID) {
 		}
 	}
 	return loads
+}
+
+// locksOnRetiring returns those on rows whose keys a prepared load retires. The caller holds mu.
+func (s *state) locksOnRetiring(load *Load) []lock {
+	r := load.Retires.in(schema.PrimaryID, unpublished)
+	if r == nil {
+		return nil
+	}
+	locks := s.locks.writing(IndexSpan(s.id, load.Table, schema.PrimaryID), math.MaxUint64)
+	return slices.DeleteFunc(locks, func(l lock) bool { return !r.HasRow(l.key) })
 }
 
 // overwritesRetired reports whether a key, which has been written since a prepared load read it, had an entry that

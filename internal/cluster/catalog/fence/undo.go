@@ -32,7 +32,8 @@ type PastLoad struct {
 	// Sealed is as in Provenance.
 	Sealed   bool   `cbor:",omitempty"`
 	UndoneBy uint64 `cbor:",omitempty"`
-	// Ticket tells its rows from those of other loads with its Version, if there may be any. In 0.7, Keys did.
+	// Ticket is that of its rows, if it is an import that only added some, or if other loads may have its Version.
+	// In 0.7, Keys told such loads apart.
 	Ticket mvcc.Timestamp `cbor:",omitempty" since:"7"`
 	Keys   schema.KeySpan `cbor:",omitzero"`
 	// Joint is Joint.Jobs. They are undone together.
@@ -71,7 +72,7 @@ func logLoad(tx *kv.Tx, job Job, p Publication) error {
 		if job.Kind != Update {
 			load.Removes = p.Removes
 		}
-		if job.Group != 0 {
+		if job.Group != 0 || job.Kind == Import && load.Removed == 0 {
 			load.Ticket = job.RowTicket()
 		}
 		tx.Put(load.key(), load)
