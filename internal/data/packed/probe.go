@@ -146,7 +146,12 @@ func (it *Iter) NewProber(lo, hi []byte, unions []*Union, unreadable func(*Union
 	if err != nil {
 		return nil, err
 	}
-	newLane := func(lane Lane) laneProber { return newLaneProber(lane, p.Plain) }
+	marker := &Iter{retiring: retiring{seen: it.retirementsOf(lo), shown: true}}
+	newLane := func(lane Lane) laneProber {
+		l := newLaneProber(lane, p.Plain)
+		l.pages.reader = marker
+		return l
+	}
 	rest := slices.Concat(it.unretired(it.runs.Read(lo))...)
 	// Deletions come first, since older runs need not be asked for the keys that those have.
 	p.add(slices.DeleteFunc(slices.Clone(rest), func(run *Run) bool { return !run.Deletes() }), nil, newLane)
@@ -187,6 +192,7 @@ type Hit struct {
 type packedEntry struct {
 	run     *Run
 	version mvcc.Timestamp
+	retired bool
 }
 
 func (e packedEntry) age() age { return age{e.version, e.run.Deletes()} }
@@ -194,7 +200,7 @@ func (e packedEntry) age() age { return age{e.version, e.run.Deletes()} }
 // Hits returns, in order, those of the keys that a run has or that are among the plain ones. They are valid until the
 // next call.
 //
-// A version that decides hides all older ones from the caller. If that is a key's newest, and a deletion, the key is
+// A version that decides hides all older ones from the caller. If that is a key's newest, and a deletion or retired, the key is
 // left out. So loading a deleted night again looks up none of its keys.
 func (p *Prober) Hits(
 	ctx context.Context, keys *Keys, plain [][]byte, decides func(mvcc.Timestamp) bool,
@@ -216,7 +222,7 @@ func (p *Prober) Hits(
 		if isPacked && decides(p.newest[i].version) {
 			hit.Run = p.newest[i].run
 		}
-		if isPlain || isPacked && (hit.Run == nil || !hit.Run.Deletes()) {
+		if isPlain || isPacked && (hit.Run == nil || !hit.Run.Deletes() && !p.newest[i].retired) {
 			p.hits = append(p.hits, hit)
 		}
 	}
@@ -259,7 +265,7 @@ func (p *Prober) findNewest(ctx context.Context, g *laneGroup, all *Keys) error 
 			if matches != nil {
 				i = matches[i].key
 			}
-			note(i, packedEntry{run, l.pages.version()})
+			note(i, packedEntry{run, l.pages.version(), l.pages.retiredSince() != 0})
 			return true
 		})
 	})

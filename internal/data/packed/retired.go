@@ -142,9 +142,10 @@ func (it *Iter) RetiredShare(run *Run) (share float64) {
 	return min(share, 1)
 }
 
-// unretired returns some lanes of one index without the runs that it may leave out whole.
+// unretired returns some lanes of one index without the runs that it may leave out whole. A reader that checks what it
+// reads takes no head's word for that.
 func (it *Iter) unretired(lanes []Lane) (left []Lane) {
-	if len(it.retiring.all) == 0 || len(lanes) == 0 || it.retiring.shown {
+	if len(it.retiring.all) == 0 || len(lanes) == 0 || it.retiring.shown || it.denied != nil {
 		return lanes
 	}
 	seen := it.retirementsOf(lanes[0][0].Prefix())
@@ -166,10 +167,7 @@ func (it *Iter) unretired(lanes []Lane) (left []Lane) {
 func (it *Iter) RetiredAt() mvcc.Timestamp {
 	source := &it.sources[0]
 	if p := source.place; p != nil {
-		if len(p.retiredAt) == 0 {
-			return 0
-		}
-		return p.retiredAt[p.kept[p.at]]
+		return p.retiredSince()
 	} else if len(it.retiring.seen) == 0 {
 		return 0
 	}
@@ -183,6 +181,14 @@ func (it *Iter) RetiredAt() mvcc.Timestamp {
 		return 0
 	}
 	return it.retiring.of(source.key, payload, source.version)
+}
+
+// retiredSince is RetiredAt for the entry that it is at.
+func (p *place) retiredSince() mvcc.Timestamp {
+	if len(p.retiredAt) == 0 {
+		return 0
+	}
+	return p.retiredAt[p.kept[p.at]]
 }
 
 // ChangedAt is the version from which on the entry reads as it does.
@@ -244,6 +250,9 @@ func (p *place) markRetired(run *Run, encoded []byte) (err error) {
 			if isOld && p.retiredAt[i] == 0 && (isExact || r.Ranks.Covers(field.Rank(int(i)))) {
 				p.retiredAt[i] = r.Version
 			}
+		}
+		if p.denied != nil && r.EndsAll(run) && slices.ContainsFunc(p.kept, func(i uint32) bool { return p.retiredAt[i] == 0 }) {
+			p.denied(damaged("the page under %.64x has an entry that is not retired, but by its bounds all of its run are", p.bound))
 		}
 	}
 	return nil

@@ -175,3 +175,38 @@ func TestALoadThatWantsARetiringKeyFindsItsRival(t *testing.T) {
 		require.Len(t, found, rivals, name)
 	}
 }
+
+func TestACheckReadsARunThatItsBoundsCallRetired(t *testing.T) {
+	r := newNightsRig(t)
+	load := r.claimToRetire(ranks(1, 1))
+	r.prepare(load)
+	r.publish(load)
+	r.end(load, true)
+	check := func() (problems []error) {
+		denied := func(err error) { problems = append(problems, err) }
+		require.NoError(t, r.checkOneScan(r.layout(), Read{Snapshot: r.snapshot(), Spans: wholeIndex(), Denied: denied, Unordered: true}, nil))
+		return problems
+	}
+	require.Empty(t, check())
+
+	byAge(slices.Concat(r.lanes()...))[0][0].Bounds.Payload[0] = ranks(1, 1)
+	r.sees(r.snapshot(), "b="+smallNumber(3), "d="+smallNumber(4))
+	require.ErrorContains(t, errors.Join(check()...), "not retired")
+}
+
+func TestAnEarlierLockOnARetiringRowIsAContender(t *testing.T) {
+	r := newRig(t)
+	row := func(id int) []byte {
+		return append(IndexSpan(testShard, testTable, schema.PrimaryID).Lo, smallNumber(id)...)
+	}
+	load := r.claimToRetire(ranks(1, 2))
+	load.Retires.Fields[schema.PrimaryID] = packed.RowField{InKey: true, Layout: []columns.Field{columns.Number}}
+	inside := r.snapshot()
+	require.NoError(t, r.prewrite(inside, Mutation{Op: Delete, Key: row(2)}))
+	require.NoError(t, r.prewrite(r.snapshot(), Mutation{Op: Delete, Key: row(3)}))
+	r.prepare(load)
+	owners, err := r.Contenders(testShard, load.ID())
+	require.NoError(t, err)
+	require.Len(t, owners, 1)
+	require.Equal(t, inside.At, owners[0].Start)
+}
