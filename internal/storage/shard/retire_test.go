@@ -157,7 +157,7 @@ func TestARetirementFailsIfOneOfItsEntriesWasWrittenSinceItsJobRead(t *testing.T
 	r.write(handOver("a", smallNumber(1), smallNumber(9)))
 	r.prepare(load)
 	_, err := r.Conflicts(t.Context(), testShard, load.ID(), 1)
-	require.Equal(t, CodeRowChanged, int(fault.From(err).Code))
+	require.Equal(t, CodeRowChanged, fault.From(err).Code)
 }
 
 func TestALoadThatWantsARetiringKeyFindsItsRival(t *testing.T) {
