@@ -73,7 +73,7 @@ func logLoad(tx *kv.Tx, job Job, p Publication) error {
 			load.Removes = p.Removes
 		}
 		if job.Group != 0 || job.Kind == Import && load.Removed == 0 {
-			load.Ticket = job.RowTicket()
+			load.Ticket = job.Ticket
 		}
 		tx.Put(load.key(), load)
 	}
