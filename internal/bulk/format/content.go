@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/columns"
 )
 
 // Contents describes each of the pieces that the last Read has finished.
@@ -70,22 +71,43 @@ func (r *Reader) sampleRows(first, end int) {
 		return
 	}
 	var hashes [BatchLen]uint32
+	var hasher cellHasher
 	for slot, factor := range r.factors {
 		column := &r.batch.Columns[slot]
 		if column.Same != nil {
 			continue
 		}
-		for i, cell := range column.Cells[first:end] {
-			switch {
-			case !HasText(cell):
-			case column.Numbers != nil:
+		cells := column.Cells[first:end]
+		if column.Numbers == nil {
+			hasher.add(hashes[:len(cells)], column.Text, cells, factor)
+			continue
+		}
+		for i, cell := range cells {
+			if HasText(cell) {
 				hashes[i] += uint32(xxh3.Hash(column.Numbers.Spell(first+i)) * factor >> 32)
-			default:
-				hashes[i] += uint32(xxh3.Hash(column.Text[cell.At:cell.End()]) * factor >> 32)
 			}
 		}
 	}
 	r.content.Sample.Add(hashes[:end-first])
+}
+
+// cellHasher is the memory in which a column's cells are hashed many at a time.
+type cellHasher struct {
+	filled [BatchLen + 1]columns.Cell
+	places [BatchLen + 1]uint16
+	hashes [BatchLen]uint64
+}
+
+// add adds a term to the hash of each row whose cell has text.
+func (h *cellHasher) add(rows []uint32, text []byte, cells []columns.Cell, factor uint64) {
+	n := 0
+	for i, cell := range cells { // with no branch, since NULLs come at random
+		h.filled[n], h.places[n] = cell, uint16(i)
+		n += int(uint64(absentAt-int64(cell.At)) >> 63)
+	}
+	for i, hash := range columns.AppendHashes(h.hashes[:0], text, h.filled[:n]) {
+		rows[h.places[i]] += uint32(hash * factor >> 32)
+	}
 }
 
 // factorsOf tells a target's columns apart by their names.

@@ -36,7 +36,7 @@ func (s *Service) prefersTick(table *schema.Table, own uint64) bool {
 			loads++
 		}
 	}
-	isBusy := loads*table.Shards >= leastSparedShards || s.Catalog.TickingNode(table.ID) != 0 || s.Catalog.SeatsAreTaken(table)
+	isBusy := loads*table.Shards >= leastSparedShards || len(s.Catalog.TickingNodes(table.ID)) > 0 || s.Catalog.SeatsAreTaken(table)
 	return (isBusy || testhook.On("always-group")) && s.Catalog.Settings().RateLimit <= 0
 }
 
@@ -71,6 +71,9 @@ func (c *importing) apply(ctx context.Context, batch loader.Batch) (published bo
 			return answer.Outcome == loader.Published || errors.Is(context.Cause(ctx), job.ErrPublished), context.Cause(ctx)
 		}
 		c.Log.Info("applying to another loader", "answered", err == nil)
+		if err != nil {
+			_, _ = c.Catalog.LeaveLoader(ctx, batch.Table, node.ID, "") // or its ticks end with its lease
+		}
 		if !c.InOutage() {
 			failed = append(failed, node.ID)
 		}

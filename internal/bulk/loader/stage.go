@@ -44,6 +44,7 @@ type stageResult struct {
 
 func (r *stageResult) merge(other stageResult) {
 	r.Report.Merge(other.Report)
+	r.Rivals = append(r.Rivals, other.Rivals...)
 	r.Taken, r.Outdated = append(r.Taken, other.Taken...), append(r.Outdated, other.Outdated...)
 }
 
@@ -56,6 +57,9 @@ func (t *tick) stageAll(ctx context.Context, a *assembly) (all stageResult, _ er
 		req := stageRequest{Hold: t.job.Hold(), Version: t.job.Version, Table: t.table, Generation: t.job.Generation, Read: t.read, Shards: shards}
 		for _, shard := range shards {
 			req.Parts = append(req.Parts, a.parts[shard])
+		}
+		if err := yield.Pause(ctx); err != nil {
+			return err
 		}
 		result, err := stageCall.Call(ctx, t.Client, addr, req)
 		if err == nil {
@@ -70,7 +74,10 @@ func (t *tick) stageAll(ctx context.Context, a *assembly) (all stageResult, _ er
 
 // stage prepares no shard before it has packed all, so that their entries share the log's syncs and packets.
 func (s *Service) stage(ctx context.Context, req stageRequest) (all stageResult, _ error) {
-	ctx = yield.Exempt(ctx)
+	ctx = s.Store.Gate().Ahead(ctx)
+	if err := yield.Pause(ctx); err != nil {
+		return all, err
+	}
 	table, err := s.tables.of(ctx, s.Catalog, req.Table, req.Generation)
 	if err != nil {
 		return all, err
