@@ -16,7 +16,13 @@ A fixed share can fall behind for good, so it rises with three signs of debt: th
 | Replace the waiting of long merges for jobs by a small share | A slice would hold its index for seconds while small runs pile up. The waiting stays. |
 | Pace compactions by Pebble's scheduler | It decides only when one begins. Not built. |
 
-The share is tested on a virtual clock. `test/ageing/steady.py --beside` shows it on a real node, but no machine with a free core was to be had, so that has not been run.
+`test/ageing/steady.py --kept 24 --together 24 --rows 500000 --beside` has a node of one core work off 24 nights beside a few reads a second. These are the cores that it used in its busiest 3 s, in three runs each on an idle machine:
+
+| `c35dbc9c` | `0deee09f` |
+|---|---|
+| 0.72, 0.65, 0.54 | 0.24, 0.20, 0.16 |
+
+Both were done within 15 s, since there is now also less to do. The rise under pressure is tested only on a virtual clock, and the effect on writes' latency was not measured.
 
 ## Ingests and excises
 

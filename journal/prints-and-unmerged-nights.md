@@ -38,7 +38,38 @@ So such masks wait for four nights, as the old purge does (`0deee09f`). Windows 
 
 ## Figures
 
-FIGURES
+A growing table, on an idle machine: `steady.py --kept 90 --together 30 --rows 300000 --memory 1GiB`, three runs of each in turn. These are CPU seconds a night. The runs were cut short before their expiry ended.
+
+| | `c35dbc9c` | `0deee09f` |
+|---|---|---|
+| Rising ids: import, which includes upkeep beside it and other changes | 0.72, 0.61, 0.60 | 0.60, 0.56, 0.57 |
+| Upkeep afterwards | 0.10, 0.08, 0.12 | 0.04, 0.05, 0.03 |
+| Random keys: import | 0.95, 0.79, 0.99 | 0.74, 0.72, 0.70 |
+| Upkeep afterwards | 0.33, 0.35, 0.17 | 0.08, 0.07, 0.04 |
+
+Under expiry there is one run of each, side by side, on a machine with six to twelve times more work than cores. It has one replica, and 16 such nights with 90 kept. Upkeep includes the node's idling, about 0.1 s, and merges that were left from the filling.
+
+| Rising ids | `c35dbc9c` | With prints and retirement | And masks every fourth night |
+|---|--:|--:|--:|
+| Import, expiry, upkeep: CPU s | 0.77, 0.47, 0.81 | 0.77, 0.26, 0.50 | 0.73, 0.27, 0.44 |
+| In first imports | 3.8 | 2.5 | 2.3 |
+| Disk at most, against that before the expiry, which has filters too | 1.07 | 1.04 | 1.04 |
+| Cold reads by key, tracking number and customer: CPU ms | 6.8, 5.1, 12.6 | 3.8, 5.9, 13.6 | 3.2, 5.0, 15.0 |
+| The same in kB | 165, 53, 350 | 26, 41, 373 | 26, 32, 342 |
+
+**The goal of 1.5 is missed,** and three replicas would pay the upkeep three times. Checking the keys alone is a fifth of a first import.
+
+With prints but before retirement, and on the same crowded machine:
+
+| | `c35dbc9c` | Prints |
+|---|--:|--:|
+| Random keys and late rows, 90 nights of 160,000: import, expiry, upkeep | 0.65, 0.92, 1.55 | 0.64, 0.87, 0.90 |
+| Its cold reads: CPU ms | 6.6, 6.5, 13.8 | 6.9, 8.9, 14.5 |
+| The same in kB | 47, 47, 405 | 47, 63, 468 |
+| 2,500 nights of 4,000 rows, which are merged as before: CPU ms | 4.2, 5.6, 17.7 | 5.9, 5.8, 15.2 |
+| The same in kB | 43, 24, 332 | 41, 32, 322 |
+
+So random keys still cost seven or eight first imports at that size, against a goal of 2. A cold read by unique key fetches a third more in both, probably since it asks more filters.
 
 ## What is left
 
