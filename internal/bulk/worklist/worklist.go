@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 )
 
@@ -70,7 +71,14 @@ type sentEvent[Result any] struct {
 func (m Method[Common, Item, Result]) Send(
 	ctx context.Context, client *wire.Client, addr string, header Header, common Common, items []Item, report func([]Event[Result]),
 ) error {
-	stream, err := wire.Download[request[Common, Item]](m).Open(wire.Urgent(ctx), client, addr, request[Common, Item]{header, common, items})
+	call := wire.Download[request[Common, Item]](m)
+	if testhook.On("repeat-calls") {
+		// A list that is sent again has a new ID, and nobody amends the one that was given up.
+		other := header
+		other.ID = ^header.ID
+		call.Repeat(client, addr, request[Common, Item]{other, common, items})
+	}
+	stream, err := call.Open(wire.Urgent(ctx), client, addr, request[Common, Item]{header, common, items})
 	if err != nil {
 		return err
 	}
