@@ -39,10 +39,10 @@ func startCluster(t *testing.T, remembers bool) *cluster {
 	c.Cluster = testcluster.Start(t, testcluster.Options{
 		Nodes: nodes, Metas: 3, Zones: 3, Shards: *firstShards, Memory: "400MiB",
 		FileRoot: c.bucket.folder, Env: append(testcluster.S3Env(c.bucket.endpoint), "GOMAXPROCS=2"),
-		Mutable: *without != "", Arrange: func(m *local.Member) { c.giveHost(t, m) },
+		Hooks: *hooks != "", FindsSlowNodes: *hooks != "", Mutable: *without != "", Arrange: func(m *local.Member) { c.giveHost(t, m) },
 	})
-	for guard := range strings.FieldsFuncSeq(*without, func(r rune) bool { return r == ',' }) {
-		c.Hook(guard)
+	for hook := range strings.FieldsFuncSeq(*without+","+*hooks, func(r rune) bool { return r == ',' }) {
+		c.Hook(hook)
 	}
 	for node := range nodes {
 		db := c.DB(node + 1)

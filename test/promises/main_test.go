@@ -31,6 +31,7 @@ var (
 	seed     = flag.Uint64("seed", 1, "fixes the data, the stories and the faults, but not the timing")
 	plays    = flag.String("games", "", "what a busy cluster plays at once, with commas, in place of its usual games")
 	keep     = flag.Bool("keep", false, "keep the logs of a run that passes too")
+	hooks    = flag.String("hooks", "", "test hooks to set throughout, with commas, in a build that has them")
 	without  = flag.String("without", "", "guards of package mutation to take out, with commas, to see the check fail")
 
 	firstShards = flag.Int("shards", 8, "of each cluster; with 96, any batches that wait together are loaded as one")
