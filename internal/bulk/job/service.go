@@ -117,7 +117,7 @@ func (s *Service) mostJobs() int {
 		// most is a quarter of an hour at five batches a second.
 		most = 5000
 		// These make up what a waiting job takes.
-		bytesEach, bytesPerNode, bytesPerShard = 96 << 10, 256, 32
+		bytesEach, bytesPerNode, bytesPerShard = 108 << 10, 256, 32
 		// atWork is left to those that run.
 		atWork = 24 << 20
 	)
