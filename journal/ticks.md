@@ -27,7 +27,7 @@ The streams' messages are mostly probes, which the delay provokes. Checking a ti
 | Are all batches loaded so? | Only on a busy or a wide table. A lone batch on a few shards gains nothing, and as a job it outlives its node. | |
 
 A `replace_where` cannot wait for a batch that has no record. The first version let both succeed and said so in the manual, which left a night in the table twice. A tester found that.
-Such a batch is now refused with 1213, and one that becomes a job enters the queue under its first number. To have the removal ask every gateway would spare the refusal, and is not built.
+So it was with TRUNCATE and RENAME. Such a batch is now refused with 1213, and one that becomes a job enters the queue under its first number. To have the removal ask every gateway would spare the refusal, and is not built.
 
 ## What each later change gave
 

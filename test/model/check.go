@@ -287,6 +287,12 @@ func (s *search) try(next *step) (afters []state, objections []string) {
 			now = next.spared(earlier, now)
 		}
 	}
+	if next.lostItsTable() {
+		if slices.ContainsFunc(s.steps, next.mayLoseItsTableTo) {
+			return []state{now}, nil
+		}
+		return nil, []string{"no later statement can have taken its table"}
+	}
 	for _, read := range s.snapshots(next) {
 		m := moment{next, read, now}
 		if next.outcome == refused {

@@ -38,6 +38,19 @@ func (s *step) mayHaveNoRecord() bool {
 	return strings.Contains(s.text, onlyFile) && !slices.ContainsFunc([]string{"detached", "skip_loaded", "replace_where", "ALSO INTO"}, isJob)
 }
 
+// lostItsTable reports whether the step was refused as a batch that a TRUNCATE, a DROP or a RENAME has passed.
+func (s *step) lostItsTable() bool {
+	return s.outcome == refused && strings.Contains(s.err.Error(), "RENAME of the table was accepted before")
+}
+
+// mayLoseItsTableTo reports whether other justifies that. It need not have succeeded, but must have come while s ran.
+func (s *step) mayLoseItsTableTo(other *step) bool {
+	takes := func(name string) bool {
+		return slices.Contains(other.place.empties, name) || strings.HasPrefix(other.text, "UNDROP TABLE "+name+" ")
+	}
+	return s.mayHaveNoRecord() && !other.precedes(s) && other.sent <= s.ended && slices.ContainsFunc(s.place.imports, takes)
+}
+
 // takesSkipped reports whether an unqueued removal picks a row whose key a later import has skipped.
 func (s *step) takesSkipped(t *table, picked []row) bool {
 	return s.place.unqueued && t.keyed && slices.ContainsFunc(t.changes, func(c pastChange) bool {

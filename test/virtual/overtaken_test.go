@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/testhook"
 )
 
 func (k *ticking) slowBatch(rows, options string, stall time.Duration) string {
@@ -37,5 +39,56 @@ func TestReplaceWhereWaitsForAnEarlierBatchThatHasBecomeAJob(t *testing.T) {
 		k.succeeds(k.send(2, k.batch("11,x,5 12,y,5", "replace_where = 'n = 5'")))
 		k.succeeds(earlier)
 		require.Equal(k, "3,c,6 11,x,5 12,y,5", k.rows())
+	})
+}
+
+var takers = []string{"TRUNCATE t", "RENAME TABLE t TO old, fresh TO t"}
+
+func TestABatchIsRefusedOnceALaterStatementHasTakenItsTable(t *testing.T) {
+	for _, taker := range takers {
+		for _, stall := range []time.Duration{5 * moment, 5 * time.Second} {
+			t.Run(fmt.Sprint(taker, " ", stall), func(t *testing.T) {
+				withTicks(t, func(k *ticking) {
+					execute(k.T, k.db, "CREATE TABLE fresh LIKE t")
+					earlier := k.send(1, k.slowBatch("1,a,1", "", stall))
+					execute(k.T, k.db, taker)
+					k.fails(earlier, "1213")
+					require.Empty(k, k.rows())
+				})
+			})
+		}
+	}
+}
+
+func TestABatchWaitsBehindAnEarlierStatementThatTakesItsTable(t *testing.T) {
+	for _, taker := range takers {
+		for _, delay := range []time.Duration{moment, 5 * time.Second} {
+			t.Run(fmt.Sprint(taker, " ", delay), func(t *testing.T) {
+				withTicks(t, func(k *ticking) {
+					execute(k.T, k.db, "CREATE TABLE fresh LIKE t")
+					release := testhook.Set("before-contend")
+					first := k.send(0, k.batch("1,a,1", "replace_where = 'n = 1'"))
+					taking := k.send(1, taker)
+					later := k.send(2, k.batch("2,b,2", ""))
+					time.Sleep(delay)
+					release()
+					k.succeeds(first)
+					_, _ = taking() // whose answer is no job
+					k.succeeds(later)
+					require.Equal(k, "2,b,2", k.rows())
+				})
+			})
+		}
+	}
+}
+
+func TestABatchOutlastsManyTruncatesOfAnotherTable(t *testing.T) {
+	withTicks(t, func(k *ticking) {
+		execute(k.T, k.db, "CREATE TABLE other LIKE t")
+		batch := k.send(1, k.slowBatch("1,a,1", "", 3*time.Second))
+		for range 40 {
+			execute(k.T, k.db, "TRUNCATE other")
+		}
+		k.succeeds(batch)
 	})
 }

@@ -160,7 +160,8 @@ func (g *Gateway) tryInTurn(ctx *sql.Context, stmt Statement, kind session.Kind)
 
 // lost reports whether a statement surely changed nothing, and may succeed on a new snapshot.
 func lost(err error) bool {
-	if errors.Is(err, txn.ErrUnknown) || errors.Is(err, backend.ErrLaterRow) || errors.Is(err, fence.ErrOvertaken) || skips.IsRefusal(err) {
+	wasPassed := errors.Is(err, fence.ErrOvertaken) || errors.Is(err, fence.ErrTableTaken)
+	if errors.Is(err, txn.ErrUnknown) || errors.Is(err, backend.ErrLaterRow) || wasPassed || skips.IsRefusal(err) {
 		return false
 	}
 	return fault.Is(err, fault.Conflict, fault.TooOld, fault.Unavailable, fault.NotLeader)

@@ -45,8 +45,13 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 	if job.Progress.Phase != "" {
 		job.Timeline = []PhaseStart{{job.Progress.Phase, now}}
 	}
-	if earlier, attached, err := Attach(tx, job); attached || err != nil {
-		return earlier, attached, err
+	earlier, attached, err := Attach(tx, job)
+	if attached {
+		return earlier, true, err
+	}
+	// This error comes first, since a statement that hears of a changed schema runs again, as a later one.
+	if err := cmp.Or(job.checkTableNotTaken(tx, table.ID, order.Last), err); err != nil {
+		return Job{}, false, err
 	}
 	if err := cmp.Or(checkConverted(tx), job.checkBacklog(tx), job.checkNotOvertaken(tx, order.Last)); err != nil {
 		return Job{}, false, err

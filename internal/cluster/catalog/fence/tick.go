@@ -142,7 +142,8 @@ func (j Job) memberJob(tx *kv.Tx, m Member) (Job, error) {
 		}
 		job.Ticket, job.Sent = place.Number, 0
 	}
-	return job, cmp.Or(j.checkFellow(job), job.Access.Locks.Check(tx), job.checkNotOvertaken(tx, j.Ticket))
+	return job, cmp.Or(j.checkFellow(job), job.Access.Locks.Check(tx),
+		job.checkNotOvertaken(tx, j.Ticket), job.checkTableNotTaken(tx, j.Table, j.Ticket))
 }
 
 func (j Job) heldMember(tx *kv.Tx, hold Hold) (Job, error) {

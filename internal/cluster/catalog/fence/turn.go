@@ -52,6 +52,7 @@ func TakeTurn(tx *kv.Tx, r Request, role order.Role, what string, names []order.
 	if err != nil {
 		return nil, err
 	}
+	noteDrop(tx, ticket)
 	if blocker := takeTurn(tx, ticket, r.Since); blocker != nil {
 		return blocker, nil
 	}
@@ -105,13 +106,14 @@ func Migrate(tx *kv.Tx, r Request, m Migration, permit access.Permit) (*order.Bl
 	if err != nil {
 		return nil, err
 	}
-	if m.turn != "" {
-		if _, err := m.turn.pass(tx); err != nil {
-			return nil, err
+	if m.turn == "" {
+		noteDrop(tx, ticket)
+		if blocker := blockerOf(tx, ticket, r.Since); blocker != nil {
+			wait(tx, ticket, r.Since)
+			return blocker, nil
 		}
-	} else if blocker := blockerOf(tx, ticket, r.Since); blocker != nil {
-		wait(tx, ticket, r.Since)
-		return blocker, nil
+	} else if _, err := m.turn.pass(tx); err != nil {
+		return nil, err
 	}
 	if err := permit.Check(tx); err != nil {
 		return nil, err
