@@ -78,6 +78,11 @@ func TestTheCheckerTellsSoundHistoriesFromDoctoredOnes(t *testing.T) {
 	inserts := at(3, 4, &step{tables: []string{"a"}, effect: func(m moment) []result {
 		return []result{commit(m, "a", change{m.step, nil, rowsOf("insert", 2).rows}, "")}
 	}}, "")
+	passed := func() *step {
+		s := failed(1, 4, importOf(load{table: "a", batch: rowsOf("x", 1)}), refused, "Error 1213: RENAME of the table was accepted before")
+		s.text += onlyFile
+		return s
+	}
 	first, removal := adds(0, 1, "a", 1), deletes(2, 3, 1)
 	stored := loadAnswer(1, 0, 0)
 
@@ -107,6 +112,9 @@ func TestTheCheckerTellsSoundHistoriesFromDoctoredOnes(t *testing.T) {
 			[]*step{corrects(loadAnswer(0, 1, 0)), adds(1, 2, "a", 1)}, []*step{corrects(loadAnswer(1, 0, 1)), adds(1, 2, "a", 1)},
 		},
 		"replace_where passes an earlier import": {[]*step{adds(0, 5, "a", 1), replaces(1)}, []*step{adds(0, 5, "a", 1), replaces(0)}},
+		"a batch is refused for an earlier TRUNCATE": {
+			[]*step{passed(), at(2, 3, truncateOf("a"), "")}, []*step{at(0, 3, truncateOf("a"), ""), passed()},
+		},
 		"an import passes a TRUNCATE": {
 			[]*step{at(0, 5, truncateOf("a"), ""), adds(1, 4, "a", 1), sees(6, "a", 1)},
 			[]*step{at(0, 5, truncateOf("a"), ""), adds(1, 4, "a", 1), sees(6, "a")},
