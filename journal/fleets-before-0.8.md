@@ -59,3 +59,22 @@ Admission let that backlog grow to 2,000. The expiry waited 151 s for the earlie
 
 `ee312ad1` gives a table up to three loaders, refuses what they cannot take, and holds a small node's bulk work back for a tick. Both causes showed only on one-core machines.
 The questions are whether the rush hour now ends with right sums while a zone is killed and a node and the elected meta restart, what the retired expiry takes, and how far the night is from the floor and from 0.7.0.
+
+**They do not.** At rush hour the night took 69 s and its corrections 109 s, and 3,500 batches were waiting as jobs when I stopped the run. That is worse than with one loader, though on machines a fifth slower.
+Batches still become jobs once they have waited, and nothing bounds those for the whole cluster. The faults were therefore tried in the busy hour. The floor was 12.7 s, and each column is one new cluster.
+
+| s, with 99% of batches in brackets | `ee312ad1` | 0.7.0, afterwards |
+|---|--:|--:|
+| Nights alone | 21.3, 21.8; 25.3, 21.8 | 28.9, 26.1 |
+| No job | (2.5) | (3.2) |
+| The night | 33.7 (7.1) | 38.1 (8.8) |
+| Corrections | 21.2 (4.3) | 16.0 (4.5) |
+| The expiry | 7.3 (3.6) | 157 (9.8) |
+| The index | 86 with the faults (44) | 50 with none, and with few batches left (4.8) |
+
+The first two nights are the rush hour's cluster's. 35 of 0.7.0's batches failed as bad input, probably because I had cut short the writing of their files on one machine. I stopped that run before its sums.
+
+A zone was killed as the index build began, and came back after 45 s. A node restarted at 15 s, and the elected meta at 30 s. The cluster did not stall, no batch failed, and the sums and CHECK TABLE passed.
+But the slowest read took 18 s, the slowest write 26 s and the slowest batch 45 s, and 30 writes lost their connection. I have not traced those waits.
+
+The corrections are slower than 0.7.0's. The guess that holding bulk work back would bring a tick beside the night down to 2 s was wrong.
