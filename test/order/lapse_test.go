@@ -16,6 +16,8 @@ import (
 
 // starveWriters overwrites row 7 from another node, so often that no write from the first gets through, until a job of the kind has begun.
 func (f *fixture) starveWriters(kind string) {
+	// Reserving the rows begins after as long as the job does, and could let the write through as a transaction first.
+	defer testhook.Set("never-reserve-rows")()
 	other := f.Nodes[1].DB("d")
 	for _, m := range f.Members() {
 		f.Delay(f.Nodes[0], m, 20*time.Millisecond)

@@ -22,6 +22,9 @@ type overwrites struct {
 
 // starve takes the error of a try, and reports whether the statement should reserve its rows.
 func (o *overwrites) starve(err error, isLast bool) bool {
+	if testhook.On("never-reserve-rows") {
+		return false
+	}
 	return txn.WasOverwritten(err) && (o.lengthen() || isLast)
 }
 
