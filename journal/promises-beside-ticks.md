@@ -7,11 +7,11 @@ A model that wrote none of this code ran `test/promises` at `4bdd8df9`, with see
 | Hold, quiet | Passed, 19,992 requests | Passed |
 | Hold, forgetting | 1 late of 1,626 | Passed |
 | Hold, remembering | 7 late of 1,594 | Passed |
-| Upheavals, zones | 5 late of 4,267 | Not run |
-| Upheavals, upgrade | Passed, 5,846 | Not run |
+| Upheavals, zones | 5 late of 4,267 | Passed, at `2a3fc5f9` |
+| Upheavals, upgrade | Passed, 5,846 | Passed, at `2a3fc5f9` |
 
 No run had a wrong row, count or order. The late requests took over 130 s, beside rewrites that kept advancing, or across a crash of all members.
-The second column is one control run, in which the same three clusters answered 67,109 requests. It supports the guess that the cores were the cause, but only for Hold.
+The second column is one control run of each with the same seed: 67,109 requests in Hold, and 22,289 in Upheavals. It supports the guess that the cores were the cause.
 
 ## Found and left
 
