@@ -62,6 +62,16 @@ groups:
         annotations:
           summary: No backup has succeeded for 26 hours.
 
+      - alert: BulkheadTaskStuck
+        # A changefeed's lag includes its every_seconds. One that makes no progress is failing.
+        expr: >-
+          (max by (cluster, kind, task) (bulkhead_task_failing) == 1 or max by (cluster, kind, task) (bulkhead_task_lag_seconds{kind!="changefeed"}) > 600)
+          unless max by (cluster, kind, task) (bulkhead_task_paused) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The {{ $labels.kind }} {{ $labels.task }} has an error, or is behind. Run `bulkhead {{ $labels.kind }}s {{ $labels.task }}`.
+
       - alert: BulkheadDiskFilling
         expr: predict_linear(bulkhead_disk_free_bytes[3d], 7 * 24 * 3600) < 0 and bulkhead_disk_free_bytes offset 1d
         for: 1h

@@ -64,7 +64,15 @@ One batch and 84 statements failed, about as many as were sent to the restarted 
 
 What remains is the full size: whether a night stays flat and within 1.5 floors there, and whether batches stay within 10 s beside an index over 45 billion rows, with the target's 4,000 statements a second.
 
-**The season failed at its third fault.** It ran once, at 4904775f, with metas of eight cores and 96 stores of two. [The manual](../docs/performance.md#thirty-nights-on-400-machines) has the steps before the index.
+**The season failed at its third fault.** It ran once, at 4904775f, with metas of eight cores and 96 stores of two. 29 nights took 27 to 46 s, with a median of 30.5, and the 30th was the season, while one lost machine's replicas were being rebuilt.
+Repeated with no traffic, the index took 158 s. The sums of the 43.5 billion rows were then right, in 149 s, and CHECK TABLE passed in 262 s.
+
+| s | The job | 99% of batches | Of reads | Of inserts |
+|---|--:|--:|--:|--:|
+| No job | | 14 | 0.5 | 0.6 |
+| The night | 67 | 13 | 0.5 | 0.8 |
+| A hundredth of it, sent again | 40 | 29 | 0.3 | 0.6 |
+| The oldest night's expiry | 197 | 22 | 0.4 | 0.7 |
 
 - **The floor is doubtful.** Its median was 19.8 s, on cold machines that were busy for 11.5 s of it. A second run gave no figure. By it the median night takes 1.54 floors, and by an earlier fleet's 12.9 s it takes 2.4.
   Release 0.5.0 took 26 to 31 s on that earlier fleet, with a quarter of the shards. So no gain is shown at this size. The build is 17 s of a night, against 9.5 on nine machines.

@@ -69,7 +69,7 @@ worker's session goes by the whole definition.
 
 ## Twenty million rows
 
-`FORMATS="csv parquet" test/backup/time.sh 20000000 --memory 512MiB` at `7c004974` gave [the manual's table](../docs/performance.md#backups-and-exports).
+`FORMATS="csv parquet" test/backup/time.sh 20000000 --memory 512MiB` at `7c004974` gave [the manual's table](measurements-0.6.md#backups-and-exports).
 On 32 idle cores at `52051434`, one run took 2.48 s for the import, 0.67 for its third index, 0.79 for the backup and
 1.56 for CSV. It was cut off before the restore. A run of 200 million rows there ended before its import did, for a
 cause that was not found. So that size is not measured.

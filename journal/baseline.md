@@ -1,7 +1,7 @@
 # The baseline, and where the time goes
 
 The baseline is commit `01e5c9d`, the first that ran the three jobs end to end. On a quiet 32-core machine, taking turns with
-PostgreSQL and with `83b8a9e` ([method](../docs/performance.md)):
+PostgreSQL and with `83b8a9e` ([method](measurements-0.6.md)):
 
 | `01e5c9d`, three runs | Seconds | CPU seconds |
 |---|---|---|

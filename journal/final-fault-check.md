@@ -1,7 +1,7 @@
 # The check of 0.6
 
 This release lets imports share a table, and adds backups, the past, row queues and queries on all nodes. Each came with tests by its own author, and those try one feature at a time.
-So a model that wrote none of that code wrote [`test/promises`](../docs/testing.md#a-second-opinion) from the manual. It races them all on one table, in the release build, while members fail.
+So a model that wrote none of that code wrote [`test/promises`](../test/promises/doc.go) from the manual. It races them all on one table, in the release build, while members fail.
 It found one loss of data, [in backups](#a-backup-that-was-taken-over-lost-imports), which is fixed, and one wrong flag, which is not.
 
 ## How it judges

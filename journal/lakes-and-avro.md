@@ -22,7 +22,7 @@ Tables that Spark, Java and Python had written were taken from the tests of delt
 | Iceberg tables of duckdb-iceberg | Most are damaged on purpose, and are refused. 14 gave PyIceberg's rows, and about 10 more did with the check of files' sizes off, since they had been edited by hand. Three differed because PyIceberg gives NULL for a partition of 0 or false. |
 | Iceberg's deletions | Position deletes by Spark and by Java left the rows that their files say, and a deletion vector left the expected count. |
 
-The [manual](../docs/performance.md#lakes-and-avro) has the times. The log costs nothing that could be measured. Avro takes 1.7 times the processor time of Parquet, since each value is spelt and parsed again.
+The [manual](measurements-0.6.md#lakes-and-avro) has the times. The log costs nothing that could be measured. Avro takes 1.7 times the processor time of Parquet, since each value is spelt and parsed again.
 
 Imports that use none of this were timed before and after 5372ea67, eight times each, on 2 million rows. The median processor time was 2.99 and 3.07 s for 2,000 CSV files, and 2.78 s both times for 40 Parquet files.
 Runs of one binary differed by a fifth or more. An earlier three, always in the same order, had shown the CSV files 14% slower.

@@ -188,3 +188,16 @@ Seconds of each run, with CPU seconds in brackets. The first three rows ran in t
 
 A limit of 28 s a run stopped `01e5c9d` twice during C, and once in its sums, so its answers were not checked.
 Against 0.5.0 the nights take 0.87 of the CPU, where the goal was 0.65. Their wall time is within its spread, since the shared disk sets it.
+
+## 0.8.0 against 0.7.0
+
+`bulkhead bench run` with no flags ran three times for each, in turn, on 32 idle cores with no untimed run first. Every run's sums and checks passed.
+
+| Seconds, and CPU seconds | 0.7.0 (`40f03082`) | `d0878a68` |
+|---|---|---|
+| A | 2.36, 1.87, 1.88; 50.0, 32.3, 32.2 | 1.78, 1.91, 1.94; 32.7, 33.4, 33.0 |
+| B | 2.43, 1.93, 2.03; 39.3, 33.5, 33.5 | 1.75, 1.90, 1.75; 34.7, 35.4, 34.0 |
+| C | 0.94, 1.05, 1.10; 18.9, 19.5, 19.6 | 0.93, 0.95, 1.08; 18.0, 17.7, 18.1 |
+| CHECK TABLE | 2.41, 2.03, 2.20 | 1.30, 1.28, 1.38 |
+
+The first run of 0.7.0 met a cold machine. Apart from it, an import takes 2% to 6% more processor time than before, and about the same time on the clock. The index takes 8% less processor time, and the check 40% less time.

@@ -71,7 +71,7 @@ It runs the catalog's transitions and the shards' scans of changes, but plays th
 
 ## Earlier and worse runs
 
-[The manual](../docs/performance.md#rewrites) has the current figures. Its 12.7 s for a new scale is twice what its CPU explains.
+[The manual](measurements-0.6.md#rewrites) has the current figures. Its 12.7 s for a new scale is twice what its CPU explains.
 At cd3bdcd5 one took 14.9, 11.7 and 17.3 s just after a backfill, where the import took 4.2 to 4.4 s.
 The conversion is not the cause. At b161dd06, six clusters ran both FORCE and a new scale, in either order. FORCE took 4.9, 5.1, 5.8, 6.4, 12.1 and 15.9 s, and the scale 5.0, 5.4, 5.6, 11.5, 14.2 and 14.9 s.
 In each slow run the cores idled for seconds after about 7 GB had been written, probably for the disk. In four of the five the job's timeline shows a second claim, as after a takeover, and it cost 40 CPU s more or over.

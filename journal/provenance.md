@@ -2,7 +2,7 @@
 
 ## The problem
 
-The promise that a night loads once is about rows, but 0.7.0's records were about jobs and ranges of keys. Every writer had to leave a note, a missing note doubled rows, and a broad one refused honest work. A removal, too, had to know which rows a later import had brought. So each row now has three hidden columns (`b2971e1b`): its origin, its ticket and its first key. [The storage format](../docs/storage-format.md#provenance) says what they hold.
+The promise that a night loads once is about rows, but 0.7.0's records were about jobs and ranges of keys. Every writer had to leave a note, a missing note doubled rows, and a broad one refused honest work. A removal, too, had to know which rows a later import had brought. So each row now has three hidden columns (`b2971e1b`): its origin, its ticket and its first key. [The storage format](../internal/data/schema/doc.go) says what they hold.
 
 They are ordinary columns that SQL does not list, as the hidden key already was. So pages, digests, backups, bounds and conditions needed no new case, and an old row gets them as it gets any added column.
 

@@ -58,6 +58,8 @@ A third of the DELETE is its two counts. The goal of 100 ns in all is missed on 
 
 ## What is left
 
+[A later entry](expiry-by-heads.md) takes up the first two.
+
 - Random and text keys, and batches whose ids lie among rows that stay, still get deletions. A ticket in every entry is the way to cover them.
 - A DELETE reads its stretch three times: once to judge it, and twice to count it.
 - An undo still compares each row with what the import left.

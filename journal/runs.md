@@ -40,7 +40,7 @@ One shard, 416,666 random keys of 16 characters a night, on a busy machine, one 
 | Scan, ns a key | 180 | 100 |
 | Unpacking 16 nights, ns a key | | 604 |
 
-The whole jobs are in [docs/performance.md](../docs/performance.md), and the pages themselves in [pages.md](pages.md).
+The whole jobs are in [the figures of 0.6.0](measurements-0.6.md), and the pages themselves in [pages.md](pages.md).
 
 ## What nearly went wrong
 

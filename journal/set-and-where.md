@@ -20,7 +20,7 @@ could overflow or warn, and the engine then takes that row. It works a row at a 
 since the closures already cost less than the measurement's noise.
 
 `TestShortcutsGiveWhatTheEngineGives` compares the two on seeded expressions. In 90,000 expressions of 40 rows each it found one mistake:
-the kernel's COALESCE rounded away a quotient's spare digits. The [manual](../docs/performance.md#set-and-where) has the times.
+the kernel's COALESCE rounded away a quotient's spare digits. The [manual](measurements-0.6.md#set-and-where) has the times.
 
 ## Meanings
 

@@ -23,7 +23,7 @@ and about 70 faults, and had no finding. The longest request took 17 s. With the
 
 ## What it costs
 
-The [manual](../docs/performance.md#several-tables) has the times: about those of two imports side by side. Each job but the last makes two more catalog writes.
+The [manual](measurements-0.6.md#several-tables) has the times: about those of two imports side by side. Each job but the last makes two more catalog writes.
 
 Imports of one table make no further call. Two of a million rows in turn took 6.5, 8.2 and 5.9 CPU seconds before the change, and 8.0, 6.4 and 6.9 after it.
 Two of 100 rows took 163, 198 and 239 ms before, and 265, 180 and 220 after. Each figure is a median, and the binaries took turns at a load average of 60 to 90, so this rules out only a large difference.

@@ -19,7 +19,7 @@ The first two were weighed on paper, not built.
 
 Actors are `iter.Pull` coroutines, so they read as plain sequential code and only one runs at a time. The logic that waits
 for locks and loads, and that collects, was tied to Raft and timers. A copy in the test would have proved nothing about
-it, so it moved to `store/unblock`. [docs/testing.md](../docs/testing.md#the-simulation) says what is real and what is played.
+it, so it moved to `store/unblock`. [docs/testing.md](../test/simulation/doc.go) says what is real and what is played.
 
 A schedule has about 3,100 steps. On four cores of a busy machine, 512 schedules took 22 s, with 1,291 published imports
 (512 of them after the faults), 499 published index builds, 3,638 takeovers and 1,413 crashes.

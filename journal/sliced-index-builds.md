@@ -66,7 +66,7 @@ Three nodes with one core each and 24 million rows showed part of it: 11.6 and 1
 | Each replica made the union filter again as slices came: 13% of the fleet's profile | No union covers the slices of a running build, and afterwards they count as one load. | Not timed: the small build has too few slices for a union |
 | Each slice costs the fleet about 0.6 s of waiting | Slices take at least 4 s, and a build that should be shorter and fits in memory is one slice. | Not timed. Such a build now loses all its work to a restart. |
 
-At 7c004974, on 60 million rows and 32 idle cores, the median build took 1.4 times 0.5.0's time and 1.2 times its CPU: [the figures](../docs/performance.md#migrations). So the goal of 1.2 times the time is still missed.
+At 7c004974, on 60 million rows and 32 idle cores, the median build took 1.4 times 0.5.0's time and 1.2 times its CPU: [the figures](measurements-0.6.md#migrations). So the goal of 1.2 times the time is still missed.
 The kills there came after 80% of the time, which is probably in the last slice or the count, so a kill in the middle of a slice may cost more. It has not been timed on a fleet again.
 
 The count at the end is 17% of what is left. Half of it unpacks keys, so counting hashes in place of merging would save about 5%, and was not built.

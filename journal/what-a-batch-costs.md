@@ -61,7 +61,7 @@ In a backlog, all sharers that lose a write read again. The next steps are one t
 
 ## What is left
 
-At 2bb2352a, in [one run beside one of 0.5.0](../docs/performance.md#batches-and-a-season), statements were faster with no job and beside the night, and slower beside the expiry and the build.
+At 2bb2352a, in [one run beside one of 0.5.0](measurements-0.6.md#batches-and-a-season), statements were faster with no job and beside the night, and slower beside the expiry and the build.
 Samples of one node's goroutines found them waiting for Raft's proposals and read barriers, and some for the shard's lock. Whether the disk or the apply loop holds those up was not found.
 
 A night beside a build took ten times its time alone, and batches 16 s, in one run whose host was contended. Without batches, on eight crowded cores, it took 3.8 times. The goal is twice.
@@ -70,7 +70,7 @@ Neither run was profiled. The build does not give way to a night, and a batch's 
 ## 50,000 batches
 
 Batches of 100 rows went into four shards from 12 clients, in 20 minutes on a crowded machine, at 773e974c. Each 5,000 cost the nodes 67 to 86 ms a batch, with no trend, so the check of loaded files is flat that far.
-[The manual](../docs/performance.md#batches-and-a-season) compares the table with one that was loaded at once. Nights of 80,000 files were not timed again.
+[The manual](measurements-0.6.md#batches-and-a-season) compares the table with one that was loaded at once. Nights of 80,000 files were not timed again.
 
 ## The marks of a loaded file
 

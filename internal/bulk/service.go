@@ -7,12 +7,15 @@ import (
 
 	"bulkhead/internal/bulk/change"
 	"bulkhead/internal/bulk/check"
+	"bulkhead/internal/bulk/feed"
 	"bulkhead/internal/bulk/imports"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/migrate"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/snapshot"
+	"bulkhead/internal/bulk/standing"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/tasks"
 )
 
 // Service is one node's part in bulk work. Statements go to its families.
@@ -23,6 +26,8 @@ type Service struct {
 	Migrations *migrate.Service
 	Snapshots  *snapshot.Service
 	Checks     *check.Service
+	Tasks      *standing.Service
+	Feeds      *feed.Service
 }
 
 // New registers the node's worker on its server.
@@ -35,7 +40,10 @@ func New(config job.Config) (*Service, error) {
 	*s = Service{
 		Service: runner, Imports: imports.New(runner), Changes: change.New(runner),
 		Migrations: migrate.New(runner), Snapshots: snapshot.New(runner), Checks: check.New(runner),
+		Tasks: standing.New(standing.Config{Node: config.Node, Catalog: config.Catalog, Server: config.Server, Client: config.Client}),
 	}
+	s.Feeds = feed.New(runner)
+	s.Tasks.Register(tasks.Changefeed, s.Feeds)
 	return s, nil
 }
 

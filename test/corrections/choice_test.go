@@ -214,7 +214,7 @@ func TestASerializableCopyThatIsTooLargeIsToldWhy(t *testing.T) {
 	f := fixtureOn(t, withHooks(t), parcels+", long_note MEDIUMTEXT")
 	f.load("", night(1, 0, 1000, "old"))
 	err := f.session(1, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE").
-		try("INSERT INTO t (id, night, long_note) SELECT id + 1000, 2, REPEAT('x', 70000) FROM t")
+		try("INSERT INTO t (id, night, long_note) SELECT id + 1000, 2, REPEAT('x', 110000) FROM t")
 	require.ErrorContains(t, err, "SERIALIZABLE")
 	require.Empty(t, f.jobs("insert"))
 }

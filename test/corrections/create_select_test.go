@@ -52,7 +52,6 @@ func TestCreateSelectTakesDeclarationsAndFailsWhole(t *testing.T) {
 		"CREATE TABLE u (code CHAR(2)) SELECT code FROM t":        1406,
 		"CREATE TABLE u SELECT * FROM t a JOIN t b USING (night)": 1060,
 		"CREATE TABLE u SELECT * FROM u":                          1146,
-		"CREATE TEMPORARY TABLE u SELECT 1":                       1235,
 	} {
 		err := f.try(statement)
 		require.Equal(t, code, testcluster.ErrorCode(err), "%s: %v", statement, err)

@@ -2,6 +2,7 @@ package corrections
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,6 +63,57 @@ func TestWhatTheGuardsOfAStatementStop(t *testing.T) {
 			}))
 			return f.lines("SELECT note FROM t")
 		}},
+		{"no-wait-for-corrections", "job-is-quicker", "[2,later]", "[1,old]", func(f *fixture) any {
+			var finish func() string
+			require.NoError(f.t, f.racing(f.importing("on_duplicate = 'replace'", night(1, 1, 2, "old")), "before-claim", func(f *fixture) {
+				_, finish = f.sendBatch(updating, night(2, 1, 2, "later"))
+			}))
+			finish()
+			return f.lines("SELECT night, note FROM t")
+		}},
+		{"no-wait-for-a-backfill", "write-as-job", "[later]", "[later+]", func(f *fixture) any {
+			defer f.Hook("backfill-any-rows", "node-1").Release()
+			var finish func() string
+			require.NoError(f.t, f.racing("UPDATE t SET note = CONCAT(note, '+')", "after-claim", func(f *fixture) {
+				_, finish = f.sendBatch(updating, night(2, 1, 2, "later"))
+			}))
+			finish()
+			return f.lines("SELECT note FROM t")
+		}},
+		{"no-refusal-of-passed-corrections", "always-group", "1213 [later]", "0 [new]", func(f *fixture) any {
+			batch := strings.Replace(f.importing("on_duplicate = 'replace'", night(1, 1, 2, "new")), "*.csv", "0000.csv", 1)
+			held := f.Hook("before-group")
+			done := f.begin(batch)
+			held.Reached()
+			f.update("id,note\n1,later")
+			held.Release()
+			return fmt.Sprint(testcluster.ErrorCode(<-done), " ", f.lines("SELECT note FROM t"))
+		}},
+		{"no-kept-ticket", "delete-as-job", "[2,new]", "[1,new]", func(f *fixture) any {
+			require.NoError(f.t, f.racing("UPDATE t SET night = night + 1 WHERE id = 1", "before-prewrite", func(f *fixture) {
+				f.update("id,note\n1,new")
+			}))
+			return f.lines("SELECT night, note FROM t")
+		}},
+		{"no-refusal-of-half-an-import", "always-group", "1213 [1 2 3]", "0 [1 3]", func(f *fixture) any {
+			f.exec("INSERT INTO t (id, night) VALUES (2, 9)")
+			err := f.racing("DELETE FROM t WHERE night NOT IN (SELECT id FROM (SELECT id FROM t) AS parents)", "before-prewrite", func(f *fixture) {
+				f.update("id,night\n2,3\n3,1")
+			})
+			return fmt.Sprint(testcluster.ErrorCode(err), " ", f.lines("SELECT id FROM t ORDER BY id"))
+		}},
+		{"no-refusal-of-lacking-reads", "job-is-quicker", "[old]", `[\N]`, func(f *fixture) any {
+			_ = f.try(f.sending("SET note = CONCAT(note, '+')", updating, "a.csv", "id\n1"))
+			return f.lines("SELECT note FROM t")
+		}},
+		{"wrongly-merged", "job-is-quicker", "[2,c1,old]", "[1,c1,old]", func(f *fixture) any {
+			_ = f.try(f.sending("", updating, "a.csv", "id,night\n1,2"))
+			return f.lines("SELECT night, code, note FROM t")
+		}},
+		{"unmerged-row", "job-is-quicker", "[20]", "[1]", func(f *fixture) any {
+			_ = f.try(f.importing(updating, night(2, 1, 21, "new")))
+			return f.lines("SELECT COUNT(*) FROM t")
+		}},
 		{"no-wait-for-takers", "delete-as-job", "[later]", "[]", func(f *fixture) any {
 			var finish func() string
 			require.NoError(f.t, f.racing("DELETE FROM t", "before-claim", func(f *fixture) {
@@ -79,6 +131,11 @@ func TestWhatTheGuardsOfAStatementStop(t *testing.T) {
 		{"no-order-of-replacements", "job-is-quicker", "[5]", "[1 5]", func(f *fixture) any {
 			f.exec(f.loading("REPLACE", "5,1,c1,first", "5,1,c5,second"))
 			return f.lines("SELECT id FROM t ORDER BY id")
+		}},
+		{"no-safe-updates-for-jobs", "delete-as-job", "[1]", "[]", func(f *fixture) any {
+			careful := f.session(1, "SET sql_safe_updates = 1")
+			_, _ = careful.db.ExecContext(f.t.Context(), "DELETE FROM t WHERE note = 'old'") // the rows tell
+			return f.lines("SELECT id FROM t")
 		}},
 		{"no-restored-variables", "job-is-quicker", "[2]", "[3]", func(f *fixture) any {
 			waiter := f.session(1, "SET @v = 0", "BEGIN", "SELECT id FROM t WHERE id = 9")

@@ -176,7 +176,7 @@ func TestReplaceWhereRefusesInputOfNoBytes(t *testing.T) {
 func TestOptionsThatMakeNoSenseAreRefused(t *testing.T) {
 	f := newFixture(t, parcels)
 	for options, want := range map[string]string{
-		"on_duplicate = 'merge'":                                           "want 'fail', 'replace' or 'skip'",
+		"on_duplicate = 'merge'":                                           "want 'fail', 'replace', 'update' or 'skip'",
 		"replace_where = ''":                                               "takes a condition",
 		"replace_where = 'night = 1 LIMIT 1'":                              "takes a condition",
 		"replace_where = 'night = 1; DROP TABLE t'":                        "takes a condition",

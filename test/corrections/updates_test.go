@@ -137,7 +137,7 @@ func TestAWriteThatIsTooLargeForATransactionBecomesAJob(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "id BIGINT PRIMARY KEY, night INT NOT NULL, code VARCHAR(40), note MEDIUMTEXT")
 	f.load("", night(1, 0, 1000, "short"))
-	err := f.try("UPDATE IGNORE t SET note = REPEAT('x', 70000)")
+	err := f.try("UPDATE IGNORE t SET note = REPEAT('x', 110000)")
 	require.Equal(t, 1197, testcluster.ErrorCode(err))
 	require.ErrorContains(t, err, "cannot run as a job either: a job with REPLACE, IGNORE")
 	require.EqualValues(t, 1000, f.exec("UPDATE t SET note = REPEAT('x', 70000)"))

@@ -48,6 +48,28 @@ func TestNightsExpireAmongEverythingElse(t *testing.T) {
 	}
 }
 
+// Nothing is purged, so CHECK TABLE meets retirements that are older than any snapshot.
+func TestOldRetirementsPassTheirCheck(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			virtual.Test(t, virtual.Config{Seed: seed, Shards: 2, Limit: 10 * time.Hour}, func(t *testing.T, cluster *virtual.Cluster) {
+				m := newModel(t, cluster, seed)
+				testhook.Set("keep-retired")
+				for range *rounds / 10 {
+					m.importNight()
+					for range 3 {
+						operations[m.IntN(len(operations))](m)
+					}
+					m.expire()
+					time.Sleep(2 * retention)
+					m.audit()
+				}
+			})
+		})
+	}
+}
+
 // row has a NULL for a u of 0.
 type row struct{ id, night, u, customer, tag int64 }
 

@@ -4,6 +4,7 @@ package expiry
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -53,4 +54,21 @@ func TestAWholeNightGoesWithoutAFile(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The screening has not counted a row that is replaced by its key alone.
+func TestARowThatStaysInAStretchCanBeReplacedBesideIt(t *testing.T) {
+	virtual.Test(t, virtual.Config{Shards: 3}, func(t *testing.T, cluster *virtual.Cluster) {
+		m := newModel(t, cluster, 1)
+		var night []row
+		for i := range 3000 {
+			night = append(night, m.newRow(1+int64(i%100/99)))
+		}
+		m.load(night, "")
+		again := night[1499]
+		again.night = 1
+		maps.DeleteFunc(m.rows, func(_ int64, r row) bool { return r.night == 1 })
+		m.load([]row{night[0], again}, "WITH replace_where = 'night = 1', on_duplicate = 'replace'")
+		m.audit()
+	})
 }

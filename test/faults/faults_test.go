@@ -1,7 +1,5 @@
 //go:build linux
 
-// Package faults breaks real clusters while jobs and clients run, and has an
-// independent checker judge what the clients saw. docs/testing.md describes it.
 package faults
 
 import (

@@ -34,7 +34,7 @@ func (f *fixture) checkTable() string {
 func TestFaultyIndexBuildIsNotPublished(t *testing.T) {
 	f, load := startMutant(t)
 	f.exec(load)
-	for _, fault := range []string{"short-scan", "altered-entry", "wrong-column", "empty-filters"} {
+	for _, fault := range []string{"short-scan", "altered-entry", "wrong-column", "empty-filters", "filter-short-of-a-key"} {
 		hook := f.Hook(fault)
 		_, err := f.db.Exec(addIndex)
 		require.ErrorContains(t, err, refused, fault)

@@ -166,7 +166,7 @@ func TestLostRepliesRepeatNothing(t *testing.T) {
 		job, attached, err := lossy.Submit(ctx, catalog.Job{Kind: catalog.Import, Database: table.Database, TableName: table.Name, Coordinator: 1})
 		require.NoError(t, err)
 		require.Equal(t, []any{round + 1, false}, []any{job.ID, attached})
-		job, _, err = lossy.Claim(ctx, job.Hold(), catalog.Claim{Table: table.ID, Generation: round + 2})
+		claimed, _, err := lossy.Claim(ctx, job.Hold(), catalog.Claim{Table: table.ID, Generation: round + 2})
 		require.NoError(t, err)
 		require.NoError(t, lossy.Publish(ctx, job.Hold(), catalog.Publication{}))
 
@@ -175,7 +175,7 @@ func TestLostRepliesRepeatNothing(t *testing.T) {
 		table, _ = view.TableByID(table.ID)
 		published, err := c.catalog.Job(ctx, job.ID) // a load gets its version as it is published
 		require.NoError(t, err)
-		require.Greater(t, published.Version, job.Version)
+		require.Greater(t, published.Version, claimed.Version)
 		require.Equal(t, published.Version, table.LastLoad)
 	}
 	mu.Lock()

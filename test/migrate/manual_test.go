@@ -19,5 +19,5 @@ func TestTheSQLReferencesExamplesRun(t *testing.T) {
 	}
 	require.Contains(t, c.text("SHOW CREATE TABLE freight.staging"), "by_hub")
 	require.Contains(t, c.text("SHOW GRANTS FOR nightly"), "LOCK TABLES")
-	c.exec("DROP DATABASE freight", "DROP USER nightly")
+	c.exec("DROP DATABASE freight", "DROP USER nightly, analyst")
 }

@@ -37,7 +37,11 @@ type game struct {
 	audited  state
 	loads    list[load]
 	undoable list[*step]
+	piped    list[*step]
 	stories  []string
+	// feeds follow the tables with a primary key, in some games.
+	feeds     []*feed
+	metronome *metronome
 }
 
 // fresh returns a number that is larger than any before.
@@ -63,6 +67,8 @@ func play(t *testing.T, cluster *virtual.Cluster, s settings, checked func(befor
 	g := &game{cluster: cluster, operations: s.operations, coverage: newCoverage()}
 	director := &client{Rand: rand.New(rand.NewPCG(s.seed, 2))}
 	g.setUp(t, director)
+	g.planFeeds(s.seed)
+	g.planMetronome(s.seed)
 	judge := newChecker(g.audited)
 	judge.rest = func() { time.Sleep(time.Second) } // or the watchdog would take its search for a member that spins
 	for n := range s.rounds + 1 {
@@ -106,6 +112,9 @@ func (g *game) setUp(t *testing.T, director *client) {
 			testhook.Set(hook)
 		}
 	}
+	if testhook.On("guests-ask-owners") {
+		testhook.Set("always-relay")
+	}
 	if testhook.On("small-slices") {
 		testhook.Set("small-ledger-shares")
 	}
@@ -118,7 +127,7 @@ func (g *game) setUp(t *testing.T, director *client) {
 		g.dbs = append(g.dbs, db)
 	}
 	g.store = pick(director, "file://", bucket, bucket)
-	statements := []string{"CREATE DATABASE " + database}
+	statements := []string{"CREATE DATABASE " + database, "CREATE DATABASE " + viewsDatabase}
 	g.audited = state{}
 	ownKey := pick(director, "", ", seq BIGINT AUTO_INCREMENT PRIMARY KEY")
 	for _, name := range tableNames {
@@ -126,8 +135,8 @@ func (g *game) setUp(t *testing.T, director *client) {
 		if name == unkeyedTable {
 			key = ownKey
 		}
-		statements = append(statements, fmt.Sprintf("CREATE TABLE %s.%s (id BIGINT NOT NULL, night INT NOT NULL, u BIGINT NOT NULL, v BIGINT NOT NULL, "+
-			"crc BIGINT NOT NULL, pad TEXT NOT NULL%s, KEY by_night (night))", database, name, key))
+		statements = append(statements, fmt.Sprintf("CREATE TABLE %s.%s (id BIGINT NOT NULL, night INT NOT NULL DEFAULT 0, u BIGINT NOT NULL, "+
+			"v BIGINT NOT NULL DEFAULT 0, crc BIGINT NOT NULL, pad TEXT NOT NULL%s, KEY by_night (night))", database, name, key))
 		g.audited[name] = emptyTable(name)
 	}
 	g.forgets = director.oneIn(4)
@@ -163,6 +172,8 @@ func (c *client) conclude() []*step {
 	c.findJobs()
 	c.checkBatches()
 	c.audit()
+	c.followFeeds(settled)
+	c.checkMetronome()
 	time.Sleep(time.Millisecond) // so that the next round's past begins after this one
 	return c.history(settled)
 }

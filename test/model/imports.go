@@ -15,6 +15,10 @@ func (c *client) runImport(loads ...load) *step {
 	for i, l := range loads {
 		if l.table == unkeyedTable {
 			loads[i].onDuplicate = "" // which needs the input to give the primary key
+		} else if l.onDuplicate == "update" && l.source != "" { // whose WHERE may read the night
+			loads[i].omits = "v"
+		} else if l.onDuplicate == "update" {
+			loads[i].omits = pick(c, "v", "v", "night")
 		}
 		if l.source == "" {
 			c.loads.add(l)
@@ -78,7 +82,7 @@ func importAgain(again string) func(*client) {
 		if earlier.batch.name == "" {
 			earlier.batch = c.newBatch(c.smallShape())
 		}
-		c.runImport(load{table: c.table, batch: earlier.batch, again: again, onDuplicate: pick(c, "", "", "skip", "replace")})
+		c.runImport(load{table: c.table, batch: earlier.batch, again: again, onDuplicate: pick(c, "", "", "skip", "replace", "update")})
 	}
 }
 
@@ -94,7 +98,7 @@ func copyTable(c *client) {
 	case l.picks.fits != nil && c.oneIn(2):
 		l.replaces = &l.picks
 	case l.source != unkeyedTable: // of two rows with one key, either might win
-		l.onDuplicate = pick(c, "", "skip", "replace")
+		l.onDuplicate = pick(c, "", "skip", "replace", "update")
 	}
 	c.runImport(l)
 }
@@ -102,7 +106,7 @@ func copyTable(c *client) {
 func importIntoTwo(c *client) {
 	c.runImport(
 		load{table: c.table, batch: c.slowBatch(c.anyShape())},
-		load{table: c.otherTable(), batch: c.newBatch(c.smallShape()), onDuplicate: pick(c, "", "", "replace")})
+		load{table: c.otherTable(), batch: c.newBatch(c.smallShape()), onDuplicate: pick(c, "", "", "replace", "update")})
 }
 
 func loadData(c *client) {

@@ -15,8 +15,10 @@ type load struct {
 	picks  condition
 
 	onDuplicate string
-	replaces    *condition
-	label       string
+	// omits is the column, if any, that the column list leaves out. Its default is 0.
+	omits    string
+	replaces *condition
+	label    string
 	// again is empty, reload or skip_loaded.
 	again string
 }
@@ -28,9 +30,13 @@ func loadAnswer[T int | int64](stored, keptOut, removed T) string {
 }
 
 func (l load) text() string {
-	text, options := fmt.Sprintf("INTO %s FROM %s", l.table, l.batch.url), []string{"ignore_unknown_columns"}
+	target := l.table
+	if l.omits != "" {
+		target += " (" + strings.Replace(columns, ", "+l.omits+",", ",", 1) + ")"
+	}
+	text, options := fmt.Sprintf("INTO %s FROM %s", target, l.batch.url), []string{"ignore_unknown_columns"}
 	if l.source != "" {
-		text = fmt.Sprintf("INTO %s FROM TABLE %s", l.table, l.source)
+		text = fmt.Sprintf("INTO %s FROM TABLE %s", target, l.source)
 	}
 	if l.picks.fits != nil {
 		text += " WHERE " + l.picks.text
@@ -55,7 +61,7 @@ func importOf(loads ...load) *step {
 	s := &step{text: "IMPORT " + strings.Join(mapped(loads, load.text), " ALSO ")}
 	for _, l := range loads {
 		s.tables, s.place.imports = append(s.tables, l.table), append(s.place.imports, l.table)
-		s.refusals = append(s.refusals, refusedIf(`\breload\b`, l.mayRepeatRows))
+		s.refusals = append(s.refusals, refusedIf(`\breload\b`, l.mayRepeatRows), refusedIf(duplicateKey.String(), l.meetsItsCopy))
 		if l.source != "" {
 			s.tables, s.readsEarlier = append(s.tables, l.source), true
 		} else {
@@ -71,7 +77,7 @@ func importOf(loads ...load) *step {
 	}
 	s.refusals = append(s.refusals, refusedIf(`removes rows of the table was accepted before`, func(moment) bool { return s.mayHaveNoRecord() }))
 	if len(loads) == 1 {
-		s.place.keys = mapped(loads[0].batch.rows, idOf)
+		s.place.keys, s.place.onDuplicate = mapped(loads[0].batch.rows, idOf), loads[0].onDuplicate
 	}
 	s.effect = func(m moment) []result {
 		results := loads[0].effect(m)
@@ -129,9 +135,9 @@ func (l load) effect(m moment) (results []result) {
 	if known == surely {
 		return results
 	}
-	input := l.input(m)
+	input, overwrites := l.input(m), l.onDuplicate == "replace" || l.onDuplicate == "update"
 	atRisk := where(t.rows, func(stored row) bool {
-		return l.replaces != nil && l.replaces.fits(stored) || l.onDuplicate == "replace" && t.keyed && indexOfKey(input, stored.id) >= 0
+		return l.replaces != nil && l.replaces.fits(stored) || overwrites && t.keyed && indexOfKey(input, stored.id) >= 0
 	})
 	for _, removable := range m.step.notLater(atRisk) {
 		results = append(results, l.store(m, input, removable))
@@ -155,7 +161,9 @@ func (l load) store(m moment, input, removed []row) result {
 		}
 		if replaced := indexOfKey(removed, r.id); settles && replaced >= 0 {
 			r.identity, r.replacement = removed[replaced].identity, r.identity
+			r = l.over(removed[replaced], r)
 		} else {
+			r = l.over(row{importer: r.importer}, r)
 			brought = append(brought, r)
 		}
 		added = append(added, r)
@@ -165,6 +173,17 @@ func (l load) store(m moment, input, removed []row) result {
 	if l.again != "reload" && l.replaces == nil {
 		// A reload that ran at the same time may count as the second load, even if it was published first.
 		r.wrong = storedTwice(brought, where(kept, func(r row) bool { return r.importer == nil || !r.importer.reloads || r.importer.ended < m.step.sent }))
+	}
+	return r
+}
+
+// over gives an input row what it keeps of the one under it. As through an UPDATE, a row stays the import's that brought it.
+func (l load) over(under, r row) row {
+	switch l.omits {
+	case "v":
+		r.v, r.importer = under.v, under.importer
+	case "night":
+		r.night, r.importer = under.night, under.importer
 	}
 	return r
 }
@@ -201,6 +220,11 @@ func (l load) mayRepeatRows(m moment) bool {
 	if l.again == "skip_loaded" && t.knows(l.batch.name) != never {
 		return true // it never guesses
 	}
+	// Any older row of the source may be one of a correction's file: see the known issues.
+	isSharedCorrection := func(r record) bool { return r.by.mayHaveMetRows() && t.knows(r.name) != never }
+	if l.source != "" && len(l.input(m)) > 0 && slices.ContainsFunc(m.read[l.source].records, isSharedCorrection) {
+		return true
+	}
 	return slices.ContainsFunc(l.input(m), func(r row) bool {
 		return slices.ContainsFunc(t.rows, func(kept row) bool {
 			// Where keys are made up, an INSERT may have put one of the file's rows back.
@@ -208,6 +232,17 @@ func (l load) mayRepeatRows(m moment) bool {
 			return putBack || r.sharesSource(kept)
 		})
 	})
+}
+
+// mayHaveMetRows reports whether a step is a correction, unless its answer says that it only added rows.
+func (s *step) mayHaveMetRows() bool {
+	return strings.Contains(s.text, "on_duplicate") && s.answer != loadAnswer(len(s.place.keys), 0, 0)
+}
+
+// meetsItsCopy reports whether skip_loaded must read a file that the table has had under another name, and finds some of its keys.
+func (l load) meetsItsCopy(m moment) bool {
+	isCopy := func(r record) bool { return r.name == l.batch.name && r.by.renames }
+	return l.again == "skip_loaded" && slices.ContainsFunc(m.now[l.table].records, isCopy) && l.store(m, l.input(m), nil).state.hasDuplicate()
 }
 
 func (r row) sharesSource(other row) bool {

@@ -80,11 +80,11 @@ func toggleUniqueIndex(c *client) {
 }
 
 func toggleColumn(c *client) {
-	c.toggle(func(t *table) *bool { return &t.hasColumn }, "ADD COLUMN extra INT NOT NULL DEFAULT 7", "DROP COLUMN extra")
+	c.toggle(func(t *table) *bool { return &t.hasColumn }, "ADD COLUMN extra BIT(5) NOT NULL DEFAULT 7", "DROP COLUMN extra")
 }
 
 func rewrite(c *client) {
-	change := pick(c, "FORCE", "MODIFY v DECIMAL(18,0) NOT NULL, FORCE", "MODIFY v BIGINT NOT NULL, FORCE")
+	change := pick(c, "FORCE", "MODIFY v DECIMAL(18,0) NOT NULL DEFAULT 0, FORCE", "MODIFY v BIGINT NOT NULL DEFAULT 0, FORCE")
 	c.exec(altering(c.table, fmt.Sprintf("ALTER TABLE %s %s", c.table, change), func(moment, *table) {}))
 }
 

@@ -13,6 +13,8 @@ type place struct {
 	// imports are the tables that it imports into, and keys the primary keys that it is known to bring.
 	imports []string
 	keys    []int64
+	// onDuplicate is that option of an import into one table.
+	onDuplicate string
 	// removes is the table of a DELETE or a replace_where, which takes the rows that fit.
 	removes string
 	fits    func(row) bool
@@ -22,6 +24,8 @@ type place struct {
 	undoes *step
 	// empties are the names whose tables a TRUNCATE or a RENAME takes away.
 	empties []string
+	// unknown marks a step that the cluster sends by itself, at any time before it ends.
+	unknown bool
 }
 
 // precedes reports whether s surely had its place before other was sent.
@@ -98,7 +102,9 @@ func (s *step) waitsFor(earlier *step, now state) bool {
 		hasItsKey := func(r row) bool {
 			return s.answer != skippedAnswer && now[name].keyed && slices.Contains(s.place.keys, r.id)
 		}
+		corrects := earlier.place.onDuplicate != "" && earlier.answer != attachedAnswer && slices.Contains(earlier.place.imports, name)
 		return slices.Contains(earlier.place.empties, name) ||
+			s.place.onDuplicate == "update" && s.answer != skippedAnswer && (corrects || earlier.place.removes == name) ||
 			s.place.removes == name && slices.Contains(earlier.place.imports, name) ||
 			slices.ContainsFunc(earlier.doomed(name, now[name]), hasItsKey)
 	})

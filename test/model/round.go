@@ -44,6 +44,7 @@ type round struct {
 	steering   wait.Mutex
 	cancels    atomic.Bool
 	backingUp  sync.Map
+	piping     sync.Map
 	steps      list[*step]
 	newBatches list[*step]
 	notes      list[string]
@@ -144,6 +145,7 @@ func (c *client) settle() {
 		c.cluster.AwaitServing()
 		time.Sleep(15 * time.Second) // for leases, elections and verdicts of slowness
 	}
+	c.pausePipelines()
 	for began := time.Now(); ; time.Sleep(200 * time.Millisecond) {
 		jobs := c.unfinishedJobs()
 		if len(jobs) == 0 {
@@ -228,7 +230,7 @@ func (r *round) history(settled time.Duration) (steps []*step) {
 			continue
 		}
 		s.placed = cmp.Or(s.placed, s.ended)
-		if s.sent+placeWithin < min(r.faultAt, r.unsteadyAt) {
+		if s.sent+placeWithin < min(r.faultAt, r.unsteadyAt) && !s.place.unknown {
 			s.placed = min(s.placed, s.sent+placeWithin)
 		}
 		if s.asOf != 0 {

@@ -1,6 +1,3 @@
-// Package model mixes every operation on rows, through SQL alone, on a cluster with a virtual clock and faults.
-// It then looks for an order of the statements in which a plain model gives every answer that the clients got.
-// The model shares no code with the product. To add an operation, see operations.go.
 package model
 
 import (

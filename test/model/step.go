@@ -22,6 +22,8 @@ type step struct {
 	place    place
 	// reloads says that it may store rows a second time.
 	reloads bool
+	// renames says that its files are copies of a batch's, under other names.
+	renames bool
 	// batches names the files that it imports, each with its table.
 	batches []string
 

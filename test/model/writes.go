@@ -163,11 +163,16 @@ func upsert(c *client) {
 
 // insertSelect makes new rows, however much they look like their sources.
 func insertSelect(c *client) {
-	source, picks, by := pick(c, tableNames...), ofNight(c.Int64N(nights)), c.newOffset()
-	name := c.table
+	source := pick(c, tableNames...)
+	c.insertFrom(source, source)
+}
+
+// insertFrom copies rows of a table, which the statement reads under a name.
+func (c *client) insertFrom(source, known string) {
+	name, picks, by := c.table, ofNight(c.Int64N(nights)), c.newOffset()
 	c.write(&step{
 		text: fmt.Sprintf("INSERT INTO %s (%s) SELECT id + %d, night, u + %[3]d, v, 0, '' FROM %s WHERE %s AND id %% 2 = 0",
-			name, columns, by, source, picks.text),
+			name, columns, by, known, picks.text),
 		tables: []string{name, source}, readsEarlier: true,
 		effect: func(m moment) []result {
 			var added []row

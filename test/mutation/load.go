@@ -28,6 +28,7 @@ var load = []Mutation{
 	{"altered-entry", "data/codec/derive.go", "			return columns.Column{Field: field, Cells: keys.Cells", "if MUTATED { keys.Text[keys.Cells[n-1].End()-2] ^= 1 }\n return columns.Column{Field: field, Cells: keys.Cells"},
 	{"wrong-column", "data/codec/derive.go", "	column = len(primary.pageFields())", "if MUTATED && position == 2 { position = 1 }\n	column = len(primary.pageFields())"},
 	{"wrongly-generated", "data/codec/generated.go", "vectors[position].Set(", "if MUTATED && row == n-1 { g.value.Int++ }\nvectors[position].Set("},
+	{"filter-short-of-a-key", "data/packed/write.go", "	bits := uint(filterBits)\n", "if MUTATED && len(w.hashes) > 0 { w.hashes = w.hashes[:len(w.hashes)-1] }\n	bits := uint(filterBits)\n"},
 	{"empty-filters", "data/packed/write.go", ".InsertBulk(w.hashes)\n", ".InsertBulk(w.hashes); if MUTATED { clear(filter) }\n"},
 
 	// These take a check out, to show that CHECK TABLE would still find what got past it.

@@ -53,16 +53,23 @@ func refusal(t *testing.T, db *sql.DB, text string) string {
 var examples = map[string]string{
 	"schema change": "ALTER TABLE d.t ADD m INT", "UNDROP TABLE": "UNDROP TABLE d.u", "account change": "CREATE USER u",
 	"member change": "DRAIN NODE 'node-1'", "SET GLOBAL": "SET GLOBAL replicas = 3", "ACCEPT LOSS": "ACCEPT LOSS",
+	"FINISH UPGRADE": "FINISH UPGRADE", "GIVE UP META": "GIVE UP META 'meta-1'",
 	"IMPORT INTO": "IMPORT INTO d.t FROM 'file://a.csv'", "LOAD DATA": "LOAD DATA LOCAL INFILE 'a.csv' INTO TABLE d.t",
 	"SEND LOCAL INFILE": "SEND LOCAL INFILE 'a.csv' FOR TABLE d.t",
+	"CREATE PIPELINE":   "CREATE PIPELINE d.p AS IMPORT INTO d.t FROM 'file://*.csv'", "RETRY PIPELINE": "RETRY PIPELINE d.p",
 	"CANCEL IMPORT JOB": "CANCEL IMPORT JOB 1", "PAUSE IMPORT JOB": "PAUSE IMPORT JOB 1",
 	"RESUME IMPORT JOB": "RESUME IMPORT JOB 1", "UNDO IMPORT JOB": "UNDO IMPORT JOB 1",
 	"BACKUP": "BACKUP TABLE d.t TO 'file://b'", "RESTORE": "RESTORE TABLE d.t FROM 'file://b'",
 	"EXPORT": "EXPORT INTO 'file://e' FROM TABLE d.t", "DROP BACKUPS": "DROP BACKUPS IN 'file://b' BEFORE '2020-01-01'",
+	"CREATE CHANGEFEED": "CREATE CHANGEFEED f FOR TABLE d.t INTO 'file://f'",
+
 	"CHECK TABLE": "CHECK TABLE d.t", "SHOW BACKUPS": "SHOW BACKUPS IN 'file://b'", "SHOW CLUSTER STATUS": "SHOW CLUSTER STATUS",
 	"SHOW GRANTS": "SHOW GRANTS FOR root", "SHOW IMPORT ERRORS": "SHOW IMPORT ERRORS 1", "SHOW IMPORT JOB": "SHOW IMPORT JOB 1",
 	"SHOW IMPORT JOBS": "SHOW IMPORT JOBS", "SHOW IMPORT QUEUE": "SHOW IMPORT QUEUE",
-	"SHOW INDEX": "SHOW INDEX FROM d.t WHERE Key_name <> ''", "SHOW LOSSES": "SHOW LOSSES",
+	"SHOW INDEX": "SHOW INDEX FROM d.t WHERE Key_name <> ''", "SHOW LOSSES": "SHOW LOSSES", "SHOW CREATE VIEW": "SHOW CREATE VIEW d.v",
+	"CREATE EVENT": "CREATE EVENT d.e ON SCHEDULE EVERY 1 DAY DO SELECT 1", "ALTER EVENT": "ALTER EVENT d.e DISABLE",
+	"PAUSE task": "PAUSE EVENT d.e", "RESUME task": "RESUME EVENT d.e", "DROP task": "DROP EVENT d.e",
+	"SHOW CREATE task": "SHOW CREATE EVENT d.e", "SHOW tasks": "SHOW EVENTS", "step of a task": "",
 	"INSERT": "INSERT INTO d.t SELECT n + 1 FROM d.t", "UPDATE": "UPDATE d.t SET n = 2", "DELETE": "DELETE FROM d.t",
 	"SET": "", "refusal": "", // which do nothing
 }
@@ -71,7 +78,8 @@ func TestEachStatementIsDeniedAndAuditedAsItDeclares(t *testing.T) {
 	t.Parallel()
 	require.ElementsMatch(t, slices.Collect(maps.Keys(statement.Declarations)), slices.Collect(maps.Keys(examples)))
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
-	resultOf(t, cluster.DB(1), "CREATE DATABASE d", "CREATE TABLE d.t (n INT)",
+	resultOf(t, cluster.DB(1), "CREATE DATABASE d", "CREATE TABLE d.t (n INT)", "CREATE EVENT d.e ON SCHEDULE AT '2037-01-01' DO SELECT 1",
+		"CREATE PIPELINE d.p AS IMPORT INTO d.t FROM 'file://none/*.csv'", "CREATE VIEW d.v AS SELECT n FROM d.t",
 		"IMPORT INTO d.t FROM '"+cluster.WriteFile("a.csv", []byte("n\n1\n"))+"'")
 	nobody, filer := newAccount(t, cluster, "nobody", ""), newAccount(t, cluster, "filer", "", "FILE ON *.*")
 	began := func() int { return strings.Count(cluster.Log("node-1"), `"statement began"`) }

@@ -25,6 +25,7 @@ func TestAlertsFireOnRecordedSeries(t *testing.T) {
 func TestAlertsUseMetricsThatExist(t *testing.T) {
 	s := newSession(t, shared.Get(t))
 	s.run("import", "t", s.file(1, 10)).exits(0)
+	s.run("sql", "CREATE EVENT watched ON SCHEDULE EVERY 1 DAY DO SELECT 1").exits(0)
 	rules, err := os.ReadFile("../../deploy/alerts.yml")
 	require.NoError(t, err)
 	names := regexp.MustCompile(`bulkhead_\w+`).FindAllString(string(rules), -1)

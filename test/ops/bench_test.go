@@ -21,6 +21,8 @@ func TestDemo(t *testing.T) {
 	require.Contains(t, out, "published 50,000 rows from 100 files")
 	require.Contains(t, out, "The table has 50,100 rows")
 	require.Regexp(t, `1062.*by_invoice`, out)
+	require.Regexp(t, `oslo/2.csv +failed: .*line 2`, out)
+	require.Contains(t, out, "The table has 50,400 rows")
 }
 
 func TestBench(t *testing.T) {

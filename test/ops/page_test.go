@@ -15,6 +15,7 @@ import (
 
 	"bulkhead/internal/app/console"
 	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/bulk/standing"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/storage/health"
 	"bulkhead/test/unmet"
@@ -115,7 +116,8 @@ func TestPageShows400NodesOnOneScreen(t *testing.T) {
 	}
 	report.Nodes[136].State, report.Shards[2000] = health.Down, health.Degraded
 	pages := console.New("node", "test", "secret")
-	pages.ShowCluster(func(context.Context) (*health.Report, error) { return report, nil }, func(context.Context) ([]catalog.Job, error) { return nil, nil })
+	pages.ShowCluster(func(context.Context) (*health.Report, error) { return report, nil }, func(context.Context) ([]catalog.Job, error) { return nil, nil },
+		func(context.Context) ([]standing.Status, error) { return nil, nil })
 	server := httptest.NewServer(pages)
 	defer server.Close()
 

@@ -303,3 +303,73 @@ func TestDoctoredInvoicesAreCaught(t *testing.T) {
 		}
 	}
 }
+
+// requireCaught has a sound record pass, and each doctored one get its verdict.
+func requireCaught[R Record](t *testing.T, sound func() R, all map[Verdict]map[string]func(R)) {
+	require.Empty(t, sound().Judge())
+	for verdict, doctorings := range all {
+		for name, doctor := range doctorings {
+			t.Run(name, func(t *testing.T) {
+				record := sound()
+				doctor(record)
+				requireVerdict(t, record, verdict)
+			})
+		}
+	}
+}
+
+func TestDoctoredDropsAreCaught(t *testing.T) {
+	whole := Tally{2, 20}
+	requireCaught(t, func() *Drops {
+		return &Drops{
+			Files:    map[int]Drop{1: {Tally: whole}, 2: {Tally: whole, Bad: true}, 3: {Tally: whole, Written: time.Unix(7, 0)}},
+			Stocks:   []Stock{{during(5, 6, Done), map[int]Tally{1: whole}}, {during(9, 10, Done), map[int]Tally{1: whole, 3: whole}}},
+			Listings: []Listing{{during(3, 4, Done), map[int]string{1: "loaded", 2: "failed"}}, {during(7, 8, Done), map[int]string{3: "waiting"}}},
+		}
+	}, map[Verdict]map[string]func(*Drops){
+		Partial: {
+			"a file loads twice":          func(r *Drops) { r.Stocks[1].Files[1] = Tally{4, 40} },
+			"a bad file loads":            func(r *Drops) { r.Stocks[1].Files[2] = whole },
+			"a file shows before it came": func(r *Drops) { r.Stocks[0].Files[3] = whole },
+		},
+		Stale: {
+			"a loaded file has no rows": func(r *Drops) { delete(r.Stocks[0].Files, 1) },
+			"a waiting file has rows":   func(r *Drops) { r.Listings[1].States[1] = "waiting" },
+		},
+		Impossible: {"a file is passed over": func(r *Drops) { delete(r.Stocks[1].Files, 3) }},
+		Unexpected: {"a sound file fails": func(r *Drops) { r.Listings[1].States[3] = "failed" }},
+	})
+}
+
+func TestDoctoredChimesAreCaught(t *testing.T) {
+	at := func(second int64) time.Time { return time.Unix(second, 0) }
+	requireCaught(t, func() *Chimes {
+		return &Chimes{
+			Runs: []Run{{at(1), at(1), Done}, {at(3), at(4), Retry}, {at(6), at(6), Unknown}, {at(8), at(9), Unknown}},
+			Rows: []Chime{{at(1), 0}, {at(7), 1}}, Pauses: []Pause{{Before: 2, After: 2}},
+		}
+	}, map[Verdict]map[string]func(*Chimes){
+		LostUpdate: {"two runs overlap": func(r *Chimes) { r.Rows[1].Earlier = 0 }},
+		Impossible: {
+			"a run acts twice":       func(r *Chimes) { r.Rows = append(r.Rows, Chime{at(8), 2}) },
+			"a time runs twice":      func(r *Chimes) { r.Runs[3].Due = at(6) },
+			"a failed run acts":      func(r *Chimes) { r.Rows[1].At = at(5) },
+			"a confirmed run is not": func(r *Chimes) { r.Runs[3].Outcome = Done },
+			"a run is not listed":    func(r *Chimes) { r.Runs = r.Runs[1:] },
+			"a paused event acts":    func(r *Chimes) { r.Pauses[0].Before = 1 },
+		},
+	})
+}
+
+func TestDoctoredChargesAreCaught(t *testing.T) {
+	requireCaught(t, func() *Charges {
+		return &Charges{Meters: *soundMeters(), Fed: [][]int{{0, 0}, {1, 0}, {2, 1}}, Last: []int{2, 1}}
+	}, map[Verdict]map[string]func(*Charges){
+		Stale: {
+			"a correction undoes another": func(r *Charges) { r.Readings[1].Value = 0 },
+			"a step goes back":            func(r *Charges) { r.Fed[0][1] = 1 },
+		},
+		LostUpdate: {"the feed skips a change": func(r *Charges) { r.Last[1] = 2 }},
+		Partial:    {"rows disagree": func(r *Charges) { r.Flaws = []string{"two states"} }},
+	})
+}

@@ -30,6 +30,7 @@ var (
 	duration = flag.Duration("promises", 0, "begin new rounds and faults for this long")
 	seed     = flag.Uint64("seed", 1, "fixes the data, the stories and the faults, but not the timing")
 	plays    = flag.String("games", "", "what a busy cluster plays at once, with commas, in place of its usual games")
+	also     = flag.String("also", "", "what a busy cluster plays besides, with commas")
 	keep     = flag.Bool("keep", false, "keep the logs of a run that passes too")
 	hooks    = flag.String("hooks", "", "test hooks to set throughout, with commas, in a build that has them")
 	without  = flag.String("without", "", "guards of package mutation to take out, with commas, to see the check fail")
@@ -86,9 +87,9 @@ func TestPromisesOutlastUpheavals(t *testing.T) {
 	})
 }
 
-// chosenGames returns those of the flag, or else the usual ones.
+// chosenGames returns those of the flag, or else the usual ones, and any that are played besides.
 func chosenGames(t *testing.T, usual string) (chosen []game) {
-	for name := range strings.SplitSeq(cmp.Or(*plays, usual), ",") {
+	for name := range strings.SplitSeq(strings.TrimSuffix(cmp.Or(*plays, usual)+","+*also, ","), ",") {
 		require.Contains(t, games, name)
 		chosen = append(chosen, games[name])
 	}
@@ -101,6 +102,7 @@ type game func(c *cluster, name string, random *rand.Rand) Record
 var games = map[string]game{
 	"table": playTable, "invoices": playInvoices, "trails": playTrails, "tickets": playTickets, "meters": playMeters,
 	"lakes": playLakes, "swaps": playSwaps, "flood": playFlood, "rush": playRush,
+	"drops": playDrops, "chimes": playChimes, "charges": playCharges,
 }
 
 func check(t *testing.T, c *cluster, seed uint64, strikeUntil func(striker, time.Time), lanes ...game) {

@@ -1,5 +1,3 @@
-// Package promises checks the manual's promises from outside, while members fail. Its clients know only the
-// binary and the MySQL protocol, and its models share no code with the product or with package faults.
 package promises
 
 import (

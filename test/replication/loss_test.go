@@ -244,3 +244,25 @@ func TestASurvivorThatWasAwayIsNotTakenToHaveTheLastWrites(t *testing.T) {
 	c.Restart("node-1")
 	require.Zero(t, c.count(1))
 }
+
+// Lost rows leave no deletions, so a feed that went on would keep them for ever.
+func TestAChangefeedFailsAfterALossIsAccepted(t *testing.T) {
+	c := start(t, testcluster.Options{Shards: 2, Hooks: true})
+	c.exec(1, "CREATE CHANGEFEED f FOR TABLE t INTO 'file://feed' WITH every_seconds = 1")
+	awaitFeed := func(wanted string) {
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			assert.Regexp(collect, wanted, c.lines(1, "SHOW CHANGEFEEDS")[0])
+		}, time.Minute, 50*time.Millisecond)
+	}
+	awaitFeed("^f running 1 ")
+	putOldBack := c.copyFolders(threeNodes...)
+	c.exec(1, "INSERT INTO t VALUES (1, 'a')")
+	awaitFeed("^f running 2 ")
+	c.awaitRecords(threeNodes...)
+	putOldBack()
+	c.requireLost()
+	c.acceptLoss(1)
+	awaitFeed("^f paused 2 ")
+	c.exec(1, "RESUME CHANGEFEED f")
+	awaitFeed("^f failed 2 .*a loss of data has been accepted")
+}

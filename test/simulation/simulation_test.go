@@ -1,5 +1,3 @@
-// Package simulation runs the protocol's real code under seeded schedules of faults,
-// and checks what happened against a plain model. See docs/testing.md.
 package simulation
 
 import (

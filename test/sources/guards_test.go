@@ -203,6 +203,11 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 			c.run("UNDO IMPORT JOB " + c.job("%s", copyToFresh)["job_id"])
 			return swapInFresh
 		},
+		"no-doubt-of-a-copy-of-some-columns": func(c *client) string {
+			c.run(notes, "CREATE TABLE fresh LIKE t", "INSERT INTO t VALUES (1, 'a')", copyToFresh, "UPDATE t SET note = 'b'")
+			c.run("IMPORT INTO fresh (id) FROM TABLE t WITH on_duplicate = 'update'")
+			return swapInFresh
+		},
 	} {
 		t.Run(guard, func(t *testing.T) {
 			c := connect(t, cluster)

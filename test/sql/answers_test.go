@@ -22,20 +22,23 @@ func TestAnswersAsMySQL(t *testing.T) {
 	require.NotEmpty(t, scripts)
 	for _, script := range scripts {
 		t.Run(filepath.Base(script), func(t *testing.T) {
-			text, err := os.ReadFile(script)
-			require.NoError(t, err)
-			c := connect(t)
-			for step := range strings.Lines(strings.ReplaceAll(string(text), "\n    ", "\t")) {
-				statement, want, _ := strings.Cut(strings.TrimSuffix(step, "\n"), "\t")
-				if code, err := strconv.ParseUint(strings.TrimPrefix(want, "ERROR "), 10, 16); err == nil && want[0] == 'E' {
-					c.fails(uint16(code), statement)
-				} else if got := c.query(statement); strings.Contains(statement, "order by") {
-					assert.Equal(t, want, got, statement)
-				} else {
-					assert.Equal(t, slices.Sorted(strings.FieldsSeq(want)), slices.Sorted(strings.FieldsSeq(got)), statement)
-				}
-			}
+			connect(t).follow(script)
 		})
+	}
+}
+
+func (c client) follow(script string) {
+	text, err := os.ReadFile(script)
+	require.NoError(c.t, err)
+	for step := range strings.Lines(strings.ReplaceAll(string(text), "\n    ", "\t")) {
+		statement, want, _ := strings.Cut(strings.TrimSuffix(step, "\n"), "\t")
+		if code, err := strconv.ParseUint(strings.TrimPrefix(want, "ERROR "), 10, 16); err == nil && want[0] == 'E' {
+			c.fails(uint16(code), statement)
+		} else if got := c.query(statement); strings.Contains(statement, "order by") {
+			assert.Equal(c.t, want, got, statement)
+		} else {
+			assert.Equal(c.t, slices.Sorted(strings.FieldsSeq(want)), slices.Sorted(strings.FieldsSeq(got)), statement)
+		}
 	}
 }
 
@@ -49,11 +52,10 @@ func TestWhatWouldBeAnsweredWronglyIsRefused(t *testing.T) {
 		"SELECT EXTRACT(WEEK FROM '0000-01-05')":             "year 0",
 		"SELECT YEAR('2026-00-00')":                          "month or day",
 		"SELECT REGEXP_SUBSTR('a\\n', 'a$')":                 "line ends",
-		"SET sql_safe_updates = 1":                           "sql_safe_updates",
 		"SELECT n FROM w GROUP BY n WITH ROLLUP":             "WITH ROLLUP",
 		"SELECT 1 FROM w WHERE n > ALL (SELECT 1)":           "ALL",
 		"WITH c AS (SELECT UUID()) SELECT 1 FROM c, c d":     "second use",
-		"SELECT MAKEDATE(2026, 1)":                           "MAKEDATE",
+		"SELECT MAKETIME(1, 2, 3)":                           "MAKETIME",
 		"DELETE IGNORE FROM w":                               "DELETE IGNORE",
 		"DELETE FROM w WHERE s <> CONVERT('é' USING latin1)": "latin1",
 		"SELECT CHAR(160 USING latin1)":                      "latin1",

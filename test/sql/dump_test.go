@@ -17,6 +17,12 @@ import (
 
 // program runs one of MySQL's commands on the client's database, and returns what it prints.
 func (c client) program(name, input string, options ...string) string {
+	output, err := c.tryProgram(name, input, options...)
+	require.NoError(c.t, err)
+	return output
+}
+
+func (c client) tryProgram(name, input string, options ...string) (string, error) {
 	config, err := mysql.ParseDSN(c.cluster.DSN(2, c.database))
 	require.NoError(c.t, err)
 	host, port, err := net.SplitHostPort(config.Addr)
@@ -26,8 +32,21 @@ func (c client) program(name, input string, options ...string) string {
 	command.Args = append(append(command.Args, options...), c.database)
 	command.Env, command.Stdin, command.Stderr = append(os.Environ(), "MYSQL_PWD="+config.Passwd), strings.NewReader(input), &complaints
 	output, err := command.Output()
-	require.NoError(c.t, err, complaints.String())
-	return string(output)
+	if err != nil {
+		err = fmt.Errorf("%w: %s", err, &complaints)
+	}
+	return string(output), err
+}
+
+func TestADumpAtItsDefaultsIsToldItsFlags(t *testing.T) {
+	c := connect(t, keys)
+	_, message := c.fails(1235, "FLUSH TABLES WITH READ LOCK")
+	require.Contains(t, message, "mydumper --no-locks --threads 1")
+	if _, err := exec.LookPath("mysqldump"); err != nil {
+		unmet.Skip(t, "mysqldump is not installed")
+	}
+	_, err := c.tryProgram("mysqldump", "")
+	require.ErrorContains(t, err, "--single-transaction --skip-add-locks")
 }
 
 // restored takes the client's database through the manual's dump into a new one.

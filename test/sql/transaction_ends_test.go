@@ -38,7 +38,7 @@ func TestSetAssignsAllOrNothing(t *testing.T) {
 	c.fails(1242, "SET @x = 5, autocommit = 0, @y = (SELECT id FROM n)")
 	c.gives("2,1", "SELECT @x, @@autocommit")
 	c.do("SET autocommit = 0", "INSERT INTO n VALUES (3)")
-	c.fails(1235, "SET autocommit = 1, sql_safe_updates = 1")
+	c.fails(1235, "SET autocommit = 1, sql_auto_is_null = 1")
 	c.do("COMMIT")
 	c.on(2).gives("3", "SELECT COUNT(*) FROM n")
 }

@@ -122,8 +122,11 @@ const notSupported = 1235
 // spareZeros matches the end of a fraction.
 var spareZeros = regexp.MustCompile(`(\.\d*[1-9])0+"|\.0+"`)
 
-func (p pair) compare(ctx context.Context, s Statement) Finding {
-	got, gotErr := answer(ctx, p[0], s.spelling(asOf))
+func (p pair) compare(ctx context.Context, s Statement) Finding { return p.compareWith(ctx, s, s) }
+
+// compareWith gives the subject a statement of its own, which means the same.
+func (p pair) compareWith(ctx context.Context, own, s Statement) Finding {
+	got, gotErr := answer(ctx, p[0], own.spelling(asOf))
 	if isRefusal(gotErr) { // the reference must not carry it out either
 		return Finding{Refused, s.Text, gotErr.Error(), ""}
 	}

@@ -175,14 +175,27 @@ func TestTransactionPastTheLimitIsRefusedAndOneWithinItCommits(t *testing.T) {
 	const erTooLarge = 1197
 	f := on(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, code MEDIUMTEXT)")
 	f.exec(f.importOf(1000))
-	const noJob = "UPDATE IGNORE t SET code = REPEAT('x', 70000) LIMIT 1000"
-	require.Equal(t, erTooLarge, testcluster.ErrorCode(run(f.dbs[0], noJob)))
+	// The nodes' 1 GiB allows 102 MiB. At 64 MiB an autocommit write looks for a job.
+	const noJob = "UPDATE IGNORE t SET code = REPEAT('x', %d) LIMIT 1000"
+	require.Equal(t, erTooLarge, testcluster.ErrorCode(run(f.dbs[0], fmt.Sprintf(noJob, 110_000))))
 	tx := f.begin(0)
-	require.Equal(t, erTooLarge, testcluster.ErrorCode(run(tx, "UPDATE t SET code = REPEAT('x', 70000) LIMIT 1000")))
+	err := run(tx, "UPDATE t SET code = REPEAT('x', 110000) LIMIT 1000")
+	require.Equal(t, erTooLarge, testcluster.ErrorCode(err))
+	require.ErrorContains(t, err, "With autocommit on and no BEGIN, a statement of this kind runs as a job")
 	require.NoError(t, tx.Commit())
 	f.gives("SELECT MAX(LENGTH(code)) FROM t", "5")
-	f.exec("UPDATE t SET code = REPEAT('x', 60000)")
-	f.gives("SELECT SUM(LENGTH(code)) FROM t", "60000000")
+
+	tx = f.begin(0)
+	require.NoError(t, run(tx, "INSERT INTO t SELECT id + 1000000, REPEAT('x', 100000) FROM t"))
+	err = run(tx, "INSERT INTO t VALUES (-1, REPEAT('x', 8000000))")
+	require.Equal(t, erTooLarge, testcluster.ErrorCode(err))
+	require.ErrorContains(t, err, "each statement commits by itself")
+	require.NoError(t, tx.Commit())
+	f.gives("SELECT SUM(LENGTH(code)) FROM t WHERE id >= 1000000", "100000000")
+
+	f.exec("DELETE FROM t WHERE id >= 1000000")
+	f.exec(fmt.Sprintf(noJob, 70_000))
+	f.gives("SELECT SUM(LENGTH(code)) FROM t", "70000000")
 }
 
 func TestPausedGatewayCannotCommitAfterOthersGaveUpOnIt(t *testing.T) {
@@ -198,4 +211,27 @@ func TestPausedGatewayCannotCommitAfterOthersGaveUpOnIt(t *testing.T) {
 	f.Resume("node-1")
 	require.Equal(t, erRetry, testcluster.ErrorCode(<-commit))
 	f.gives("SELECT SUM(balance) FROM account", "2000")
+}
+
+// Replicas hold locks in memory, so a node must not send them ever more before the earlier ones are gone.
+func TestALargeCommitWaitsForTheLocksOfEarlierOnesAndASmallOneDoesNot(t *testing.T) {
+	t.Parallel()
+	f := on(t, testcluster.Start(t, testcluster.Options{Hooks: true}), "CREATE TABLE t (id INT PRIMARY KEY, code MEDIUMTEXT)")
+	f.exec(f.importOf(1000))
+	// Two of these pass the 153 MiB that nodes of 1 GiB allow together.
+	const large = "INSERT INTO t SELECT id + %d, REPEAT('x', 82000) FROM t WHERE id < 1000000"
+	first := f.begin(0)
+	require.NoError(t, run(first, fmt.Sprintf(large, 1_000_000)))
+	hook := f.Hook("before-cleanup", "node-1")
+	require.NoError(t, first.Commit())
+	hook.Reached()
+
+	second, commit := f.begin(0), make(chan error, 1)
+	require.NoError(t, run(second, fmt.Sprintf(large, 2_000_000)))
+	go func() { commit <- second.Commit() }()
+	require.NoError(t, run(f.dbs[0], "INSERT INTO t VALUES (-1, 'small')"))
+	require.Never(t, func() bool { return len(commit) > 0 }, 4*time.Second, 50*time.Millisecond)
+	hook.Release()
+	require.NoError(t, <-commit)
+	f.gives("SELECT COUNT(*) FROM t", "3001")
 }

@@ -72,6 +72,18 @@ func TestTheLastReleaseIsUpgradedOneMemberAtATime(t *testing.T) {
 	c.run("SET GLOBAL bulk_rate_limit = 1000")
 	require.NoError(t, sendNight(3, ", detached"))
 	for _, name := range []string{"node-3", "meta-1", "node-2", "node-1"} {
+		if name == "node-1" {
+			_, err := c.DB(2).Exec("CREATE EVENT early ON SCHEDULE EVERY 1 SECOND DO SELECT 1")
+			require.ErrorContains(t, err, "upgrade finish")
+			query(t, c.DB(2), "SHOW EVENTS")
+			for _, statement := range []string{
+				"CREATE TABLE early (a BIT)", "CREATE TABLE early (a FLOAT(8,2))", "CREATE TABLE early (a TEXT CHARSET ascii)",
+				"ALTER TABLE counters ADD a BIT", "CREATE DATABASE early CHARSET utf8", "SET GLOBAL long_query_time = 1",
+			} {
+				_, err := c.DB(2).Exec(statement)
+				require.ErrorContains(t, err, "upgrade finish", statement)
+			}
+		}
 		replace(name, this)
 	}
 	c.run("SET GLOBAL bulk_rate_limit = DEFAULT")

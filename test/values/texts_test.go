@@ -32,6 +32,8 @@ func columns() (all []column) {
 		add(dice.word, "CHAR(3)"+collate, "VARCHAR(3)"+collate, "ENUM('a','é1','ss','2','')"+collate)
 	}
 	add(func(d dice) string { return d.spoil(d.json(3)) }, "JSON")
+	add(dice.number, "FLOAT(6,2)", "DOUBLE(12,4)")
+	add(dice.word, "VARCHAR(3) CHARSET utf8mb3", "CHAR(3) CHARSET ascii", "TINYTEXT CHARSET utf8mb3", "ENUM('a','é1','ss','2','') COLLATE utf8mb3_unicode_ci")
 	return all
 }
 

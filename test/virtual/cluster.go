@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,6 +26,8 @@ import (
 // Config describes a cluster. Every field has a default.
 type Config struct {
 	Nodes, Shards int
+	// Zones, if set, get the nodes in turn.
+	Zones int
 	// Memory is each node's. It sizes their parts, but the process has no limit.
 	Memory int64
 	// Seed fixes the delays of packets, and what a power loss takes. Go's scheduler still varies from run to run.
@@ -74,6 +77,9 @@ func start(t *testing.T, folder string, config Config) *Cluster {
 	}
 	for i := range config.Nodes {
 		c.Nodes = append(c.Nodes, add(fmt.Sprint("node-", i+1)))
+		if config.Zones > 0 {
+			c.Nodes[i].Zone = fmt.Sprint("zone-", i%config.Zones+1)
+		}
 	}
 	c.Meta = add("meta-1")
 	c.startObjectStore()
@@ -133,4 +139,11 @@ func (c *Cluster) WriteFile(name, content string) {
 // KeepIfFailed saves a file beside the members' log.
 func (c *Cluster) KeepIfFailed(name string, content []byte) {
 	assert.NoError(c.t, os.WriteFile(filepath.Join(c.folder, name), content, 0o600))
+}
+
+// Logged counts how often the members' log has a text.
+func (c *Cluster) Logged(text string) int {
+	log, err := os.ReadFile(filepath.Join(c.folder, logFile))
+	assert.NoError(c.t, err)
+	return strings.Count(string(log), text)
 }

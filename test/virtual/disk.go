@@ -26,6 +26,8 @@ type disk struct {
 	// beforeSync, if set, is called with mu held.
 	beforeSync func()
 	syncs      atomic.Int64
+	// bytesRead counts those of the files that are opened only to read.
+	bytesRead atomic.Int64
 }
 
 // overwritten is what a file had before a write.
@@ -46,6 +48,24 @@ func (d *disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, option
 
 func (d *disk) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return d.open(func() (vfs.File, error) { return d.FS.ReuseForWrite(old, name, category) })
+}
+
+func (d *disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	opened, err := d.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return readFile{opened, d}, nil
+}
+
+type readFile struct {
+	vfs.File
+	disk *disk
+}
+
+func (f readFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.disk.bytesRead.Add(int64(len(p)))
+	return f.File.ReadAt(p, offset)
 }
 
 func (d *disk) open(open func() (vfs.File, error)) (vfs.File, error) {

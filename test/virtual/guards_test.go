@@ -50,3 +50,18 @@ func TestTheShortcutsOfAReadNeedTheirGuards(t *testing.T) {
 		})
 	}
 }
+
+func TestTemporaryTablesNeedTheirGuards(t *testing.T) {
+	t.Parallel()
+	if mutation.Rerun(t) {
+		return
+	}
+	Test(t, Config{}, func(t *testing.T, c *Cluster) {
+		testhook.Set("lost-temporary-table-hides-nothing")
+		testhook.Set("temporary-table-goes-before-its-transaction")
+		require.NotContains(t, outlivesItsTable(t, c), "was lost")
+		r := newReader(t, c.Nodes[1].DB("d"))
+		r.execute("BEGIN", "CREATE TEMPORARY TABLE u SELECT 1 n", "DROP TEMPORARY TABLE u")
+		require.Contains(t, r.ask("COMMIT"), "Error")
+	})
+}

@@ -22,7 +22,7 @@ const memberPort, sqlPort, httpPort = 4100, 4000, 4080
 
 // Member is a node or the meta, with the machine that it has to itself. Only one goroutine at a time may start and end it.
 type Member struct {
-	Name string
+	Name, Zone string
 	// LostWrites counts the unsynced writes that its power losses have taken.
 	LostWrites atomic.Int64
 
@@ -90,7 +90,7 @@ func (m *Member) run(ctx context.Context, member node.Member) error {
 	}
 	return node.RunNode(ctx, node.Config{
 		Member: member, Advertise: member.Listen, Metas: []string{c.Meta.addr(memberPort)}, SQL: m.addr(sqlPort),
-		Machine: m.Name, Memory: c.config.Memory, FileRoot: c.Files,
+		Zone: m.Zone, Machine: m.Name, Memory: c.config.Memory, FileRoot: c.Files,
 	})
 }
 

@@ -141,5 +141,7 @@ func TestAReadByKeyFollowsDefinitionsGrantsAndTransactions(t *testing.T) {
 		check("|{e true}")
 		execute(t, c.Nodes[1].DB(""), "REVOKE SELECT ON *.* FROM guest")
 		check("denied")
+		execute(t, c.Nodes[1].DB(""), "DROP USER guest")
+		check("Error 1045")
 	})
 }

@@ -1,5 +1,3 @@
-// Package virtual runs a real cluster in one process, on the virtual clock of testing/synctest. Time passes only while
-// every goroutine waits, so minutes of faults take seconds, and a busy machine changes no timeout.
 package virtual
 
 import (

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/app/sqlclient"
@@ -30,10 +31,19 @@ type ticking struct {
 	files atomic.Int64
 }
 
+// withTicks plays once as a small cluster would, and once as a large one.
 func withTicks(t *testing.T, play func(k *ticking)) {
 	t.Parallel()
+	t.Run("direct", func(t *testing.T) { withHooks(t, play, "always-group") })
+	t.Run("relayed", func(t *testing.T) { withHooks(t, play, "always-group", "always-relay") })
+}
+
+func withHooks(t *testing.T, play func(k *ticking), hooks ...string) {
+	t.Parallel()
 	Test(t, Config{}, func(t *testing.T, c *Cluster) {
-		testhook.Set("always-group")
+		for _, hook := range hooks {
+			testhook.Set(hook)
+		}
 		execute(t, c.Nodes[0].DB(""), "CREATE DATABASE d", "CREATE TABLE d.t (id BIGINT PRIMARY KEY, code VARCHAR(8) UNIQUE, n INT, KEY (n))")
 		k := &ticking{Cluster: c, T: t, db: c.Nodes[0].DB("d")}
 		require.Empty(t, k.rows())
@@ -133,6 +143,10 @@ func TestBatchesOfOneTickAreCountedAndUndoneApart(t *testing.T) {
 		k.succeeds(k.undo(first)) // although two of its rows were written in a tick of which other members stand
 		k.succeeds(k.undo(plain))
 		require.Equal(k, "15,m,3", k.rows())
+		k.fails(k.undo(plain), "has already undone")
+		k.fails(k.undo(replaced), "has already undone")
+		k.succeeds(k.undo(skipped))
+		k.fails(k.undo(skipped), "has already undone")
 	})
 }
 
@@ -356,37 +370,35 @@ func TestStalledBatchesKeepNoOtherOut(t *testing.T) {
 	})
 }
 
-func TestBatchesGoToOtherLoadersOnceOneIsFullAndAreThenRefused(t *testing.T) {
+func TestALoaderTakesABurstAndRefusesAtOnceWhatWouldWaitLong(t *testing.T) {
 	t.Parallel()
 	Test(t, Config{Shards: 1}, func(t *testing.T, c *Cluster) {
-		const batches, rows = 120, 1500 // more than three loaders of so small a table keep waiting
+		const burst, late, rows = 60, 6, 1500 // which fill several ticks of so small a table
 		testhook.Set("always-group")
 		defer noneAlone()()
 		createTable(t, c)
-		release := testhook.Set("before-group")
-		refusals := make([]error, batches)
-		var sending sync.WaitGroup
-		for i := range batches {
+		send := func(i int) error {
 			c.WriteFile(fmt.Sprint(i, ".csv"), nightFile(i, rows))
-			sending.Go(func() {
-				_, refusals[i] = c.Nodes[i%3].DB("d").Exec(fmt.Sprintf("IMPORT INTO t FROM 'file://%d.csv'", i))
-			})
+			_, err := c.Nodes[i%3].DB("d").Exec(fmt.Sprintf("IMPORT INTO t FROM 'file://%d.csv'", i))
+			return err
+		}
+		release := testhook.Set("before-group")
+		var sending sync.WaitGroup
+		for i := range burst {
+			sending.Go(func() { assert.NoError(t, send(i)) })
 			time.Sleep(time.Millisecond)
 		}
-		time.Sleep(moment)
+		time.Sleep(5 * time.Second)
+		began := time.Now()
+		for i := range late {
+			require.ErrorContains(t, send(burst+i), "1297")
+		}
+		require.Less(t, time.Since(began), time.Second)
 		release()
 		sending.Wait()
-		loaded := 0
-		for _, refusal := range refusals {
-			if refusal == nil {
-				loaded++
-			} else {
-				require.ErrorContains(t, refusal, "1297")
-			}
-		}
-		require.Greater(t, loaded, batches/2)
-		require.Less(t, loaded, batches)
-		require.Equal(t, loaded*rows, count(t, c.Nodes[0].DB("d"), "SELECT COUNT(*) FROM t"))
+		time.Sleep(time.Second)
+		require.NoError(t, send(burst))
+		require.Equal(t, (burst+1)*rows, count(t, c.Nodes[0].DB("d"), "SELECT COUNT(*) FROM t"))
 	})
 }
 

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"bulkhead/internal/app/shipments"
 	"bulkhead/internal/app/sqlclient"
 	"bulkhead/internal/base/fault"
@@ -94,13 +96,44 @@ func (p *partners) send(ctx context.Context, db *sql.DB, number int) error {
 // settle returns what all batches add to the table. One that failed may have been loaded all the same,
 // so it is first sent again.
 func (p *partners) settle(ctx context.Context) (shipments.Sums, error) {
+	err := p.sendAgain(ctx, func(ctx context.Context, number int) error {
+		_, err := p.insist(ctx, number)
+		return err
+	})
+	if err != nil {
+		return shipments.Sums{}, err
+	}
+	return p.extras.sums(ctx, len(p.sent))
+}
+
+// sendAgain sends many unsettled batches at once, since an overloaded run leaves thousands, and each waits for a tick.
+// A correction follows its source.
+func (p *partners) sendAgain(ctx context.Context, send func(ctx context.Context, number int) error) error {
+	const atOnce = 100
+	sending, ctx := errgroup.WithContext(ctx)
+	sending.SetLimit(atOnce)
+	loaded := map[int]chan struct{}{}
 	for number := range p.sent {
 		if !p.isUnsettled(number) {
 			continue
 		}
-		if _, err := p.insist(ctx, number); err != nil {
-			return shipments.Sums{}, fmt.Errorf("batch %d: %w", number, err)
-		}
+		batch, done := p.extras.batch(number), make(chan struct{})
+		source := loaded[batch.Source]
+		loaded[number] = done
+		sending.Go(func() error {
+			if batch.Resent > 0 && source != nil {
+				select {
+				case <-source:
+				case <-ctx.Done():
+					return context.Cause(ctx)
+				}
+			}
+			if err := send(ctx, number); err != nil {
+				return fmt.Errorf("batch %d: %w", number, err)
+			}
+			close(done)
+			return nil
+		})
 	}
-	return p.extras.sums(ctx, len(p.sent))
+	return sending.Wait()
 }

@@ -138,6 +138,7 @@ func (r *run) playSeason(ctx context.Context) (err error) {
 		return err
 	}
 	s.outcome.CPUSeconds, s.outcome.LaterCPUSeconds = round(after.cpu-before.cpu), round(settled.cpu-after.cpu)
+	fmt.Fprintln(s.Log, "sending again any batches that failed")
 	batches, err := s.partners.settle(ctx)
 	s.want.Add(batches)
 	return err

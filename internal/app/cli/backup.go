@@ -56,8 +56,12 @@ func exportCommand() *cobra.Command {
 		Example: `  bulkhead export freight.shipments s3://out/night-5 --where "night = '2027-01-05'" --with format=parquet`,
 	}
 	where := cmd.Flags().String("where", "", "a `condition` that picks the rows (default: all)")
+	asOf := cmd.Flags().String("as-of", "", "an earlier `time` at which to read the table, in UTC unless it has an offset")
 	return jobCommand(cmd, func(table, url string) string {
 		statement := "EXPORT INTO " + url + " FROM TABLE " + sqlclient.QuoteName(table)
+		if cmd.Flags().Changed("as-of") {
+			statement += " AS OF TIMESTAMP " + sqlclient.QuoteText(*asOf)
+		}
 		if cmd.Flags().Changed("where") {
 			statement += " WHERE (" + *where + "\n)"
 		}

@@ -28,9 +28,11 @@ import (
 func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "bench", Short: "Make benchmark data, and time imports and an index build",
-		RunE: func(*cobra.Command, []string) error { return usagef("choose bench data, bench run or bench season") },
+		RunE: func(*cobra.Command, []string) error {
+			return usagef("choose bench data, bench run, bench season or bench timeline")
+		},
 	}
-	cmd.AddCommand(benchDataCommand(), benchRunCommand(), benchSeasonCommand())
+	cmd.AddCommand(benchDataCommand(), benchRunCommand(), benchSeasonCommand(), benchTimelineCommand())
 	return cmd
 }
 

@@ -58,7 +58,13 @@ func Main(version string) int {
 		jobsCommand(), checkCommand(), statusCommand(), sqlCommand(),
 		drainCommand(), giveUpCommand(), giveUpMetaCommand(), addMetaCommand(), removeMetaCommand(),
 		acceptLossCommand(), acceptCatalogCommand())
+	addGroup(root, "Standing tasks", taskCommands()...)
 	addGroup(root, "On real machines", certsCommand(), metaCommand(), nodeCommand(), upgradeCommand())
+
+	root.AddCommand(&cobra.Command{Use: "version", Short: "Print this binary's version", Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), root.Name(), "version", version)
+		return err
+	}})
 
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {

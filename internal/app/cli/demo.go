@@ -26,7 +26,7 @@ func demoCommand() *cobra.Command {
 	night := shipments.Night{Number: 1, Seed: 1}
 	cmd := &cobra.Command{
 		Use:   "demo",
-		Short: "Run imports beside new unique indexes on a throwaway cluster, and check the result",
+		Short: "Run imports beside new unique indexes, and a pipeline, on a throwaway cluster, and check the result",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, out := cmd.Context(), cmd.OutOrStdout()
@@ -92,7 +92,15 @@ func (d demo) run(ctx context.Context, night shipments.Night) error {
 	if err := d.check(ctx, *files.Sums); err != nil {
 		return err
 	}
-	fmt.Fprintln(d.out, "7. Stop the cluster and remove its files. `bulkhead up --dir DIR` starts one that stays.")
+	fmt.Fprintln(d.out, "7. Have a pipeline watch a folder, in which partners drop three good files and a bad one.")
+	if sums, err = d.pipeline(ctx, night); err != nil {
+		return err
+	}
+	files.Sums.Add(sums)
+	if err := d.check(ctx, *files.Sums); err != nil {
+		return err
+	}
+	fmt.Fprintln(d.out, "8. Stop the cluster and remove its files. `bulkhead up --dir DIR` starts one that stays.")
 	return nil
 }
 

@@ -60,6 +60,15 @@ func (o *observer) serveClusterMetrics(w http.ResponseWriter, r *http.Request) {
 			ended.WithLabelValues(key[:]...).Set(float64(job.Finished.UnixMilli()) / 1000)
 		}
 	}
+
+	lag := gauge("task_lag_seconds", "How far a pipeline, event or changefeed is behind.", "kind", "task")
+	failing := gauge("task_failing", "1 if it has an error, such as a lost node or a failed run.", "kind", "task")
+	paused := gauge("task_paused", "1 if it is paused.", "kind", "task")
+	for _, task := range pageTasks(view.tasks) {
+		lag.WithLabelValues(task.Kind, task.Name).Set(task.LagSeconds)
+		failing.WithLabelValues(task.Kind, task.Name).Set(Count(task.Error != ""))
+		paused.WithLabelValues(task.Kind, task.Name).Set(Count(task.State == "paused"))
+	}
 	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
 }
 

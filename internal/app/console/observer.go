@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"bulkhead/internal/bulk/standing"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/storage/health"
 )
@@ -15,6 +16,8 @@ const (
 	// However many people watch, a node surveys the cluster no more often than this.
 	viewLifetime = time.Second
 	jobsLimit    = 3 * time.Second
+	// tasksLimit outlasts the wait for a silent owner.
+	tasksLimit = 6 * time.Second
 )
 
 // view is the cluster at one moment.
@@ -22,20 +25,25 @@ type view struct {
 	at     time.Time
 	report *health.Report
 	jobs   []catalog.Job // newest first
+	tasks  []standing.Status
 }
 
 // observer looks at the cluster for the page and the cluster's metrics.
 type observer struct {
 	survey func(context.Context) (*health.Report, error)
 	jobs   func(context.Context) ([]catalog.Job, error)
+	tasks  func(context.Context) ([]standing.Status, error)
 
 	mu   sync.Mutex
 	last view
 }
 
 // ShowCluster adds the status page and the cluster's metrics.
-func (s *Server) ShowCluster(survey func(context.Context) (*health.Report, error), jobs func(context.Context) ([]catalog.Job, error)) {
-	o := &observer{survey: survey, jobs: jobs}
+func (s *Server) ShowCluster(
+	survey func(context.Context) (*health.Report, error), jobs func(context.Context) ([]catalog.Job, error),
+	tasks func(context.Context) ([]standing.Status, error),
+) {
+	o := &observer{survey: survey, jobs: jobs, tasks: tasks}
 	for _, path := range []string{"/{$}", "/page.js", "/page.css"} {
 		s.mux.Handle("GET "+path, pageFiles())
 	}
@@ -53,13 +61,22 @@ func (o *observer) look(ctx context.Context) (view, error) {
 	if err != nil {
 		return view{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, jobsLimit)
+	// With the catalog away the report says so, and the jobs and tasks stay as they last were.
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, tasksLimit)
+		defer cancel()
+		if tasks, err := o.tasks(ctx); err == nil {
+			o.last.tasks = tasks
+		}
+	})
+	limited, cancel := context.WithTimeout(ctx, jobsLimit)
 	defer cancel()
-	// With the catalog away the report says so, and the jobs stay as they last were.
-	if jobs, err := o.jobs(ctx); err == nil {
+	if jobs, err := o.jobs(limited); err == nil {
 		slices.SortFunc(jobs, func(a, b catalog.Job) int { return cmp.Compare(b.ID, a.ID) })
 		o.last.jobs = jobs
 	}
+	asking.Wait()
 	o.last.at, o.last.report = time.Now(), report
 	return o.last, nil
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"bulkhead/internal/bulk/standing"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/sql/account"
@@ -29,6 +30,24 @@ type pageData struct {
 	Cluster *health.Report `json:"cluster"`
 	Jobs    []pageJob      `json:"jobs"`
 	Backups []pageBackup   `json:"backups"`
+	Tasks   []pageTask     `json:"tasks"`
+}
+
+type pageTask struct {
+	Kind       string  `json:"kind"`
+	Name       string  `json:"name"`
+	State      string  `json:"state"`
+	Node       string  `json:"node,omitempty"`
+	LagSeconds float64 `json:"lag_seconds"`
+	Error      string  `json:"error,omitempty"`
+}
+
+func pageTasks(all []standing.Status) []pageTask {
+	shown := []pageTask{}
+	for _, s := range all {
+		shown = append(shown, pageTask{string(s.Kind), s.Database + "." + s.Name, s.State(), s.Node, s.Lag().Seconds(), s.Error})
+	}
+	return shown
 }
 
 // pageBackup is the last backup that succeeded of a table, a database or the cluster.
@@ -64,7 +83,7 @@ type pagePhase struct {
 
 func (o *observer) page(ctx context.Context) (pageData, error) {
 	view, err := o.look(ctx)
-	return pageData{view.at, view.report, latestJobs(view.jobs, view.at), lastBackups(view.jobs)}, err
+	return pageData{view.at, view.report, latestJobs(view.jobs, view.at), lastBackups(view.jobs), pageTasks(view.tasks)}, err
 }
 
 // lastBackups takes the jobs newest first, and keeps that order.

@@ -1,5 +1,3 @@
-// Package datadir guards a member's data folder: one process at a time, one
-// member for good, and only a format that this binary knows.
 package datadir
 
 import (

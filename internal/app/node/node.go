@@ -166,6 +166,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 		return err
 	}
 	n.bulk.Recheck, n.bulk.Snapshots.MergeAccounts = statement.Recheck, account.Merge
+	n.bulk.Tasks.Recheck = statement.Recheck
 	return n.serveSQL(ctx)
 }
 
@@ -202,8 +203,14 @@ func (n *node) serveSQL(ctx context.Context) error {
 	n.serve(ctx, func() error { return n.scrubber.Run(ctx, n.bulk.Checks.CheckReplicas) })
 	n.serve(ctx, func() error { return n.scrubber.WatchDisputes(ctx, n.bulk.Checks.CheckReplicas) })
 	n.serve(ctx, func() error { return n.uploads.Run(ctx) })
+	tasksStopped := make(chan struct{})
+	defer func() { <-tasksStopped }() // their owner lets go of them while the catalog is open
+	n.serve(ctx, func() error {
+		defer close(tasksStopped)
+		return n.bulk.Tasks.Run(ctx)
+	})
 	n.console.Registry.MustRegister(&collector{n.catalog, n.store, n.health})
-	n.console.ShowCluster(n.health.Survey, n.catalog.Jobs)
+	n.console.ShowCluster(n.health.Survey, n.catalog.Jobs, n.bulk.Tasks.All)
 	n.console.Started(n.health.Ready)
 	slog.Info("serving", "id", n.id, "sql", n.SQL, "zone", n.Zone, "machine", n.Machine, "memory", n.Memory)
 	n.bulk.Run(ctx)

@@ -62,7 +62,8 @@ func isDryRun(options map[string]string) bool {
 }
 
 func overwrites(options map[string]string) bool {
-	return !isDryRun(options) && (options["replace_where"] != "" || strings.EqualFold(options["on_duplicate"], "replace"))
+	onDuplicate := strings.ToLower(options["on_duplicate"])
+	return !isDryRun(options) && (options["replace_where"] != "" || onDuplicate == "replace" || onDuplicate == "update")
 }
 
 // target is what follows FOR TABLE. It names the options that the import lacks, so that fewer jobs wait for its files.

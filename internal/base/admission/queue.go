@@ -1,9 +1,3 @@
-// Package admission decides what a node works on, what waits, and what it refuses.
-//
-// Work takes a turn at a Queue. Once all turns are taken it waits in line, first come, first served. A burst or a
-// stall makes a line that clears by itself, and nothing is refused for it. A line that stays and grows is overload:
-// each piece of work would start just before its client leaves. The queue then keeps its line short, and refuses at
-// once what would wait longer, until no more is offered than it serves. See journal/admission.md.
 package admission
 
 import (

@@ -112,6 +112,11 @@ func Prolong(ctx context.Context) (done func()) {
 	return func() { t.End(false) }
 }
 
+// Pass gives to a context the turn of another, and nothing else that the other keeps alive.
+func Pass(to, from context.Context) context.Context {
+	return context.WithValue(to, turnKey{}, from.Value(turnKey{}))
+}
+
 // StepAside gives up ctx's turn, if it has one. It is for work that has found that it must wait for long.
 func StepAside(ctx context.Context) {
 	t, ok := ctx.Value(turnKey{}).(*Turn)

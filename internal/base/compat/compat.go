@@ -1,18 +1,8 @@
-// Package compat says which cluster versions this binary works with.
-//
-// A cluster version names everything that members must agree on: the layout of their folders, the catalog's
-// records, the commands in shards' logs and the calls between them. The catalog holds the active version.
-// Every member behaves as that version, so nothing is written that another member cannot read.
-//
-// A release that adds a command, a field or a format raises Newest and leaves Oldest at its predecessor's Newest.
-// It always reads the new thing, and writes it only once Active allows: a field gets a tag that Permit goes by, and a
-// format or a rule another of its Steps. Replicas learn of a version at different moments, so what a log entry does
-// must follow from the entry alone. test/upgrade builds such a release.
 package compat
 
 import "bulkhead/internal/base/fault"
 
-// Version is a cluster version. docs/storage-format.md lists them.
+// Version is a cluster version. doc.go lists them.
 type Version int
 
 const (

@@ -29,6 +29,11 @@ func (c Cause) String() string {
 	}[c]
 }
 
+// Name is the cause as one word, for logs.
+func (c Cause) Name() string {
+	return [causes]string{"input", "peers", "replicas", "memory", "rate_limit", "statements", "loads"}[c]
+}
+
 // Totals are a job's on one node.
 type Totals struct {
 	// Busy is the time in which it had any work there.

@@ -45,14 +45,17 @@ func newBuffer() ([]byte, error) {
 // File is for one goroutine, which must have no other open.
 type File struct {
 	vfs.File
-	size   int64
+	size int64
+	// cached is judged for the whole file. A read through the cache makes the kernel read ahead,
+	// so each window would be found there after the first, and all of the file would pass through.
+	cached bool
 	buffer []byte
 	// loaded are the file's bytes from offset on.
 	loaded []byte
 	offset int64
 }
 
-// Open waits for its turn. What the cache has, or where it cannot be bypassed, is read through it.
+// Open waits for its turn. A file that the cache has, or where it cannot be bypassed, is read through it.
 func Open(ctx context.Context, fs vfs.FS, path string) (_ *File, err error) {
 	f := new(File)
 	select {
@@ -75,6 +78,7 @@ func Open(ctx context.Context, fs vfs.FS, path string) (_ *File, err error) {
 		return nil, errors.Join(err, f.Close())
 	}
 	f.size = info.Size()
+	f.cached = f.Fd() == vfs.InvalidFd || mostlyCached(int(f.Fd()), f.size)
 	return f, nil
 }
 
@@ -93,7 +97,7 @@ func (f *File) Load(offset int64, n int) (_ []byte, err error) {
 
 func (f *File) bypass(into []byte, offset int64) (int, error) {
 	fd := int(f.Fd())
-	if f.Fd() == vfs.InvalidFd || mostlyCached(fd, offset, len(into)) || Set(fd, true) != nil {
+	if f.cached || Set(fd, true) != nil {
 		return 0, errors.ErrUnsupported
 	}
 	n, err := unix.Pread(fd, into, offset)

@@ -15,14 +15,18 @@ func Set(fd int, on bool) error {
 // PreferHugePages is for the memory of such reads and writes.
 func PreferHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) } // small ones work too
 
-// mostlyCached is false before Linux 6.5, which cannot tell.
-func mostlyCached(fd int, offset int64, n int) bool {
-	var file unix.Stat_t
-	var pages unix.Cachestat_t
-	if unix.Fstat(fd, &file) != nil || unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(offset), Len: uint64(n)}, &pages, 0) != nil {
-		return false
+// mostlyCached is false before Linux 6.5, which cannot tell. It asks for samples, since the kernel counts page by page.
+func mostlyCached(fd int, size int64) bool {
+	const samples, sampleLen = 8, 128 << 10
+	var asked, cached int64
+	for at, step := int64(0), max(size/samples, sampleLen); at < size; at += step {
+		var pages unix.Cachestat_t
+		if unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(at), Len: sampleLen}, &pages, 0) != nil {
+			return false
+		}
+		asked, cached = asked+min(sampleLen, size-at), cached+int64(pages.Cache)*int64(unix.Getpagesize())
 	}
-	return int64(pages.Cache)*int64(unix.Getpagesize()) >= min(int64(n), file.Size-offset)*7/8
+	return cached >= asked*3/4
 }
 
 // Evict drops what is synced of a file from the page cache, so that its next reads come from the device.

@@ -10,7 +10,7 @@ func Set(int, bool) error { return errors.ErrUnsupported }
 // PreferHugePages does nothing here.
 func PreferHugePages([]byte) {}
 
-func mostlyCached(int, int64, int) bool { return false }
+func mostlyCached(int, int64) bool { return false }
 
 // Evict does nothing here.
 func Evict(int) {}

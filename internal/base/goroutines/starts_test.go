@@ -23,15 +23,15 @@ var forUsers = []string{"sql", "bulk", "data", "storage/store"}
 // housekeeping has the functions whose goroutines do neither: they watch clocks and members, or look after the store.
 var housekeeping = []string{
 	"bulk/job.Run", "bulk/stage.Build", "bulk/job.coordinate", "bulk/migrate.linkCommitted", "bulk/stage.RunTasks",
-	"bulk/job.runWatched", "bulk/job.watchShards", "bulk/loaded.watch", "bulk/worker.Run", "bulk/worker.drop", "sql/admin.follow",
+	"bulk/job.watchPulse", "bulk/job.watchDelays", "bulk/job.watchShards", "bulk/loaded.watch", "bulk/worker.Run", "bulk/worker.drop", "sql/admin.follow",
 	"storage/store.GetHere", "storage/store.Open", "storage/store.place", "storage/store.resolveLingering", "storage/store.startRewriting",
-	"storage/store/remote.findLeader", "storage/store/remote.recheck", "bulk/imports.apply", "bulk/imports.awaitTurnAlone",
+	"storage/store/remote.findLeader", "storage/store/remote.recheck", "bulk/imports.apply", "bulk/imports.awaitTurnAlone", "bulk/imports.readUnrecorded",
 	"bulk/job.HelpersAmong", "bulk/loader.close", "bulk/loader.link", "bulk/schedule.letProceed", "bulk/schedule.tellWithdrawn",
 	"storage/store.askInTurn",
 	// These only fetch bytes.
 	"bulk/worker.duringTask", "bulk/worker.callAll", "sql/parallel.open",
 	// These recover further in, so that they can still fail their job, tick or item.
-	"bulk/job.drive", "bulk/loader.join", "bulk/worklist.advance",
+	"bulk/job.drive", "bulk/worklist.advance",
 }
 
 func TestWorkForUsersRecoversOnEveryGoroutine(t *testing.T) {
@@ -71,11 +71,14 @@ func TestWorkForUsersRecoversOnEveryGoroutine(t *testing.T) {
 	require.ElementsMatch(t, housekeeping, slices.Sorted(maps.Keys(bare)), "a panic on one of these goroutines would end the node")
 }
 
-// startsGoroutine finds a go statement, or a call of Go with work that has no error, and so is not a Group's.
+// startsGoroutine finds a go statement, wait.Every, or a call of Go with work that has no error, and so is not a Group's.
 func startsGoroutine(node ast.Node) bool {
 	if call, ok := node.(*ast.CallExpr); ok && len(call.Args) == 1 && strings.HasSuffix(types.ExprString(call.Fun), ".Go") {
 		work, isLiteral := call.Args[0].(*ast.FuncLit)
 		return isLiteral && work.Type.Results == nil
+	}
+	if call, ok := node.(*ast.CallExpr); ok {
+		return types.ExprString(call.Fun) == "wait.Every"
 	}
 	_, ok := node.(*ast.GoStmt)
 	return ok

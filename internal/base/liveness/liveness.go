@@ -121,6 +121,13 @@ func (p *Peer) HeardWithin(while time.Duration) bool {
 	return heard != 0 && time.Since(p.detector.born)-time.Duration(heard) < while
 }
 
+// Around reports whether the peer was heard in the last seconds, or answers a probe at once. One that is only slow
+// is around from its answer on, so a caller that keeps trying need never wait for one that is not.
+func (p *Peer) Around(ctx context.Context) bool {
+	const atOnce = 100 * time.Millisecond
+	return p.HeardWithin(leastSilence+mostSlack) || p.Answers(ctx, atOnce)
+}
+
 // WhenSilent runs tell in its own goroutine, once, if the peer goes silent before stop is called. That takes
 // about 2 s, plus extra; longer in a large or crowded cluster; and under a second if it is known to be silent.
 func (p *Peer) WhenSilent(extra time.Duration, tell func(cause error)) (stop func()) {
@@ -257,7 +264,11 @@ func (p *Peer) advance(limit time.Duration) (probe bool) {
 			p.condemn(w, fmt.Errorf("no sign of life for %s", p.quiet))
 		}
 	}
-	if p.quiet-p.lastProbed < (max(shortest, limit) / 4).Truncate(tick) {
+	pause := max(shortest, limit) / 4
+	if p.lastProbed == 0 && p.counted != 0 && !p.suspect.Load() { // or the probes of a crowd would fill the core that waits for it
+		pause += (limit - leastSilence) * 2 / 5
+	}
+	if p.quiet-p.lastProbed < pause.Truncate(tick) {
 		return false
 	}
 	if p.lastProbed = p.quiet; p.firstProbed == 0 {

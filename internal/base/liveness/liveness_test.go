@@ -90,6 +90,20 @@ func TestCrowdAndFirstContactAreAllowedMore(t *testing.T) {
 	})
 }
 
+func TestInACrowdAPeerThatSpeaksEverySecondOrTwoIsNotProbed(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world, p *liveness.Peer) {
+		for i := range 400 {
+			w.Peer(fmt.Sprint(i))
+		}
+		defer p.WhenSilent(0, func(error) { t.Error("it was found silent") })()
+		for range 10 {
+			p.Heard()
+			time.Sleep(1700 * time.Millisecond)
+		}
+		require.Zero(t, w.probes.Load())
+	})
+}
+
 func TestRefusalIsToldAtOnce(t *testing.T) {
 	inWorld(t, func(t *testing.T, _ *world, p *liveness.Peer) {
 		time.AfterFunc(time.Millisecond, func() { p.Refused(errors.New("refused")) })
@@ -139,5 +153,19 @@ func TestASuspectIsSilentOnceItMissesOneProbe(t *testing.T) {
 		took := verdict(p, 0)
 		require.Positive(t, took)
 		require.LessOrEqual(t, took, time.Second)
+	})
+}
+
+func TestASlowPeerIsAroundFromItsAnswerOn(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world, p *liveness.Peer) {
+		require.True(t, p.Around(t.Context()))
+		time.Sleep(time.Minute)
+		require.False(t, p.Around(t.Context()))
+
+		time.Sleep(time.Second)
+		w.delay.Store(int64(time.Second))
+		require.False(t, p.Around(t.Context()))
+		time.Sleep(2 * time.Second)
+		require.True(t, p.Around(t.Context()))
 	})
 }

@@ -96,7 +96,7 @@ func (t *Timeline) Close(log *slog.Logger, role string) {
 		last = max(last, s.Last)
 	}
 	if last >= worthLogging.Milliseconds() {
-		t.samples = append(t.samples, measure(t.began))
+		t.samples = append(t.samples, t.measure(t.began))
 		log.Info("timeline", "log", "timeline", "role", role, "began_unix_ms", t.began.UnixMilli(), "steps", t.steps, "load", t.columns())
 	}
 	t.steps = nil

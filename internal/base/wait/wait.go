@@ -3,6 +3,7 @@ package wait
 
 import (
 	"context"
+	"math"
 	"time"
 )
 
@@ -14,6 +15,19 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	case <-time.After(d):
 		return true
 	}
+}
+
+// Every calls do after each pause, until ctx ends. Between calls it holds no goroutine, which matters to a crowd of waiters.
+func Every(ctx context.Context, pause func() time.Duration, do func()) {
+	var timer *time.Timer
+	timer = time.AfterFunc(math.MaxInt64, func() { // which must not fire before timer is set
+		if ctx.Err() == nil {
+			do()
+			timer.Reset(pause())
+		}
+	})
+	timer.Reset(pause())
+	context.AfterFunc(ctx, func() { timer.Stop() })
 }
 
 // Nudge wakes the one receiver of a channel that has room for one, without blocking.

@@ -1,6 +1,7 @@
 package wait
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,4 +26,19 @@ func TestNudgesAddUpToOne(t *testing.T) {
 	Nudge(c)
 	Nudge(c)
 	require.Len(t, c, 1)
+}
+
+func TestEveryPausesBetweenCallsAndEndsWithItsContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 7*time.Second+time.Millisecond)
+		defer cancel()
+		began, calls := time.Now(), make(chan time.Duration, 10)
+		Every(ctx, func() time.Duration { return 2 * time.Second }, func() {
+			calls <- time.Since(began)
+			time.Sleep(time.Second)
+		})
+		time.Sleep(time.Minute)
+		require.Len(t, calls, 2)
+		require.Equal(t, []time.Duration{2 * time.Second, 5 * time.Second}, []time.Duration{<-calls, <-calls})
+	})
 }

@@ -62,10 +62,12 @@ func NewClientOn(links network.Network, config *tls.Config) *Client {
 // Pair makes c and s, which others dial at addr, share their connections: a peer that has
 // called s is called back without a handshake, and the other way round. Streams that have
 // arrived and are not read yet then hold about memory bytes at most. It must come before s.Serve.
+// The member can then also relay the calls of CallMany.
 func (c *Client) Pair(s *Server, addr string, memory int64) {
 	c.windows.memory.Store(memory)
 	s.client, s.windows, s.roster = c.pool, c.windows, &c.roster
 	c.member.Store(&member{s, addr})
+	relay.Handle(s, c.serveRelay)
 }
 
 // Patient returns a client on the same connections, whose calls bear so much more silence.

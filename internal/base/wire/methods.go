@@ -3,6 +3,8 @@ package wire
 import (
 	"context"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -103,17 +105,32 @@ const (
 
 // Survey calls the method at every address, and returns the answers that came soon.
 func Survey[Key comparable, Req, Resp any](ctx context.Context, c *Client, m Method[Req, Resp], addrs map[Key]string, req Req) map[Key]Resp {
+	keys := slices.Collect(maps.Keys(addrs))
+	return survey(ctx, keys, func(ctx context.Context, place int) (Resp, error) { return m.Call(ctx, c, addrs[keys[place]], req) })
+}
+
+// SurveyMany is Survey by way of CallMany. An answer does not show that this member can reach the one that gave it.
+func SurveyMany[Key comparable, Req, Resp any](ctx context.Context, c *Client, m Method[Req, Resp], addrs map[Key]string, req Req) map[Key]Resp {
+	var keys []Key
+	var calls []Addressed[Req]
+	for key, addr := range addrs {
+		keys, calls = append(keys, key), append(calls, Addressed[Req]{addr, req})
+	}
+	return survey(ctx, keys, m.CallMany(ctx, c, calls))
+}
+
+func survey[Key comparable, Resp any](ctx context.Context, keys []Key, ask func(ctx context.Context, place int) (Resp, error)) map[Key]Resp {
 	var (
 		calls   errgroup.Group
 		mu      sync.Mutex
 		answers = map[Key]Resp{}
 	)
 	calls.SetLimit(surveyWidth)
-	for key, addr := range addrs {
+	for place, key := range keys {
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, surveyLimit)
 			defer cancel()
-			if answer, err := m.Call(ctx, c, addr, req); err == nil {
+			if answer, err := ask(ctx, place); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers[key] = answer

@@ -47,6 +47,7 @@ type Gate struct {
 	busyUntil  atomic.Int64
 	jobsUntil  atomic.Int64
 	aheadUntil atomic.Int64
+	preceding  atomic.Int64
 }
 
 // NewGate returns a gate for one core, which is open until there is a statement.
@@ -84,9 +85,10 @@ const (
 
 // stretch is the work since a goroutine last paid.
 type stretch struct {
-	gate           *Gate
-	began, offered atomic.Int64
-	class          class
+	gate *Gate
+	// resumed is when it last stopped staying back.
+	began, offered, resumed atomic.Int64
+	class                   class
 }
 
 type stretchKey struct{}
@@ -97,6 +99,7 @@ func (g *Gate) Enter(ctx context.Context) context.Context { return g.enter(ctx, 
 func (g *Gate) enter(ctx context.Context, class class) context.Context {
 	t := &stretch{gate: g, class: class}
 	t.began.Store(int64(g.now()))
+	t.resumed.Store(int64(g.now()))
 	return context.WithValue(ctx, stretchKey{}, t)
 }
 

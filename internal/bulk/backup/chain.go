@@ -6,9 +6,11 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
@@ -46,10 +48,11 @@ func openBase(ctx context.Context, place source.Place, token Token, moved func()
 		return nil, err
 	}
 	base.Next = Chain{Base: token, Root: cmp.Or(base.Chain.Root, token), Length: base.Chain.Length + 1}
+	base.Next.Began = cmp.Or(base.Chain.Began, base.TakenAt.Unix())
 	if base.Chain.Base != "" {
 		base.Next.Files = base.Chain.Files + Total(base.Tables).Files
 	}
-	if base.Next.Length > longestChain || base.Next.Files > mostChainFiles {
+	if base.Next.Length > longestChain || base.Next.Files > mostChainFiles || base.Next.Length >= 10 && testhook.On("short-chains") {
 		return nil, nil
 	}
 	if base.Next.Checked, err = checkChain(ctx, place, names, token, base.Chain, moved); err != nil {
@@ -57,6 +60,9 @@ func openBase(ctx context.Context, place source.Place, token Token, moved func()
 	}
 	return base, nil
 }
+
+// IsOld reports whether its chain began a week ago. No backup of a chain can be dropped while that goes on.
+func (b *Base) IsOld() bool { return time.Since(time.Unix(b.Next.Began, 0)) >= 7*24*time.Hour }
 
 // IsDamage reports whether reading a backup failed because a file is missing or has changed.
 func IsDamage(err error) bool { return fault.Is(err, fault.BadInput, fault.NotFound) }

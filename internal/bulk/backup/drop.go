@@ -11,7 +11,8 @@ import (
 // Drop removes the backups that were taken before a time and that no other needs, and returns them, oldest first.
 // Unless dropLast is set it keeps the newest of each scope, since backups may have stopped while their expiry goes on.
 // Each loses its manifest before its files, so one that is half removed is no longer a backup. Its id stays taken.
-func Drop(ctx context.Context, place source.Place, before time.Time, dropLast bool) ([]Manifest, error) {
+// Decide, unless nil, is called once some have been chosen, and can still spare them all.
+func Drop(ctx context.Context, place source.Place, before time.Time, dropLast bool, decide func() error) ([]Manifest, error) {
 	// All are read first. One of a later format stops the work here, since it may need those before it.
 	manifests, err := List(ctx, place)
 	if err != nil {
@@ -34,6 +35,9 @@ func Drop(ctx context.Context, place source.Place, before time.Time, dropLast bo
 		}
 	}
 	_, dropped, err := splitNeeded(ctx, place, expired, remaining)
+	if err == nil && len(dropped) > 0 && decide != nil {
+		err = decide()
+	}
 	if err != nil {
 		return nil, err
 	}

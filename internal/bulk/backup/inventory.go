@@ -17,8 +17,12 @@ import (
 // checkChain fails unless a backup and those of its chain have all of their files, each with its size. It lists each
 // one's folder, and reads its records only if that listing is not the one that was checked before.
 func checkChain(ctx context.Context, place source.Place, names []listed, last Token, chain Chain, moved func()) ([]Checked, error) {
+	byToken := make(map[Token]listed, len(names))
+	for _, name := range slices.Backward(names) {
+		byToken[name.token] = name
+	}
 	manifestOf := func(token Token) (listed, error) {
-		name, found := withToken(names, token)
+		name, found := byToken[token]
 		if !found {
 			return name, damaged(place, token.folder(), "has no manifest")
 		}

@@ -1,5 +1,3 @@
-// Package backup reads and writes the files of a backup. docs/backup-format.md describes them. They are a released
-// format: never remove or rename a field, and let the absence of a new one mean what it did before.
 package backup
 
 import (
@@ -12,6 +10,7 @@ import (
 	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/tables"
+	"bulkhead/internal/cluster/catalog/tasks"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -76,9 +75,13 @@ type Contents struct {
 	Chain     Chain `cbor:",omitzero"`
 	Databases []tables.Database
 	Tables    []Entry
-	// Accounts and Settings are set only in the backup of a whole cluster.
+	// Views are all those of the databases, even in an incremental backup.
+	Views []schema.View `cbor:",omitempty"`
+	// Accounts, Settings and what follows are set only in the backup of a whole cluster.
 	Accounts []byte           `cbor:",omitempty"`
 	Settings *access.Settings `cbor:",omitempty"`
+	// Tasks are its standing ones.
+	Tasks []tasks.Saved `cbor:",omitempty"`
 	// Replicas and Shards are those two settings, where the operator had set them.
 	Replicas, Shards int `cbor:",omitempty"`
 }
@@ -90,6 +93,8 @@ type Chain struct {
 	Length     int
 	// Files counts the parts of those that are incremental.
 	Files int64
+	// Began is when the Root was taken, in Unix seconds, or else the last that 0.7.0 added.
+	Began int64 `cbor:",omitempty" since:"7"`
 	// Checked has all of them, oldest first, unless 0.6.0 wrote the record.
 	Checked []Checked `cbor:",omitempty"`
 }

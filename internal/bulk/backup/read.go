@@ -17,6 +17,7 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/tables"
+	"bulkhead/internal/data/schema"
 )
 
 const manifestForm = "backup-%06d-%s.json"
@@ -199,15 +200,19 @@ func (m Manifest) Select(ctx context.Context, place source.Place, from, to order
 	} else if from.Database == "" {
 		return c, nil
 	}
-	c.Accounts, c.Settings, c.Replicas, c.Shards = nil, nil, 0, 0
+	c.Accounts, c.Settings, c.Tasks, c.Replicas, c.Shards = nil, nil, nil, 0, 0
 	c.Databases = slices.DeleteFunc(c.Databases, func(d tables.Database) bool { return !sameName(d.Name, from.Database) })
 	c.Tables = slices.DeleteFunc(c.Tables, func(e Entry) bool {
-		return !sameName(e.Name.Database, from.Database) || from.Table != "" && !sameName(e.Name.Table, from.Table)
+		return schema.IsInternal(e.Name.Table) || !sameName(e.Name.Database, from.Database) || from.Table != "" && !sameName(e.Name.Table, from.Table)
 	})
+	c.Views = slices.DeleteFunc(c.Views, func(v schema.View) bool { return from.Table != "" || !sameName(v.Database, from.Database) })
 	if len(c.Databases) == 0 || from.Table != "" && len(c.Tables) == 0 {
 		return c, lacks
 	}
 	c.Databases[0].Name = to.Database
+	for i := range c.Views {
+		c.Views[i].Database = to.Database
+	}
 	for i, e := range c.Tables {
 		c.Tables[i].Name = order.Name{Database: to.Database, Table: cmp.Or(to.Table, e.Name.Table)}
 	}

@@ -1,6 +1,7 @@
 package build
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -52,7 +53,7 @@ func BenchmarkShard(b *testing.B) {
 // BenchmarkNode is one node's part of a night on 400, from batches of rows on: it partitions them among
 // 3,200 shards, and then builds and verifies one shard from as many small parts, of 1,200 writers.
 func BenchmarkNode(b *testing.B) {
-	const shards, rowsOfShard, segmentMemory, writers = 3200, 470_000, 9 << 20, 1200
+	const shards, rowsOfShard, segmentMemory, writers, batchesOfTask = 3200, 470_000, 9 << 20, 1200, 250
 	one := shipments(b)
 	var batches []*columns.Batch
 	for _, frame := range makeInput(one, 1, rowsOfShard).frames[rows] {
@@ -63,10 +64,12 @@ func BenchmarkNode(b *testing.B) {
 		start, parts := time.Now(), new(allParts)
 		p := encode.NewPartitioner(codec.New(one.Schema.WithShards(shards)), []int{rows, byTracking})
 		p.Memory = segmentMemory
-		for _, batch := range batches {
-			require.NoError(b, p.Add(batch, encode.AnyShard, parts))
+		for task := range slices.Chunk(batches, batchesOfTask) {
+			for _, batch := range task {
+				require.NoError(b, p.Add(batch, encode.AnyShard, parts))
+			}
+			require.NoError(b, p.Flush(parts))
 		}
-		require.NoError(b, p.Flush(parts))
 		partitioning += time.Since(start)
 		parts.dealTo(writers)
 		partitioned, out := time.Now(), newBuild(b, one, 1<<30, 2)
@@ -95,7 +98,9 @@ type allParts struct {
 func (a *allParts) Add(stream int, s *segments.Segment) error {
 	a.bytes += len(s.Data)
 	for shard := range s.Ends {
-		a.of[stream] = append(a.of[stream], s.Part(shard))
+		part := s.Part(shard)
+		part.SetData(part.Data) // as when it is received
+		a.of[stream] = append(a.of[stream], part)
 	}
 	return nil
 }
@@ -103,12 +108,16 @@ func (a *allParts) Add(stream int, s *segments.Segment) error {
 // dealTo makes the parts look as if they had come from so many writers.
 func (a *allParts) dealTo(writers int) {
 	for _, parts := range a.of {
-		rand.New(rand.NewPCG(1, 2)).Shuffle(len(parts), reflect.Swapper(parts))
+		slices.SortStableFunc(parts, func(a, b segments.Part) int { return bytes.Compare(a.Frame, b.Frame) })
 		for own := range slices.Chunk(parts, len(parts)/writers) {
-			codebook := segments.NewCodebook(slices.Clone(own[0].Codebook.Bytes()))
+			codebook, frame := segments.NewCodebook(slices.Clone(own[0].Codebook.Bytes())), []byte{}
 			for i := range own {
-				own[i].Codebook, own[i].Frame = codebook, slices.Clone(own[i].Frame)
+				if !bytes.Equal(frame, own[i].Frame) {
+					frame = slices.Clone(own[i].Frame)
+				}
+				own[i].Codebook, own[i].Frame = codebook, frame
 			}
 		}
+		rand.New(rand.NewPCG(1, 2)).Shuffle(len(parts), reflect.Swapper(parts))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"bulkhead/internal/bulk/encode"
+	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
@@ -18,6 +19,8 @@ type Unordered struct {
 	Tasks int
 	// Refusal is the error if the choice lies between two of them that differ.
 	Refusal error
+	// Partial rows end with their piece and line, which do not count as a difference.
+	Partial bool
 }
 
 func (u Unordered) has(rank int64) bool { return max(rank, -rank) < int64(u.Tasks) }
@@ -67,11 +70,11 @@ func (r *ranking) first(table *codec.Table, rows *columns.Batch, unordered Unord
 	for i, cell := range keys.Cells {
 		if key := cell.In(keys.Text); !bytes.Equal(key, last) {
 			if last, r.isOpen = key, unordered.Tasks > 0 && unordered.has(r.tasks[i]); r.isOpen {
-				r.kept = r.digestValues(table, rows, i)
+				r.kept = r.digestValues(table, rows, i, unordered)
 			}
 			continue
 		}
-		if r.isOpen && unordered.has(r.tasks[i]) && r.digestValues(table, rows, i) != r.kept {
+		if r.isOpen && unordered.has(r.tasks[i]) && r.digestValues(table, rows, i, unordered) != r.kept {
 			return nil, unordered.Refusal
 		}
 		r.dropped.Merge(r.digest(rows, i))
@@ -88,8 +91,10 @@ func (r *ranking) digest(rows *columns.Batch, i int) verify.Digest {
 }
 
 // digestValues leaves out the row's provenance, in which equal rows of two files differ.
-func (r *ranking) digestValues(table *codec.Table, rows *columns.Batch, i int) verify.Digest {
-	rows.Slice(&r.one, i, i+1)
+func (r *ranking) digestValues(table *codec.Table, rows *columns.Batch, i int, unordered Unordered) verify.Digest {
+	if rows.Slice(&r.one, i, i+1); unordered.Partial {
+		r.one.Columns = r.one.Columns[:len(r.one.Columns)-plan.PartialColumns+plan.PieceColumn]
+	}
 	if _, ok := table.Schema.Provenance(); ok {
 		p := table.ProvenanceOf(&r.one)
 		*p.Origins, *p.Tickets, *p.FirstKeys = columns.Column{}, columns.Column{}, columns.Column{}

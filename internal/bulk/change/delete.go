@@ -45,7 +45,7 @@ func rowsForJob(indexes, shards, fasterFrom int) int {
 		leastSample   = 1000
 		margin        = 1.2
 	)
-	tooLarge := max(int(margin*float64(txn.MaxSize/leastPerEntry/indexes/shards)), leastSample)
+	tooLarge := max(int(margin*float64(txn.UsualSize/leastPerEntry/indexes/shards)), leastSample)
 	return min(tooLarge, max(fasterFrom/shards, fasterFromOnShard))
 }
 

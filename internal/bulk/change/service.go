@@ -1,6 +1,3 @@
-// Package change has the jobs that change a table's rows by a statement: a DELETE, UPDATE, INSERT ... SELECT or
-// CREATE TABLE ... SELECT that is too large for a transaction, and UNDO. Each is a load that lists no files. An UPDATE of
-// most of a table is submitted here, but runs as a rewrite: see package migrate. Start reading at delete.go.
 package change
 
 import (

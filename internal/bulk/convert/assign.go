@@ -65,8 +65,10 @@ func (a Assigner) Assign(ctx *sql.Context, value any) (stored codec.Value, text 
 	} else if err == nil {
 		err = a.parse(&stored, &field)
 	}
-	if number, ok := value.(float32); ok && errors.Is(err, ErrTooLong) { // MySQL keeps the digits that fit
+	if number, ok := value.(float32); ok && errors.Is(err, ErrTooLong) && !a.to.Bit { // MySQL keeps the digits that fit
 		return a.Assign(ctx, strconv.FormatFloat(float64(number), 'g', -1, 32))
+	} else if ok && errors.Is(err, ErrAtLimit) { // as when a column is copied
+		err = nil
 	}
 	return stored, field.Text, err
 }
@@ -97,6 +99,9 @@ func (a Assigner) place(numeral []byte) (int64, error) {
 
 // fieldOf is the table of pairs. What it lacks is refused.
 func (a Assigner) fieldOf(ctx *sql.Context, value any) (format.Field, error) {
+	if a.to.Bit {
+		return bitsField(value)
+	}
 	kind := a.to.Kind
 	switch v := value.(type) {
 	case string:

@@ -110,7 +110,7 @@ func (c *Converter) fill(vectors []codec.Vector, load loader, bad []*BadValue) b
 	for _, col := range c.loaded {
 		load(col, &vectors[col.position], c.transformer.faultsOf(col, bad))
 	}
-	return c.transformer == nil || c.transformer.apply(vectors, load, bad)
+	return c.transformer == nil || c.transformer.apply(vectors[:len(c.table.Columns)], load, bad)
 }
 
 var absent = format.Column{Same: &format.Field{Absent: true}}
@@ -182,7 +182,7 @@ func refuse(bad []*BadValue, i int, refusal *BadValue) {
 
 // CheckBatch is Check for the rows that are not bad yet.
 func (c *Converter) CheckBatch(vectors []codec.Vector, bad []*BadValue) {
-	if len(c.table.Checks) == 0 && c.expressions.required == nil {
+	if len(c.table.Checks) == 0 && c.expressions.required == nil || c.partial != nil {
 		return
 	}
 	row := columns.Resize(&c.checked, len(vectors))

@@ -1,6 +1,3 @@
-// Package convert turns the text of a file's fields into a row, as INSERT does
-// in MySQL's strict mode. It also reads the ways in which spreadsheets spell
-// numbers and dates, where they have only one reading.
 package convert
 
 import (
@@ -46,6 +43,8 @@ type Settings struct {
 	LoadData bool
 	// Updates is set if the fields are the table's own stored rows, which have their generated columns.
 	Updates bool
+	// Partial is set if the rows may update stored ones. A column that has neither a value nor a default is then NULL, and no CHECK applies.
+	Partial bool
 }
 
 // NoColumn is the position of a field that fills none, and NoField the field of a column that gets its default.
@@ -66,6 +65,7 @@ type Converter struct {
 	loaded, all []*column
 	expressions *expressions
 	transformer *transformer // or nil
+	partial     *partial     // or nil
 	// behindFilter names the columns that WHERE depends on.
 	behindFilter []string
 	// checkedColumns are those that CHECKs read.
@@ -114,6 +114,8 @@ type column struct {
 	// byDefault is nil if the column must be given. It gives the same each time, unless it is random.
 	byDefault func() (codec.Value, error)
 	random    bool
+	// mayLack is set if a stored row may yet give it a value.
+	mayLack bool
 }
 
 // New returns a Converter for fields that go to the given column positions.
@@ -141,9 +143,13 @@ func New(t *schema.Table, columns []int, settings Settings) (*Converter, error) 
 			c.addLoaded(settings, position, NoField)
 		}
 	}
-	c.findCheckedColumns()
 	if settings.Transform != nil {
 		c.transformer, err = c.newTransformer(settings)
+	}
+	if !settings.Partial {
+		c.findCheckedColumns()
+	} else if err == nil {
+		c.partial = c.newPartial(settings.Transform)
 	}
 	return c, err
 }
@@ -163,6 +169,7 @@ func (c *Converter) addLoaded(settings Settings, position, field int) {
 func (c *Converter) newColumn(settings Settings, definition schema.Column, position, field int) *column {
 	col := &column{position: position, field: field, Column: definition, feedsFilter: hasName(c.behindFilter, definition.Name)}
 	col.byDefault, col.random = c.expressions.defaultOf(definition)
+	col.mayLack = settings.Partial && !slices.Contains(c.table.Indexes[0].Columns, position)
 	col.zeroIsNull = col.AutoIncrement && !settings.KeepZeroID
 	if field != NoField {
 		col.parser = c.spelling.parser(col.Type)
@@ -249,8 +256,11 @@ func (c *column) read(v *codec.Value, field *format.Field) *BadValue {
 
 // fill gives the column its default.
 func (c *column) fill(v *codec.Value) *BadValue {
-	if c.byDefault == nil {
-		return &BadValue{c.Name, "the input has no value for it, and it is NOT NULL with no default", erNoDefault}
+	if c.byDefault == nil && c.mayLack {
+		*v = codec.Value{Null: true}
+		return nil
+	} else if c.byDefault == nil {
+		return lacksValue(c.Name)
 	}
 	var err error
 	if *v, err = c.byDefault(); err != nil {
@@ -260,6 +270,10 @@ func (c *column) fill(v *codec.Value) *BadValue {
 		return &BadValue{c.Name, "its default is NULL, and the column is NOT NULL", c.nullCode()}
 	}
 	return nil
+}
+
+func lacksValue(column string) *BadValue {
+	return &BadValue{column, "the input has no value for it, and it is NOT NULL with no default", erNoDefault}
 }
 
 // Check applies the table's CHECK constraints, and the required condition, to a finished row.
@@ -281,6 +295,8 @@ type spelling struct {
 	order string
 	// inSQL is set for the values of statements, which have no other order.
 	inSQL bool
+	// byMySQL is set for the files of LOAD DATA and of MySQL's dialect.
+	byMySQL bool
 	// point is the decimal separator, or 0 if it is not known.
 	point  byte
 	binary format.BinaryFormat
@@ -297,6 +313,7 @@ type spelling struct {
 func newSpelling(settings Settings) (s spelling, err error) {
 	s.binary, s.exactJSON, s.storedJSON = settings.Dialect.BinaryFormat, true, settings.Exported
 	s.doubtsBinary, s.firstYear = s.binary == "" && settings.Dialect.Exporter == "", settings.Dialect.TwoDigitYears
+	s.byMySQL = settings.LoadData || settings.Dialect.Exporter == format.MySQL
 	switch settings.DecimalSeparator {
 	case "":
 	case ".", ",":
@@ -314,10 +331,16 @@ func newSpelling(settings Settings) (s spelling, err error) {
 func (s spelling) parser(t schema.Type) parser {
 	switch t.Kind {
 	case schema.Int:
+		if t.Bit {
+			return s.newBits(t)
+		}
 		return newInteger(t, s.point)
 	case schema.Decimal:
 		return newDecimal(t, s.point)
 	case schema.Float:
+		if t.Places > 0 {
+			return newRoundedFloat(t, s)
+		}
 		return &float{numerals: newNumerals(t, s.point)}
 	case schema.Year:
 		return &year{numerals: newNumerals(t, s.point), firstYear: s.firstYear}
@@ -352,6 +375,8 @@ func Parser(t schema.Type, zone *time.Location) func(v *codec.Value, field *form
 var (
 	ErrOutOfRange = errors.New("is out of range")
 	ErrTooLong    = errors.New("is too long")
+	// ErrAtLimit leaves the value at the FLOAT(M,D) column's limit, which prints as a number past it.
+	ErrAtLimit = fmt.Errorf("%w", ErrOutOfRange)
 	// ErrSkipped leaves the value at the moment at which the clocks skip.
 	ErrSkipped = errors.New("skip")
 )

@@ -10,6 +10,7 @@ import (
 	engine "github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
@@ -99,7 +100,7 @@ func (c *copiedColumn) keeps(v *codec.Value) bool {
 	case to.Kind == schema.Int:
 		return v.Int >= 0 && uint64(v.Int) <= to.Largest()
 	case to.Kind == schema.Text:
-		return (!to.Fixed || c.from.Fixed) && int64(len(v.Bytes)) <= to.Length
+		return (!to.Fixed || c.from.Fixed) && int64(len(v.Bytes)) <= to.Length && spells(&to, v.Bytes)
 	case to.Kind == schema.Decimal:
 		return len(v.Bytes) == 0 && c.rescales(&v.Int)
 	}
@@ -130,18 +131,25 @@ func (c *copiedColumn) convert(ctx *sql.Context, stored codec.Value) (codec.Valu
 	if err != nil {
 		return codec.Value{}, err
 	}
-	if number, is := value.(float32); is && c.altered && (c.Type.Kind == schema.Text || c.Type.Kind == schema.Binary) {
+	prints := c.altered && (c.Type.Kind == schema.Text || c.Type.Kind == schema.Binary)
+	if number, is := value.(float32); prints && c.from.Places > 0 {
+		return c.evaluate(ctx, sqlexpr.Assignable(ctx, sqltype.Field(0, schema.Column{Type: c.from}), engine.LongText), sql.Row{value})
+	} else if is && prints {
 		return c.printFloat(ctx, number)
 	}
 	converted, err := c.evaluate(ctx, c.assignable, sql.Row{value})
 	return converted, sqltype.Judge(ctx, err)
 }
 
-// checkAltered refuses the values of which an INSERT would keep only a part.
+// checkAltered refuses the values of which an INSERT would keep only a part, or that it would read otherwise.
 func (c *copiedColumn) checkAltered(value any) error {
 	mayHaveFraction := c.from.Kind == schema.Decimal || c.from.Kind == schema.Float
 	if c.Type.Kind == schema.Year && c.from.Kind.HasDate() {
 		return fmt.Errorf("a %s is more than a YEAR can hold", c.from)
+	}
+	if c.Type.Bit && (c.from.Kind == schema.Text || c.from.Kind == schema.Binary || c.from.Kind == schema.Float) {
+		// MySQL's ALTER reads a numeral and rounds, where its INSERT takes the bytes and drops the fraction.
+		return fault.NotSupported("changing a %s to a BIT (change it to an integer first)", c.from)
 	}
 	if c.Type.Kind != schema.Enum || !mayHaveFraction {
 		return nil

@@ -211,6 +211,8 @@ func (f *formula) store(v *codec.Value) bool {
 	case k.Kind == kernel.Clock:
 		v.Int = k.Digits
 		return to.Kind == schema.DateTime && k.Digits%int64(powersOfTen[6-to.Scale]) == 0
+	case to.Bit || to.Places > 0:
+		return false
 	case to.Kind == schema.Float:
 		x, ok := k.AsDouble()
 		if *v = codec.FloatValue(x); to.Bits == 32 {

@@ -2,6 +2,7 @@ package convert
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"math/big"
 	"strconv"
@@ -69,7 +70,7 @@ func (t *integer) parse(v *codec.Value, field *format.Field) (err error) {
 
 // readWhole reads any numeral and rounds it. A TINYINT, which BOOLEAN is, also takes TRUE and FALSE, and PostgreSQL's t and f.
 func (n *numerals) readWhole(field *format.Field) (magnitude uint64, negative bool, err error) {
-	if word := bytes.TrimSpace(field.Text); n.Bits == 8 {
+	if word := bytes.TrimSpace(field.Text); n.Bits == 8 && !n.Bit || n.Bits == 1 {
 		if bytes.EqualFold(word, []byte("true")) || bytes.EqualFold(word, []byte("t")) {
 			return 1, false, nil
 		} else if bytes.EqualFold(word, []byte("false")) || bytes.EqualFold(word, []byte("f")) {
@@ -200,6 +201,41 @@ func (t *float) parse(v *codec.Value, field *format.Field) error {
 	}
 	*v = codec.FloatValue(f)
 	return nil
+}
+
+// roundedFloat is FLOAT(M,D) or DOUBLE(M,D).
+type roundedFloat struct {
+	schema.Type
+	double float
+	inSQL  bool
+}
+
+func newRoundedFloat(t schema.Type, s spelling) *roundedFloat {
+	double := t
+	double.Bits = 64
+	return &roundedFloat{Type: t, double: float{numerals: newNumerals(double, s.point)}, inSQL: s.inSQL}
+}
+
+func (t *roundedFloat) findings() *clues { return t.double.findings() }
+
+func (t *roundedFloat) parse(v *codec.Value, field *format.Field) error {
+	if err := t.double.parse(v, field); err != nil {
+		return err
+	}
+	unit, whole, limit := math.Pow10(t.Places), math.Floor(v.Float()), t.LargestFloat()
+	rounded := whole + math.RoundToEven((v.Float()-whole)*unit)/unit
+	if *v = codec.FloatValue(rounded); t.Bits == 32 {
+		*v = codec.FloatValue(float64(float32(rounded)))
+	}
+	switch {
+	case math.Abs(rounded) <= limit:
+		return nil
+	case t.Bits == 64 || math.Abs(v.Float()) != float64(float32(limit)):
+		return outOfRange(t.Type)
+	case t.inSQL:
+		return fmt.Errorf("%w for %s", ErrAtLimit, t.Type)
+	}
+	return nil // so that the column's own export loads
 }
 
 // isPlain reports whether b is just digits and perhaps a point. ParseFloat

@@ -44,6 +44,8 @@ func (c *copiedColumn) copyCode(err error) int {
 	varies := func(t schema.Type) bool { return !t.Fixed && !t.Large }
 	if c.altered && errors.Is(err, ErrTooLong) && c.from.Kind == c.Type.Kind && varies(c.from) && varies(c.Type) {
 		return mysql.ERWarnDataTruncated
+	} else if (c.from.Bit || c.Type.Bit) && fault.Is(err, fault.Unsupported) {
+		return mysql.ERNotSupportedYet
 	}
 	return c.codeOf(err)
 }

@@ -2,10 +2,12 @@ package convert
 
 import (
 	"slices"
+	"unicode/utf8"
 
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/schema"
 )
 
 // scanStrings takes as they are the cells whose length is from least to most.
@@ -36,6 +38,11 @@ func (t *text) scan(v *codec.Vector, column *format.Column, left *rowList) {
 	}
 	for _, traits := range column.Traits {
 		doubts |= uint64(traits & format.Unchecked)
+	}
+	if schema.CharacterBytes(t.Collation) < utf8.UTFMax {
+		for _, cell := range column.Cells {
+			doubts |= oneIf(format.HasText(cell) && !isASCII(cell.In(column.Text)))
+		}
 	}
 	if doubts != 0 {
 		left.addAll(len(column.Cells))

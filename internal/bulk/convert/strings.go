@@ -27,6 +27,9 @@ func (t *text) parse(v *codec.Value, field *format.Field) error {
 	if !field.UTF8 && !isASCII(b) && !utf8.Valid(b) {
 		return errNotUTF8
 	}
+	if !spells(&t.Type, b) {
+		return fmt.Errorf("has a character that %s cannot hold: change the column to utf8mb4", t.Type)
+	}
 	if int64(len(b)) > t.Length {
 		length, unit := len(b), "bytes"
 		if !t.Large {
@@ -44,6 +47,11 @@ func (t *text) parse(v *codec.Value, field *format.Field) error {
 	}
 	v.Bytes = b
 	return nil
+}
+
+// spells is schema.Spells, but spares most values a copy.
+func spells(t *schema.Type, text []byte) bool {
+	return t.Collation == "" || schema.CharacterBytes(t.Collation) == utf8.UTFMax || isASCII(text) || schema.Spells(t.Collation, string(text))
 }
 
 // isASCII is quicker than utf8.Valid on short strings, as it has no loop over single bytes.
@@ -94,6 +102,8 @@ var booleanDigits = map[string][]byte{"false": []byte("0"), "true": []byte("1")}
 func (e *enum) parse(v *codec.Value, field *format.Field) error {
 	if !utf8.Valid(field.Text) {
 		return errNotUTF8
+	} else if !spells(&e.Type, field.Text) { // though its key may be a label's
+		return errors.New("is not one of the labels")
 	}
 	if v.Int = e.positions[string(e.keyOf(field.Text))]; v.Int != 0 {
 		return nil

@@ -25,13 +25,18 @@ func NewUpdater(c *Converter, transform *Transform) *Updater {
 		case transform.Assigns(definition.Name):
 			u.assigned = append(u.assigned, position)
 		case definition.OnUpdate != "":
-			definition.Default = definition.OnUpdate
-			stamp := &column{position: position, Column: definition}
-			stamp.byDefault, _ = c.expressions.defaultOf(definition)
-			u.stamped = append(u.stamped, stamp)
+			u.stamped = append(u.stamped, c.stampOf(position))
 		}
 	}
 	return u
+}
+
+// stampOf returns a column whose default is its ON UPDATE.
+func (c *Converter) stampOf(position int) *column {
+	stamp := &column{position: position, Column: c.table.Columns[position]}
+	stamp.Default = stamp.OnUpdate
+	stamp.byDefault, _ = c.expressions.defaultOf(stamp.Column)
+	return stamp
 }
 
 // Finish applies ON UPDATE to the rows that SET has changed, and counts them. Read gives a column as it is stored.

@@ -14,6 +14,7 @@ import (
 // Inspect reads a file only to learn what it holds, and calls pace with the bytes that it has got through.
 // The table may have changed since it loaded that file, so one that it could no longer take is known by its stored bytes.
 func Inspect(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, o source.Object, pace func(bytes int) error) (content.File, error) {
+	sources = sources.Under(recipe.Options.Profile)
 	dialect, target := recipe.Options.Dialect, recipe.Target()
 	dialect.IgnoreUnknownColumns, target.IsRow, target.SamplesAllRows = true, rowTest(recipe), !recipe.GivesKeys(true)
 	for i := range target.Columns {

@@ -60,7 +60,7 @@ func Read(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, tab
 	target.IsRow, target.SkipsBadRows = rowTest(recipe), recipe.Options.Tolerance() > 0
 	target.SamplesAllRows = !recipe.GivesKeys(true)
 	target.DefaultBytes = r.converter.DefaultBytes()
-	r.reader = format.NewReader(sources, recipe.Options.Dialect, target)
+	r.reader = format.NewReader(sources.Under(recipe.Options.Profile), recipe.Options.Dialect, target)
 	extents, err := r.reader.Read(ctx, a.Pieces, r)
 	if err == nil {
 		err = r.flush()
@@ -129,10 +129,12 @@ func newRows(ctx context.Context, recipe *plan.Recipe, table *codec.Table, a pla
 	if err != nil {
 		return nil, err
 	}
-	converter.StopWith(ctx)
+	if converter.StopWith(ctx); recipe.Merges() { // nothing may be derived from partial rows, whoever reads them
+		table = codec.New(plan.Update.DraftTable(recipe.Table))
+	}
 	r := &rows{
 		ctx: ctx, recipe: recipe, table: table, assignment: a, converter: converter, visit: visit, builder: table.NewRowBuilder(),
-		rowID: -1, auto: -1, piece: -1, vectors: make([]codec.Vector, len(recipe.Table.Columns)),
+		rowID: -1, auto: -1, piece: -1, vectors: make([]codec.Vector, len(table.Schema.Columns)),
 		generator: table.NewGenerator(), stamper: table.NewStamper(), byFile: recipe.OriginByFile(),
 	}
 	r.stamp = r.originate
@@ -163,7 +165,7 @@ func (r *rows) begin(piece int) {
 	if piece < len(r.assignment.Pieces) {
 		file = r.assignment.Pieces[piece].Object.URL
 	}
-	r.converter.Begin(uint64(r.assignment.ID)<<32|uint64(piece), file)
+	r.converter.Begin(uint64(plan.PieceNumber(r.assignment.ID, piece)), file)
 	if piece < len(r.assignment.Pieces) {
 		r.converter.Locate(r.assignment.Pieces[piece])
 	}
@@ -197,6 +199,9 @@ func (r *rows) addFilled(lines []int64) error {
 		return err
 	}
 	bad := r.bad[:len(lines)]
+	if r.recipe.Merges() {
+		r.markPartial(lines, bad)
+	}
 	if err := r.judge(bad); err != nil {
 		return err
 	}
@@ -336,6 +341,9 @@ func (r *rows) refuseRow(piece int, line int64, value convert.BadValue) error {
 			return refusal
 		} else if refusal != nil {
 			bad, r.result.Unskippable = *refusal, cmp.Or(r.result.Unskippable, refusal)
+		}
+		if r.result.ListsNext(&r.assignment) {
+			bad.Text = r.reader.RowText(line, r.recipe.Options.LongestRowText())
 		}
 	}
 	if r.result.AddBadRow(&r.assignment, bad); r.result.BadRowCount() > r.recipe.Options.Tolerance() {

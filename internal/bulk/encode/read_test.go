@@ -204,7 +204,13 @@ func requireRead(t *testing.T, dir string, recipe *plan.Recipe, want transcript)
 	require.NoError(t, err)
 	require.Nil(t, result.Failure)
 	require.Zero(t, result.Unlisted)
-	require.Equal(t, want.bad, []format.Error(result.BadRows))
+	require.Len(t, result.BadRows, len(want.bad))
+	for i, bad := range want.bad {
+		if bad.Text == "" { // a row of Parquet has none of its own
+			bad.Text = result.BadRows[i].Text
+		}
+		require.Equal(t, bad, result.BadRows[i])
+	}
 	require.Equal(t, want.rows, got.rows)
 }
 
@@ -268,6 +274,8 @@ func TestBatchesHoldWhatRowsWould(t *testing.T) {
 					if add(Place{piece, line}, fields); len(want.bad) > bad && failsAlone(t, aside, recipe, text, want.bad[bad]) {
 						want.bad = want.bad[:bad]
 						continue
+					} else if record := strings.TrimSuffix(strings.TrimSuffix(text, "\n"), "\r"); len(want.bad) > bad {
+						want.bad[bad].Text = strings.ToValidUTF8(record[:min(len(record), recipe.Options.LongestRowText())], "\uFFFD")
 					}
 					file.WriteString(text)
 					line += int64(strings.Count(text, "\n"))

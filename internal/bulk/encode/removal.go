@@ -113,6 +113,19 @@ func (s *Selection) allMatch(rows *columns.Batch) (all bool) {
 	return all && len(s.extremes) > 0
 }
 
+// TakesAll reports whether some bounds prove that all rows within them meet the condition.
+func (s *Selection) TakesAll(bounds *columns.Bounds) bool {
+	t := s.table.Schema
+	mayBeNull := func(position int) bool { // a ticket never is
+		return t.Columns[position].Nullable && !t.IsProvenance(position)
+	}
+	if t.Unproven != nil || slices.ContainsFunc(s.matcher.Columns(), mayBeNull) {
+		return false
+	}
+	var corners columns.Batch
+	return s.reader.Corners(&corners, s.table.Layout(0), bounds) && s.allMatch(&corners)
+}
+
 // findOthers lists the rows that do not meet the condition.
 func (s *Selection) findOthers(rows *columns.Batch) error {
 	s.others = s.others[:0]

@@ -11,6 +11,11 @@ func (r *rows) refusedByUnfinished(cause string) error {
 	if r.recipe.Options.DryRun {
 		return nil
 	}
+	return RefusalByUnfinished(cause)
+}
+
+// RefusalByUnfinished is an error that has a job wait for the running migration, and then begin again.
+func RefusalByUnfinished(cause string) error {
 	return fault.New(fault.SchemaChanged, "%s", cause).WithCode(codeUnfinished)
 }
 

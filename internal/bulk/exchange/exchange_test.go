@@ -177,3 +177,42 @@ func TestInboxKeepsACodebookThatComesAgainOnce(t *testing.T) {
 	require.NotEmpty(t, codebooks)
 	require.LessOrEqual(t, len(codebooks), 2, "one for each writer")
 }
+
+func TestAFrameThatStaysIsSentOnce(t *testing.T) {
+	o, _ := fill(t, 1<<30)
+	frames, sent := map[string]bool{}, map[*byte]bool{}
+	require.NoError(t, Receive(send(t, o, 0, 1, 2), allShards, func(e Entries) error {
+		frames[string(e.Frame)], sent[&e.Frame[0]] = true, true
+		return nil
+	}))
+	require.LessOrEqual(t, len(sent), 2*len(frames), "once for each writer")
+}
+
+func TestOutputsThatAreSealedDuringAPauseBringTheWordsThatCodebooksHaveGained(t *testing.T) {
+	o, writer := NewOutputs(&Budget{Limit: 1 << 30}, filepath.Join(t.TempDir(), "outputs")), segments.NewWriter(layout, shards)
+	want := map[partition][]string{}
+	seal := func(id plan.OutputID) {
+		var cutter columns.Cutter
+		for i := range 500 {
+			key := fmt.Sprintf("%c%c\x01", 'a'+rune(id), 'a'+rune(i%3))
+			if cutter.Add([]byte(key), nil); id > 0 {
+				want[partition{}] = append(want[partition{}], key)
+			}
+		}
+		writer.Add(cutter.Cut(layout), make([]uint16, 500))
+		draft := o.NewDraft()
+		require.NoError(t, draft.Add(0, writer.Seal()))
+		draft.Seal(id)
+	}
+	seal(0)
+	seal(1)
+	var network bytes.Buffer
+	require.NoError(t, o.SendAround(&network, 1, allShards, func() {
+		require.Positive(t, network.Len(), "what is there does not wait")
+		seal(2)
+		seal(3)
+	}))
+	got := map[partition][]string{}
+	require.NoError(t, Receive(&network, allShards, collectInto(t, got)))
+	require.Equal(t, want, got)
+}

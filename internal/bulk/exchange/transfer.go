@@ -2,6 +2,8 @@ package exchange
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -18,7 +20,8 @@ import (
 // A transfer is a series of outputs, in varints and counted bytes. TLS guards it on the way.
 //
 //	output   its id, the number of its segments, and these
-//	segment  its stream, the number of its codebook in this transfer and the first time its bytes, its frame, and each shard's part
+//	segment  its stream, the number of its codebook in this transfer and the first time its bytes,
+//	         its frame unless the last with that codebook had the same, and each shard's part
 
 // sendSize is what goes to the network at once.
 const sendSize = 256 << 10
@@ -33,12 +36,15 @@ type sender struct {
 	*bufio.Writer
 	to        io.Writer
 	codebooks map[*segments.Codebook]int
+	frames    map[*segments.Codebook][]byte // the last of each
+	// earlier counts the codebooks that the transfer has had before these.
+	earlier int
 }
 
 func newSender(w io.Writer) sender {
 	out := senders.Get().(*bufio.Writer)
 	out.Reset(w)
-	return sender{out, w, map[*segments.Codebook]int{}}
+	return sender{out, w, map[*segments.Codebook]int{}, map[*segments.Codebook][]byte{}, 0}
 }
 
 func (s sender) finish() error {
@@ -66,12 +72,17 @@ func (s sender) beginOutput(id plan.OutputID, segments int) {
 func (s sender) beginSegment(stream int, codebook *segments.Codebook, frame []byte) {
 	s.number(uint64(stream))
 	if n, sent := s.codebooks[codebook]; sent {
-		s.number(uint64(n))
+		s.number(uint64(s.earlier + n))
 	} else {
-		s.number(uint64(len(s.codebooks)))
+		s.number(uint64(s.earlier + len(s.codebooks)))
 		s.counted(codebook.Bytes())
 		s.codebooks[codebook] = len(s.codebooks)
 	}
+	if bytes.Equal(s.frames[codebook], frame) {
+		s.number(0)
+		return
+	}
+	s.frames[codebook] = frame
 	s.counted(frame)
 }
 
@@ -79,6 +90,30 @@ func (s sender) beginSegment(stream int, codebook *segments.Codebook, frame []by
 func (o *Outputs) Send(w io.Writer, ids []plan.OutputID, shards []int) error {
 	out := newSender(w)
 	defer out.release()
+	if err := o.send(out, ids, shards); err != nil {
+		return err
+	}
+	return out.finish()
+}
+
+// SendAround is Send for all outputs after the first n, with a pause. Those that are sealed by its end follow it.
+func (o *Outputs) SendAround(w io.Writer, n int, shards []int, pause func()) error {
+	out, ids := newSender(w), o.Since(n)
+	err := cmp.Or(o.send(out, ids, shards), out.Flush())
+	if out.release(); err != nil { // hundreds of transfers may pause at once
+		return err
+	}
+	pause()
+	rest := newSender(w)
+	defer rest.release()
+	rest.earlier = len(out.codebooks) // they go again, since they may have grown
+	if err := o.send(rest, o.Since(n+len(ids)), shards); err != nil {
+		return err
+	}
+	return rest.finish()
+}
+
+func (o *Outputs) send(out sender, ids []plan.OutputID, shards []int) error {
 	var buffer []byte
 	for _, id := range ids {
 		blocks, err := o.output(id)
@@ -98,7 +133,7 @@ func (o *Outputs) Send(w io.Writer, ids []plan.OutputID, shards []int) error {
 			}
 		}
 	}
-	return out.finish()
+	return nil
 }
 
 // Forward sends all that the inbox has of one shard, as Send would.
@@ -111,8 +146,9 @@ func (in *Inbox) Forward(w io.Writer, shard int) error {
 	in.mu.Unlock()
 	out := newSender(w)
 	defer out.release()
+	var entries []Entries
 	for id, all := range outputs {
-		entries := slices.DeleteFunc(slices.Clone(all), func(e Entries) bool { return e.Shard != shard })
+		entries = slices.DeleteFunc(append(entries[:0], all...), func(e Entries) bool { return e.Shard != shard })
 		out.beginOutput(id, len(entries))
 		for _, e := range entries {
 			out.beginSegment(e.Stream, e.Codebook, e.Frame)
@@ -188,6 +224,7 @@ func (s sink) receive(in io.Reader, shards []int) error {
 	r.Reset(in)
 	defer func() { r.Reset(nil); receivers.Put(r.Reader) }()
 	var codebooks []*segments.Codebook
+	var frames [][]byte
 	for {
 		id := plan.OutputID(r.number())
 		if errors.Is(r.err, io.EOF) {
@@ -197,10 +234,14 @@ func (s sink) receive(in io.Reader, shards []int) error {
 			e, codebook := Entries{Stream: r.number()}, r.number()
 			if codebook >= len(codebooks) {
 				codebook, codebooks = len(codebooks), append(codebooks, s.codebook(r.counted(r.borrow)))
+				frames = append(frames, nil)
 			}
-			e.Codebook, e.Frame = codebooks[codebook], r.counted(fresh)
+			if frame := r.counted(fresh); frame != nil {
+				frames[codebook] = frame
+			}
+			e.Codebook, e.Frame = codebooks[codebook], frames[codebook]
 			for _, e.Shard = range shards {
-				if e.Data = r.counted(s.room); r.err == nil && len(e.Data) > 0 {
+				if e.SetData(r.counted(s.room)); r.err == nil && len(e.Data) > 0 {
 					r.err = s.entries(e)
 				}
 			}

@@ -1,7 +1,8 @@
 // Package export writes a table's rows as CSV, JSON Lines or Parquet.
 //
-// A file's name and rows depend only on the snapshot, the shard and the file's number. So a second
-// attempt at a shard replaces each file by its like, and the folder never holds a row twice.
+// The name and rows of an export's file depend only on the snapshot, the shard and the file's number. So a second
+// attempt at a shard replaces each file by its like, and the folder never holds a row twice. The steps of a changefeed
+// are stricter: see steps.go.
 package export
 
 import (
@@ -18,6 +19,7 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -29,8 +31,18 @@ type Spec struct {
 	Format      format.Kind
 	Compression string
 	Where       *schema.Condition `cbor:",omitempty"`
+	// Profile is as in plan.Options.
+	Profile string `cbor:",omitempty" since:"7"`
+	// Past, unless nil, is the table and the snapshot of an AS OF.
+	Past *Past `cbor:",omitempty" since:"7"`
 	// Token is a random number in the name of each file.
 	Token uint32
+}
+
+// Past is a table as it was at a timestamp.
+type Past struct {
+	Table schema.TableID
+	At    mvcc.Timestamp
 }
 
 var textEndings = map[string]string{"none": "", "gzip": ".gz", "zstd": ".zst"}
@@ -40,7 +52,7 @@ func ParseOptions(options map[string]string) (Spec, error) {
 	spec := Spec{Format: format.CSV, Compression: "none"}
 	for _, name := range slices.Sorted(maps.Keys(options)) {
 		if name != "format" && name != "compression" {
-			return spec, fault.New(fault.BadInput, "EXPORT has no option %s: it takes format, compression and detached", name)
+			return spec, fault.New(fault.BadInput, "EXPORT has no option %s: it takes format, compression, profile and detached", name)
 		}
 	}
 	if given, ok := options["format"]; ok {
@@ -73,31 +85,36 @@ func (w *Written) Add(other Written) {
 
 // encoder writes one file. It gets a vector of n rows for each visible column, which is valid only during the call.
 type encoder interface {
-	add(vectors []codec.Vector, n int) error
+	// With sparse, the NULLs stand for no value at all.
+	add(vectors []codec.Vector, n int, sparse bool) error
 	io.Closer
 }
 
 // Writer stores one shard's rows. It serves one goroutine.
 type Writer struct {
-	spec    Spec
-	table   *schema.Table
-	shard   int
-	place   source.Place
-	spool   *source.Spool
+	spec Spec
+	// table has the columns of the files, and stem begins their names.
+	table *schema.Table
+	stem  string
+	place source.Place
+	spool *source.Spool
+	// codec is that of the rows that are being added.
 	codec   *codec.Table
 	vectors []codec.Vector
 	part    columns.Batch
+	// op is their OpColumn, in a step.
+	op string
 
 	// file is nil between two files. It has had so many bytes of values.
 	file    encoder
 	values  int
 	written Written
+	sizes   []int64
 }
 
 // NewWriter returns one that gathers each file in the spool.
 func NewWriter(spec Spec, table *codec.Table, shard int, place source.Place, spool *source.Spool) *Writer {
-	vectors := make([]codec.Vector, len(table.Schema.Visible))
-	return &Writer{spec: spec, table: table.Schema, shard: shard, place: place, spool: spool, codec: table, vectors: vectors}
+	return &Writer{spec: spec, table: table.Schema, stem: fmt.Sprintf("part-%05d", shard), place: place, spool: spool, codec: table}
 }
 
 // Add takes the next rows, in key order and with all of their columns.
@@ -113,7 +130,7 @@ func (w *Writer) Add(ctx context.Context, rows *columns.Batch) error {
 		if err := cmp.Or(w.refuseInvalid(), w.refuseLongRows()); err != nil {
 			return err
 		}
-		if err := w.file.add(w.vectors, w.part.Len); err != nil {
+		if err := w.file.add(w.vectors, w.part.Len, w.op == Delete); err != nil {
 			return w.explain(err)
 		}
 		w.written.Rows += int64(w.part.Len)
@@ -129,6 +146,11 @@ func (w *Writer) Add(ctx context.Context, rows *columns.Batch) error {
 
 func (w *Writer) read(rows *columns.Batch, from, to int) {
 	rows.Slice(&w.part, from, to)
+	columns.Resize(&w.vectors, len(w.table.Visible))
+	if w.op != "" {
+		w.readChanges()
+		return
+	}
 	for i, position := range w.table.Visible {
 		w.codec.ReadVector(&w.vectors[i], &w.part, position)
 	}
@@ -161,9 +183,9 @@ func sizeOf(vectors []codec.Vector) (size int) {
 	return size
 }
 
-// Finish stores the last file. The first shard has one even if it has no rows, so that an empty export still shows its columns.
-func (w *Writer) Finish(ctx context.Context) (_ Written, err error) {
-	if w.shard == 0 && w.written.Rows == 0 {
+// Finish stores the last file. With evenEmpty there is one even if it has no rows, so that it shows the columns.
+func (w *Writer) Finish(ctx context.Context, evenEmpty bool) (_ Written, err error) {
+	if evenEmpty && w.written.Rows == 0 {
 		err = w.open()
 	}
 	if err == nil && w.file != nil {
@@ -187,11 +209,16 @@ func (w *Writer) put(ctx context.Context) error {
 	if err := w.file.Close(); err != nil {
 		return err
 	}
-	name := fmt.Sprintf("part-%05d-%04d%s%s", w.shard, w.written.Files, w.spec.stamp(), w.spec.Format)
-	if w.spec.Format != format.Parquet {
-		name += textEndings[w.spec.Compression]
-	}
-	w.file, w.values = nil, 0
+	name := w.spec.fileName(w.stem, len(w.sizes))
+	w.file, w.values, w.sizes = nil, 0, append(w.sizes, w.spool.Size())
 	w.written.Add(Written{Files: 1, Bytes: w.spool.Size()})
 	return w.spool.Put(ctx, w.place, name)
+}
+
+func (s Spec) fileName(stem string, number int) string {
+	name := fmt.Sprintf("%s-%04d%s%s", stem, number, s.stamp(), s.Format)
+	if s.Format != format.Parquet {
+		name += textEndings[s.Compression]
+	}
+	return name
 }

@@ -43,7 +43,7 @@ func TestAFileEndsAtTheSameRowHoweverTheRowsAreBatched(t *testing.T) {
 				require.NoError(t, batcher.Flush())
 			}
 		}
-		_, err = w.Finish(t.Context())
+		_, err = w.Finish(t.Context(), true)
 		require.NoError(t, err)
 		return countRows(t, root)
 	}

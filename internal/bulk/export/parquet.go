@@ -105,7 +105,7 @@ func decimalBytes(t *schema.Type) int {
 	return 28
 }
 
-func (e *parquetEncoder) add(vectors []codec.Vector, n int) error {
+func (e *parquetEncoder) add(vectors []codec.Vector, n int, _ bool) error {
 	for i, writer := range e.writer.ColumnWriters() {
 		column, vector := &e.table.Columns[e.table.Visible[i]], &vectors[i]
 		values := e.valuesOf(&column.Type, vector, n)

@@ -54,12 +54,12 @@ func newTextEncoder(out io.Writer, table *schema.Table, spec Spec) (e *textEncod
 	return e, err
 }
 
-func (e *textEncoder) add(vectors []codec.Vector, n int) error {
+func (e *textEncoder) add(vectors []codec.Vector, n int, sparse bool) error {
 	for row := range n {
 		start := len(e.lines)
 		if e.members == nil {
 			e.addCSV(vectors, row)
-		} else if err := e.addJSON(vectors, row); err != nil {
+		} else if err := e.addJSON(vectors, row, sparse); err != nil {
 			return err
 		}
 		if len(e.lines)-start > format.MaxRecordSize {
@@ -106,17 +106,21 @@ func (e *textEncoder) addCSV(vectors []codec.Vector, row int) {
 	e.lines = line
 }
 
-func (e *textEncoder) addJSON(vectors []codec.Vector, row int) error {
+func (e *textEncoder) addJSON(vectors []codec.Vector, row int, sparse bool) error {
 	e.lines = append(e.lines, '{')
 	line := e.lines
 	for i, position := range e.table.Visible {
+		if sparse && vectors[i].IsNull(row) {
+			continue
+		}
 		line = append(line, e.members[i]...)
 		value := vectors[i].Value(row)
 		switch t, v := &e.table.Columns[position].Type, &value; {
 		case v.Null:
 			line = append(line, "null"...)
 		case t.Kind == schema.JSON && string(v.Bytes) == "null":
-			return fault.New(fault.BadInput, "column %s holds JSON's null, which JSON Lines cannot tell from NULL: export csv or parquet", e.table.Columns[position].Name)
+			return fault.AboutStored(fault.New(fault.BadInput, "column %s holds JSON's null, which JSON Lines cannot tell from NULL: "+
+				"export csv or parquet", e.table.Columns[position].Name))
 		case t.Kind == schema.Int, t.Kind == schema.Decimal, t.Kind == schema.Float, t.Kind == schema.JSON, t.Kind == schema.Year && v.Int != 0:
 			line = appendValue(line, t, v)
 		case t.Kind == schema.Text:
@@ -242,3 +246,6 @@ func appendFloat(dst []byte, f float64, bits int) []byte {
 	}
 	return text
 }
+
+// Spell appends a value that is not NULL, as the text formats have it before any quoting.
+func Spell(dst []byte, t *schema.Type, v *codec.Value) []byte { return appendValue(dst, t, v) }

@@ -37,7 +37,7 @@ func (w *Writer) refuseInvalid() error {
 
 // refuseLongRows fails at a row that the defaults of added columns have taken past the limit, which no import would take back.
 func (w *Writer) refuseLongRows() error {
-	if sizeOf(w.vectors) < codec.MaxRowSize/2 {
+	if w.op != "" || sizeOf(w.vectors) < codec.MaxRowSize/2 { // a step is no copy of its table
 		return nil
 	}
 	row := make([]codec.Value, len(w.table.Columns))

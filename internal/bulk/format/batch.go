@@ -83,6 +83,14 @@ func HasText(cell columns.Cell) bool { return cell.At > absentAt }
 // IsNull reports whether a cell is NULL.
 func IsNull(cell columns.Cell) bool { return cell.At == nullAt }
 
+// IsAbsent is Field.Absent for row i.
+func (c *Column) IsAbsent(i int) bool {
+	if c.Same != nil {
+		return c.Same.Absent
+	}
+	return c.Cells[i].At == absentAt
+}
+
 // IsTyped is Field.Typed for row i.
 func (c *Column) IsTyped(i int) bool {
 	return c.Same != nil && c.Same.Typed || c.Traits != nil && c.Traits[i]&Typed != 0
@@ -246,10 +254,12 @@ func (r *Reader) send(lines []int64) error {
 	return nil
 }
 
-func (r *Reader) badRow(line int64, column, cause string) error {
+func (r *Reader) badRow(line int64, text []byte, column, cause string) error {
 	if err := r.flush(); err != nil {
 		return err
 	}
+	r.texts.refused = text
+	defer func() { r.texts.refused = nil }()
 	if err := r.sink.BadRow(r.piece, line, column, cause); err != nil {
 		return sinkError{err}
 	}

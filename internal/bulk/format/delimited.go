@@ -76,6 +76,7 @@ func (r *Reader) quoteError(l *layout, cause string) *Error {
 func (r *Reader) sendRecords(l *layout, cutter *cutter, end int64) (outcome, error) {
 	s, g := &r.split, &r.grid
 	hasUnnamed := slices.Contains(l.slots, unnamed)
+	r.texts.againLine, r.texts.isCut = r.extent.Lines+1, false
 	for {
 		if err := r.sendPlain(l, end, hasUnnamed); err != nil || int64(s.end) >= end {
 			return gotRecord, err
@@ -205,23 +206,24 @@ func (r *Reader) sendUnusual(l *layout, line int64) error {
 		return nil
 	}
 	if r.noteHeldRows(l, line); !l.fits(s) {
-		return r.badRow(line, l.name(len(s.fields)), r.wrongWidth(len(s.fields), l))
+		return r.badRow(line, s.data[s.start:s.end], l.name(len(s.fields)), r.wrongWidth(len(s.fields), l))
 	}
 	if r.mayEndLines(l) {
 		return mixedLineEnds(line)
 	}
 	if l.endsInNULs(s) {
-		return r.badRow(line, l.name(len(s.fields)-1), "the file ends in NUL bytes, so this row may be cut short: remove them if they are padding, or end the line if they are the value's")
+		return r.badRow(line, s.data[s.start:s.end], l.name(len(s.fields)-1), "the file ends in NUL bytes, so this row may be cut short: remove them if they are padding, or end the line if they are the value's")
 	}
 	if i, cause := r.decodeFields(l); cause != "" {
-		return r.badRow(line, l.name(i), cause)
+		return r.badRow(line, s.data[s.start:s.end], l.name(i), cause)
 	}
 	if i := l.arrange(r.row, s.fields); i >= 0 {
-		return r.badRow(line, "", fmt.Sprintf("field %d holds %s, but has no name in the header: name it, or give ignore_unknown_columns",
+		return r.badRow(line, s.data[s.start:s.end], "", fmt.Sprintf("field %d holds %s, but has no name in the header: name it, or give ignore_unknown_columns",
 			i+1, excerpt(s.fields[i].Text)))
 	}
 	if len(s.unescaped) > batchBytes && r.top.charset.byField == nil {
 		s.moveFieldsBack()
+		r.texts.forget() // the window is no longer as the file has it
 	}
 	for i := range s.fields {
 		r.grid.set(i, &s.fields[i])

@@ -1,5 +1,3 @@
-// Package format turns files into batches of fields, matched to a table's
-// columns. It reads CSV, TSV, JSON Lines, Parquet and Avro, whole or in pieces.
 package format
 
 import (
@@ -131,6 +129,8 @@ type Error struct {
 	Cause  string
 	// Code is the number of MySQL's error for such a row in a statement, or 0.
 	Code int `cbor:",omitempty"`
+	// Text is the start of a bad row: see Reader.RowText.
+	Text string `cbor:",omitempty"`
 }
 
 func (e *Error) Error() string {

@@ -95,6 +95,7 @@ func (r *Reader) sendObjects(ctx context.Context, end int64) (err error) {
 				text, r.json.inLine = text[:len(text)-unread], true
 				w.putBack(before[cap(before)-cap(text)+len(text):])
 			}
+			r.texts.objects[len(r.grid.lines)] = text
 			err = r.addRow(r.extent.Lines, len(text))
 		}
 	}
@@ -103,7 +104,7 @@ func (r *Reader) sendObjects(ctx context.Context, end int64) (err error) {
 
 func (r *Reader) badObject(ctx context.Context, text []byte, column, cause string) error {
 	r.noteHeldObjects(text, r.extent.Lines)
-	if err := r.badRow(r.extent.Lines, column, cause); err != nil {
+	if err := r.badRow(r.extent.Lines, text, column, cause); err != nil {
 		return err
 	}
 	return r.checkOpenDocument(ctx, text)

@@ -20,6 +20,8 @@ const (
 	plainRest = 12 * plainStretch
 	// plainRun bounds the records that are put in the grid before any is judged.
 	plainRun = 32
+	// plainLeast is the shortest text that is worth the half megabyte of plainCuts, which a crowd of tiny files would each take.
+	plainLeast = 1 << 10
 )
 
 // plainSyntax is what the assembly knows of a syntax.
@@ -77,7 +79,7 @@ type plainCutter struct {
 // start takes the splitter's first whole lines, which are known to be UTF-8.
 func (p *plainCutter) start(s *splitter, c *cutter, g *grid, valid int) {
 	*p = plainCutter{memory: p.memory, origin: cap(g.window) - cap(s.data)}
-	if !lanes.HasAVX2 || !s.cutsQuickly() || s.newline != '\n' || s.delimiter == '\\' || s.delimiter == '\r' {
+	if !lanes.HasAVX2 || valid < plainLeast || !s.cutsQuickly() || s.newline != '\n' || s.delimiter == '\\' || s.delimiter == '\r' {
 		return
 	}
 	marker := (s.nulls.marker + `\`)[0]
@@ -152,8 +154,12 @@ func (p *plainCutter) cut(from int) bool {
 	p.base, p.limit, p.at, p.cell, p.taken = from, min(from+plainStretch, len(p.data)), from, 0, 0
 	cuts, blocks := &p.memory[0], (p.limit-from+plainBlock-1)/plainBlock
 	cuts.places[0], cuts.around[0] = -1, [4]byte{2: p.data[from], 3: p.data[from : from+2][1]}
-	marks := markPlain(cuts, p.data[from:from+blocks*plainBlock+plainOverhang], &p.syntax) // the window has room after its text
-	clear(cuts.places[1+marks:][:8])                                                       // or their stops could have any bits
+	mark := markPlain
+	if lanes.Has512 {
+		mark = markPlain512
+	}
+	marks := mark(cuts, p.data[from:from+blocks*plainBlock+plainOverhang], &p.syntax) // the window has room after its text
+	clear(cuts.places[1+marks:][:8])                                                  // or their stops could have any bits
 	p.stops = cuts.stops[:cutMarked(cuts, marks, uint32(p.origin+from), &p.syntax)]
 	for n := len(p.stops); n > 0 && (p.stops[n-1].cells() > marks || from+p.stops[n-1].end() > p.limit); n-- {
 		p.stops = p.stops[:n-1]

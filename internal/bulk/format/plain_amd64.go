@@ -8,6 +8,11 @@ import "bulkhead/internal/data/columns"
 //go:noescape
 func markPlain(cuts *plainCuts, text []byte, syntax *plainSyntax) (marks int)
 
+// markPlain512 is markPlain for a processor with AVX-512.
+//
+//go:noescape
+func markPlain512(cuts *plainCuts, text []byte, syntax *plainSyntax) (marks int)
+
 // cutMarked makes cells and stops of the marks of a text that lies at origin. It takes eight at a time.
 //
 //go:noescape

@@ -38,6 +38,7 @@ type Reader struct {
 	row   []Field
 	grid  grid
 	batch Batch
+	texts rowTexts
 	// top is the layout of the last file that was read in pieces.
 	top struct {
 		object source.Object
@@ -144,6 +145,7 @@ func (r *Reader) Consumed() int64 { return r.before + min(max(r.position(), 0), 
 
 func (r *Reader) readPiece(ctx context.Context, piece Piece) error {
 	r.columns.startFile(piece.Object.URL)
+	r.texts.forget()
 	r.emptyRow, r.content, r.tap = 0, content.File{}, nil
 	kind, _, err := r.dialect.fileType(piece.Object.URL)
 	switch {
@@ -172,6 +174,7 @@ func (r *Reader) readPiece(ctx context.Context, piece Piece) error {
 func (r *Reader) releaseMemory() {
 	if len(r.window.buffer) > windowSize {
 		r.window.reset(nil, 0, 0)
+		r.texts = rowTexts{}
 		r.split, r.json, r.grid, r.plain.data = splitter{}, jsonRows{}, grid{}, nil
 	}
 	clear(r.row)

@@ -185,12 +185,12 @@ func (s *Service) filesAtHand(ctx context.Context, statement Import) (files []so
 		matched, err := job.AskSourceForStatement(ctx, pattern, func(ctx context.Context, step func(func())) ([]source.Object, error) {
 			found := func(source.Batch) { step(func() {}) }
 			if spec.Options.Dialect.Kind.IsLake() {
-				table, err := s.readLake(ctx, plan.Options{Dialect: spec.Options.Dialect}, pattern, found)
+				table, err := s.readLake(ctx, plan.Options{Dialect: spec.Options.Dialect, Profile: spec.Options.Profile}, pattern, found)
 				return table.Files, err
 			} else if spec.Options.Manifest {
-				return s.Sources.ListManifests(ctx, []string{pattern}, found)
+				return s.Sources.Under(spec.Options.Profile).ListManifests(ctx, []string{pattern}, found)
 			}
-			return s.Sources.ListAll(ctx, []string{pattern}, found)
+			return s.Sources.Under(spec.Options.Profile).ListAll(ctx, []string{pattern}, found)
 		})
 		if err != nil && !fault.Is(err, fault.FilesMissing) {
 			return nil, err

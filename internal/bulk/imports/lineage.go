@@ -25,6 +25,6 @@ func (c *importing) provenance(ctx context.Context, l *stage.Load) (p fence.Prov
 		return p, err
 	}
 	stored, err := c.Txns.CountRows(ctx, table.ID, table.Snapshot(c.Job.Version))
-	p.KeepsRows = uint64(stored) > removed
+	p.KeepsRows = uint64(stored) > removed || stored > 0 && l.Plan.Merges() // whose rows keep the columns that it does not give
 	return p, err
 }

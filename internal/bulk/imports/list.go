@@ -15,9 +15,9 @@ import (
 
 func (s *Service) readLake(ctx context.Context, options plan.Options, url string, found func(source.Batch)) (lake.Table, error) {
 	if options.Dialect.Kind == format.Delta {
-		return lake.Delta(ctx, s.Sources, url, options.OnDuplicate != "", found)
+		return lake.Delta(ctx, s.Sources.Under(options.Profile), url, options.OnDuplicate != "", found)
 	}
-	return lake.Iceberg(ctx, s.Sources, url, found)
+	return lake.Iceberg(ctx, s.Sources.Under(options.Profile), url, found)
 }
 
 func (c *importing) refuseLakeFiles(ctx context.Context, files []source.Object) error {
@@ -26,9 +26,9 @@ func (c *importing) refuseLakeFiles(ctx context.Context, files []source.Object) 
 			defer step(c.Progress.Beat)
 			switch c.Spec.Options.Dialect.KindOf(o) {
 			case format.Parquet:
-				return lake.IsMarkedParquet(ctx, c.Sources, o)
+				return lake.IsMarkedParquet(ctx, c.Files(), o)
 			case format.Avro:
-				return lake.IsMarkedAvro(ctx, c.Sources, o)
+				return lake.IsMarkedAvro(ctx, c.Files(), o)
 			default:
 				return false, nil
 			}
@@ -40,7 +40,7 @@ func (c *importing) refuseLakeFiles(ctx context.Context, files []source.Object) 
 // list also applies expect_files. It gives the recipe the columns of a table in a lake.
 func (c *importing) list(ctx context.Context, recipe *plan.Recipe, found func(source.Batch)) ([]source.Object, error) {
 	defer timeline.Begin(ctx, "list")()
-	list := c.Sources.ListAll
+	list := c.Files().ListAll
 	var table lake.Table
 	if c.Spec.Options.Dialect.Kind.IsLake() {
 		list = func(ctx context.Context, urls []string, found func(source.Batch)) (_ []source.Object, err error) {
@@ -48,9 +48,9 @@ func (c *importing) list(ctx context.Context, recipe *plan.Recipe, found func(so
 			return table.Files, err
 		}
 	} else if c.Spec.Sent != nil {
-		list = func(context.Context, []string, func(source.Batch)) ([]source.Object, error) { return c.Spec.Sent, nil }
+		list = c.listSent
 	} else if c.Spec.Options.Manifest {
-		list = c.Sources.ListManifests
+		list = c.Files().ListManifests
 	}
 	var belowHidden []source.Object
 	objects, err := job.AskSource(ctx, c.Coordinator, func(ctx context.Context, step func(func())) ([]source.Object, error) {
@@ -83,6 +83,14 @@ func (c *importing) list(ctx context.Context, recipe *plan.Recipe, found func(so
 	return objects, err
 }
 
+// listSent needs no patterns. Only a pipeline sends a manifest.
+func (c *importing) listSent(ctx context.Context, _ []string, found func(source.Batch)) ([]source.Object, error) {
+	if c.Spec.Options.Manifest {
+		return c.Files().ListedBy(ctx, c.Spec.Sent, found)
+	}
+	return c.Spec.Sent, nil
+}
+
 // checkReplacement refuses a replace_where whose input is empty or blank. That is what a failed command leaves in a pipe or
 // a file, and the job would only remove rows. A table in a lake has its log to say that it is empty.
 // LOAD DATA has judged its file before it was respelled.
@@ -94,7 +102,7 @@ func (c *importing) checkReplacement(ctx context.Context, files []source.Object)
 	for _, file := range files {
 		hasContent, err := job.AskSource(ctx, c.Coordinator, func(ctx context.Context, step func(func())) (bool, error) {
 			defer step(c.Progress.Beat)
-			return format.HasContent(ctx, c.Sources, file, dialect)
+			return format.HasContent(ctx, c.Files(), file, dialect)
 		})
 		if hasContent || err != nil {
 			return err

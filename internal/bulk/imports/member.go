@@ -25,11 +25,18 @@ const (
 	mostLoaders = 3
 	// aloneAtOnce bounds a node's batches that give up on the loaders. Each costs the shards as much as a tick does.
 	aloneAtOnce = 4
+	// jobsPatience bounds a job's wait for a tick to be opened. It has had its turn, and can go on by itself.
+	jobsPatience = 3 * time.Second
 )
 
 // prefersTick reports whether a batch should go to its table's loader. On a few shards it does so only in company.
 // A long job counts as that, since it needs the cores.
 func (s *Service) prefersTick(table *schema.Table, own uint64) bool {
+	return s.prefersTickIn(table, own, false)
+}
+
+// prefersTickIn is for a caller that may know of company which the catalog does not show yet.
+func (s *Service) prefersTickIn(table *schema.Table, own uint64, company bool) bool {
 	loads := 1
 	for _, job := range s.Catalog.Claimed() {
 		if job.ID != own && job.Table == table.ID && !job.Ended() && !job.Paused {
@@ -37,7 +44,7 @@ func (s *Service) prefersTick(table *schema.Table, own uint64) bool {
 		}
 	}
 	isBusy := loads*table.Shards >= leastSparedShards || len(s.Catalog.TickingNodes(table.ID)) > 0 || s.Catalog.SeatsAreTaken(table)
-	return (isBusy || testhook.On("always-group")) && s.Catalog.Settings().RateLimit <= 0
+	return (isBusy || company || testhook.On("always-group")) && s.Catalog.Settings().RateLimit <= 0
 }
 
 // tryInTick reports whether a tick has published the job. If not, it goes on by itself.
@@ -50,22 +57,22 @@ func (c *importing) tryInTick(ctx context.Context, p *plan.Plan, guard *reloadGu
 		return false, nil
 	}
 	defer release()
-	batch, err := c.readBatch(ctx, p, guard)
-	if err != nil { // it is read again, by the steps that know what to do about each failure
+	batch := &loader.Input{Ticket: c.Job.Ticket, SentAt: time.Now()}
+	batch.Member.Hold, batch.Patience = c.Hold, jobsPatience
+	if c.readBatch(ctx, p, guard, batch) != nil { // it is read again, by the steps that know what to do about each failure
 		return false, ctx.Err()
 	}
-	batch.Member.Hold, batch.Patience = c.Hold, migrationPatience
 	return c.apply(ctx, batch)
 }
 
 // apply goes from loader to loader. Those that fail during an outage don't count, since the batch would fail alone too.
-func (c *importing) apply(ctx context.Context, batch loader.Batch) (published bool, _ error) {
+func (c *importing) apply(ctx context.Context, batch *loader.Input) (published bool, _ error) {
 	var failed []placement.NodeID
 	for len(failed) < mostLoaders {
 		node := c.service.loader.NodeFor(batch.Table, failed)
 		waiting, giveUp := context.WithCancel(ctx)
 		go c.watchFellows(waiting, batch.Table, giveUp)
-		answer, err := loader.Load.Call(waiting, c.Client, node.Addr, batch)
+		answer, err := c.service.loader.Send(waiting, batch, node)
 		giveUp()
 		if err == nil && answer.Outcome != loader.Failed || ctx.Err() != nil {
 			return answer.Outcome == loader.Published || errors.Is(context.Cause(ctx), job.ErrPublished), context.Cause(ctx)

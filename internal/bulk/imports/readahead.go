@@ -20,6 +20,8 @@ const (
 	readAheadFrom = 500
 	// readAheadDepth is how many tasks are kept ready for each that can run at once. They must last until the next page.
 	readAheadDepth = 4
+	// pagesInFeed keeps the listing from waiting for the scheduler, which gives out all that has come meanwhile together.
+	pagesInFeed = 128
 	// tableWatch is how soon a migration during the listing is noticed, and so bounds the work that it wastes.
 	tableWatch = 100 * time.Millisecond
 )
@@ -46,6 +48,7 @@ type readAhead struct {
 type reading struct {
 	encoding uint64
 	feed     chan []plan.Assignment
+	gulps    gulps
 	stop     context.CancelFunc
 	ended    chan struct{}
 	results  []plan.Result
@@ -94,7 +97,8 @@ func (r *readAhead) follow(watch context.Context, recipe plan.Recipe) {
 	}
 	r.discard()
 	ctx, stop := context.WithCancel(r.ctx)
-	pass := &reading{encoding: recipe.Encoding(), feed: make(chan []plan.Assignment), stop: stop, ended: make(chan struct{})}
+	pass := &reading{encoding: recipe.Encoding(), feed: make(chan []plan.Assignment, pagesInFeed), stop: stop, ended: make(chan struct{})}
+	pass.gulps.enough, pass.gulps.pass = r.Participants.Workers, pass.send
 	go func() {
 		defer close(pass.ended)
 		defer goroutines.Recover("reading ahead", &pass.err)
@@ -132,12 +136,15 @@ func (r *readAhead) discard() {
 }
 
 func (r *reading) add(tasks []plan.Task, last bool) {
-	select {
-	case r.feed <- plan.Assign(tasks):
-	case <-r.ended:
-	}
-	if last {
+	if r.gulps.add(plan.Assign(tasks), last); last {
 		close(r.feed)
+	}
+}
+
+func (r *reading) send(tasks []plan.Assignment) {
+	select {
+	case r.feed <- tasks:
+	case <-r.ended:
 	}
 }
 

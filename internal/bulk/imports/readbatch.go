@@ -1,6 +1,7 @@
 package imports
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -24,7 +25,7 @@ var errUnsuited = errors.New("no tick takes such a batch")
 // fitsTick goes by what is known before the files are read.
 func (s *Service) fitsTick(p *plan.Plan) bool {
 	_, hasProvenance := p.Table.Provenance()
-	isPlain := !p.Options.MarkLoaded && !p.Options.Dialect.Kind.IsLake() && (!p.NeedsDraft() || !codec.New(p.Table).HasOldKey())
+	isPlain := !p.Options.MarkLoaded && !p.Merges() && !p.Options.Dialect.Kind.IsLake() && (!p.NeedsDraft() || !codec.New(p.Table).HasOldKey())
 	return hasProvenance && isPlain && 0 < p.Files && p.Files <= loaded.MostEntrantFiles && weightOf(p) <= s.loader.LargestBatch(p.Table.Shards)
 }
 
@@ -32,10 +33,11 @@ func weightOf(p *plan.Plan) int64 {
 	return (&plan.Cutter{Dialect: p.Options.Dialect}).Weigh(p.Objects())
 }
 
-// memoryFor allows for a batch's rows, for their copy in a call, and for a reader's buffers.
+const readerBytes = 1 << 20
+
+// memoryFor allows for a batch's rows, for their entries, for the copy of those in a call, and for a reader's buffers.
 func (s *Service) memoryFor(p *plan.Plan) int64 {
-	const reader = 1 << 20
-	return min(3*weightOf(p)+reader, s.Memory/batchMemoryShare)
+	return min(4*weightOf(p)+readerBytes, s.Memory/batchMemoryShare)
 }
 
 func (s *Service) tryRoomFor(p *plan.Plan) (release func(), ok bool) {
@@ -44,37 +46,44 @@ func (s *Service) tryRoomFor(p *plan.Plan) (release func(), ok bool) {
 }
 
 // readBatch runs all of a plan's tasks on this node. It is errUnsuited for a bad row, and for whatever else takes more than a tick does.
-func (c *importing) readBatch(ctx context.Context, p *plan.Plan, guard *reloadGuard) (batch loader.Batch, err error) {
+// The batch comes with its Member, Ticket and Patience.
+func (c *importing) readBatch(ctx context.Context, p *plan.Plan, guard *reloadGuard, batch *loader.Input) error {
 	c.Progress.Enter(job.PhaseEncode)
 	testhook.Wait(ctx, "before-input")
 	r := batchReader{importing: c, plan: p, table: codec.New(p.Table), results: plan.NewResults(p.Tasks), rows: make([]loader.Rows, len(p.Tasks))}
 	totals, err := r.readAll(c.Store.Gate().Ahead(ctx))
 	if err != nil {
-		return batch, err
+		return err
 	}
-	if err := guard.opening.Wait(); err != nil {
-		return batch, err
-	}
-	files, err := guard.describe(ctx, r.results.Contents(), totals)
-	if err != nil {
-		return batch, err
-	}
-	batch = loader.Batch{
-		Name: c.Name, Table: p.Table.ID, Generation: p.Generation, Shape: loader.ShapeOf(p.Table), Shards: p.Table.Shards, Corrects: c.Job.Corrects,
-		Rows: r.rows[0], Digest: totals.Rows, Files: loaded.NewEntrant(guard.attemptOf(totals), files),
-	}
-	if batch.Files.Label = p.Options.Label; len(r.rows) > 1 {
+	batch.Name, batch.Table, batch.Generation, batch.Shards, batch.Corrects = c.Name, p.Table.ID, p.Generation, p.Table.Shards, c.Job.Corrects
+	if batch.Shape, batch.Rows, batch.Digest = loader.ShapeOf(p.Table), r.rows[0], totals.Rows; len(r.rows) > 1 {
 		batch.Rows = slices.Concat(r.rows...)
 	}
 	if p.NeedsDraft() {
 		batch.OnDuplicate = p.Options.OnDuplicate
+	}
+	var describing goroutines.Group
+	describing.Go(func() error {
+		if err := guard.opening.Wait(); err != nil {
+			return err
+		}
+		files, err := guard.describe(ctx, r.results.Contents(), totals)
+		if err == nil {
+			batch.Files = loaded.NewEntrant(guard.attemptOf(totals), files)
+			batch.Files.Label = p.Options.Label
+		}
+		return err
+	})
+	c.service.loader.Route(ctx, batch)
+	if err := cmp.Or(describing.Wait(), ctx.Err()); err != nil {
+		return err
 	}
 	c.Progress.Update(func(progress *catalog.Progress) {
 		progress.BytesDone, progress.SkippedLines, progress.FilteredRows = p.Bytes, totals.SkippedLines, totals.Filtered
 	})
 	c.Progress.Enter(job.PhaseBuild)
 	batch.Member.Publication = c.Completed(catalog.Publication{MaxID: totals.MaxID})
-	return batch, nil
+	return nil
 }
 
 type batchReader struct {

@@ -83,8 +83,8 @@ func (g *reloadGuard) open(ctx context.Context, job catalog.Job) (err error) {
 	options := g.plan.Options
 	a := loaded.Attempt{
 		Job: job, Into: g.plan.Table, DryRun: options.DryRun, AllowsTwins: options.Reload || options.MarkLoaded, Declares: options.MarkLoaded,
-		Reloads: options.Reload || options.MarkLoaded || g.plan.Removes != nil, SkipsLoaded: options.SkipLoaded, ResolvesDuplicates: g.plan.NeedsDraft(),
-		ReusesNames: options.ReusedNames || options.Reload,
+		Reloads: options.Reload || options.MarkLoaded || g.plan.Removes != nil, SkipsLoaded: options.SkipLoaded || options.Once,
+		ResolvesDuplicates: g.plan.NeedsDraft(), ReusesNames: options.ReusedNames || options.Reload, Once: options.Once,
 	}
 	if a.Filters, err = g.plan.Filters(); err != nil {
 		return err
@@ -161,7 +161,7 @@ func (g *reloadGuard) enterCopy(ctx context.Context, totals plan.Totals) (loaded
 	p, from := g.plan, g.plan.Source()
 	return g.ledger.EnterCopy(ctx, g.attemptOf(totals), loaded.Copy{
 		From: from.Table, At: from.At, Rows: totals.Origins.Brought(),
-		MayReplace: !g.attempt.Occupied || p.Removes != nil || p.Options.OnDuplicate == plan.Replace,
+		MayReplace: !g.attempt.Occupied || p.Removes != nil || p.Options.OnDuplicate.Overwrites(),
 	})
 }
 
@@ -208,7 +208,7 @@ func (g *reloadGuard) describe(ctx context.Context, contents iter.Seq[plan.FileC
 	if p.GivesKeys(totals.NeedIDs > 0) {
 		in.FileReading = in.Reading
 	}
-	return in, nil
+	return in, g.tellPipeline(ctx, in)
 }
 
 // markLoaded reads the files only to know them, and takes them out of the plan.
@@ -232,7 +232,7 @@ func (g *reloadGuard) markLoaded(ctx context.Context) error {
 // lakeFolder is the same by whichever link a table is reached.
 func (c *importing) lakeFolder(ctx context.Context) (string, error) {
 	return job.AskSource(ctx, c.Coordinator, func(context.Context, func(func())) (string, error) {
-		url, err := lake.Folder(c.Sources, c.Spec.Patterns()[0])
+		url, err := lake.Folder(c.Files(), c.Spec.Patterns()[0])
 		if path, isLocal := strings.CutPrefix(url, "file://"); isLocal {
 			path, err = filepath.EvalSymlinks(path)
 			url = "file://" + path
@@ -274,7 +274,7 @@ func (g *reloadGuard) judge(ctx context.Context, l *stage.Load) error {
 		return err
 	case clash != nil:
 		return v.Refuse(*clash, g.plan.Table, g.Catalog.Origins())
-	case v.Unknown != "" && (rows > l.Totals.Corrected.Replaced || g.plan.Options.SkipLoaded):
+	case v.Unknown != "" && (rows > l.Totals.Corrected.Replaced || g.attempt.SkipsLoaded):
 		return fault.New(fault.BadInput, "%s", v.Unknown)
 	}
 	return nil

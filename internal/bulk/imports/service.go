@@ -22,6 +22,8 @@ import (
 // Service is one node's part in imports.
 type Service struct {
 	*job.Service
+	// Vouch is set before the node serves. It refuses a content that a job's pipeline has loaded, into whatever table.
+	Vouch  func(context.Context, catalog.Job, Contents) error
 	loader *loader.Service
 	// batches counts the bytes of those that this node has read for a loader.
 	batches *semaphore.Weighted

@@ -55,6 +55,8 @@ type Import struct {
 	Original content.Sum
 	// Former, if set, is the statement as 0.6 would have prepared it.
 	Former *Import
+	// Piped is set for a pipeline's file.
+	Piped Piped
 }
 
 // Import records a job in the catalog, and starts to coordinate it on this node. It returns before any file
@@ -120,8 +122,9 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	job := catalog.Job{Kind: catalog.Import, Access: i.Access, Source: url, Label: options.Label, Fingerprint: current, FormerFingerprint: former}
 	sent := fingerprintOfBytes(i.Sent)
 	job.Fingerprint, job.FormerFingerprint = current+sent, former+sent
-	job.Removes, job.Corrects = spec.Removes, options.OnDuplicate != ""
+	job.Removes, job.Corrects, job.Amends = spec.Removes, options.OnDuplicate != "", options.OnDuplicate == plan.Update
 	job.Lender = i.Lender
+	job.Sent, job.Receipt, spec.Options.Once = i.Piped.Ticket, i.Piped.Receipt, i.Piped.Once
 	job.Replaces = spec.Removes != nil && !options.DryRun
 	if options.DryRun {
 		job.Kind = catalog.DryRun

@@ -46,7 +46,7 @@ func (c *Coordinator) Claim(ctx context.Context, p *plan.Plan, replan func(*sche
 			testhook.Wait(ctx, "before-replan")
 			err = replan(table)
 		} else if err == nil {
-			c.Job = job
+			c.Job = *job
 		}
 		if err != nil {
 			return err
@@ -62,7 +62,7 @@ func (c *Coordinator) Claim(ctx context.Context, p *plan.Plan, replan func(*sche
 // claimWithPlan sends no plan that the catalog has. After readBesideBuild, all nodes would idle meanwhile.
 func (c *Coordinator) claimWithPlan(
 	ctx context.Context, claim catalog.Claim, encoded []byte,
-) (catalog.Job, *schema.Table, error) {
+) (*catalog.Job, *schema.Table, error) {
 	if xxh3.Hash128(encoded) == c.savedPlanHash {
 		return c.Catalog.Claim(ctx, c.Job.Hold(), claim)
 	}

@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
+	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
@@ -75,7 +76,10 @@ func (c *Coordinator) coordinate(life context.Context) {
 			cancel(err)
 		}
 	}()
-	go c.cancelAtEnd(ctx, cancel)
+	go func() {
+		_ = c.Catalog.WhileRunning(ctx, hold.Job) // cancelAtEnd outlasts a loss of the metas
+		c.cancelAtEnd(ctx, cancel)
+	}()
 
 	switch err := c.runWatched(ctx); {
 	case err == nil:
@@ -97,7 +101,6 @@ var ErrPublished = fault.New(fault.Fenced, "the job has been published")
 
 // cancelAtEnd stops the coordinator once its job has ended, whoever ended it.
 func (c *Coordinator) cancelAtEnd(ctx context.Context, cancel context.CancelCauseFunc) {
-	c.Catalog.WhileRunning(ctx, c.Hold.Job)
 	ended, err := c.Catalog.Await(ctx, c.Hold.Job)
 	for fault.Is(err, fault.Unavailable) && ctx.Err() == nil {
 		ended, err = c.Catalog.Await(ctx, c.Hold.Job)
@@ -121,8 +124,8 @@ func (c *Coordinator) runWatched(ctx context.Context) error {
 		}
 	}
 	defer c.lookout.cover(c.Progress, c.Hold.Epoch > 1, stepAside)()
-	go c.watchPulse(ctx)
-	go c.watchDelays(ctx)
+	c.watchPulse(ctx)
+	c.watchDelays(ctx)
 	err := c.run(yield.WithProgress(ctx, c.Progress.Beat))
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -144,6 +147,9 @@ func (c *Coordinator) ReadSpec(ctx context.Context) error {
 	testhook.Wait(ctx, "before-plan")
 	return wire.UnmarshalStrict(c.Job.Spec, &c.Spec)
 }
+
+// Files is the node's access to them, under the job's profile.
+func (c *Coordinator) Files() *source.Sources { return c.Sources.Under(c.Spec.Options.Profile) }
 
 // handOver names another coordinator, for when this one reaches the catalog but not the nodes or the source.
 func (c *Coordinator) handOver(ctx context.Context) {

@@ -11,19 +11,22 @@ import (
 
 // watchDelays keeps the job's explanation of its pace up to date: every two seconds, and less often in a fleet of over 40.
 func (c *Coordinator) watchDelays(ctx context.Context) {
-	layout, _ := c.Catalog.Map()
+	pause := func() time.Duration {
+		layout, _ := c.Catalog.Map()
+		return max(2*time.Second, time.Duration(len(layout.Nodes))*50*time.Millisecond)
+	}
 	// A node that has stopped answering keeps its last figures.
 	nodes := map[string]delay.Totals{}
-	for wait.Sleep(ctx, max(2*time.Second, time.Duration(len(layout.Nodes))*50*time.Millisecond)) {
+	wait.Every(ctx, pause, func() {
 		if c.Progress.isIdle() {
-			continue
+			return
 		}
-		layout, _ = c.Catalog.Map()
+		layout, _ := c.Catalog.Map()
 		for id, totals := range AskBusy(ctx, c, worker.Delays, c.Hold.Job) {
 			nodes[layout.Nodes[id].Name] = totals
 		}
 		c.Progress.explain(delay.Explain(nodes))
-	}
+	})
 }
 
 // explain leaves the mark alone, since a stuck job has delays too.

@@ -67,13 +67,13 @@ func (c *Coordinator) CoverShards(ctx context.Context, shards int) error {
 // AskAll calls every prompt node, and returns the answers that came soon. It is for what a job can do without.
 func AskAll[Req, Resp any](ctx context.Context, s *Service, method wire.Method[Req, Resp], req Req) map[placement.NodeID]Resp {
 	layout, _ := s.Catalog.Map()
-	return wire.Survey(ctx, s.Client, method, layout.Addrs(placement.Node.Prompt), req)
+	return wire.SurveyMany(ctx, s.Client, method, layout.Addrs(placement.Node.Prompt), req)
 }
 
 // AskBusy is AskAll for the live nodes that the job has given work.
 func AskBusy[Req, Resp any](ctx context.Context, c *Coordinator, method wire.Method[Req, Resp], req Req) map[placement.NodeID]Resp {
 	layout, _ := c.Catalog.Map()
-	return wire.Survey(ctx, c.Client, method, layout.Addrs(func(n placement.Node) bool {
+	return wire.SurveyMany(ctx, c.Client, method, layout.Addrs(func(n placement.Node) bool {
 		return n.Live && c.Fleet.HasUsed(n.ID)
 	}), req)
 }

@@ -243,7 +243,7 @@ func (p *Progress) report(ctx context.Context, c *catalog.Catalog, hold catalog.
 func (c *Coordinator) watchPulse(ctx context.Context) {
 	quiet := func() time.Duration { return min(5*time.Second, c.StallLimit()/6) }
 	last, mark := map[placement.NodeID]uint64{}, c.Progress.Now().Mark
-	for wait.Sleep(ctx, quiet()) {
+	wait.Every(ctx, quiet, func() {
 		if c.Progress.Now().Mark == mark && !c.Progress.isIdle() {
 			for node, pulse := range AskBusy(ctx, c, worker.Heartbeat, c.Hold.Job) {
 				if pulse != last[node] {
@@ -253,7 +253,7 @@ func (c *Coordinator) watchPulse(ctx context.Context) {
 			}
 		}
 		mark = c.Progress.Now().Mark
-	}
+	})
 }
 
 // Entering is nudged for each new phase. It is for whoever follows a fork, whose progress nothing reports.

@@ -161,12 +161,13 @@ func orphaned(job catalog.Job, layout *placement.Map) bool {
 	return job.Lease().Lapsed(layout) || layout.Nodes[job.Coordinator].Slow && !job.Ended() && job.SlowCoordinators < maxSlowCoordinators
 }
 
-// respite is how long a slow coordinator keeps its job. In a fleet, the listing and the first tasks fill any core.
+// respite is how long a slow coordinator keeps its job. In a fleet, the listing and the ledger fill any core for
+// a while. So it is about what a successor needs to find the work and enter the files again: 14 s for a night on 400 nodes.
 func respite(job catalog.Job, layout *placement.Map) time.Duration {
 	if job.Lease().Lapsed(layout) {
 		return 0
 	}
-	return deadline.Leeway(len(layout.Nodes)).Truncate(time.Second)
+	return 4 * deadline.Leeway(len(layout.Nodes)).Truncate(time.Second)
 }
 
 // successorsOf lists the live nodes that follow the job's coordinator. One that has had the job and has restarted

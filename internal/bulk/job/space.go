@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/placement"
@@ -110,9 +111,25 @@ func (s *Service) AdviseOnRoom(failure error) error {
 	return fault.New(fault.NoSpace, "%w; a lower version_retention_seconds frees the room of old versions and dropped tables", failure)
 }
 
-// HasRoom reports whether the disks take the files of even a small job.
+// HasRoom guesses whether the disks take the files of even a small job. A statement waits for that, so in a large
+// cluster the shards of this node stand for all.
 func (s *Service) HasRoom(ctx context.Context) bool {
-	const leastOnNode = 256 << 10
+	const leastOnNode, mostAsked = 256 << 10, 16
 	layout, _ := s.Catalog.Map()
-	return s.CheckRoom(ctx, "job", len(layout.Shards), leastOnNode*uint64(len(layout.Nodes))) == nil
+	if len(layout.Nodes) <= mostAsked {
+		return s.CheckRoom(ctx, "job", len(layout.Shards), leastOnNode*uint64(len(layout.Nodes))) == nil
+	}
+	near, addrs := &placement.Map{Nodes: layout.Nodes}, map[placement.NodeID]string{}
+	for _, shard := range layout.Shards {
+		if !slices.Contains(shard.Target, s.Node) {
+			continue
+		}
+		near.Shards = append(near.Shards, shard)
+		for _, id := range shard.Target {
+			if node := layout.Nodes[id]; node.Prompt() {
+				addrs[id] = node.Addr
+			}
+		}
+	}
+	return refuseWithoutRoom("job", near, wire.Survey(ctx, s.Client, worker.Space, addrs, struct{}{}), leastOnNode) == nil
 }

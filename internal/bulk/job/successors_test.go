@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/compat"
+	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -129,7 +130,8 @@ func TestASlowNodeIsTheLastSuccessor(t *testing.T) {
 func TestOnlyTheSlowCoordinatorOfAFleetGetsRespite(t *testing.T) {
 	small, fleet := newRestarts(24), newRestarts(400)
 	require.Zero(t, respite(small.job, &small.layout))
-	require.Equal(t, 3*time.Second, respite(fleet.job, &fleet.layout))
+	require.Equal(t, 12*time.Second, respite(fleet.job, &fleet.layout))
+	require.Less(t, respite(fleet.job, &fleet.layout)+successors*heirDelay, deadline.Stall/2, "or the job would be aborted first")
 	fleet.layout.Nodes[1] = placement.Node{ID: 1}
 	require.Zero(t, respite(fleet.job, &fleet.layout), "it has no lease")
 }

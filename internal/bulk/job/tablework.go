@@ -23,17 +23,22 @@ type TableWork[Item, Result any] struct {
 	Done func(Item, Result) error
 }
 
+// OrderToRead returns what goes with calls that only read a table.
+func (c *Coordinator) OrderToRead(table *schema.Table) (worker.Order, error) {
+	recipe := &plan.Recipe{Table: table, Input: plan.AnyKind{Kind: plan.OnlyRead{}}}
+	// A worker keeps the first recipe of each encoding, and a successor may have taken a later snapshot. The recipe's own
+	// Encoding would not tell them apart, since it leaves out which loads the table has.
+	definition, err := wire.Marshal(table)
+	return worker.Order{Hold: c.Hold, Recipe: recipe, Encoding: xxh3.Hash(definition)}, err
+}
+
 // Do makes the calls on the job's nodes.
 func (w TableWork[Item, Result]) Do(ctx context.Context, c *Coordinator) error {
 	layout, _ := c.Catalog.Map()
-	recipe := &plan.Recipe{Table: w.Table, Input: plan.AnyKind{Kind: plan.OnlyRead{}}}
-	// A worker keeps the first recipe of each encoding, and a successor may have taken a later snapshot. The recipe's own
-	// Encoding would not tell them apart, since it leaves out which loads the table has.
-	definition, err := wire.Marshal(w.Table)
+	order, err := c.OrderToRead(w.Table)
 	if err != nil {
 		return err
 	}
-	order := worker.Order{Hold: c.Hold, Recipe: recipe, Encoding: xxh3.Hash(definition)}
 	return schedule.Work[Item, Result]{
 		Fleet: c.Fleet, Map: c.Catalog.Map, Slots: c.TasksAtOnce, Items: w.Items,
 		Place: func(items []Item) (units []schedule.Unit) {

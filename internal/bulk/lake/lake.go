@@ -1,5 +1,3 @@
-// Package lake reads the logs of Delta Lake and Iceberg tables, which say what files, columns and rows a table has now.
-// The files themselves are Parquet, and package format reads them.
 package lake
 
 import (

@@ -26,6 +26,8 @@ type Attempt struct {
 	KeysNotice bool
 	// These are its options. Reloads is also set by those that imply it.
 	DryRun, Reloads, AllowsTwins, Declares, SkipsLoaded, ResolvesDuplicates, ReusesNames bool
+	// Once, beside SkipsLoaded, also refuses a file whose load was undone.
+	Once bool
 }
 
 func (a Attempt) stamp() stamp { return stamp{Job: a.Job.ID, Epoch: a.Job.Epoch} }

@@ -1,13 +1,3 @@
-// Package loaded keeps each table's ledger of the files that it has had, and says which of a job's rows may
-// therefore be in the table already. Package lineup then looks at the rows themselves.
-//
-// The ledger lies in the table's own key range, so it is replicated like the rows and goes with them. It has a Load for
-// each origin of files, which lists them. Each digest of a file has a key of marks, which say what the table holds of it.
-// So an import touches only the keys of its own files, and a copy reads the Loads of the origins that it brings in one scan.
-//
-// A job enters its files once its tasks have read them, and learns in the same transaction who has entered them before.
-// So of two rivals the later finds the earlier. A job's entries count from the write that publishes it, which puts it
-// among the table's RecentImports. A later job copies that fact into the ledger, so the catalog keeps nothing for each import.
 package loaded
 
 import (

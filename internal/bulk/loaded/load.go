@@ -53,6 +53,8 @@ type File struct {
 	Reused bool `cbor:"13,keyasint,omitempty"`
 
 	isLake bool
+	// renews is the identity of a known file, of which this is only another version.
+	renews Digest
 	// isRepetitive is as in content.File.
 	isRepetitive bool
 }
@@ -138,11 +140,17 @@ type mark struct {
 	Reused bool `cbor:"6,keyasint,omitempty"`
 	// Folders is the File's, under its Bare digest.
 	Folders folders `cbor:"7,keyasint,omitzero"`
+	// Content, under the digest of its version, is the File's identity. One with no rows has none.
+	Content Digest `cbor:"8,keyasint,omitzero"`
 }
 
 func (p probe) mark() mark {
 	m := mark{By: p.load.by, Holding: p.load.Holding}
 	switch p.likeness {
+	case sameVersion:
+		if m.Content = p.file.renews; len(p.file.Same) > 0 && !p.load.Former {
+			m.Content = p.file.Same[0]
+		}
 	case sameContent:
 		m.Name = p.file.nameHash()
 	case bareContent:

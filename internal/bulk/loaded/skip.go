@@ -76,6 +76,19 @@ type Listed struct {
 
 // Loaded returns the URLs of those that their names and versions show to be loaded.
 func (l Ledger) Loaded(ctx context.Context, in Listed) (map[string]bool, error) {
+	urls := map[string]bool{}
+	return urls, l.EachLoaded(ctx, in, func(url string, _ Known) { urls[url] = true })
+}
+
+// Known is what a ledger says of a loaded file.
+type Known struct {
+	// Content is the Identity of its Read. It is zero if the file is Empty of rows, or was loaded before 0.8.0.
+	Content Digest
+	Empty   bool
+}
+
+// EachLoaded visits the files that Loaded would return.
+func (l Ledger) EachLoaded(ctx context.Context, in Listed, visit func(url string, _ Known)) error {
 	marks, err := l.lookUp(ctx, len(in.Files), func(i int) []Digest {
 		digests := in.State.byName(in.Files[i], in.Listing)
 		if in.WithoutFolders && in.State.Former {
@@ -83,16 +96,16 @@ func (l Ledger) Loaded(ctx context.Context, in Listed) (map[string]bool, error) 
 		}
 		return digests
 	})
-	urls := map[string]bool{}
 	if errors.Is(err, ErrTableIsGone) { // it was truncated during the listing
-		return urls, nil
+		return nil
 	}
 	for i := range marks {
-		if slices.ContainsFunc(marks[i], func(m mark) bool { return m.Holding.covers(in.Filters) }) {
-			urls[in.Files[i].URL] = true
+		if at := slices.IndexFunc(marks[i], func(m mark) bool { return m.Holding.covers(in.Filters) }); at >= 0 {
+			m := marks[i][at]
+			visit(in.Files[i].URL, Known{m.Content, m.Content == Digest{} && m.Holding == Holding{Filter: m.Holding.Filter}})
 		}
 	}
-	return urls, err
+	return err
 }
 
 // MayBeLoaded returns the files that have the name of a loaded one, and that may only have been touched, sent or compressed again.
@@ -129,7 +142,7 @@ func (l Ledger) Recognize(ctx context.Context, reads []Read, filters []uint64, r
 		for _, m := range slices.Backward(marks[i]) {
 			if m.Name == file.nameHash() && m.Holding.covers(filters) {
 				urls[file.URL] = true
-				renewed = append(renewed, &storedLoad{By: m.By, Load: Load{Holding: m.Holding, Files: []File{{Version: file.Version}}}})
+				renewed = append(renewed, &storedLoad{By: m.By, Load: Load{Holding: m.Holding, Files: []File{{Version: file.Version, renews: file.identity()}}}})
 				break
 			}
 		}

@@ -13,7 +13,7 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// The members of a tick are judged as any imports are, but their entries share one transaction.
+// The members of a tick are judged as any imports are, but their entries share one transaction, or a few.
 
 // ofTick marks the epoch of a member that has no record, and so no epoch of its own. The rest of it is the tick's id.
 const ofTick = 1 << 62
@@ -37,8 +37,8 @@ type Entrant struct {
 	// Label is set if it has yet to be checked.
 	Label string
 	// MetAt, unless 0, is when rows of its input met stored ones. Relied is as in NoteMingled.
-	MetAt  mvcc.Timestamp `cbor:"-"`
-	Relied bool           `cbor:"-"`
+	MetAt  mvcc.Timestamp `cbor:",omitempty"`
+	Relied bool           `cbor:",omitempty"`
 }
 
 // NewEntrant takes what EnterFiles would.
@@ -70,9 +70,10 @@ func (e Entrant) record() attempt {
 	return own
 }
 
-// EnterTogether is CheckLabel, EnterFiles and NoteMingled for each member of a tick. Of two with one file, the later has a rival.
-func (l Ledger) EnterTogether(ctx context.Context, tick catalog.Job, into *schema.Table, members []Entrant) ([]Verdict, error) {
-	party := &party{members: members, batches: make([]batch, len(members)), entered: make(chan struct{})}
+// EnterTogether is CheckLabel, EnterFiles and NoteMingled for some members of a tick. Of two with one file, the later
+// has a rival. The tick's first party also writes its record.
+func (l Ledger) EnterTogether(ctx context.Context, tick catalog.Job, isFirst bool, into *schema.Table, members []Entrant) ([]Verdict, error) {
+	party := &party{isFirst: isFirst, members: members, batches: make([]batch, len(members)), entered: make(chan struct{})}
 	party.gathering.Add(len(members))
 	verdicts := make([]Verdict, len(members))
 	var judges goroutines.Group
@@ -106,8 +107,9 @@ func (l Ledger) EnterTogether(ctx context.Context, tick catalog.Job, into *schem
 	return verdicts, err
 }
 
-// party is the one transaction of a tick. Its found and err are set once entered is closed.
+// party is one transaction of a tick. Its found and err are set once entered is closed.
 type party struct {
+	isFirst   bool
 	members   []Entrant
 	batches   []batch
 	gathering sync.WaitGroup
@@ -174,8 +176,12 @@ func (p *party) enter(ctx context.Context, w *writer) {
 
 // begin is reader.begin for the tick and all its members, with one read.
 func (p *party) begin(ctx context.Context, r *reader, tick catalog.Job) error {
-	jobs, records := []catalog.Job{tick}, []attempt{{Epoch: tick.Epoch}}
-	keys := [][]byte{r.jobKey(kindAttempt, tick.ID)}
+	var jobs []catalog.Job
+	var records []attempt
+	var keys [][]byte
+	if p.isFirst {
+		jobs, records, keys = append(jobs, tick), append(records, attempt{Epoch: tick.Epoch}), append(keys, r.jobKey(kindAttempt, tick.ID))
+	}
 	for _, e := range p.members {
 		jobs, records, keys = append(jobs, e.Attempt.Job), append(records, e.record()), append(keys, r.jobKey(kindAttempt, e.Attempt.Job.ID))
 	}

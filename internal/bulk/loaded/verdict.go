@@ -197,7 +197,8 @@ func (j *judge) doubt(p probe, m mark) {
 		j.known[d.What] = true
 	}
 	// Only on_duplicate can tell skip_loaded what to do with the rows of a file that has changed.
-	if j.SkipsLoaded && !held.Undone && (d.Cause != otherEdition && d.Cause != reusedName || !j.ResolvesDuplicates) {
+	isKept := !held.Undone || j.Once && p.likeness != sameName && p.likeness != sameBeginning
+	if j.SkipsLoaded && isKept && (d.Cause != otherEdition && d.Cause != reusedName || !j.ResolvesDuplicates) {
 		if j.skipRefusal == nil || j.skipRefusal.What == d.What && d.Cause < j.skipRefusal.Cause {
 			j.skipRefusal = new(d)
 		}

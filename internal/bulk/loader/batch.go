@@ -1,53 +1,89 @@
 package loader
 
 import (
-	"encoding/binary"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/loaded"
-	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
-	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
-// Load hands a batch to a loader. After an error the batch may have been published, or may yet be.
-const Load = wire.Method[Batch, Answer]("loader.load")
+const (
+	// loadCall hands a batch to a loader. A repeat gets the first call's answer. After an error the batch may have been
+	// published, or may yet be.
+	loadCall = wire.Method[batch, Answer]("loader.load")
+	// fullCall asks whether a loader is turning a table's batches away.
+	fullCall = wire.Method[schema.TableID, bool]("loader.full")
+)
 
-// Batch is a small import whose files have been read.
-type Batch struct {
+// Header is what a loader must know of a batch, apart from its rows.
+type Header struct {
 	Member fence.Member
 	Name   catalog.Name
-	// Table, Generation and Shape are what it was read for.
-	Table             schema.TableID
-	Generation, Shape uint64
-	Shards            int
-	// Rows are in the order of the input, and Digest is what their readers made of them.
-	Rows   Rows
-	Digest verify.Digest
-	// Corrects is as in its Job. OnDuplicate is empty even then if the table has no key to compare.
-	Corrects    bool
-	OnDuplicate plan.OnDuplicate
-	Files       loaded.Entrant
+	// Table and Generation are what it was read for.
+	Table      schema.TableID
+	Generation uint64
+	Shards     int
+	// Corrects is as in its Job.
+	Corrects bool
+	Files    loaded.Entrant
 	// Sender is the same for the batches of one connection, of which each waits for the one before it.
 	Sender string
 	// Patience is how long it may wait for a migration.
 	Patience time.Duration
-	// Insists is set if it has no other loader to try.
-	Insists bool
 }
 
-// ShapeOf stands for all that a table's rows are made and judged by. A loader derives their entries itself, so no
-// batch need be read again for an index build.
-func ShapeOf(t *schema.Table) uint64 {
-	encoded, _ := wire.Marshal([]any{t.Columns, t.Visible, t.Indexes[0], t.Checks, t.Unproven}) // the catalog has stored it
-	return xxh3.Hash(encoded)
+// batch is a small import whose gateway has routed its rows.
+type batch struct {
+	Header
+	Routed routed
+	// Age counts from its statement, and RoutedAge from Routed.Read.
+	Age, RoutedAge time.Duration
+	// WasExpected is set if the loader has said that it has room, so that no work is wasted on one that it turns away.
+	WasExpected bool
+	// WasOutdated is set once a writer has changed a row between its lookup and its staging.
+	WasOutdated bool
+}
+
+// routed is all that a gateway makes of a batch's rows. It holds for as long as the stored rows that have their keys do.
+type routed struct {
+	// ID names it at its Gateway, and at the relays.
+	ID, Gateway string
+	// Parts has each shard's, and Sizes their lengths. A loader gets the Parts only if they are short.
+	Parts []part `cbor:",omitempty"`
+	Sizes []uint32
+	Size  int64
+	// Sample has the lowest hashes of its unique keys. A false match only costs a batch its tick.
+	Sample []uint64
+	// Ticket is that of the rows.
+	Ticket mvcc.Timestamp
+	// Added is the digest of the rows, before their origins are final. Removed is as in plan.Corrected.
+	Added   verify.Digest
+	Removed verify.Report
+	// Read is the snapshot in which on_duplicate was settled.
+	Read mvcc.Snapshot
+	// Met is nil unless some rows have replaced stored ones, or been skipped for them.
+	Met *meeting `cbor:",omitempty"`
+}
+
+// meeting sums up the stored rows that a batch has met.
+type meeting struct {
+	// LastJob is the highest that has brought one.
+	LastJob uint64
+	// Removals are the tickets of those that are known to take none.
+	Removals []mvcc.Timestamp
+	HasSkips bool
+}
+
+func (r *routed) sizeFor(shards []int) (bytes int) {
+	for _, shard := range shards {
+		bytes += int(r.Sizes[shard])
+	}
+	return bytes
 }
 
 // Outcome is what has become of a batch for certain.
@@ -62,60 +98,17 @@ const (
 	Queue
 	// Failed is for one whose ticks keep failing, through no fault of its own.
 	Failed
-	// Full is for one that should try the next loader, since this one is behind.
+	// Full is for one that the loader has no room for.
 	Full
+	// stale has the gateway route it again, and outdated also says that this has cost a tick.
+	stale
+	outdated
 )
 
 // Answer has the Job of a batch that is Published.
 type Answer struct {
 	Outcome Outcome
 	Job     *catalog.Job
-}
-
-// Rows are keys without their prefix, each followed by its payload. Their lengths come first.
-type Rows []byte
-
-// Append adds the entries of a batch.
-func (r Rows) Append(entries *columns.Batch) Rows {
-	for i := range entries.Len {
-		r = r.appendAt(entries, i)
-	}
-	return r
-}
-
-const lengthsSize = 8
-
-func (r Rows) appendAt(entries *columns.Batch, i int) Rows {
-	start := len(r) + lengthsSize
-	r = columns.AppendEntry(binary.LittleEndian.AppendUint64(r, 0), entries.Key(), i)
-	keyEnd := len(r)
-	r = columns.AppendEntry(r, entries.Payload(), i)
-	binary.LittleEndian.PutUint64(r[start-lengthsSize:], uint64(keyEnd-start)|uint64(len(r)-keyEnd)<<32)
-	return r
-}
-
-// row is an entry of any index.
-type row struct{ key, payload []byte }
-
-var errMalformed = fault.New(fault.Corrupt, "the rows of a batch are malformed")
-
-func (r Rows) cut() (first row, rest Rows, _ error) {
-	if len(r) < lengthsSize {
-		return first, nil, errMalformed
-	}
-	keyEnd := lengthsSize + int(binary.LittleEndian.Uint32(r))
-	end := keyEnd + int(binary.LittleEndian.Uint32(r[4:]))
-	if end > len(r) {
-		return first, nil, errMalformed
-	}
-	return row{r[lengthsSize:keyEnd:keyEnd], r[keyEnd:end:end]}, r[end:], nil
-}
-
-func (r Rows) split() (rows []row, err error) {
-	for len(r) > 0 && err == nil {
-		var next row
-		next, r, err = r.cut()
-		rows = append(rows, next)
-	}
-	return rows, err
+	// HadStoredKey says that it has cost a tick so.
+	HadStoredKey bool `cbor:",omitempty"`
 }

@@ -18,8 +18,7 @@ type codecs [16]atomic.Pointer[codec.Table]
 // of returns a table as the catalog has it under a claim, so that no request's word counts for its indexes.
 // A generation's definition never changes, so any view that has the claim's will do.
 func (c *codecs) of(ctx context.Context, from *catalog.Catalog, id schema.TableID, generation uint64) (*codec.Table, error) {
-	slot := &c[int(id)%len(c)]
-	if known := slot.Load(); known != nil && known.Schema.ID == id && known.Schema.Generation == generation {
+	if known := c.known(id, generation); known != nil {
 		return known, nil
 	}
 	_, view, err := from.Now(ctx)
@@ -30,7 +29,22 @@ func (c *codecs) of(ctx context.Context, from *catalog.Catalog, id schema.TableI
 	if !found || table.Generation != generation {
 		return nil, errStale
 	}
-	made := codec.New(table)
-	slot.Store(made)
-	return made, nil
+	return c.at(table), nil
+}
+
+// at is for a table that the caller has from the catalog.
+func (c *codecs) at(table *schema.Table) *codec.Table {
+	made := c.known(table.ID, table.Generation)
+	if made == nil {
+		made = codec.New(table)
+		c[int(table.ID)%len(c)].Store(made)
+	}
+	return made
+}
+
+func (c *codecs) known(id schema.TableID, generation uint64) *codec.Table {
+	if known := c[int(id)%len(c)].Load(); known != nil && known.Schema.ID == id && known.Schema.Generation == generation {
+		return known
+	}
+	return nil
 }

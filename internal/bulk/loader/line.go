@@ -1,42 +1,49 @@
 package loader
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
-	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
 )
 
 const (
 	// mostMembers keeps a tick's write to the catalog short.
 	mostMembers = 256
-	// pauseAfterNothing follows a turn that has answered no batch, as when a migration has the table.
-	pauseAfterNothing = 25 * time.Millisecond
-	// linkLimit bounds the loader's own try. The runner goes on after it.
-	linkLimit = 10 * time.Second
+	// mostTicks may be under way at once.
+	mostTicks = 2
 )
 
-// line is the batches of one table, and the goroutine that serves them until they stop coming.
+// line is the batches of one table, and the goroutine that starts their ticks until they stop coming.
 type line struct {
 	*Service
 	table schema.TableID
 	name  catalog.Name
 	room  int64
-	pace  pace
-	// standby has been opened by the last publication. It has no ID if there is none.
-	standby catalog.Job
+
+	// These belong to that goroutine.
+	pace     pace
+	underWay int
+	recent   []*claims
+	// standbys have been opened by publications, oldest first.
+	standbys []catalog.Job
+
+	ended   chan *tick
 	linking sync.WaitGroup
 
-	// Service.mu guards waiting and linked.
+	// Service.mu guards the rest. lastTook is the time of the last tick that was staged, and busySince is zero between ticks.
+	// tookBefore is that of the last which had ended when that one began.
+	lastTook, tookBefore time.Duration
+	busySince            time.Time
+	// coming is about how many batches have been told that there is room, and are still being read or routed.
+	coming  int
 	waiting []*member
 	arrived chan struct{}
 	// linked are the ticks that only wait to be settled.
@@ -46,71 +53,84 @@ type line struct {
 func (s *Service) newLine(first *member) *line {
 	return &line{
 		Service: s, table: first.Table, name: first.Name, room: s.room(first.Shards), pace: paceFor(first.Shards),
-		arrived: make(chan struct{}, 1),
+		arrived: make(chan struct{}, 1), ended: make(chan *tick, mostTicks),
 	}
 }
 
-func (l *line) add(m *member) {
-	l.waiting = append(l.waiting, m)
-	wait.Nudge(l.arrived)
-}
-
-func (l *line) waitingBytes() (bytes int64) {
-	for _, m := range l.waiting {
-		bytes += int64(len(m.Rows))
+func sizeOf(members []*member) (bytes int64) {
+	for _, m := range members {
+		bytes += m.size()
 	}
 	return bytes
 }
 
-// turnsAway reports whether another loader would be worth its ticks. For a batch that insists, only the memory counts.
-func (l *line) turnsAway(m *member) bool {
-	const waitingTicks, worthATick = 3, 4
-	bytes := l.waitingBytes()
-	if m.Insists {
-		return bytes > waitingTicks*l.room
+// fill is how many ticks some batches take.
+func (l *line) fill(members []*member) float64 {
+	return max(float64(sizeOf(members))/float64(l.room), float64(len(members))/mostMembers)
+}
+
+// isFull goes by the wait that a batch could expect, so that a burst which soon clears is taken whole. Slow ticks mean
+// that some nodes are overloaded, and each batch adds to that from its lookup on. So the slower they are, the fewer wait.
+// Only two in a row count. One alone has waited for an outage, and the next will clear its backlog.
+func (l *line) isFull() bool {
+	const fewTicks, longestWait, memoryShare = 2, 3 * time.Second, 8
+	const fewBatches, allWaits = 64, 3 * mostMembers * time.Second
+	took := l.tookBefore
+	if !l.busySince.IsZero() {
+		took = max(took, time.Since(l.busySince))
 	}
-	return bytes > l.room || bytes > l.room/worthATick && time.Since(l.waiting[0].arrivedAt) > l.pace.linger()
+	took = min(took, l.lastTook)
+	if batches := len(l.waiting) + l.coming; batches >= fewBatches && time.Duration(batches)*took > allWaits {
+		return true
+	}
+	ticks := l.fill(l.waiting)
+	if ticks < fewTicks {
+		return false
+	}
+	expected := max(time.Duration(ticks*float64(took)), time.Since(l.waiting[0].arrivedAt))
+	return expected > longestWait || sizeOf(l.waiting) > l.Memory/memoryShare
 }
 
 func (l *line) serve(ctx context.Context) {
-	for l.awaitMembers(ctx) || !l.close(ctx) {
-		testhook.Wait(ctx, "before-group")
-		members := l.take()
-		if len(members) == 0 {
-			continue
+	_, err := goroutines.Try("a loader", func() (any, error) {
+		for l.awaitTurn(ctx) || !l.close(ctx, nil) {
+			testhook.Wait(ctx, "before-group")
+			l.start(ctx)
 		}
-		l.pace.begin(members)
-		l.runTick(ctx, members)
-		left := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.isAnswered })
-		l.mu.Lock()
-		l.waiting = append(left, l.waiting...)
-		l.mu.Unlock()
-		if l.pace.end(); len(left) == len(members) {
-			wait.Sleep(ctx, pauseAfterNothing)
-		}
+		return nil, nil //nolint:nilnil // only a panic counts
+	})
+	if err != nil {
+		l.close(ctx, err)
 	}
 }
 
-// awaitMembers returns once the next tick is due, or reports false once no batch has come for a while.
-func (l *line) awaitMembers(ctx context.Context) bool {
+// awaitTurn returns once the next tick is due, or reports false once no batch has come for a while.
+func (l *line) awaitTurn(ctx context.Context) bool {
 	for idle := time.After(l.pace.linger()); ctx.Err() == nil; {
-		l.mu.Lock()
-		waiting, isFull := slices.Clone(l.waiting), l.waitingBytes() >= l.room || len(l.waiting) >= mostMembers
-		l.mu.Unlock()
-		isInTheWay, changed := l.Catalog.HoldsUp(l.standby.Hold())
-		due := idle
-		if len(waiting) > 0 {
-			pause := l.pace.pauseFor(waiting)
-			if pause <= 0 || isFull || isInTheWay {
+		ready := l.ready()
+		isInTheWay, changed := l.standbyIsInTheWay()
+		var due <-chan time.Time
+		switch {
+		case len(ready) > 0 && l.underWay < mostTicks:
+			pause := l.pace.pauseFor(ready, l.underWay > 0, isInTheWay || l.fill(ready) >= 1)
+			if pause <= 0 {
 				return true
 			}
 			due = time.After(pause)
-		} else if isInTheWay {
-			l.closeStandby(ctx)
+		case isInTheWay:
+			l.closeStandbys(ctx)
+			continue
+		case l.underWay == 0:
+			due = idle
 		}
 		select {
 		case <-due:
-			return len(waiting) > 0
+			if len(ready) == 0 {
+				return false
+			}
+		case t := <-l.ended:
+			l.finish(t)
+			idle = time.After(l.pace.linger())
 		case <-l.arrived:
 		case <-changed:
 		case <-ctx.Done():
@@ -119,12 +139,92 @@ func (l *line) awaitMembers(ctx context.Context) bool {
 	return false
 }
 
-// close reports false if a batch has come meanwhile.
-func (l *line) close(ctx context.Context) bool {
-	l.closeStandby(ctx)
+// ready returns the batches that could board a tick.
+func (l *line) ready() []*member {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.waiting) > 0 && ctx.Err() == nil {
+	l.waiting = slices.DeleteFunc(l.waiting, func(m *member) bool {
+		if m.callers.Load() == 0 {
+			m.sendAway(Failed)
+		}
+		return m.isAnswered
+	})
+	return slices.DeleteFunc(slices.Clone(l.waiting), func(m *member) bool { return m.behind != nil })
+}
+
+// start takes the earliest batch, and as many more as fit.
+func (l *line) start(ctx context.Context) {
+	ready := l.ready()
+	slices.SortStableFunc(ready, func(a, b *member) int { return cmp.Compare(a.Routed.Ticket, b.Routed.Ticket) })
+	n := 0
+	for room := l.room; n < min(len(ready), mostMembers) && (n == 0 || ready[n].size() <= room); n++ {
+		room -= ready[n].size()
+	}
+	claimed, members := l.claim(ready[:n])
+	if len(members) == 0 {
+		claimed.endedAt = time.Now()
+		return
+	}
+	l.pace.begin(members, l.underWay > 0)
+	t := &tick{line: l, began: time.Now(), tookBefore: l.pace.took, claims: claimed, boarded: members, members: members, others: len(ready) - 1, next: l.forecast()}
+	t.job = l.takeStandby(ctx, members)
+	l.changeWaiting(func(waiting []*member) []*member {
+		if l.underWay == 0 {
+			l.busySince = t.began
+		}
+		return slices.DeleteFunc(waiting, func(m *member) bool { return slices.Contains(members, m) })
+	})
+	l.underWay++
+	go func() {
+		defer func() { l.ended <- t }()
+		t.serve(ctx)
+	}()
+}
+
+func (l *line) changeWaiting(change func([]*member) []*member) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting = change(l.waiting)
+}
+
+// finish takes back the members that a tick has not answered.
+func (l *line) finish(t *tick) {
+	l.underWay--
+	t.claims.endedAt, t.claims.isPublished = time.Now(), t.isPublished
+	if t.standby.ID != 0 {
+		l.standbys = append(l.standbys, t.standby)
+	}
+	left := slices.DeleteFunc(slices.Clone(t.boarded), func(m *member) bool { return m.isAnswered })
+	if l.pace.end(left, len(t.boarded)); t.staged != nil {
+		l.pace.took = time.Since(t.began)
+	}
+	l.changeWaiting(func(waiting []*member) []*member {
+		if t.staged != nil {
+			l.lastTook, l.tookBefore = l.pace.took, t.tookBefore
+		}
+		l.busySince = time.Time{}
+		if l.underWay > 0 {
+			l.busySince = time.Now() // the other has waited for the same so far
+		}
+		l.coming /= 2 // some never come
+		for _, m := range waiting {
+			if m.behind == t.claims {
+				m.behind, m.isUrgent = nil, true
+			}
+		}
+		return append(left, waiting...)
+	})
+}
+
+// close ends the line, unless a batch has come meanwhile. After a failure it ends in any case.
+func (l *line) close(ctx context.Context, failure error) bool {
+	for l.underWay > 0 {
+		l.finish(<-l.ended)
+	}
+	l.closeStandbys(ctx)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.waiting) > 0 && ctx.Err() == nil && failure == nil {
 		return false
 	}
 	for _, m := range l.waiting {
@@ -133,91 +233,12 @@ func (l *line) close(ctx context.Context) bool {
 	delete(l.lines, l.table)
 	go func() {
 		l.linking.Wait()
-		l.closeStandby(ctx)
+		l.closeStandbys(ctx)
 	}()
 	return true
 }
 
-// closeStandby also settles the ticks that are linked. If that fails, the runner does both.
-func (l *line) closeStandby(ctx context.Context) {
-	unused, linked := l.standby, l.takeLinked()
-	if unused.ID == 0 && len(linked) == 0 {
-		return
-	}
-	l.standby = catalog.Job{}
-	if err := l.Catalog.CloseTick(ctx, unused.Hold(), linked); err != nil && ctx.Err() == nil {
-		slog.Warn("cannot close a tick", "job", unused.ID, "error", err)
-	}
-	l.Disown(append(linked, unused.ID)...)
-}
-
-func (l *line) takeLinked() (linked []uint64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	linked, l.linked = l.linked, nil
-	return linked
-}
-
-// take removes the first batch whose gateway still waits, and as many more as fit.
-func (l *line) take() []*member {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	waiting := slices.DeleteFunc(l.waiting, func(m *member) bool { return m.hasLeft.Load() })
-	n := 0
-	for room := l.room; n < min(len(waiting), mostMembers) && (n == 0 || int64(len(waiting[n].Rows)) <= room); n++ {
-		room -= int64(len(waiting[n].Rows))
-	}
-	l.waiting = slices.Clone(waiting[n:])
-	return waiting[:n]
-}
-
-// request asks for a tick that could take some batches, and more like them.
-func (l *line) request(members []*member) fence.TickRequest {
-	r := fence.TickRequest{Token: rand.Text(), Name: l.name, Table: l.table, Coordinator: l.Node}
-	for _, m := range members {
-		r.Corrects = r.Corrects || m.Corrects
-		if m.isJob() {
-			r.Sharer = m.Member.Hold
-		} else {
-			r.Places++
-		}
-	}
-	return r
-}
-
-// open returns a tick that has places for the members, or none if they must wait.
-func (l *line) open(ctx context.Context, members []*member) (tick catalog.Job, err error) {
-	r := l.request(members)
-	if l.standby.ID != 0 && l.standby.Places >= r.Places && (l.standby.Corrects || !r.Corrects) {
-		tick, l.standby = l.standby, catalog.Job{}
-		return tick, nil
-	} else if l.standby.ID != 0 {
-		l.closeStandby(ctx)
-	}
-	l.Own(func() uint64 {
-		var opened fence.Claimed
-		opened, err = l.Catalog.OpenTick(ctx, r)
-		tick = opened.Job
-		return tick.ID
-	})
-	return tick, err
-}
-
-// link has the shards log a tick's outcome. The channel is closed once they have, or once the runner must see to it.
-func (l *line) link(ctx context.Context, tick catalog.Job, shards []int) <-chan struct{} {
-	done := make(chan struct{})
-	l.linking.Go(func() {
-		defer close(done)
-		testhook.Wait(ctx, "before-link")
-		ctx, cancel := context.WithTimeoutCause(ctx, linkLimit, fault.New(fault.Unavailable, "some shards are silent"))
-		defer cancel()
-		if left, _ := l.Store.LinkAll(ctx, shards, tick.Table, tick.Version); len(left) > 0 {
-			l.Disown(tick.ID)
-			return
-		}
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.linked = append(l.linked, tick.ID)
-	})
-	return done
+func (l *line) add(m *member) {
+	l.waiting, l.coming = append(l.waiting, m), max(l.coming-1, 0)
+	wait.Nudge(l.arrived)
 }

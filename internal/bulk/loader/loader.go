@@ -1,19 +1,11 @@
-// Package loader loads the batches of a busy table as one. A load costs each node that it reaches much the same, however
-// few rows it brings, and on a fleet it takes as long as its round trips do. So gateways read their batches, and hand the
-// rows to one node for each table. That loads all that are waiting in a tick: see tick.go.
-//
-// A loader never fails a batch. Whatever is in the way of one, it sends that away to be an ordinary job, which waits
-// or fails as any does. Once a loader is behind, another takes the batches that it turns away.
 package loader
 
 import (
 	"context"
-	"encoding/binary"
 	"log/slog"
 	"slices"
 	"sync"
-
-	"github.com/zeebo/xxh3"
+	"time"
 
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/worker"
@@ -24,23 +16,37 @@ import (
 // Service is one node's loader, and its part in the ticks of any.
 type Service struct {
 	*job.Service
-	tables codecs
+	tables    codecs
+	depot     depot
+	repeaters repeaters
 
 	mu    sync.Mutex
 	lines map[schema.TableID]*line
+	// replies has those of the last minute, by token.
+	replies map[string]*reply
+	// fullUntil has the tables whose loaders have just turned this node away.
+	fullUntil map[schema.TableID]time.Time
 }
 
 // New registers its calls on the node's server.
 func New(runner *job.Service) *Service {
-	s := &Service{Service: runner, lines: map[schema.TableID]*line{}}
-	Load.Handle(runner.Server, s.load)
+	s := &Service{Service: runner, lines: map[schema.TableID]*line{}, replies: map[string]*reply{}, fullUntil: map[schema.TableID]time.Time{}}
+	s.repeaters.at = map[schema.TableID][2]time.Time{}
+	s.depot.parcels, s.depot.sending = map[string]parcel{}, map[string]*routed{}
+	depositCall.Handle(runner.Server, s.takeDeposit)
+	fetchCall.Handle(runner.Server, s.serveFetch)
+	relayCall.Handle(runner.Server, s.relayStage)
+	linkCall.Handle(runner.Server, s.relayLink)
+	enterCall.Handle(runner.Server, s.enter)
+	loadCall.Handle(runner.Server, s.load)
+	fullCall.Handle(runner.Server, s.isFull)
 	stageCall.Handle(runner.Server, s.stage)
 	return s
 }
 
-// room is how many bytes of rows a tick takes.
+// room is how many bytes of entries a tick takes.
 func (s *Service) room(shards int) int64 {
-	const memoryShare, perShard = 16, 32 << 10
+	const memoryShare, perShard = 16, 256 << 10
 	return min(max(worker.InlineLimit(shards), perShard*int64(shards)), s.Memory/memoryShare)
 }
 
@@ -51,13 +57,13 @@ func (s *Service) LargestBatch(shards int) int64 {
 }
 
 // NodeFor returns a table's loader, but none that the caller has tried. Those at work come first, and in the same order
-// for all callers, so that a second one stops as soon as the first keeps up.
+// for all callers, so that a table soon has only one again.
 func (s *Service) NodeFor(table schema.TableID, tried []placement.NodeID) placement.Node {
 	layout, _ := s.Catalog.Map()
 	ticking := s.Catalog.TickingNodes(table)
 	chosen, highest := layout.Nodes[s.Node], uint64(0)
 	for id, node := range layout.Nodes {
-		rank := xxh3.HashSeed(binary.BigEndian.AppendUint64(nil, uint64(id)), uint64(table)) >> 1
+		rank := rankOf(id, uint64(table)) >> 1
 		if slices.Contains(ticking, id) {
 			rank |= 1 << 63
 		}
@@ -68,38 +74,61 @@ func (s *Service) NodeFor(table schema.TableID, tried []placement.NodeID) placem
 	return chosen
 }
 
-func (s *Service) load(ctx context.Context, batch Batch) (Answer, error) {
-	m, err := newMember(batch)
-	if err != nil {
-		return Answer{}, err
+func (s *Service) load(ctx context.Context, b batch) (Answer, error) {
+	if r := &b.Routed; len(r.Sizes) != b.Shards || r.Parts != nil && len(r.Parts) != b.Shards {
+		return Answer{}, errMalformed
 	}
-	if !s.join(m) {
-		return Answer{Outcome: Full}, nil
-	}
-	if m.isJob() {
-		slog.Info("waiting for a tick", "job", batch.Member.Hold.Job)
-	}
+	r := s.join(b)
+	defer r.callers.Add(-1)
 	select {
-	case <-m.answered:
-		return m.answer, m.doubt
+	case <-r.answered:
+		return r.answer, r.doubt
 	case <-ctx.Done():
-		m.hasLeft.Store(true)
 		return Answer{}, ctx.Err()
 	}
 }
 
-// join reports false if it turns a batch away. Seats bound those that are jobs.
-func (s *Service) join(m *member) bool {
+// join counts the caller among those of its reply. Seats bound the batches that are jobs, so none of those is turned away.
+func (s *Service) join(b batch) *reply {
+	const remembered, mostMemory = time.Minute, 4
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	token := b.Member.Token
+	if first := s.replies[token]; first != nil {
+		first.callers.Add(1)
+		return first
+	}
+	m := &member{batch: b, reply: &reply{answered: make(chan struct{})}, arrivedAt: time.Now()}
+	m.callers.Add(1)
+	s.replies[token] = m.reply
+	time.AfterFunc(remembered, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.replies, token)
+	})
 	l := s.lines[m.Table]
 	if l == nil {
 		l = s.newLine(m)
 		s.lines[m.Table] = l
 		go l.serve(s.Life)
-	} else if !m.isJob() && l.turnsAway(m) {
-		return false
+	}
+	if m.isJob() {
+		slog.Info("waiting for a tick", "job", m.Member.Hold.Job)
+	} else if !b.WasExpected && l.isFull() || sizeOf(l.waiting) > s.Memory/mostMemory {
+		m.sendAway(Full)
+		return m.reply
 	}
 	l.add(m)
-	return true
+	return m.reply
+}
+
+func (s *Service) isFull(_ context.Context, table schema.TableID) (bool, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := s.lines[table]
+	if l == nil || l.isFull() {
+		return l != nil, nil
+	}
+	l.coming++
+	return false, nil
 }

@@ -27,36 +27,51 @@ type inMemory struct{ bytes.Buffer }
 
 func (*inMemory) Close() error { return nil }
 
-var cutters = sync.Pool{New: func() any { return new(columns.Cutter) }}
+type toolbox struct {
+	cutter  columns.Cutter
+	hasher  verify.Hasher
+	origins [columns.BatchLen]int64
+}
 
-// pack makes the files of one of a request's shards, and reads them back.
-func pack(ctx context.Context, table *codec.Table, req stageRequest, i int) (load store.Load, _ verify.Report, _ error) {
-	load = store.Load{
-		Job: req.Hold.Job, Epoch: req.Hold.Epoch, Table: req.Table, Version: req.Version, ReadAt: req.Read.At, Shared: true, Inline: true,
+var toolboxes = sync.Pool{New: func() any { return new(toolbox) }}
+
+// packer makes the files of one shard, and reads them back.
+type packer struct {
+	table *codec.Table
+	shard int
+	unbundled
+	load   store.Load
+	result stageResult
+}
+
+func (p *packer) pack(ctx context.Context, req *stageOrder, entries bundle) (err error) {
+	p.load = store.Load{Job: req.Hold.Job, Epoch: req.Hold.Epoch, Table: req.Table, Version: req.Version, Shared: true, Inline: true}
+	if p.unbundled, err = entries.open(req.Reads); err != nil {
+		return err
 	}
-	files, err := req.Parts[i].files()
-	if err != nil {
-		return load, verify.Report{}, err
+	for _, read := range p.readOf {
+		p.load.ReadAt = max(p.load.ReadAt, read.At)
 	}
-	isSplit := splitRenewals(files)
-	config := build.Config{Codec: table, Shard: req.Shards[i], Version: req.Version, Inline: true, MaxFiles: 1}
-	for _, f := range slices.Sorted(maps.Keys(files)) {
-		if f.position() >= len(table.Schema.Indexes) {
-			return load, verify.Report{}, errMalformed
+	if p.result.Blame.Clashes = p.clashes(); p.result.Blame.namesAny() {
+		return nil
+	}
+	isSplit := splitRenewals(p.files)
+	for _, f := range slices.SortedFunc(maps.Keys(p.files), compareFiles) {
+		if f.position() >= len(p.table.Schema.Indexes) || f.operation() > guards {
+			return errMalformed
 		}
-		config.Deletes = f.operation() == deletes
-		content, err := packFile(config, f.position(), files[f])
+		content, err := p.packFile(f)
 		if err != nil {
-			return load, verify.Report{}, err
+			return err
 		}
-		index := table.Schema.Indexes[f.position()]
-		load.Contents, load.Files = append(load.Contents, content), append(load.Files, store.LoadFile{
-			Index: index.ID, Unique: index.Unique, Deletes: config.Deletes, Aside: f.operation() == guards, Plain: isSplit && f.operation() <= renews,
+		index := p.table.Schema.Indexes[f.position()]
+		p.load.Contents, p.load.Files = append(p.load.Contents, content), append(p.load.Files, store.LoadFile{
+			Index: index.ID, Unique: index.Unique, Deletes: f.operation() == deletes, Aside: f.operation() == guards, Plain: isSplit && f.operation() <= renews,
 			File: replica.File{Hash: xxh3.Hash128(content).Bytes(), Size: int64(len(content))},
 		})
 	}
-	report, err := readBack(ctx, table, req.Shards[i], &load)
-	return load, report, err
+	p.result.Report, err = readBack(ctx, p.table, p.shard, &p.load)
+	return err
 }
 
 // splitRenewals gives files of their own to the entries whose keys are deleted, if there are some and they are few.
@@ -90,15 +105,34 @@ func splitRenewals(files map[file][]row) bool {
 	return true
 }
 
-func packFile(config build.Config, position int, entries []row) ([]byte, error) {
+func (p *packer) packFile(f file) ([]byte, error) {
 	var content inMemory
+	config := build.Config{Codec: p.table, Shard: p.shard, Version: p.load.Version, Inline: true, MaxFiles: 1, Deletes: f.operation() == deletes}
 	config.Create = func(schema.IndexID) (io.WriteCloser, error) { return &content, nil }
-	cutter := cutters.Get().(*columns.Cutter)
-	defer cutters.Put(cutter)
-	err := build.Sorted(config, position, func(add func(*columns.Batch) error) error {
-		return eachBatch(cutter, config.Codec.Layout(position), entries, add)
+	tools := toolboxes.Get().(*toolbox)
+	defer toolboxes.Put(tools)
+	left := p.files[f]
+	err := build.Sorted(config, f.position(), func(add func(*columns.Batch) error) error {
+		return eachBatch(&tools.cutter, p.table.Layout(f.position()), left, func(entries *columns.Batch) error {
+			if f == fileOf(adds, 0) || f == fileOf(renews, 0) {
+				p.stamp(tools, entries, left)
+			}
+			left = left[entries.Len:]
+			return add(entries)
+		})
 	})
 	return content.Bytes(), err
+}
+
+// stamp makes the rows' origins those of their jobs, which had no ids when they were routed.
+func (p *packer) stamp(tools *toolbox, rows *columns.Batch, from []row) {
+	p.result.Received.Merge(tools.hasher.Rows(rows))
+	origins := p.table.ProvenanceOf(rows).Origins
+	for i, origin := range origins.Numbers[:rows.Len] {
+		tools.origins[i] = origin + from[i].shift
+	}
+	*origins = columns.Column{Field: columns.Number, Numbers: tools.origins[:rows.Len]}
+	p.result.Stamped.Merge(tools.hasher.Rows(rows))
 }
 
 // readBack takes the plain files and the others apart, since their keys lie among each other's.

@@ -1,17 +1,19 @@
 package loader
 
 import (
-	"errors"
+	"cmp"
+	"context"
+	"slices"
 
+	"bulkhead/internal/base/goroutines"
+	"bulkhead/internal/bulk/encode"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/skips"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
-)
-
-var (
-	// errAlone and errLater say why a member leaves its tick before anything is staged.
-	errAlone = errors.New("the batch must stage its own rows")
-	errLater = errors.New("the batch must wait for the next tick")
+	"bulkhead/internal/storage/txn"
 )
 
 // settlement is what on_duplicate makes of a batch's rows.
@@ -25,59 +27,85 @@ type settlement struct {
 	skippedKeys       skips.Keys
 }
 
-// settle applies the rules of a draft and its second pass: see worker/correct.go.
-func (a *assembly) settle(m *member, id uint64) (s settlement, _ error) {
-	if !m.corrects() {
-		for _, r := range m.sought() {
-			if _, found := a.stored[string(r.key)]; found {
-				return s, errAlone
-			}
-		}
-		return s, nil
+// lookUp reads the stored rows that have the keys of some. Nothing guards those yet, so the shards look again.
+func (r *router) lookUp(ctx context.Context, rows []row) (keys [][]byte, stored []txn.Item, err error) {
+	for _, sought := range rows {
+		key := make([]byte, 0, codec.PrefixLen+len(sought.key))
+		keys = append(keys, append(codec.AppendPrefix(key, int(r.codec.ShardFor(sought.key)), r.in.Table, schema.PrimaryID), sought.key...))
 	}
-	s.isLeftOut, s.heirs = m.repeats(), map[int][]codec.Value{}
-	want := make([]bool, len(a.codec.Schema.Columns))
-	a.codec.WantProvenance(want)
-	for i, r := range m.rows {
-		payload, found := a.stored[string(r.key)]
-		if !found || s.isLeftOut[i] {
-			continue
-		}
-		key, stored := a.wholeKey(r.key), make([]codec.Value, len(want))
-		if err := a.codec.DecodeRow(stored, key, payload, want); err != nil {
-			return s, err
-		}
-		switch {
-		case a.takers.Of(key, payload) != 0:
-			return s, errAlone
-		case !m.isJob() && a.isFromJobAfter(stored, id):
-			return s, errLater
-		case m.replaces() && !a.codec.IsLater(stored, m.ticket):
-			s.heirs[i], s.replaced = stored, append(s.replaced, row{r.key, payload})
-		default:
-			s.isLeftOut[i], s.skipped = true, append(s.skipped, r)
-			s.skippedKeys.Add(key, skips.MostBytes)
-		}
-	}
-	return s, nil
+	stored, err = r.tx.BatchGet(ctx, keys)
+	return keys, stored, err
 }
 
-// isFromJobAfter reports whether a row's job has a higher id than a place that the tick got before that job came.
-// The ledger goes by ids to tell which rows an import may have met.
-func (a *assembly) isFromJobAfter(stored []codec.Value, id uint64) bool {
-	p, _ := a.codec.Schema.Provenance()
-	job, isOwn := a.Catalog.Origins().JobOf(schema.Origin(stored[p.Origin].Int))
-	return isOwn && job > id
+// checkSample is for a batch with no on_duplicate. One that will fail on a stored row costs the others a second tick,
+// unless that is found now. It mostly overlaps an earlier one at an end, or is the same throughout.
+func (r *router) checkSample(ctx context.Context) error {
+	_, stored, err := r.lookUp(ctx, []row{r.rows[0], r.rows[len(r.rows)/2], r.rows[len(r.rows)-1]})
+	if slices.ContainsFunc(stored, isFound) {
+		return errAlone
+	}
+	return err
+}
+
+func isFound(item txn.Item) bool { return item.Found }
+
+// settle applies the rules of a draft and its second pass: see worker/correct.go.
+func (r *router) settle(ctx context.Context) error {
+	replaces := r.in.OnDuplicate == plan.Replace
+	var removals []order.Removal
+	var asking goroutines.Group
+	asking.Go(func() (err error) {
+		last := catalog.Job{Database: r.in.Name.Database, TableName: r.in.Name.Table, Ticket: order.NumberAt(r.out.Read.At)}
+		removals, err = r.Catalog.RemovalsAhead(ctx, last)
+		return err
+	})
+	asking.Go(func() error {
+		r.isLeftOut, r.heirs = repeats(r.rows, replaces), map[int][]codec.Value{}
+		return nil
+	})
+	keys, items, err := r.lookUp(ctx, r.rows)
+	if err := cmp.Or(err, asking.Wait()); err != nil || !slices.ContainsFunc(items, isFound) {
+		return err
+	}
+	met, takers := new(meeting), encode.NewTakers(ctx, r.codec, removals)
+	for _, removal := range removals {
+		met.Removals = append(met.Removals, removal.Ticket)
+	}
+	want := make([]bool, len(r.codec.Schema.Columns))
+	r.codec.WantProvenance(want)
+	provenance, _ := r.codec.Schema.Provenance()
+	for i, item := range items {
+		if !item.Found || r.isLeftOut[i] {
+			continue
+		}
+		stored := make([]codec.Value, len(want))
+		if err := r.codec.DecodeRow(stored, keys[i], item.Value, want); err != nil {
+			return err
+		} else if takers.Of(keys[i], item.Value) != 0 {
+			return errAlone
+		}
+		if job, isOwn := r.Catalog.Origins().JobOf(schema.Origin(stored[provenance.Origin].Int)); isOwn {
+			met.LastJob = max(met.LastJob, job)
+		}
+		if replaces && !r.codec.IsLater(stored, r.out.Ticket) {
+			r.heirs[i], r.replaced = stored, append(r.replaced, row{key: r.rows[i].key, payload: item.Value})
+		} else {
+			r.isLeftOut[i], r.skipped, met.HasSkips = true, append(r.skipped, r.rows[i]), true
+			r.skippedKeys.Add(keys[i], skips.MostBytes)
+		}
+	}
+	r.out.Met = met
+	return nil
 }
 
 // repeats marks the rows that another with the same key wins over: the last if the batch replaces, and else the first.
-func (m *member) repeats() map[int]bool {
-	winners, losers := make(map[string]int, len(m.rows)), map[int]bool{}
-	for i, r := range m.rows {
+func repeats(rows []row, replaces bool) map[int]bool {
+	winners, losers := make(map[string]int, len(rows)), map[int]bool{}
+	for i, r := range rows {
 		switch earlier, found := winners[string(r.key)]; {
 		case !found:
 			winners[string(r.key)] = i
-		case m.replaces():
+		case replaces:
 			winners[string(r.key)], losers[earlier] = i, true
 		default:
 			losers[i] = true

@@ -2,19 +2,21 @@ package loader
 
 import (
 	"context"
+	"log/slog"
 	"slices"
-	"sync"
 	"time"
+
+	"github.com/klauspost/compress/s2"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
-	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/store"
@@ -26,97 +28,125 @@ const stageCall = wire.Method[stageRequest, stageResult]("loader.stage")
 // shardPatience outlasts an election. After it another node should try.
 const shardPatience = 5 * time.Second
 
-type stageRequest struct {
+// stageOrder is the same for all of a tick's shards.
+type stageOrder struct {
 	Hold       catalog.Hold
 	Version    mvcc.Timestamp
 	Table      schema.TableID
 	Generation uint64
-	// Read is as in tick.
-	Read   mvcc.Snapshot `cbor:",omitzero"`
+	// Reads are as in assembly.
+	Reads []mvcc.Snapshot
+}
+
+type stageRequest struct {
+	Order  stageOrder
 	Shards []int
-	Parts  []part
+	// Bundles has each shard's in turn, compressed, and Ends says where each ends.
+	Bundles []byte
+	Ends    []int
 }
 
 type stageResult struct {
-	Report verify.Report
-	store.Obstacles
+	// Received and Stamped are the digests of the added rows, before and after their origins became final.
+	Received, Stamped verify.Digest
+	Report            verify.Report
+	Blame             blame
+	// Unfetched is set by a relay that has staged nothing, for want of some rows.
+	Unfetched bool `cbor:",omitempty"`
+	Slowest   stageTimes
+}
+
+// stageTimes says what one node's call has taken. A tick waits for the slowest.
+type stageTimes struct {
+	_    struct{} `cbor:",toarray"`
+	Addr string
+	// Call is as its relay has timed it, and Gather is how long that had waited for the rows.
+	Gather, Call, Pack, Prepare, Check time.Duration
+}
+
+func (t stageTimes) log(tick uint64) {
+	if t.Gather+t.Call > overlapAfter/2 {
+		slog.Info("a tick has waited for a node", "log", "timeline", "job", tick, "node", t.Addr, "gather_ms", t.Gather.Milliseconds(),
+			"call_ms", t.Call.Milliseconds(), "pack_ms", t.Pack.Milliseconds(), "prepare_ms", t.Prepare.Milliseconds(), "check_ms", t.Check.Milliseconds())
+	}
 }
 
 func (r *stageResult) merge(other stageResult) {
+	if other.Slowest.Gather+other.Slowest.Call > r.Slowest.Gather+r.Slowest.Call {
+		r.Slowest = other.Slowest
+	}
+	r.Received.Merge(other.Received)
+	r.Stamped.Merge(other.Stamped)
 	r.Report.Merge(other.Report)
-	r.Rivals = append(r.Rivals, other.Rivals...)
-	r.Taken, r.Outdated = append(r.Taken, other.Taken...), append(r.Outdated, other.Outdated...)
-}
-
-// stageAll is the loader's side of step 3.
-func (t *tick) stageAll(ctx context.Context, a *assembly) (all stageResult, _ error) {
-	defer timeline.Begin(ctx, "stage")()
-	var mu sync.Mutex
-	t.shards = a.filled()
-	err := t.Store.OnLeaders(ctx, t.shards, func(ctx context.Context, addr string, shards []int) error {
-		req := stageRequest{Hold: t.job.Hold(), Version: t.job.Version, Table: t.table, Generation: t.job.Generation, Read: t.read, Shards: shards}
-		for _, shard := range shards {
-			req.Parts = append(req.Parts, a.parts[shard])
-		}
-		if err := yield.Pause(ctx); err != nil {
-			return err
-		}
-		result, err := stageCall.Call(ctx, t.Client, addr, req)
-		if err == nil {
-			mu.Lock()
-			defer mu.Unlock()
-			all.merge(result)
-		}
-		return err
-	})
-	return all, err
+	r.Blame.merge(other.Blame)
 }
 
 // stage prepares no shard before it has packed all, so that their entries share the log's syncs and packets.
 func (s *Service) stage(ctx context.Context, req stageRequest) (all stageResult, _ error) {
-	ctx = s.Store.Gate().Ahead(ctx)
+	ctx, began := s.Store.Gate().Ahead(ctx), time.Now()
 	if err := yield.Pause(ctx); err != nil {
 		return all, err
 	}
-	table, err := s.tables.of(ctx, s.Catalog, req.Table, req.Generation)
+	table, err := s.tables.of(ctx, s.Catalog, req.Order.Table, req.Order.Generation)
 	if err != nil {
 		return all, err
 	}
-	loads, results := make([]store.Load, len(req.Shards)), make([]stageResult, len(req.Shards))
+	bundles, err := s2.Decode(nil, req.Bundles)
+	if err != nil {
+		return all, errMalformed
+	}
+	bounds := append([]int{0}, req.Ends...)
+	loads, packers := make([]store.Load, len(req.Shards)), make([]packer, len(req.Shards))
 	layout, _ := s.Catalog.Map()
 	cores := max(layout.OwnCores(s.Node), 1)
-	err = worker.InParallel(ctx, cores, len(loads), func(ctx context.Context, i int) (err error) {
-		loads[i], results[i].Report, err = pack(ctx, table, req, i)
+	err = worker.InParallel(ctx, cores, len(loads), func(ctx context.Context, i int) error {
+		defer s.Store.Gate().Precede()()
+		packers[i] = packer{table: table, shard: req.Shards[i]}
+		err := packers[i].pack(ctx, &req.Order, bundles[bounds[i]:bounds[i+1]])
+		loads[i] = packers[i].load
 		return err
 	})
 	if err != nil {
 		return all, err
 	}
+	for i := range packers {
+		all.Blame.merge(packers[i].result.Blame)
+	}
+	if all.Blame.namesAny() {
+		return all, nil
+	}
+	packed := time.Now()
 	testhook.Wait(ctx, "before-prepare")
 	bounded, cancel := context.WithTimeout(ctx, shardPatience)
 	defer cancel()
 	applied, err := s.Store.PrepareAll(bounded, req.Shards, loads)
+	prepared := time.Now()
 	if err == nil {
 		testhook.Wait(ctx, "after-prepare")
 		if slices.Contains(applied, false) { // those wait for their leaders
 			cores = len(loads)
 		}
-		err = worker.InParallel(bounded, cores, len(loads), func(ctx context.Context, i int) (err error) {
-			results[i].Obstacles, err = s.check(ctx, req.Shards[i], &loads[i], applied[i], req.Read)
+		err = worker.InParallel(bounded, cores, len(loads), func(ctx context.Context, i int) error {
+			found, err := s.check(ctx, &packers[i], applied[i])
+			if err == nil {
+				packers[i].result.Blame, err = packers[i].blameFor(found)
+			}
 			return err
 		})
 	}
 	if err != nil && bounded.Err() != nil {
 		return all, fault.New(fault.Unavailable, "a majority of some shard's replicas did not answer in %s", shardPatience)
 	}
-	for _, result := range results {
-		all.merge(result)
+	for i := range packers {
+		all.merge(packers[i].result)
 	}
+	all.Slowest = stageTimes{Pack: packed.Sub(began), Prepare: prepared.Sub(packed), Check: time.Since(prepared)}
 	return all, err
 }
 
 // check looks at the keys of a load that a shard has prepared. Only now is that final, since the shard guards them.
-func (s *Service) check(ctx context.Context, shard int, sent *store.Load, applied bool, read mvcc.Snapshot) (none store.Obstacles, err error) {
+func (s *Service) check(ctx context.Context, p *packer, applied bool) (none store.Obstacles, err error) {
+	shard, sent := p.shard, &p.load
 	load := s.Store.PreparedHere(shard, sent.Table, sent.Version)
 	if load == nil || !applied {
 		if load, err = s.Store.Prepared(ctx, shard, sent.Table, sent.Version); err != nil {
@@ -129,5 +159,6 @@ func (s *Service) check(ctx context.Context, shard int, sent *store.Load, applie
 	case !slices.Equal(load.Files, sent.Files): // those of an earlier call win, and only these have been read back
 		return none, fault.New(fault.Conflict, "shard %d has other files of tick %d", shard, sent.Job)
 	}
-	return s.Store.ObstaclesOf(ctx, shard, load, read, plan.MaxDuplicates)
+	readOf := func(key []byte) mvcc.Snapshot { return p.readOf[string(key[codec.PrefixLen:])] }
+	return s.Store.ObstaclesOf(ctx, shard, load, readOf, plan.MaxDuplicates)
 }

@@ -15,34 +15,40 @@ import (
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
-	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/codec"
-	"bulkhead/internal/data/mvcc"
 )
 
 // A tick takes these steps, of which each waits for one call or one round of calls.
 //
-//  1. Board: the catalog says which batches may go. Meanwhile the rows that corrections meet are read: see lookup.go.
-//  2. Assemble: settle on_duplicate, give the rows their provenance, and route all entries: see assembly.go.
-//  3. Stage: each node packs, verifies, prepares and checks its shards: see stage.go. Meanwhile the files enter the ledger.
-//  4. Publish: one write publishes all, records them, opens the next tick and settles the last.
+//  1. Board: the catalog says which batches may go, and each gets its job's id: see assembly.go.
+//  2. Stage: each node packs, verifies, prepares and checks its shards: see stage.go. Meanwhile the files enter the ledger.
+//  3. Publish: one write publishes all, records them, opens a later tick and settles the last.
 //
-// If a batch proves to be in the way in step 3, the tick is aborted, and the next has the others at once.
+// If a batch proves to be in the way in step 2, the tick is aborted, and the next has the others at once.
 type tick struct {
 	*line
-	job   catalog.Job
-	codec *codec.Table
-	// read is the snapshot of the stored rows that corrections have met.
-	read     mvcc.Snapshot
-	removals []order.Removal
-	// members are those that are still aboard.
-	members []*member
-	// shards may have prepared something.
-	shards []int
+	began time.Time
+	// tookBefore is the time of the last tick that had ended by then.
+	tookBefore time.Duration
+	// job has no ID until it is opened, unless it was a standby.
+	job    catalog.Job
+	codec  *codec.Table
+	claims *claims
+	// boarded are all its members, in the order in which they were sent, and members those that are still aboard.
+	boarded, members []*member
+	// others is how many batches were waiting beside each.
+	others int
+	// staged are the shards that may have prepared something, by their relays.
+	staged []relay
+
+	// next, unless nil, asks for the standby.
+	next        *fence.TickRequest
+	standby     catalog.Job
+	isPublished bool
 }
 
-// longestTick outlasts the loss of a zone.
-const longestTick = 15 * time.Second
+// longestTick outlasts the loss of a zone, and an overload, in which to begin again would only add to it.
+const longestTick = 30 * time.Second
 
 var (
 	errSpoiled   = fault.New(fault.Conflict, "a batch has left its tick")
@@ -50,34 +56,35 @@ var (
 	errTooSlow   = fault.New(fault.Unavailable, "the tick took too long")
 )
 
-// runTick answers some of the members. The others must wait for the next.
-func (l *line) runTick(life context.Context, members []*member) {
-	ctx, cancel := context.WithTimeoutCause(l.Store.Gate().Ahead(life), min(longestTick, l.StallLimit()/2), errTooSlow)
+// serve answers some of the members. The others must wait for a later tick.
+func (t *tick) serve(life context.Context) {
+	ctx, cancel := context.WithTimeoutCause(t.Store.Gate().Ahead(life), min(longestTick, t.StallLimit()/2), errTooSlow)
 	defer cancel()
 	steps := new(timeline.Timeline)
 	ctx = steps.Attach(ctx)
-	for _, m := range members {
+	timeline.Watch(ctx)
+	defer func() { steps.Close(slog.With("job", t.job.ID), "loader") }()
+	for _, m := range t.members {
 		m.isUrgent = false
 	}
-	job, err := l.open(ctx, members)
-	t := &tick{line: l, job: job, members: members}
-	switch {
-	case err != nil:
-		t.fail(cmp.Or(context.Cause(ctx), err))
-		return
-	case job.ID == 0:
-		for _, m := range members {
-			m.isUrgent = true
-			m.holdUp()
-		}
-		return
-	}
-	timeline.Watch(ctx)
-	defer steps.Close(slog.With("job", job.ID), "loader")
-	if _, err = goroutines.Try("a tick", func() (any, error) { return nil, t.run(ctx) }); err != nil {
+	if _, err := goroutines.Try("a tick", func() (any, error) { return nil, t.run(ctx) }); err != nil {
 		t.fail(cmp.Or(context.Cause(ctx), err))
 		t.abort(life, err)
 	}
+}
+
+// open leaves the job without an ID if batches must wait.
+func (t *tick) open(ctx context.Context) (err error) {
+	if t.job.ID != 0 {
+		return nil
+	}
+	t.Own(func() uint64 {
+		var opened fence.Claimed
+		opened, err = t.Catalog.OpenTick(ctx, t.request(t.members))
+		t.job = opened.Job
+		return t.job.ID
+	})
+	return err
 }
 
 func (t *tick) fail(cause error) {
@@ -89,91 +96,89 @@ func (t *tick) fail(cause error) {
 }
 
 func (t *tick) run(ctx context.Context) error {
-	stored, err := t.board(ctx)
+	if err := t.open(ctx); err != nil {
+		return err
+	} else if t.job.ID == 0 {
+		for _, m := range t.members {
+			m.holdUp(t.others)
+		}
+		return nil
+	}
+	a, err := t.board(ctx)
 	if err != nil {
 		return err
-	}
-	a := t.assemble(ctx, stored)
-	if len(t.members) == 0 {
+	} else if len(t.members) == 0 {
 		return errSpoiled
 	}
 	var staged stageResult
 	var verdicts []loaded.Verdict
+	relays := t.relaysOf(t.table, t.codec.Schema.Shards, t.Node)
 	both, bothCtx := goroutines.NewGroup(ctx)
 	both.Go(func() (err error) {
-		defer timeline.Begin(ctx, "enter files")()
-		verdicts, err = t.LedgerOf(t.table).EnterTogether(bothCtx, t.job, t.codec.Schema, a.entrants())
+		verdicts, err = t.enterAll(bothCtx, a.entrants(), len(relays))
 		return err
 	})
 	both.Go(func() (err error) {
-		staged, err = t.stageAll(bothCtx, a)
+		staged, err = t.stageAll(bothCtx, a, relays)
 		return err
 	})
 	if err := both.Wait(); err != nil {
 		return err
 	}
-	if err := t.heed(a, staged, verdicts); err != nil {
+	if err := t.heed(staged.Blame, verdicts); err != nil {
 		return err
 	}
-	if err := a.verify(&staged.Report); err != nil {
+	if err := a.verify(t.codec.Schema, &staged); err != nil {
 		return err
 	}
 	return t.publish(ctx, a)
 }
 
-// board is step 1. It returns the stored rows that the members' keys have met.
-func (t *tick) board(ctx context.Context) (stored storedRows, err error) {
+// board is step 1.
+func (t *tick) board(ctx context.Context) (_ *assembly, err error) {
 	defer timeline.Begin(ctx, "board")()
 	if t.codec, err = t.tables.of(ctx, t.Catalog, t.table, t.job.Generation); err != nil {
 		return nil, err
 	}
+	var asking []fence.Member
 	t.keep(func(m *member) bool {
-		if !m.carryOver(t.codec.Schema) {
-			m.refuse(errStale)
+		switch {
+		case m.Generation == t.job.Generation:
+			asking = append(asking, m.Member)
+		case m.isJob():
+			m.sendAway(Alone)
+		default:
+			m.sendAway(stale)
 		}
 		return !m.isAnswered
 	})
-	var reading goroutines.Group
-	reading.Go(func() (err error) {
-		stored, err = t.lookUp(ctx)
-		return err
-	})
-	var asking []fence.Member
-	for _, m := range t.members {
-		asking = append(asking, m.Member)
-	}
 	boarding, err := t.Catalog.Board(ctx, t.job, asking)
-	if err := cmp.Or(err, reading.Wait()); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	t.removals = boarding.Removals
 	t.admit(boarding.Admissions)
-	return stored, nil
+	return t.assemble(boarding.Removals), nil
 }
 
-// admit keeps the members that may go, in the order in which they were sent. One with another's label goes later, and then attaches.
+// admit keeps the members that may go. One with an earlier one's label goes later, and then attaches.
 func (t *tick) admit(admissions []fence.Admission) {
-	waiting := map[*member]bool{}
-	for i, m := range t.members {
-		switch m.ticket = admissions[i].Ticket; {
-		case admissions[i].Refusal != nil:
-			m.refuse(admissions[i].Refusal)
-		case admissions[i].Waits:
-			waiting[m], m.isUrgent = true, true
-			m.holdUp()
-		}
-	}
 	labels := map[string]bool{}
-	slices.SortStableFunc(t.members, func(a, b *member) int { return cmp.Compare(a.ticket, b.ticket) })
 	t.keep(func(m *member) bool {
-		if m.isAnswered || waiting[m] {
-			return false
-		} else if m.isJob() || m.Member.Record.Label == "" {
+		admission := admissions[0]
+		switch admissions = admissions[1:]; {
+		case admission.Refusal != nil:
+			m.refuse(admission.Refusal)
+		case admission.Ticket != m.Routed.Ticket:
+			m.sendAway(m.outcomeOfRefusal())
+		case admission.Waits:
+			m.holdUp(t.others)
+		case m.isJob() || m.Member.Record.Label == "":
+			return true
+		case !labels[m.Member.Record.Label]:
+			labels[m.Member.Record.Label] = true
 			return true
 		}
-		isFirst := !labels[m.Member.Record.Label]
-		labels[m.Member.Record.Label] = true
-		return isFirst
+		return false
 	})
 }
 
@@ -187,9 +192,51 @@ func (t *tick) keep(stays func(*member) bool) {
 	t.members = kept
 }
 
+// stageAll is the loader's side of step 2.
+func (t *tick) stageAll(ctx context.Context, a *assembly, relays []relay) (stageResult, error) {
+	defer timeline.Begin(ctx, "stage")()
+	var all stageResults
+	calls, ctx := goroutines.NewGroup(ctx)
+	for _, r := range relays {
+		req := a.requestFor(r.shards)
+		if len(req.Shards) == 0 {
+			continue
+		}
+		req.Order = stageOrder{Hold: t.job.Hold(), Version: t.job.Version, Table: t.table, Generation: t.job.Generation, Reads: a.reads}
+		t.staged = append(t.staged, relay{r.node, req.Shards})
+		calls.Go(func() error { return all.add(t.stageThrough(ctx, r.node, req)) })
+	}
+	err := calls.Wait()
+	all.sum.Slowest.log(t.job.ID)
+	return all.sum, err
+}
+
+// enterAll shares the ledger's work out among up to so many nodes, unless it is little.
+func (t *tick) enterAll(ctx context.Context, entrants []loaded.Entrant, nodes int) ([]loaded.Verdict, error) {
+	defer timeline.Begin(ctx, "enter files")()
+	few := 8
+	if testhook.On("always-relay") {
+		few = 1
+	}
+	parties := slices.Collect(slices.Chunk(entrants, max(few, (len(entrants)+nodes-1)/nodes)))
+	if len(parties) == 1 {
+		return t.enter(ctx, enterRequest{t.job, true, entrants})
+	}
+	verdicts := make([][]loaded.Verdict, len(parties))
+	calls, ctx := goroutines.NewGroup(ctx)
+	for i, clerk := range t.clerksOf(t.job.ID, len(parties)) {
+		calls.Go(func() (err error) {
+			verdicts[i], err = delegate(ctx, t.Service, clerk, enterCall, enterRequest{t.job, i == 0, parties[i]}, t.enter)
+			return err
+		})
+	}
+	err := calls.Wait()
+	return slices.Concat(verdicts...), err
+}
+
 // heed is errSpoiled if the shards or the ledger have found anything against a member.
-func (t *tick) heed(a *assembly, staged stageResult, verdicts []loaded.Verdict) error {
-	rivals := staged.Rivals
+func (t *tick) heed(found blame, verdicts []loaded.Verdict) error {
+	rivals := found.Rivals
 	for _, v := range verdicts {
 		rivals = append(rivals, v.Rivals...)
 	}
@@ -197,46 +244,40 @@ func (t *tick) heed(a *assembly, staged stageResult, verdicts []loaded.Verdict) 
 	if len(rivals) > 0 && !slices.Contains(rivals, t.job.ID) && t.Catalog.AreTicks(rivals) {
 		return errOtherTick
 	}
-	for _, key := range staged.Taken {
-		m, err := a.ownerOf(key)
-		if err != nil {
-			return err
-		}
-		m.sendAway(Alone)
-	}
-	outdated := map[*member]bool{}
-	for _, key := range staged.Outdated {
-		m, err := a.ownerOf(key)
-		if err != nil {
-			return err
-		}
-		outdated[m] = true
-	}
 	for i, m := range t.members {
-		// A job guards its keys before it reads their rows, so no writer can keep it from ending.
-		if outdated[m] && m.wasOutdated || !verdicts[i].IsClear() {
+		if !verdicts[i].IsClear() {
 			m.sendAway(Alone)
 		}
-		m.wasOutdated = m.wasOutdated || outdated[m]
 	}
-	if len(outdated) > 0 || slices.ContainsFunc(t.members, func(m *member) bool { return m.isAnswered }) {
+	for _, i := range slices.Concat(found.Blocked, found.Preceded) {
+		if m := t.members[i]; m.Corrects && !slices.Contains(found.Blocked, i) {
+			m.outdate()
+		} else {
+			m.end(Answer{Outcome: Alone, HadStoredKey: len(found.Rivals) == 0}, nil)
+		}
+	}
+	for _, i := range found.Outdated {
+		t.members[i].outdate()
+	}
+	for _, pair := range found.Clashes {
+		keepApart(t.members[pair[0]], t.members[pair[1]])
+	}
+	if found.namesAny() || slices.ContainsFunc(t.members, func(m *member) bool { return m.isAnswered }) {
 		return errSpoiled
 	}
 	return nil
 }
 
-// publish is step 4.
+// publish is step 3.
 func (t *tick) publish(ctx context.Context, a *assembly) (err error) {
 	defer timeline.Begin(ctx, "publish")()
 	testhook.Wait(ctx, "before-group-publish")
-	turnover := fence.Turnover{Publication: a.publication(), Linked: t.takeLinked()}
+	turnover := fence.Turnover{Publication: a.publication(), Linked: t.takeLinked(), Next: t.next}
 	defer t.Disown(turnover.Linked...)
-	for _, shard := range t.shards {
-		turnover.Publication.Staged.Add(shard)
-	}
-	if t.pace.isBusy {
-		turnover.Next = new(t.request(nil))
-		turnover.Next.Places, turnover.Next.Corrects = t.pace.forecast()
+	for _, r := range t.staged {
+		for _, shard := range r.shards {
+			turnover.Publication.Staged.Add(shard)
+		}
 	}
 	var done fence.TurnedOver
 	t.Own(func() uint64 {
@@ -254,8 +295,8 @@ func (t *tick) publish(ctx context.Context, a *assembly) (err error) {
 		return err
 	}
 	slog.Info("loaded as one", "job", t.job.ID, "members", len(t.members))
-	t.standby = done.Next
-	t.link(t.Life, t.job, t.shards)
+	t.standby, t.isPublished = done.Next, true
+	t.link(t.Life, t.job, t.staged)
 	return nil
 }
 
@@ -263,9 +304,8 @@ func (t *tick) publish(ctx context.Context, a *assembly) (err error) {
 func (t *tick) abort(ctx context.Context, cause error) {
 	const patience = time.Second
 	slog.Info("a tick has failed", "job", t.job.ID, "cause", fault.From(cause).Kind) // the message may quote the user's data
-	if t.shards == nil {
-		t.standby = t.job
-		t.closeStandby(ctx)
+	if t.staged == nil {
+		t.closeUnused(ctx, t.job)
 		return
 	}
 	if err := t.Catalog.Abort(ctx, t.job.Hold(), cause); err != nil {
@@ -273,7 +313,7 @@ func (t *tick) abort(ctx context.Context, cause error) {
 		return
 	}
 	select {
-	case <-t.link(ctx, t.job, t.shards):
+	case <-t.link(ctx, t.job, t.staged):
 	case <-time.After(patience):
 	}
 }

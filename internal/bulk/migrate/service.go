@@ -1,6 +1,3 @@
-// Package migrate has the jobs that change a table's schema while it takes writes and loads: index builds, which also
-// prove constraints, and rewrites, which store every row anew and also serve for backfills. Each is a series of loads.
-// Start reading at indexbuild.go or rewrite.go.
 package migrate
 
 import (

@@ -59,13 +59,22 @@ func (r *Result) AddBadRow(a *Assignment, bad format.Error) {
 	switch listed := len(r.BadRows); {
 	case listed < usuallyListed:
 		bad.Cause = shorten(bad.Cause, longestCause)
-	case listed < usuallyListed+a.MoreListed:
+	case r.ListsNext(a):
 		bad.Cause = shorten(bad.Cause, longestLaterCause)
 	default:
 		r.Unlisted++
 		return
 	}
 	r.BadRows = append(r.BadRows, bad)
+}
+
+// ListsNext reports whether the next bad row will be listed, and not only counted.
+func (r *Result) ListsNext(a *Assignment) bool { return len(r.BadRows) < usuallyListed+a.MoreListed }
+
+// LongestRowText is how much is kept of each bad row. The more a job allows, the less, since its coordinator holds them all.
+func (o Options) LongestRowText() int {
+	const least, most, together = 200, 4 << 10, 4 << 20
+	return min(max(together/(o.Tolerance()+1), least), most)
 }
 
 // shorten keeps both ends, which have the value and what is wrong with it.

@@ -33,6 +33,8 @@ type Drafted struct {
 	// Rows digests the input, of which the draft lacks those Dropped.
 	Rows, Dropped  verify.Digest
 	MaxID, NeedIDs uint64
+	// BadRows counts those that were saved with it.
+	BadRows int `cbor:",omitempty" since:"7"`
 	// Edits are as in verify.Inherited.
 	Edits verify.Edits `cbor:",omitzero" since:"7"`
 }
@@ -55,12 +57,12 @@ func (r *Recipe) NeedsDraft() bool {
 
 // DraftIndexes are the positions that the DraftPass builds: all that lie with their rows. A dry run's files are never kept.
 func (r *Recipe) DraftIndexes() []int {
-	return slices.DeleteFunc(r.Fills(r.Table), func(i int) bool { return i > 0 && (r.Table.Indexes[i].Unique || r.Options.DryRun) })
+	return slices.DeleteFunc(r.Fills(r.Options.OnDuplicate.DraftTable(r.Table)), func(i int) bool { return i > 0 && (r.Table.Indexes[i].Unique || r.Options.DryRun) })
 }
 
 // SetsAside reports whether a build asks its shard which keys are stored, and so needs a replica.
 func (r *Recipe) SetsAside() bool {
-	return r.Pass == DraftPass && !r.Options.DryRun
+	return r.Pass == DraftPass && !r.Options.DryRun && !r.Merges()
 }
 
 // MayDelete reports whether the job may remove stored rows.
@@ -69,7 +71,7 @@ func (r *Recipe) MayDelete() bool {
 	case UndoLoad, RemoveCopied:
 		return true
 	}
-	return r.Removes != nil || r.Options.OnDuplicate == Replace
+	return r.Removes != nil || r.Options.OnDuplicate.Overwrites()
 }
 
 // DeletionFiles bounds the files of deletions that one index has on one shard.
@@ -119,7 +121,7 @@ func (p *Plan) Correcting() *Plan {
 type Corrected struct {
 	// Removed has the digest of the rows that go, as their deletions hold them, and the entries that those rows call for.
 	Removed verify.Report
-	// Retired counts the rows that go without deletions, and InHoles the others that go from the same stretches.
+	// Retired counts the rows that go without deletions, and InHoles the others that meet the condition in the same spans.
 	Retired, InHoles int64 `cbor:",omitempty"`
 	// MetRetired counts those of the retired rows that a task has found by itself, as an undo does all.
 	MetRetired int64 `cbor:",omitempty"`
@@ -132,7 +134,7 @@ type Corrected struct {
 	Skipped verify.Digest
 	// SkippedKeys are theirs.
 	SkippedKeys skips.Keys `cbor:",omitzero"`
-	// Edits are of the draft's rows that the builder had not given the origins of those that they replace.
+	// Edits are of the draft's rows that the builder had not given the origins of those that they replace, or of all partial ones.
 	Edits verify.Edits `cbor:",omitzero"`
 	// Keeping are the shards from whose draft nothing more must be taken out. Their tasks send only its unique entries.
 	Keeping []int `cbor:",omitempty"`

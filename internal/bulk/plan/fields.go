@@ -169,7 +169,7 @@ func (r *Recipe) targetColumn(f field, position int) format.TargetColumn {
 	}
 	column := r.Table.Columns[position]
 	keyed := slices.ContainsFunc(r.Table.Indexes, func(index schema.Index) bool {
-		return index.Unique && !index.WriteOnly && slices.Contains(index.Columns, position)
+		return index.Unique && !index.WriteOnly && (index.ID == schema.PrimaryID || !r.Merges()) && slices.Contains(index.Columns, position)
 	})
 	// Otherwise an expression says what becomes of a missing value.
 	alone := position == f.position && r.loads(f) || slices.ContainsFunc(r.Transform.Set, func(a convert.Assignment) bool {
@@ -177,7 +177,7 @@ func (r *Recipe) targetColumn(f field, position int) format.TargetColumn {
 	})
 	return format.TargetColumn{
 		Name: f.name, FolderOnly: f.folderOnly, Required: alone && keyed && !column.AutoIncrement && !f.folderOnly,
-		Nullable: column.Nullable || !alone, HasDefault: alone && column.Default != "" && !strings.EqualFold(column.Default, "NULL"),
+		Nullable: column.Nullable || !alone, HasDefault: alone && !r.Merges() && column.Default != "" && !strings.EqualFold(column.Default, "NULL"),
 		JSON: column.Type.Kind == schema.JSON, Binary: column.Type.Kind == schema.Binary, Kind: column.Type.Kind, Length: column.Type.Length,
 	}
 }

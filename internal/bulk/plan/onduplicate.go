@@ -23,7 +23,7 @@ func (r *Recipe) checkOnDuplicate() error {
 		return fault.New(fault.BadInput, "on_duplicate tells rows by their primary key, and this import generates %s: load that column, or use replace_where",
 			r.Table.Columns[key[at]].Name)
 	}
-	return nil
+	return r.checkMerges()
 }
 
 // WarningOfNewKeys is empty unless on_duplicate has had no key to compare. It is no error, since a feed's file of new rows may well give none.

@@ -114,7 +114,7 @@ func (r *Recipe) Converter() (*convert.Converter, error) {
 		TimeZone: r.TimeZone, Now: r.Now, DateFormat: r.Options.DateFormat, DecimalSeparator: r.Options.DecimalSeparator,
 		Exported: r.Exported, KeepZeroID: r.KeepZeroID,
 		Dialect: r.Options.Dialect, Connection: r.Connection, Required: r.required(),
-		Secret: r.Secret, Updates: r.updates(),
+		Secret: r.Secret, Updates: r.updates(), Partial: r.Merges(),
 	})
 }
 
@@ -181,6 +181,9 @@ func Import(recipe Recipe, tasks []Task) *Plan {
 func (p *Plan) boundFiles() {
 	const expansion = 8 // of compressed input; beyond it the last file just grows
 	p.MaxFiles = 1 + int(p.Bytes*expansion/int64(p.Table.Shards)/FileSize)
+	if p.Merges() { // the stored rows may be far longer than the input's
+		p.MaxFiles = max(p.MaxFiles, unknownSizeFiles)
+	}
 }
 
 // IndexBuild plans a migration of t that adds indexes or constraints.

@@ -66,8 +66,6 @@ type Result struct {
 
 	// Rows digests the rows as the worker encoded them. An index build only counts them.
 	Rows verify.Digest
-	// Keys bounds the rows of a batch.
-	Keys verify.KeyRange `cbor:",omitzero"`
 	// Origins are those of the rows of an import, a copy or an undo.
 	Origins Origins `cbor:",omitzero"`
 	// Want digests the entries that an index build's rows call for.
@@ -117,6 +115,8 @@ type Results struct {
 	moreListed map[int]int
 	// position has each task's place in the others, by its ID.
 	position map[int]int
+	// Input is set for a FinalPass.
+	Input DraftInput
 }
 
 // NewResults starts with no task done.
@@ -222,7 +222,6 @@ type Totals struct {
 	// Tasks counts the confirmed ones.
 	Tasks int
 	Rows  verify.Digest
-	Keys  verify.KeyRange
 	// Origins are of all rows that the tasks made, before on_duplicate has left any out.
 	Origins Origins
 	// Scanned has what an index build's rows call for.
@@ -245,8 +244,11 @@ type Place struct {
 	Line   int64 // 0 for the whole file
 	Column string
 	Cause  string
-	// Code is as in format.Error.
-	Code int `cbor:",omitempty"`
+	// Code and Text are as in format.Error.
+	Code int    `cbor:",omitempty"`
+	Text string `cbor:",omitempty"`
+	// Stored is set if the Cause may quote a stored row.
+	Stored bool `cbor:",omitempty" since:"7"`
 }
 
 // Where names the file and the line, or the row of a Parquet or Avro file.
@@ -270,7 +272,7 @@ func (p Place) String() string {
 // Totals leaves out unconfirmed pieces, since a wrong guess makes up bad rows. It has only
 // the bad rows that are listed, and no failure that comes after others: Todo has those tasks run again.
 func (l *Results) Totals() Totals {
-	var t Totals
+	t := Totals{BadRows: slices.Clone(l.Input.BadRows)}
 	var lines int64
 	var seen conventions
 	var summed source.Share
@@ -289,7 +291,6 @@ func (l *Results) Totals() Totals {
 			t.Tasks++
 		}
 		t.Rows.Merge(r.Rows)
-		t.Keys.Merge(r.Keys)
 		t.Origins.Merge(r.Origins)
 		t.Scanned.Merge(verify.Report{Want: r.Want})
 		t.Corrected.Merge(r.Corrected)
@@ -335,13 +336,15 @@ func (l *Results) Place(id int, at format.Error) Place {
 }
 
 func (l *Results) place(task int, linesBefore int64, at format.Error) Place {
-	if t := l.tasks[task]; len(t.Pieces) == 0 {
+	if t := l.tasks[task]; t.IsCorrection() && l.Input.Results != nil {
+		return l.Input.place(at)
+	} else if len(t.Pieces) == 0 {
 		return Place{File: t.Table, Column: at.Column, Cause: at.Cause, Code: at.Code}
 	}
 	if at.Line > 0 {
 		at.Line += linesBefore
 	}
-	return Place{File: l.tasks[task].Pieces[at.Piece].Object.URL, Line: at.Line, Column: at.Column, Cause: at.Cause, Code: at.Code}
+	return Place{File: l.tasks[task].Pieces[at.Piece].Object.URL, Line: at.Line, Column: at.Column, Cause: at.Cause, Code: at.Code, Text: at.Text}
 }
 
 // AssignIDs deals a block of ids to the tasks in file order. Every task must have a result.

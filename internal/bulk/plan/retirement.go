@@ -13,19 +13,44 @@ import (
 // Retiring is how a job removes long stretches of rows by the ranks of their primary keys' first field, so that they
 // need no deletions.
 type Retiring struct {
-	// Stretches are where nearly all rows go. Ranks is what is left of them, without any row that stays.
-	Stretches, Ranks columns.Intervals
+	// Spans are where the rows that go have been counted. Ranks lie within them, and have no row that stays.
+	Spans, Ranks columns.Intervals
+	// Witnessed is how many rows of the WitnessShard go, each of which has been judged by itself.
+	Witnessed int64
 }
 
-// Doomed returns a matcher for the rows that the job removes, or nil if only its tasks can tell. An undo has one if it
-// takes back an import that only added rows.
-func (r *Recipe) Doomed(t *schema.Table) (*sqltype.Matcher, error) {
+// Reason is what a shard keeps with a retirement, so that its rows can be judged again for as long as they are stored.
+type Reason struct {
+	Doom
+	// Table is as the job has read it. The catalog may forget that before the rows are purged.
+	Table *schema.Table
+}
+
+// WitnessShard is the one whose rows show where the stretches are.
+const WitnessShard = 0
+
+// Doom says which rows a job removes: those that meet a condition, or else those of the import with a ticket.
+type Doom struct {
+	Where  *schema.Condition `cbor:",omitempty"`
+	Ticket mvcc.Timestamp    `cbor:",omitempty"`
+}
+
+// Doom is nil if only the job's tasks can tell. An undo has one if it takes back an import that only added rows.
+func (r *Recipe) Doom() *Doom {
 	if r.Removes != nil {
-		return sqltype.NewMatcher(t, *r.Removes)
+		return &Doom{Where: r.Removes}
 	} else if undo, is := r.Correction.Kind.(UndoLoad); is && undo.Load.Ticket != 0 && undo.Load.Removed == 0 {
-		return sqltype.NewImportMatcher(t, undo.Load.Ticket), nil
+		return &Doom{Ticket: undo.Load.Ticket}
 	}
-	return nil, nil
+	return nil
+}
+
+// Matcher finds those rows in the table as the job has read it.
+func (d *Doom) Matcher(t *schema.Table) (*sqltype.Matcher, error) {
+	if d.Where != nil {
+		return sqltype.NewMatcher(t, *d.Where)
+	}
+	return sqltype.NewImportMatcher(t, d.Ticket), nil
 }
 
 // MayRetire reports whether rows of a table can be retired. Their first field must have a rank of its own. An index

@@ -120,8 +120,12 @@ type Options struct {
 	Manifest   bool `cbor:",omitempty"`
 	SkipLoaded bool `cbor:",omitempty"`
 	MarkLoaded bool `cbor:",omitempty"`
+	// Profile is the one of the nodes' AWS configuration by which the job reaches its store. Backups and restores have it too.
+	Profile string `cbor:",omitempty" since:"7"`
 	// ReusedNames says that a file with a loaded one's name and other content has other rows.
 	ReusedNames bool `cbor:",omitempty" since:"7"`
+	// Once is set by a pipeline. It refuses a file that the table has had, wherever its rows are now.
+	Once bool `cbor:",omitempty" since:"7"`
 
 	OnDuplicate  OnDuplicate `cbor:",omitempty"`
 	ReplaceWhere string      `cbor:",omitempty"`
@@ -135,7 +139,12 @@ const (
 	Replace OnDuplicate = "replace"
 	// Skip keeps the stored row, or else the first of the input.
 	Skip OnDuplicate = "skip"
+	// Update lays the last row of the input over the stored one, which keeps the columns that the input does not give.
+	Update OnDuplicate = "update"
 )
+
+// Overwrites reports whether the input's last row counts, and takes the place of a stored one.
+func (o OnDuplicate) Overwrites() bool { return o == Replace || o == Update }
 
 // dryRunReport is how many bad rows a dry run reports.
 const dryRunReport = 1000
@@ -150,7 +159,7 @@ func (o Options) Tolerance() int {
 
 // NeedsValue tells the options that take any text. A bare option stands for "true", which the others refuse or mean.
 func NeedsValue(option string) bool {
-	return slices.Contains([]string{"label", "null", "date_format", "replace_where"}, option)
+	return slices.Contains([]string{"label", "profile", "null", "date_format", "replace_where"}, option)
 }
 
 // ParseOptions reads a WITH clause whose names are in lower case.
@@ -179,6 +188,9 @@ func ParseOptions(given map[string]string) (Options, error) {
 	if o.MarkLoaded && (o.Reload || o.ReplaceWhere != "" || o.OnDuplicate != "") {
 		return Options{}, fault.New(fault.BadInput, "the option mark_loaded changes no row, so it excludes reload, on_duplicate and replace_where")
 	}
+	if o.ReplaceWhere != "" && o.OnDuplicate == Update {
+		return Options{}, fault.New(fault.BadInput, "the options replace_where and on_duplicate = 'update' exclude each other: a removed row has no columns to keep")
+	}
 	if o.ReplaceWhere != "" && o.SkipLoaded {
 		return Options{}, fault.New(fault.BadInput, "the options replace_where and skip_loaded exclude each other: the rows of the skipped files would be removed")
 	}
@@ -191,6 +203,10 @@ func (o *Options) set(name, value string) (err error) {
 	case "label":
 		if o.Label = value; value == "" || len(value) > maxLabel {
 			err = fmt.Errorf("a label has 1 to %d bytes", maxLabel)
+		}
+	case "profile":
+		if o.Profile = value; value == "" {
+			err = fmt.Errorf("a profile has a name")
 		}
 	case "date_format":
 		o.DateFormat = value
@@ -213,8 +229,8 @@ func (o *Options) set(name, value string) (err error) {
 	case "on_duplicate":
 		if o.OnDuplicate = OnDuplicate(strings.ToLower(value)); o.OnDuplicate == "fail" {
 			o.OnDuplicate = ""
-		} else if o.OnDuplicate != Replace && o.OnDuplicate != Skip {
-			err = fmt.Errorf("want 'fail', 'replace' or 'skip', not %q", value)
+		} else if !o.OnDuplicate.Overwrites() && o.OnDuplicate != Skip {
+			err = fmt.Errorf("want 'fail', 'replace', 'update' or 'skip', not %q", value)
 		}
 	case "replace_where":
 		o.ReplaceWhere = value

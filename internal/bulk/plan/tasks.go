@@ -17,7 +17,8 @@ const (
 	// largestEarlyTask is less, since the input may turn out to be much smaller than was guessed.
 	largestEarlyTask = 8 << 20
 	// Tasks may be larger by growthPerWorker, so that a coordinator's calls a second don't grow with the fleet.
-	growthPerWorker = 40 << 10
+	// Early ones stop growing at mostCrowd workers, since a slow node would hold three of them at the end.
+	growthPerWorker, mostCrowd = 40 << 10, 1200
 	// tasksPerWorker keeps the last task short against the whole.
 	tasksPerWorker = 8
 	// A listing that is under way is taken to be so many times as large as it is so far.
@@ -34,7 +35,7 @@ const (
 type Task struct {
 	// ID stays with the task, wherever it stands in a plan. An index build's is the shard.
 	ID     int
-	Pieces []format.Piece
+	Pieces Pieces
 	// Files has the number of each piece's file in the job, for schema.Origin.File.
 	Files []uint32 `cbor:",omitempty" since:"7"`
 	// Table names the table whose shard the task reads, in place of files.
@@ -102,6 +103,8 @@ func (c *Cutter) Weigh(objects []source.Object) (total int64) {
 	return total
 }
 
+func (c *Cutter) crowd() int64 { return int64(min(c.Workers, mostCrowd)) }
+
 // size picks the format.Weight of one task.
 func (c *Cutter) size(total, largest int64) int64 {
 	workers := int64(max(c.Workers, 1))
@@ -117,8 +120,8 @@ func (c *Cutter) Listed(page []source.Object) {
 // Early cuts listed pages until it has as many tasks as are wanted. The rest wait for All, which knows what size suits.
 // In a fleet its tasks begin as large as short ones and soon grow, or their calls would fill the coordinator's core.
 func (c *Cutter) Early(wanted int) (tasks []Task, _ error) {
-	size := max(c.size(c.weight*listingGrowth, largestEarlyTask), int64(c.Workers)*growthPerWorker/shortBy)
-	size = max(size, min(c.weight/earlyTasks, int64(c.Workers)*earlyPerWorker))
+	size := max(min(c.size(c.weight*listingGrowth, largestEarlyTask), mostCrowd*growthPerWorker), c.crowd()*growthPerWorker/shortBy)
+	size = max(size, min(c.weight/earlyTasks, c.crowd()*earlyPerWorker))
 	for ; len(c.pages) > 0 && len(tasks) < wanted; c.pages = c.pages[1:] {
 		more, err := c.cut(c.pages[0], size, 0)
 		if err != nil {

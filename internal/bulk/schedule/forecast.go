@@ -175,3 +175,14 @@ func (s *Scheduler) finishes(n *node, now time.Time) time.Duration {
 	}
 	return first + each*time.Duration((len(n.queued)+len(n.owned)+n.Slots-1)/n.Slots)
 }
+
+// sparesOwner reports whether an attempt away from its unit's owner should fetch its input without that. It costs
+// a call to every node, but a slow owner would take longer, and near the end many nodes have nothing else to do.
+func (s *Scheduler) sparesOwner(a Attempt, now time.Time) bool {
+	const slowOwner, lastUnits = 1.5, 2
+	u, usual := &s.units[a.Unit], s.forecast.pace
+	if u.Owner == 0 || u.Owner == a.Node || usual == 0 {
+		return false
+	}
+	return len(u.attempts) > 1 || s.paceOf(s.node(u.Owner), now) > slowOwner*usual || s.forecast.ends < usual.of(lastUnits)
+}

@@ -49,3 +49,21 @@ func TestAUnitRunsAgainSoonerWhenItsMachineHasSlowedDown(t *testing.T) {
 		require.Len(t, s.Start(now.Add(3100*time.Millisecond)), again, "on %d machines", machines)
 	}
 }
+
+func TestAGuestSparesAnOwnerThatIsSlowAndAnyNearTheEnd(t *testing.T) {
+	for name, c := range map[string]struct {
+		ownersPace, ends time.Duration
+		node             placement.NodeID
+		spares           bool
+	}{
+		"usual":        {1200 * time.Millisecond, 5 * time.Second, 2, false},
+		"slow":         {2 * time.Second, 5 * time.Second, 2, true},
+		"near the end": {time.Second, time.Second, 2, true},
+		"no guest":     {2 * time.Second, time.Second, 1, false},
+	} {
+		s := New(new(Backoffs))
+		s.Add(Unit{Owner: 1, Portable: true})
+		s.node(1).pace, s.forecast = pace(c.ownersPace), forecast{pace: pace(time.Second), ends: c.ends}
+		require.Equal(t, c.spares, s.sparesOwner(Attempt{0, c.node}, time.Now()), name)
+	}
+}

@@ -17,6 +17,8 @@ type Lists[T, R any] struct {
 	// Send and Amend are as in package worklist.
 	Send  func(ctx context.Context, node placement.Node, header worklist.Header, items []T, report func([]worklist.Event[R])) error
 	Amend func(ctx context.Context, node placement.Node, a worklist.Amendment) error
+	// SparingOwner, unless nil, changes an item so that it asks nothing of its unit's owner.
+	SparingOwner func(T) T
 	// Waits, unless nil, is called for each list that is released while Work.Held is open.
 	Waits func(context.Context)
 }
@@ -57,9 +59,14 @@ func (r *run[T, R]) sendLists(attempts []Attempt) {
 	for _, l := range lists {
 		items := make([]T, len(l.attempts))
 		for i, a := range l.attempts {
-			items[i] = r.values[a.Unit]
+			if items[i] = r.values[a.Unit]; r.Lists.SparingOwner != nil && r.sparesOwner(a, time.Now()) {
+				items[i] = r.Lists.SparingOwner(items[i])
+			}
 		}
-		header := worklist.Header{Queue: r.queue, ID: l.id, Slots: r.node(l.node.ID).Slots, ReportEvery: r.lag, Held: l.held, ExpectsMore: r.expectsMore}
+		header := worklist.Header{
+			Queue: r.queue, ID: l.id, Slots: r.node(l.node.ID).Slots, ReportEvery: r.lag, Held: l.held, ExpectsMore: r.expectsMore,
+			AsksEarly: r.onOwnMachines(), // or another node of its machine would get the slot, and use it at once
+		}
 		go r.sendList(l, header, items)
 	}
 }

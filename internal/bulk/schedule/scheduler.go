@@ -1,8 +1,3 @@
-// Package schedule decides which node runs which unit of a job: a task to encode, a shard to build, or
-// a shard's keys to check. A node gets its next unit when it has a free slot, so fast machines do more.
-// Failed and overdue units run again elsewhere, and exactly one attempt of each counts.
-//
-// The Scheduler has no clock and does no I/O. Work drives it with real calls.
 package schedule
 
 import (
@@ -60,6 +55,8 @@ const (
 	assumedMean  = 2 * time.Second
 	// A task that has run for less than leastTrail would end before a second attempt had its first bytes.
 	leastTrail = 250 * time.Millisecond
+	// Brief work is in its tail once at most one unit in tailOf is left.
+	tailOf = 20
 )
 
 type unit struct {
@@ -117,6 +114,8 @@ type Scheduler struct {
 	stragglers []int
 	// holding says that released attempts are kept waiting on purpose, so that none of them is overdue.
 	holding bool
+	// brief is as in Work.
+	brief bool
 	// These are set by DealAhead.
 	ahead bool
 	lag   time.Duration
@@ -428,6 +427,9 @@ func (s *Scheduler) overdue(now time.Time) (ids []int) {
 		mean = s.spent / time.Duration(won)
 	}
 	limit := max(mean*5/2, min(s.longest, 5*mean)) + overdueSlack
+	if s.isInBriefTail() {
+		limit = leastTrail
+	}
 	for id := range s.running {
 		u := &s.units[id]
 		if u.done || len(u.attempts) != 1 || s.holding && u.attempts[0].released {
@@ -441,6 +443,12 @@ func (s *Scheduler) overdue(now time.Time) (ids []int) {
 		return cmp.Or(s.units[a].attempts[0].since.Compare(s.units[b].attempts[0].since), a-b)
 	})
 	return s.limitRebuilds(ids)
+}
+
+// isInBriefTail reports whether a fleet idles for a few cheap units. A large one always has a slow machine, and the
+// usual patience with it would be most of each round.
+func (s *Scheduler) isInBriefTail() bool {
+	return s.brief && s.left*tailOf <= len(s.units) && s.onOwnMachines()
 }
 
 // limitRebuilds leaves out the overdue units that only wait for their disks, beyond mostRebuilds. If so many wait, the
@@ -476,11 +484,16 @@ func (s *Scheduler) hasLapsed(u *unit, mean time.Duration, now time.Time) bool {
 	return s.onOwnMachines() && n.pace > 0 && age > mean+max(mean, overdueSlack) && age > n.pace.of(u.size()*handicap)
 }
 
-// trails reports whether a task has taken longer than the fleet usually needs for one of its size. Unlike
-// a build, which sends copies, its second attempt costs only a machine that had nothing to do.
+// trails reports whether a task has taken longer than the fleet usually needs for one of its size, or its slow node will need
+// half of that still. Unlike a build, which sends copies, its second attempt costs only a machine that had nothing to do.
 func (s *Scheduler) trails(u *unit, now time.Time) bool {
 	isTask, usual := u.Hosts == nil && u.Owner == 0, s.forecast.pace.of(u.size())
-	return isTask && s.onOwnMachines() && usual > 0 && now.Sub(u.attempts[0].since) > max(usual, leastTrail)
+	if !isTask || !s.onOwnMachines() || usual == 0 {
+		return false
+	}
+	age := now.Sub(u.attempts[0].since)
+	left := s.node(u.attempts[0].node).pace.of(u.size()) - age
+	return age > max(usual, leastTrail) || left > max(usual/2, leastTrail) && s.node(u.attempts[0].node).pace > s.forecast.pace*handicap
 }
 
 func (s *Scheduler) onOwnMachines() bool { return len(s.free) == len(s.order) }
@@ -496,7 +509,7 @@ func (s *Scheduler) knownUntil(a attempt, now time.Time) time.Time {
 // again has an idle node take the oldest unit that is overdue.
 func (s *Scheduler) again(n *node, now time.Time, overdue []int) (int, bool) {
 	for _, id := range overdue {
-		if u := &s.units[id]; len(n.running) == 0 && len(u.attempts) == 1 && u.attempts[0].node != n.ID && s.may(n, id, now) {
+		if u := &s.units[id]; (len(n.running) == 0 || s.isInBriefTail()) && len(u.attempts) == 1 && u.attempts[0].node != n.ID && s.may(n, id, now) {
 			return id, true
 		}
 	}

@@ -28,6 +28,9 @@ type Work[T, R any] struct {
 	// Slots is how many units a node runs at once on so many cores. It may change at any time.
 	Slots func(cores int) int
 
+	// Brief says that a unit usually costs less than its call, so the last few are soon tried elsewhere too.
+	Brief bool
+
 	Items []T
 	// More, unless nil, brings further items. The work does not end before it is closed.
 	More <-chan []T
@@ -82,6 +85,7 @@ func (w Work[T, R]) Do(ctx context.Context) error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	lastBusy := time.Now()
+	r.brief = w.Brief
 	if r.holding = w.Held != nil; w.Began != nil {
 		r.began = func(unit int) { w.Began(r.values[unit]) }
 	}

@@ -460,3 +460,31 @@ func TestHeldUnitsRunOnceUnlessTheyThenHang(t *testing.T) {
 		require.Less(t, time.Since(began), time.Minute+10*time.Second, "in virtual time")
 	})
 }
+
+func TestBriefWorkDoesNotWaitForOneSlowMachineOfMany(t *testing.T) {
+	fleet, layout := fleetWith(400, 400, 8)
+	synctest.Test(t, func(t *testing.T) {
+		began, shards := time.Now(), make([]int, len(layout.Shards))
+		var runs atomic.Int64
+		err := Work[int, int]{
+			Fleet: fleet, Items: shards, Brief: true,
+			Map:   func() (*placement.Map, <-chan struct{}) { return layout, nil },
+			Slots: func(int) int { return 8 },
+			Place: func([]int) (units []Unit) {
+				for shard := range shards {
+					units = append(units, fleet.Hosted(shard))
+				}
+				return units
+			},
+			Run: func(ctx context.Context, node placement.Node, _ int, _ func()) (int, error) {
+				runs.Add(1)
+				wait.Sleep(ctx, map[bool]time.Duration{true: 3 * time.Second, false: 100 * time.Millisecond}[node.ID == 7])
+				return 0, ctx.Err()
+			},
+			Done: func(int, int) ([]int, error) { return nil, nil },
+		}.Do(t.Context())
+		require.NoError(t, err)
+		require.LessOrEqual(t, time.Since(began), 450*time.Millisecond, "in virtual time")
+		require.LessOrEqual(t, runs.Load(), int64(len(shards)+8), "only that machine's units run twice")
+	})
+}

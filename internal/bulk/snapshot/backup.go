@@ -28,9 +28,9 @@ const phaseWrite = "write"
 // Backup starts a job, as Import does, that backs up a table, a database or the cluster. Unless full is set, it writes
 // only what has changed since the last such backup to the place, if it can.
 func (s *Service) Backup(
-	ctx context.Context, name catalog.Name, url string, full bool, access catalog.Access,
+	ctx context.Context, name catalog.Name, url, profile string, full bool, access catalog.Access,
 ) (catalog.Job, error) {
-	if _, err := s.Sources.Place(url); err != nil {
+	if _, err := s.Sources.Under(profile).Place(url); err != nil {
 		return catalog.Job{}, err
 	}
 	_, view, err := s.Catalog.Now(ctx)
@@ -40,7 +40,7 @@ func (s *Service) Backup(
 	if err != nil {
 		return catalog.Job{}, err
 	}
-	return s.SubmitUnclaimed(ctx, fence.Backup, name, access, plan.Spec{URL: url, FullBackup: full})
+	return s.SubmitUnclaimed(ctx, fence.Backup, name, access, plan.Spec{URL: url, FullBackup: full, Options: plan.Options{Profile: profile}})
 }
 
 // backupState is how far a backup has come.
@@ -78,7 +78,7 @@ const recordInMemory = 8 << 20
 
 // runBackup pins one snapshot, has each shard of each table written from it, and writes the manifest last.
 func (c *unclaimed) runBackup(ctx context.Context) error {
-	place, err := c.Sources.Place(c.Spec.URL)
+	place, err := c.Files().Place(c.Spec.URL)
 	if err != nil {
 		return err
 	}
@@ -132,6 +132,11 @@ func (b *backingUp) takeSnapshot(ctx context.Context) error {
 	if contents.Databases, tables, err = resolve(view, b.Name); err != nil {
 		return err
 	}
+	if b.Name.Table == "" {
+		for _, v := range view.Views(b.Name.Database) {
+			contents.Views = append(contents.Views, *v)
+		}
+	}
 	release, err := b.Catalog.Pin(ctx, at)
 	if err != nil {
 		return err
@@ -147,6 +152,9 @@ func (b *backingUp) takeSnapshot(ctx context.Context) error {
 	if b.Name.Database == "" {
 		layout, _ := b.Catalog.Map()
 		contents.Settings, contents.Replicas, contents.Shards = new(b.Catalog.Settings()), layout.Scale.Copies, layout.Scale.Wanted
+		if contents.Tasks, err = b.Catalog.TasksAt(ctx, at); err != nil {
+			return err
+		}
 		if contents.Accounts, err = b.Catalog.UsersAt(ctx, at); err != nil {
 			return err
 		}
@@ -184,6 +192,8 @@ func (b *backingUp) pinBase(ctx context.Context) (base pinnedBase, _ error) {
 	}
 	if base.Base, err = backup.OpenBase(ctx, b.place, backup.Token(kept.Token), b.Progress.Beat); base.Base == nil {
 		return base, err
+	} else if b.Job.Access.Task.ID != 0 && base.IsOld() { // an event has nobody to say WITH full
+		return pinnedBase{}, nil
 	}
 	base.tables = map[schema.TableID]backup.Entry{}
 	for _, entry := range base.Tables {
@@ -194,12 +204,20 @@ func (b *backingUp) pinBase(ctx context.Context) (base pinnedBase, _ error) {
 	return base, nil
 }
 
+// placeName tells one profile's folder from that of the same URL in another store.
+func (b *backingUp) placeName() string {
+	if profile := b.Spec.Options.Profile; profile != "" {
+		return profile + " " + b.place.URL("")
+	}
+	return b.place.URL("")
+}
+
 // pinKept pins those of the base's tables whose versions are still kept. A base does not hold a dropped table, so one
 // may expire between the lookup and the pin. The next lookup leaves it out.
 func (b *backingUp) pinKept(ctx context.Context) (past.Base, error) {
 	var refused []schema.TableID
 	for {
-		kept, err := b.Catalog.Base(ctx, b.place.URL(""), b.Name)
+		kept, err := b.Catalog.Base(ctx, b.placeName(), b.Name)
 		if err != nil || len(kept.Tables) == 0 || slices.Equal(kept.Tables, refused) {
 			return past.Base{}, err
 		}
@@ -305,7 +323,7 @@ func (b *backingUp) writeTable(ctx context.Context) error {
 	if state.Done == nil {
 		state.Done = make([]bool, table.Definition.Shards)
 	}
-	request := worker.BackUpRequest{URL: b.Spec.URL, Token: state.Token, At: state.Contents.Snapshot}
+	request := worker.BackUpRequest{URL: b.Spec.URL, Profile: b.Spec.Options.Profile, Token: state.Token, At: state.Contents.Snapshot}
 	request.Since = state.Pending[0].Since
 	err := job.TableWork[int, []backup.Part]{
 		Table: table.Definition, Items: unfinished(state.Done), Unit: b.Fleet.Hosted,
@@ -368,7 +386,7 @@ func (b *backingUp) commit(ctx context.Context) error {
 		withdraw: func(ctx context.Context) error { return b.writer.Withdraw(ctx, b.state.ID) },
 		change: func(tx *kv.Tx) error {
 			past.KeepBase(tx, past.Base{
-				Place: b.place.URL(""), Scope: b.Name, Token: string(b.state.Token),
+				Place: b.placeName(), Scope: b.Name, Token: string(b.state.Token),
 				At: contents.Snapshot, Tables: b.state.Tables, TakenAt: contents.TakenAt,
 			}, string(contents.Chain.Base))
 			return nil

@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
@@ -21,7 +22,7 @@ import (
 // Export starts a job as Import does. A folder that has files, or a mistake in the condition, is refused here and makes no job.
 func (s *Service) Export(ctx context.Context, table *schema.Table, url string, spec export.Spec, access catalog.Access) (catalog.Job, error) {
 	spec.Token = rand.Uint32()
-	place, err := s.Sources.Place(url)
+	place, err := s.Sources.Under(spec.Profile).Place(url)
 	if err == nil && spec.Where != nil {
 		_, err = sqltype.NewMatcher(table, *spec.Where)
 	}
@@ -51,7 +52,7 @@ type exporting struct {
 
 // runExport takes the folder, pins a snapshot, has each shard written from it, and marks the folder as whole.
 func (c *unclaimed) runExport(ctx context.Context) error {
-	place, err := c.Sources.Place(c.Spec.URL)
+	place, err := c.Sources.Under(c.Spec.Export.Profile).Place(c.Spec.URL)
 	if err != nil {
 		return err
 	}
@@ -96,11 +97,19 @@ func (e *exporting) begin(ctx context.Context, place source.Place) error {
 	if err != nil {
 		return err
 	}
-	_, tables, err := resolve(view, e.Name)
-	if err != nil {
+	if err := e.permitAt(ctx, at); err != nil {
 		return err
 	}
-	if err := e.permitAt(ctx, at); err != nil {
+	var tables []*schema.Table
+	if then := e.Spec.Export.Past; then == nil {
+		_, tables, err = resolve(view, e.Name)
+	} else {
+		at, tables = then.At, make([]*schema.Table, 1)
+		if tables[0], err = e.Catalog.TableAt(ctx, then.Table, at); err == nil && tables[0] == nil {
+			err = past.ErrTooOld
+		}
+	}
+	if err != nil {
 		return err
 	}
 	if err := e.pinSnapshot(ctx, at, tables); err != nil {

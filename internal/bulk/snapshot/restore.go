@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/backup"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/plan"
@@ -23,6 +24,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/schema"
 )
 
 const (
@@ -33,18 +35,20 @@ const (
 
 // Restore is a RESTORE statement.
 type Restore struct {
-	URL string
+	URL, Profile string
 	// Backup is its id, or 0 for the latest.
 	Backup uint64
 	// From is a table, a database or the cluster in the backup, and To what that becomes.
 	From, To                  catalog.Name
 	MayCreateDatabase, DryRun bool
-	Access                    catalog.Access
+	// MayCreateViews is that privilege. Without KeepsDefiners, the user becomes each view's definer.
+	MayCreateViews, KeepsDefiners bool
+	Access                        catalog.Access
 }
 
 // Restore starts a job as Import does. A backup that is not there, or a name that is taken, is refused here and makes no job.
 func (s *Service) Restore(ctx context.Context, r Restore) (catalog.Job, error) {
-	place, err := s.Sources.Place(r.URL)
+	place, err := s.Sources.Under(r.Profile).Place(r.URL)
 	if err != nil {
 		return catalog.Job{}, err
 	}
@@ -55,6 +59,9 @@ func (s *Service) Restore(ctx context.Context, r Restore) (catalog.Job, error) {
 	chosen, err := spec.Backup.Select(ctx, place, r.From, r.To)
 	if err == nil && r.Backup == 0 {
 		err = backup.RefuseAfterLoss(ctx, place, spec.Backup, r.From)
+	}
+	if len(chosen.Views) > 0 {
+		spec.KeepsDefiners = r.KeepsDefiners
 	}
 	if err == nil && !r.DryRun {
 		err = s.AdviseOnRoom(s.checkRestore(ctx, r, chosen))
@@ -69,7 +76,7 @@ func (s *Service) Restore(ctx context.Context, r Restore) (catalog.Job, error) {
 	layout, _ := s.Catalog.Map()
 	restore := catalog.Job{Kind: kind, Database: r.To.Database, TableName: r.To.Table, Access: r.Access}
 	restore.Progress.Doubt = warningOfScale(chosen, layout)
-	return s.StartUnclaimed(ctx, restore, plan.Spec{URL: r.URL, Restore: spec})
+	return s.StartUnclaimed(ctx, restore, plan.Spec{URL: r.URL, Options: plan.Options{Profile: r.Profile}, Restore: spec})
 }
 
 // checkRestore spares the work of a restore that its last write would refuse, or that cannot fit.
@@ -81,9 +88,20 @@ func (s *Service) checkRestore(ctx context.Context, r Restore, chosen backup.Con
 	if _, found := view.Database(r.To.Database); !found && !r.MayCreateDatabase {
 		return tables.NoSuchDatabase(r.To.Database)
 	}
+	var names []catalog.Name
 	for _, entry := range chosen.Tables {
-		if len(view.Resolve(entry.Name)) > 0 {
-			return fault.New(fault.Exists, "table '%s' already exists, and a restore never overwrites one: drop it, or restore AS another name", entry.Name).WithCode(1050)
+		names = append(names, entry.Name)
+	}
+	for _, v := range chosen.Views {
+		if names = append(names, tables.NameOfView(&v)); !r.MayCreateViews {
+			return fault.New(fault.Denied, "Access denied: the backup has views, so this needs the CREATE VIEW privilege on %s", r.To).WithCode(1044)
+		}
+	}
+	if at := slices.IndexFunc(names, view.IsTaken); at >= 0 {
+		return fault.New(fault.Exists, "table '%s' already exists, and a restore never overwrites one: drop it, or restore AS another name", names[at]).WithCode(1050)
+	} else if len(chosen.Views) > 0 {
+		if err := s.Catalog.CheckUpgraded(ctx); err != nil {
+			return err
 		}
 	}
 	layout, _ := s.Catalog.Map()
@@ -106,8 +124,13 @@ func warningOfScale(chosen backup.Contents, layout *placement.Map) string {
 }
 
 // needsNameplates reports whether the tables are too many to be stored again in one write. It comes before any row is read.
-func (r *restoring) needsNameplates(ctx context.Context, accounts []byte) (bool, error) {
-	size, least := len(accounts), len(accounts)
+func (r *restoring) needsNameplates(ctx context.Context, chosen backup.Contents) (bool, error) {
+	views, err := wire.Marshal(chosen.Views)
+	if err != nil {
+		return false, err
+	}
+	size := len(chosen.Accounts) + len(views)
+	least := size
 	for _, entry := range r.tables {
 		table, err := entry.Read(ctx, r.place)
 		if err != nil {
@@ -138,7 +161,7 @@ type restoring struct {
 // runRestore stages each table under a hidden name, has an import fill it, and names them all in the write that ends the job.
 func (c *unclaimed) runRestore(ctx context.Context) error {
 	spec := c.Spec.Restore
-	place, err := c.Sources.Place(c.Spec.URL)
+	place, err := c.Files().Place(c.Spec.URL)
 	if err != nil {
 		return err
 	}
@@ -147,7 +170,7 @@ func (c *unclaimed) runRestore(ctx context.Context) error {
 		return err
 	}
 	r := &restoring{unclaimed: c, place: place, tables: slices.Clone(chosen.Tables), total: backup.Total(chosen.Tables), shares: make([]float64, len(chosen.Tables))}
-	byNameplate, err := r.needsNameplates(ctx, chosen.Accounts)
+	byNameplate, err := r.needsNameplates(ctx, chosen)
 	if err != nil {
 		return err
 	}
@@ -162,8 +185,14 @@ func (c *unclaimed) runRestore(ctx context.Context) error {
 	}
 
 	c.Progress.Enter(phaseRestore)
-	restored := fence.Restored{Settings: chosen.Settings, Replicas: chosen.Replicas, Permit: access.Granted(c.Permit)}
+	restored := fence.Restored{Tasks: chosen.Tasks, Settings: chosen.Settings, Replicas: chosen.Replicas, Permit: access.Granted(c.Permit)}
 	restored.LostAt, restored.ByNameplate = map[catalog.Name]time.Time{}, byNameplate
+	for _, v := range chosen.Views {
+		if !spec.KeepsDefiners { // or a backup would lend its user the privileges of any account
+			v.Definer = schema.Definer{User: c.Job.User, Host: c.Job.Host}
+		}
+		restored.Views = append(restored.Views, v)
+	}
 	filling, fillCtx := goroutines.NewGroup(ctx)
 	filling.SetLimit(tablesAtOnce)
 	for i, entry := range chosen.Tables {
@@ -202,7 +231,7 @@ func (r *restoring) fillTable(ctx context.Context, i int, entry backup.Entry) er
 		return err
 	}
 	part := catalog.Job{Kind: catalog.Import, Database: staged.Database, TableName: staged.Name, Source: r.Spec.URL}
-	part, err = r.Start(part, plan.Spec{URL: r.Spec.URL, RestoreTable: &entry, Rules: plan.Rules.Active()}, func(part catalog.Job) (catalog.Job, bool, error) {
+	part, err = r.Start(part, plan.Spec{URL: r.Spec.URL, Options: r.Spec.Options, RestoreTable: &entry, Rules: plan.Rules.Active()}, func(part catalog.Job) (catalog.Job, bool, error) {
 		return r.Catalog.SubmitPart(ctx, r.Hold, part)
 	})
 	for err == nil && !part.Ended() {
@@ -265,7 +294,7 @@ func (r *restoring) checkTable(ctx context.Context, i int) error {
 	err = job.TableWork[backup.Slice, worker.CheckedSlice]{
 		Table: table.Definition, Items: all, Unit: func(backup.Slice) schedule.Unit { return schedule.Unit{} },
 		Call: func(ctx context.Context, addr string, order worker.Order, slice backup.Slice) (worker.CheckedSlice, error) {
-			req := worker.CheckSliceRequest{Order: order, URL: r.Spec.URL, Slice: slice}
+			req := worker.CheckSliceRequest{Order: order, URL: r.Spec.URL, Profile: r.Spec.Options.Profile, Slice: slice}
 			return worker.CheckSlice.Call(ctx, r.Client, addr, req)
 		},
 		Done: func(_ backup.Slice, found worker.CheckedSlice) error {

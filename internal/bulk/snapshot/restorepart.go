@@ -18,7 +18,7 @@ type filling struct{ *stage.Pipeline }
 
 // runRestorePart is the import that fills one staged table. It takes the eight steps of any other: see imports/import.go.
 func (c filling) runRestorePart(ctx context.Context) error {
-	place, err := c.Sources.Place(c.Spec.URL)
+	place, err := c.Files().Place(c.Spec.URL)
 	if err != nil {
 		return err
 	}
@@ -73,5 +73,5 @@ func (c filling) planRestorePart(ctx context.Context, all []backup.Slice) (*plan
 	if err != nil {
 		return nil, err
 	}
-	return plan.Restore(plan.Recipe{Table: table, Origin: origin}, c.Spec.URL, all), nil
+	return plan.Restore(plan.Recipe{Table: table, Options: c.Spec.Options, Origin: origin}, c.Spec.URL, all), nil
 }

@@ -1,6 +1,3 @@
-// Package snapshot has the jobs that write tables at one timestamp to a place outside the cluster, or bring them back:
-// backups, restores and exports. Packages backup and export have the formats of their files.
-// Start reading at backup.go.
 package snapshot
 
 import (

@@ -30,7 +30,12 @@ func resolve(view *catalog.View, name catalog.Name) (databases []catalog.Databas
 	for _, database := range databases {
 		named = append(named, view.Resolve(catalog.Name{Database: database.Name, Table: name.Table})...)
 	}
-	if name.Table != "" && len(named) == 0 {
+	if name.Database == "" { // what standing tasks keep goes where they go
+		named = view.AllTables()
+	}
+	if _, isView := view.FindView(name); isView {
+		return nil, nil, tables.NotTable(name)
+	} else if name.Table != "" && (len(named) == 0 || schema.IsInternal(name.Table)) {
 		return nil, nil, tables.NoSuchTable(name)
 	}
 	for _, table := range named {

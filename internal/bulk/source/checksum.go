@@ -111,8 +111,10 @@ func (d *download) wrongSum() error {
 	return damaged(d.object.URL, d.whole.name)
 }
 
+const wereDamaged = " checksum, so they were damaged in the store or on the way"
+
 func mismatch(algorithm string) string {
-	return "its bytes do not match the store's " + algorithm + " checksum, so they were damaged in the store or on the way"
+	return "its bytes do not match the store's " + algorithm + wereDamaged
 }
 
 // damaged is of a kind that moves a task, since another node may get the bytes whole.

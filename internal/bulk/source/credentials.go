@@ -26,6 +26,8 @@ const (
 // keyring fits the SDK's credentials to a process that runs for months. The SDK reads a profile only once, and makes
 // every later request wait for a helper that hangs, so the keyring takes a new provider after any failure.
 type keyring struct {
+	profile string
+
 	mu sync.Mutex
 	// provider is nil if the settings must be read again.
 	provider aws.CredentialsProvider
@@ -62,10 +64,12 @@ func (k *keyring) current() aws.CredentialsProvider {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.provider == nil && !k.anonymous && !time.Now().Before(k.retryAt) {
-		settings, err := loadSettings()
+		settings, err := loadProfile(k.profile)
 		k.provider, k.loadedAt = settings.Credentials, time.Now()
 		if err != nil {
 			k.failure, k.retryAt = err, time.Now().Add(refreshPause)
+		} else if k.provider == nil { // a profile that names none
+			k.anonymous, k.last, k.failure = true, aws.Credentials{}, nil
 		}
 	}
 	return k.provider

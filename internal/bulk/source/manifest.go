@@ -35,7 +35,16 @@ func (e entry) missing() error {
 
 // ListManifests is ListAll for patterns that match manifests. It returns the files that those name, in their order.
 func (s *Sources) ListManifests(ctx context.Context, patterns []string, found func(Batch)) ([]Object, error) {
-	entries, err := s.readManifests(ctx, patterns, func() { found(Batch{}) })
+	manifests, err := s.ListAll(ctx, patterns, func(Batch) { found(Batch{}) })
+	if err != nil {
+		return nil, err
+	}
+	return s.ListedBy(ctx, manifests, found)
+}
+
+// ListedBy is ListManifests for manifests that have been found.
+func (s *Sources) ListedBy(ctx context.Context, manifests []Object, found func(Batch)) ([]Object, error) {
+	entries, err := s.readManifests(ctx, manifests, func() { found(Batch{}) })
 	if err != nil {
 		return nil, err
 	}
@@ -88,11 +97,7 @@ func (s *Sources) find(ctx context.Context, entries []entry, found func(Batch)) 
 }
 
 // readManifests returns each named file once, under the URL that a listing would give it.
-func (s *Sources) readManifests(ctx context.Context, patterns []string, progressed func()) (entries []entry, err error) {
-	manifests, err := s.ListAll(ctx, patterns, func(Batch) { progressed() })
-	if err != nil {
-		return nil, err
-	}
+func (s *Sources) readManifests(ctx context.Context, manifests []Object, progressed func()) (entries []entry, _ error) {
 	var size int64
 	named := map[string]bool{}
 	for _, manifest := range manifests {

@@ -82,11 +82,23 @@ func (p localPlace) Open(ctx context.Context, name string) (io.ReadCloser, int64
 }
 
 func (p localPlace) Put(_ context.Context, name string, content *io.SectionReader) error {
+	return p.putBy(unix.Renameat, name, content)
+}
+
+// linkOrRename leaves a file that has the new name as it is, unless the file system has no links.
+func linkOrRename(oldDir int, old string, dir int, name string) error {
+	if err := unix.Linkat(oldDir, old, dir, name, 0); err != nil && !errors.Is(err, fs.ErrExist) {
+		return unix.Renameat(oldDir, old, dir, name)
+	}
+	return unix.Unlinkat(oldDir, old, 0)
+}
+
+func (p localPlace) putBy(rename func(int, string, int, string) error, name string, content *io.SectionReader) error {
 	return p.change(name, func(dir int, name string) error {
 		temporary := "." + name + "." + rand.Text() // wildcards pass over it
 		err := p.writeIn(dir, temporary, content)
 		if err == nil {
-			err = unix.Renameat(dir, temporary, dir, name)
+			err = rename(dir, temporary, dir, name)
 		}
 		if err != nil {
 			_ = unix.Unlinkat(dir, temporary, 0) // it may never have been made

@@ -138,7 +138,7 @@ func describe(address string, err error) error {
 	case reply.code == "AccessDenied":
 		kind, advice = fault.Denied, ": check the nodes' AWS credentials. A requester-pays bucket also needs AWS_REQUEST_PAYER=requester"
 	case reply.status == http.StatusForbidden:
-		kind, advice = fault.Denied, ": check the nodes' AWS credentials"
+		kind, advice = fault.Denied, ": check the nodes' AWS credentials, or those of the statement's profile"
 	}
 	return fault.New(kind, cannotRead+"%s: the object store answered %v%s", address, reply, advice)
 }

@@ -36,7 +36,7 @@ const (
 type objectStore struct {
 	// decoding has a token for each page of a listing that is being decoded.
 	decoding chan struct{}
-	settings aws.Config
+	settings storeSettings
 	signers  atomic.Pointer[signers]
 	keys     *keyring
 	// mayHaveRole is set if a node with no keys may only have missed its machine's role for a moment.
@@ -62,20 +62,20 @@ type route struct {
 	pathStyle bool
 }
 
-func newObjectStore(links network.Network, hasOpaqueETags func(bucket string) bool) (*objectStore, error) {
-	settings, err := loadSettings()
+func newObjectStore(profile string, links network.Network, hasOpaqueETags func(bucket string) bool) (*objectStore, error) {
+	settings, err := loadProfile(profile)
 	if err != nil {
 		return nil, err
 	}
 	s := &objectStore{
-		decoding: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
-		keys:     &keyring{provider: settings.Credentials},
+		decoding: make(chan struct{}, max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())/2, 1)),
+		keys:     &keyring{profile: profile, provider: settings.Credentials},
 		usual:    route{region: settings.Region}, settings: settings, hasOpaqueETags: hasOpaqueETags,
-		quick: newTransport(links, settings, firstSilence), patient: newTransport(links, settings, retryFor),
+		quick: newTransport(links, settings.Config, firstSilence), patient: newTransport(links, settings.Config, retryFor),
 	}
 	custom := s.signersFor(aws.Credentials{}).client.Options().BaseEndpoint
 	if custom == nil {
-		s.mayHaveRole = !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true")
+		s.mayHaveRole = !settings.ofProfile && !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true")
 		return s, nil
 	}
 	endpoint, err := url.Parse(*custom)
@@ -98,7 +98,7 @@ func (s *objectStore) signersFor(keys aws.Credentials) *signers {
 	current := s.signers.Load()
 	if current == nil || current.secret != keys.SecretAccessKey {
 		direct := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
-		current = &signers{keys.SecretAccessKey, s3.NewFromConfig(s.settings, configureClient), direct}
+		current = &signers{keys.SecretAccessKey, s3.NewFromConfig(s.settings.Config, s.settings.setEndpoint, configureClient), direct}
 		s.signers.Store(current)
 	}
 	return current

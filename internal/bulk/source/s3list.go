@@ -49,22 +49,25 @@ type segment struct {
 	first  string
 }
 
-func (s *objectStore) list(ctx context.Context, pattern string, found *listing) error {
+func (s *objectStore) newLister(pattern string, found *listing) (*lister, error) {
 	bucket, keyPattern := splitURL(pattern)
 	if bucket == "" || strings.ContainsAny(bucket, "*?") || keyPattern == "" || strings.HasSuffix(keyPattern, "/") {
-		return fault.New(fault.BadInput, "%s must name one bucket and files in it, as in s3://bucket/night/*.csv", pattern)
+		return nil, fault.New(fault.BadInput, "%s must name one bucket and files in it, as in s3://bucket/night/*.csv", pattern)
 	}
 	keys, err := compileGlob(keyPattern, found.isData)
+	if listsByFolder(bucket) {
+		keys.prefix, _ = path.Split(keys.prefix)
+	}
+	return &lister{caller: caller{store: s, bucket: bucket}, pattern: pattern, keys: keys, found: found, lookAround: func() {}}, err
+}
+
+func (s *objectStore) list(ctx context.Context, pattern string, found *listing) error {
+	l, err := s.newLister(pattern, found)
 	if err != nil {
 		return err
 	}
-	l := &lister{caller: caller{store: s, bucket: bucket}, pattern: pattern, keys: keys, found: found, lookAround: func() {}}
-	byFolder := listsByFolder(bucket)
-	if byFolder {
-		l.keys.prefix, _ = path.Split(keys.prefix)
-	}
-	if keys.prefix == keyPattern {
-		return l.readInTurn(ctx, keyPattern)
+	if _, key := splitURL(pattern); !strings.ContainsAny(key, "*?") {
+		return l.readInTurn(ctx, key)
 	}
 	all, ctx := goroutines.NewGroup(ctx)
 	l.lookAround = wait.OnceFunc(func() {
@@ -72,7 +75,7 @@ func (s *objectStore) list(ctx context.Context, pattern string, found *listing) 
 		all.Go(func() error { return l.findCommitMarkers(ctx) })
 	})
 	all.Go(func() error {
-		if !byFolder {
+		if !listsByFolder(l.bucket) {
 			segments, ctx := goroutines.NewGroup(ctx)
 			l.start(ctx, segments, &segment{})
 			if err := segments.Wait(); !errors.Is(err, errUnordered) {

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -13,19 +14,27 @@ import (
 	"bulkhead/internal/base/fault"
 )
 
+const defaultRegion = "us-east-1"
+
 // loadSettings reads the environment and the profile as AWS's own tools do.
-func loadSettings(more ...func(*config.LoadOptions) error) (settings aws.Config, err error) {
+func loadSettings(more ...func(*config.LoadOptions) error) (aws.Config, error) {
+	return loadSettingsWith(func(settings aws.Config, own *string) *string { return cmp.Or(own, settings.BaseEndpoint) }, more...)
+}
+
+// loadSettingsWith has tokenEndpoint choose where a role is asked for, given the one that the SDK has found for STS.
+func loadSettingsWith(tokenEndpoint func(aws.Config, *string) *string, more ...func(*config.LoadOptions) error) (settings aws.Config, err error) {
+	atEndpoint := func(o *sts.Options) { o.BaseEndpoint = tokenEndpoint(settings, o.BaseEndpoint) }
 	settings, err = config.LoadDefaultConfig(context.Background(), append(more,
-		config.WithDefaultRegion("us-east-1"), config.WithLogger(logging.Nop{}),
+		config.WithDefaultRegion(defaultRegion), config.WithLogger(logging.Nop{}),
 		config.WithProcessCredentialOptions(func(o *processcreds.Options) { o.Timeout = keysTimeout }),
 		config.WithAssumeRoleCredentialOptions(func(o *stscreds.AssumeRoleOptions) {
 			if client, ok := o.Client.(*sts.Client); ok {
-				o.Client = tokenService{client, &settings}
+				o.Client = tokenService{client, atEndpoint}
 			}
 		}),
 		config.WithWebIdentityRoleCredentialOptions(func(o *stscreds.WebIdentityRoleOptions) {
 			if client, ok := o.Client.(*sts.Client); ok {
-				o.Client = tokenService{client, &settings}
+				o.Client = tokenService{client, atEndpoint}
 			}
 		}))...)
 	if err != nil {
@@ -37,14 +46,8 @@ func loadSettings(more ...func(*config.LoadOptions) error) (settings aws.Config,
 // tokenService asks for a role at the general endpoint if STS has none of its own. The SDK makes its STS
 // client before it reads that setting, and so would send a private store's identity tokens to Amazon.
 type tokenService struct {
-	client   *sts.Client
-	settings *aws.Config
-}
-
-func (t tokenService) atEndpoint(o *sts.Options) {
-	if o.BaseEndpoint == nil {
-		o.BaseEndpoint = t.settings.BaseEndpoint
-	}
+	client     *sts.Client
+	atEndpoint func(*sts.Options)
 }
 
 func (t tokenService) AssumeRole(ctx context.Context, in *sts.AssumeRoleInput, options ...func(*sts.Options)) (*sts.AssumeRoleOutput, error) {

@@ -1,6 +1,3 @@
-// Package source lists and reads the files that an import names, on a local
-// disk or in an object store. A read gives the bytes of the version that was
-// listed, all of them, or an error.
 package source
 
 import (
@@ -84,9 +81,11 @@ type Sources struct {
 	shared *sharedMemory
 	memory int64
 
-	network    network.Network
-	connecting sync.Mutex
-	connected  *objectStore
+	network network.Network
+	// profile chooses among the connected stores, which all that Under gives share.
+	profile    string
+	connecting *sync.Mutex
+	connected  map[string]*objectStore
 }
 
 // New touches neither the disk nor the network, so a node starts whatever
@@ -102,19 +101,25 @@ func New(config Config) *Sources {
 		openHeld:       config.OpenHeld,
 		network:        network.OrTCP(config.Network),
 		hasOpaqueETags: func(bucket string) bool { return config.HasOpaqueETags != nil && config.HasOpaqueETags(bucket) },
+		connecting:     new(sync.Mutex),
+		connected:      map[string]*objectStore{},
 		ahead:          semaphore.NewWeighted(ahead),
 		leastAhead:     ahead / maxAhead,
 	}
 }
 
 // store reads the AWS settings at its first call, and again until they can be used.
-func (s *Sources) store() (_ *objectStore, err error) {
+func (s *Sources) store() (*objectStore, error) {
 	s.connecting.Lock()
 	defer s.connecting.Unlock()
-	if s.connected == nil {
-		s.connected, err = newObjectStore(s.network, s.hasOpaqueETags)
+	if store := s.connected[s.profile]; store != nil {
+		return store, nil
 	}
-	return s.connected, err
+	store, err := newObjectStore(s.profile, s.network, s.hasOpaqueETags)
+	if err == nil {
+		s.connected[s.profile] = store
+	}
+	return store, err
 }
 
 var credentialInURL = regexp.MustCompile(`(?i)^s3://([^/]*@|[^/]*:)|[?&;#][\w-]*(key|secret|token|signature|credential|password)[\w-]*=`)

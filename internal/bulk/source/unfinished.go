@@ -21,13 +21,17 @@ var halfCopiedEndings = []string{
 // refuseHalfCopied fails rather than pass over such a file, since its rows would then be missing with no word.
 func (l *listing) refuseHalfCopied(pattern string) error {
 	for _, o := range l.objects {
-		ending := path.Ext(o.URL)
-		if slices.Contains(halfCopiedEndings, strings.ToLower(ending)) && !strings.HasSuffix(pattern, ending) {
+		if isHalfCopied(o.URL, pattern) {
 			return fault.New(fault.FilesMissing, "%s is named as a copy that has not finished. Wait for it or remove it. "+
-				"If it is whole, end the pattern in %s", o.URL, ending)
+				"If it is whole, end the pattern in %s", o.URL, path.Ext(o.URL))
 		}
 	}
 	return nil
+}
+
+func isHalfCopied(name, pattern string) bool {
+	ending := path.Ext(name)
+	return slices.Contains(halfCopiedEndings, strings.ToLower(ending)) && !strings.HasSuffix(pattern, ending)
 }
 
 // Databricks writes straight into a folder. _started_ID marks a write, each of its files has tid-ID in its

@@ -38,39 +38,46 @@ type walk struct {
 	formats sync.Map
 }
 
-// list takes a relative pattern to start at the root.
 func (f *folder) list(ctx context.Context, pattern string, found *listing) error {
+	w, top, err := f.newWalk(pattern, found)
+	if err != nil {
+		return err
+	} else if !strings.ContainsAny(w.wild, "*?") {
+		return w.addFile(w.files.prefix)
+	}
+	resolved, err := f.resolve(top)
+	if err != nil {
+		return err
+	}
+	w.group, ctx = goroutines.NewGroup(ctx)
+	w.group.SetLimit(statWorkers + 1)
+	w.group.Go(func() error { return w.visit(ctx, top, resolved, 0) })
+	return w.group.Wait()
+}
+
+// newWalk takes a relative pattern to start at the root. Top is the folder of its fixed part.
+func (f *folder) newWalk(pattern string, found *listing) (_ *walk, top string, _ error) {
 	if !filepath.IsAbs(pattern) {
 		pattern = filepath.Join(f.given, pattern)
 	}
 	pattern = filepath.Clean(pattern)
 	files, err := compileGlob(pattern, found.isData)
 	if err != nil {
-		return err
+		return nil, "", err
 	}
 	w := &walk{folder: f, files: files, found: found}
-	if files.prefix == pattern {
-		return w.addFile(pattern)
-	}
-	top := filepath.Dir(files.prefix + "*")
-	resolved, err := f.resolve(top)
-	if err != nil {
-		return err
-	}
+	top = filepath.Dir(files.prefix + "*")
 	fixed, _, endless := strings.Cut(pattern[len(top):], "**")
 	names := strings.Split(strings.TrimPrefix(fixed, "/"), "/")
 	for _, name := range names[:len(names)-1] {
 		level, err := compileGlob(name, nil)
 		if err != nil {
-			return err
+			return nil, "", err
 		}
 		w.levels = append(w.levels, level)
 	}
 	w.endless, w.wild = endless, "/"+pattern[len(top):]
-	w.group, ctx = goroutines.NewGroup(ctx)
-	w.group.SetLimit(statWorkers + 1)
-	w.group.Go(func() error { return w.visit(ctx, top, resolved, 0) })
-	return w.group.Wait()
+	return w, top, nil
 }
 
 func (w *walk) visit(ctx context.Context, dir, resolved string, depth int) error {
@@ -90,29 +97,35 @@ func (w *walk) visit(ctx context.Context, dir, resolved string, depth int) error
 		return unreadable(dir, err)
 	}
 	for _, entry := range entries {
-		// ** follows no link to a folder, which could lead round in a circle.
-		named := depth < len(w.levels) && w.levels[depth].MatchString(entry.Name())
-		link := named && entry.Type() == fs.ModeSymlink && !w.passesOver(entry.Name())
-		if !link && (!entry.IsDir() || !named && (!w.endless || depth < len(w.levels))) {
-			continue
+		target, err := w.leadsTo(entry, place{dir, resolved, depth})
+		if err == nil && target != "" {
+			err = w.visit(ctx, filepath.Join(dir, entry.Name()), target, depth+1)
 		}
-		path, target := filepath.Join(dir, entry.Name()), filepath.Join(resolved, entry.Name())
-		if link {
-			if target, err = w.resolve(path); err != nil {
-				return err
-			}
-		}
-		if w.isForbidden(target) {
-			continue
-		}
-		if w.passesOver(entry.Name()) && syscall.Access(target, readAndEnter) != nil {
-			continue // its files would only have been counted
-		}
-		if err := w.visit(ctx, path, target, depth+1); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// leadsTo returns the real path of a folder that the walk must enter, or else nothing.
+func (w *walk) leadsTo(entry fs.DirEntry, in place) (target string, err error) {
+	// ** follows no link to a folder, which could lead round in a circle.
+	named := in.depth < len(w.levels) && w.levels[in.depth].MatchString(entry.Name())
+	link := named && entry.Type() == fs.ModeSymlink && !w.passesOver(entry.Name())
+	if !link && (!entry.IsDir() || !named && (!w.endless || in.depth < len(w.levels))) {
+		return "", nil
+	}
+	if target = filepath.Join(in.resolved, entry.Name()); link {
+		if target, err = w.resolve(filepath.Join(in.dir, entry.Name())); err != nil {
+			return "", err
+		}
+	}
+	// The files of a folder that is passed over would only have been counted.
+	if w.isForbidden(target) || w.passesOver(entry.Name()) && syscall.Access(target, readAndEnter) != nil {
+		return "", nil
+	}
+	return target, nil
 }
 
 // passesOver reports whether no file in a folder of this name can be loaded.

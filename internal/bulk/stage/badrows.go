@@ -28,7 +28,19 @@ func (l *Load) refuseInput(ctx context.Context, t plan.Totals) error {
 	if err := l.SaveBadRows(ctx, found); err != nil {
 		return err
 	}
-	last := found[len(found)-1]
+	return quoting(found, l.errorOf(found, tooMany))
+}
+
+// quoting marks an error that names some bad rows, if their causes may have stored values.
+func quoting(bad []plan.Place, err error) error {
+	if slices.ContainsFunc(bad, func(p plan.Place) bool { return p.Stored }) {
+		return fault.AboutStored(err)
+	}
+	return err
+}
+
+func (l *Load) errorOf(found []plan.Place, tooMany bool) error {
+	options, last := l.Plan.Options, found[len(found)-1]
 	switch {
 	case options.DryRun && tooMany:
 		return fault.New(fault.BadInput, "%s; the dry run stopped after %d bad rows: see SHOW IMPORT ERRORS %d", listSome(found), len(found), l.Job.ID)
@@ -47,7 +59,10 @@ func (l *Load) SaveBadRows(ctx context.Context, places []plan.Place, duplicates 
 	}
 	rows := make([]catalog.BadRow, len(places))
 	for i, place := range places {
-		rows[i] = catalog.BadRow{File: place.File, Line: place.Line, Column: place.Column, Cause: place.Cause}
+		rows[i] = catalog.BadRow{File: place.File, Line: place.Line, Column: place.Column, Cause: place.Cause, Text: place.Text}
+		if place.Stored {
+			rows[i].Redacted = "the cause needs the SELECT privilege to be shown"
+		}
 	}
 	return l.Catalog.SaveBadRows(ctx, l.Job.Hold(), slices.Concat(rows, duplicates))
 }

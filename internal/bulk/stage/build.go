@@ -26,6 +26,8 @@ type shardWork struct {
 	shard    int
 	owner    placement.NodeID
 	prepared bool
+	// sparesOwner is as in worker.ShardToBuild.
+	sparesOwner bool
 	// others are built in the same call, if the load is inline.
 	others []int
 }
@@ -84,13 +86,10 @@ func (l *Load) Build(ctx context.Context) error {
 	defer cancel()
 	go l.showBuild(ctx, layout, l.Totals.Bytes)
 	err = schedule.Work[shardWork, []worker.Built]{
-		Fleet: l.Fleet, Map: l.Catalog.Map, Slots: l.BuildsAtOnce,
+		Fleet: l.Fleet, Map: l.Catalog.Map, Slots: l.buildsAtOnce, Brief: l.Order.MostlyRetires() && orders.request().IsInline(),
 		Items: todo, Place: l.placeShards, Run: orders.run, Lists: orders.lists(), Began: orders.began, Failed: l.pullFailed(layout),
 		Done: l.acceptAll, Held: l.Relay.MayStage,
 	}.Do(ctx)
-	if l.duplicates.total > 0 && l.IfDuplicates != nil {
-		return l.IfDuplicates
-	}
 	// Whatever else went wrong, a duplicate is final.
 	if l.duplicates.total > 0 && !l.Plan.Options.DryRun && ctx.Err() == nil && (err != nil || l.IsStaged()) {
 		l.duplicates.more = l.duplicates.more || err != nil
@@ -180,8 +179,9 @@ func (o *buildOrders) lists() *schedule.Lists[shardWork, []worker.Built] {
 		return nil
 	}
 	return &schedule.Lists[shardWork, []worker.Built]{
-		Send: o.sendList, Amend: o.amendList,
-		Waits: func(ctx context.Context) { testhook.Wait(ctx, "slice-built-ahead") },
+		Send: o.sendList, Amend: o.AmendList,
+		SparingOwner: func(work shardWork) shardWork { work.sparesOwner = true; return work },
+		Waits:        func(ctx context.Context) { testhook.Wait(ctx, "slice-built-ahead") },
 	}
 }
 
@@ -189,6 +189,7 @@ func (o *buildOrders) sendList(ctx context.Context, node placement.Node, header 
 	shards := make([]worker.ShardToBuild, len(todo))
 	for i, work := range todo {
 		shards[i] = o.toBuild(work.shard)
+		shards[i].SparesOwner = work.sparesOwner
 	}
 	return worker.Build.Send(ctx, o.Client, node.Addr, header, o.requestFor(node.ID), shards, func(events []worklist.Event[[]worker.Built]) {
 		for i, e := range events {

@@ -55,6 +55,8 @@ func (c *Pipeline) StageDraft(ctx context.Context, p *plan.Plan) (err error) {
 		if err := c.SavePlan(ctx, p); err != nil {
 			return err
 		}
+	} else if err := c.recallDraft(ctx, p); err != nil {
+		return err
 	}
 	// If an earlier coordinator waited after it had read the stored rows, this has the job begin again.
 	if _, err := c.Contend(ctx, nil); err != nil {
@@ -70,16 +72,44 @@ func (c *Pipeline) StageDraft(ctx context.Context, p *plan.Plan) (err error) {
 	return err
 }
 
+// recallDraft is for a coordinator that has taken over after the draft. The last pass may add to its bad rows.
+func (c *Pipeline) recallDraft(ctx context.Context, p *plan.Plan) error {
+	c.drafted = plan.DraftInput{Results: plan.NewResults(p.Draft().Tasks)}
+	if p.Drafted.BadRows == 0 {
+		return nil
+	}
+	saved, err := c.Catalog.BadRows(ctx, c.Job.ID)
+	for _, row := range saved[:min(len(saved), p.Drafted.BadRows)] {
+		c.drafted.BadRows = append(c.drafted.BadRows, plan.Place{File: row.File, Line: row.Line, Column: row.Column, Cause: row.Cause, Text: row.Text})
+	}
+	return err
+}
+
 // input returns the results of the tasks that read the files.
 func (l *Load) input() *plan.Results { return cmp.Or(l.drafting, l.Results) }
 
 // endDraft returns what the job must remember of it.
 func (l *Load) endDraft() *plan.Drafted {
-	l.drafting = l.Results
+	l.drafting, l.hasSmallDraft = l.Results, l.isSmall()
+	l.drafted = plan.DraftInput{Results: l.Results, BadRows: l.Totals.BadRows}
 	return &plan.Drafted{
 		Version: l.Job.Version, Rows: l.Totals.Rows, Dropped: l.Built.Report.Dropped, Edits: l.Built.Report.Inherited.Edits,
-		MaxID: l.Totals.MaxID, NeedIDs: l.Totals.NeedIDs,
+		MaxID: l.Totals.MaxID, NeedIDs: l.Totals.NeedIDs, BadRows: len(l.Totals.BadRows),
 	}
+}
+
+// isSmall reports whether the tasks have made so little that a shard's work takes about as long as handing it out.
+func (l *Load) isSmall() bool {
+	const smallShard = 1 << 20
+	return l.Totals.Bytes < smallShard*int64(l.Plan.Table.Shards)
+}
+
+// buildsAtOnce gives a node all of its shards together in both passes of a small correction.
+func (l *Load) buildsAtOnce(cores int) int {
+	if l.isSmall() && (l.Plan.Pass == plan.DraftPass || l.Plan.Pass == plan.FinalPass && l.hasSmallDraft) {
+		return l.ShardsAtOnce(cores)
+	}
+	return l.BuildsAtOnce(cores)
 }
 
 func (l *Load) keepsDraft(shard int) bool { return slices.Contains(l.Totals.Corrected.Keeping, shard) }

@@ -37,9 +37,9 @@ func (l *Load) judgeDryRun(ctx context.Context) error {
 	case len(unskippable) > 0:
 		return fault.New(fault.BadInput, "%s; %s", unskippable[0], summary)
 	case len(bad) > l.Plan.Options.MaxBadRows:
-		return fault.New(fault.BadInput, "%s; %s", listSome(bad), summary)
+		return quoting(bad, fault.New(fault.BadInput, "%s; %s", listSome(bad), summary))
 	case l.duplicates.total > 0:
-		return fault.New(fault.Duplicate, "%s; %s", listSome(l.duplicates.listed), summary)
+		return l.quotingKeys(fault.New(fault.Duplicate, "%s; %s", listSome(l.duplicates.listed), summary))
 	}
 	return nil
 }
@@ -61,7 +61,9 @@ func (c *Pipeline) runOnSnapshot(ctx context.Context, p plan.Plan, table *schema
 		if err != nil {
 			return nil, err
 		}
-		if p.Drafted = draft.endDraft(); len(c.keepers) == 0 { // there are no rows to resolve
+		if p.Drafted = draft.endDraft(); len(c.keepers) == 0 && p.Merges() { // whose input may be no whole rows
+			return draft, nil
+		} else if len(c.keepers) == 0 { // there are no rows to resolve
 			p.Options.OnDuplicate, c.drafting = "", nil
 		}
 		c.Progress.Within(draftShare, 1)

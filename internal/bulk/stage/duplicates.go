@@ -171,7 +171,15 @@ func (l *Load) refuseDuplicates(ctx context.Context) error {
 		index, _ := l.Plan.Table.Index(codec.IndexOf(first.key))
 		advice = ", or list them all with " + duplicatesQuery(l.Plan.Table, index)
 	}
-	return fault.New(fault.Duplicate, "%s; the job found %s: see SHOW IMPORT ERRORS %d%s", first, &l.duplicates, l.Job.ID, advice)
+	return l.quotingKeys(fault.New(fault.Duplicate, "%s; the job found %s: see SHOW IMPORT ERRORS %d%s", first, &l.duplicates, l.Job.ID, advice))
+}
+
+// quotingKeys marks an error that names duplicates, if stored rows have given some of them a part that the input lacks.
+func (l *Load) quotingKeys(err error) error {
+	if l.Plan.Merges() && slices.ContainsFunc(l.duplicates.listed, func(d *duplicate) bool { return len(d.copies) == 0 }) {
+		return fault.AboutStored(err)
+	}
+	return err
 }
 
 // duplicatesQuery lists the values that keep a unique index from being built, by the names that their columns still have.

@@ -37,7 +37,7 @@ func (l *Load) Encode(ctx context.Context) error {
 		}
 	}
 	if l.Plan.Pass == plan.FinalPass { // the input has been counted
-		l.Totals.BadRows = l.input().Totals().BadRows
+		l.Progress.Update(func(p *catalog.Progress) { p.SkippedRows = max(p.SkippedRows, int64(len(l.Totals.BadRows))) })
 		return nil
 	}
 	l.Progress.Update(func(p *catalog.Progress) {
@@ -87,8 +87,12 @@ func (c *Pipeline) RunTasks(ctx context.Context, order worker.Order, feed <-chan
 	if order.Recipe.Pass == plan.FinalPass {
 		keepers = c.keepers
 	}
+	slots := c.TasksAtOnce
+	if order.MostlyRetires() || order.Recipe.Pass == plan.FinalPass && c.hasSmallDraft {
+		slots = c.ShardsAtOnce
+	}
 	return schedule.Work[plan.Assignment, plan.Result]{
-		Fleet: c.Fleet, Map: c.Catalog.Map, Slots: c.TasksAtOnce, More: feed,
+		Fleet: c.Fleet, Map: c.Catalog.Map, Slots: slots, Brief: order.MostlyRetires(), More: feed,
 		Place: func(todo []plan.Assignment) (units []schedule.Unit) {
 			if source.IsRemote(c.Spec.URL) {
 				plan.Scatter(todo)
@@ -112,7 +116,7 @@ func (c *Pipeline) RunTasks(ctx context.Context, order worker.Order, feed <-chan
 				req := worker.EncodeRequest{Order: order, Owned: c.Participants.Owned[node.ID], Peers: c.Participants.Active, Keepers: keepers, AllKnown: !header.ExpectsMore}
 				return worker.Encode.Send(ctx, c.Client, node.Addr, header, req, tasks, report)
 			},
-			Amend: c.amendList,
+			Amend: c.AmendList,
 		},
 		Failed: func(node placement.NodeID, err error) error { return c.Failed(node, err, layout) },
 		Done: func(_ plan.Assignment, result plan.Result) ([]plan.Assignment, error) {
@@ -120,11 +124,6 @@ func (c *Pipeline) RunTasks(ctx context.Context, order worker.Order, feed <-chan
 			return nil, accept(result)
 		},
 	}.Do(ctx)
-}
-
-func (c *Pipeline) amendList(ctx context.Context, node placement.Node, a worklist.Amendment) error {
-	_, err := worklist.Amend.Call(ctx, c.Client, node.Addr, a)
-	return err
 }
 
 // assignIDs reserves one block for the whole load, above its explicit ids. Tasks

@@ -7,7 +7,6 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/encode"
-	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/data/schema"
 )
@@ -27,7 +26,7 @@ func (c *Pipeline) mustGiveWay(ctx context.Context, failure error) bool {
 		return true
 	}
 	// Stored rows may share a value of an unfinished unique index. Their deletions then fail verification.
-	if !fault.Is(failure, fault.Corrupt) || c.Spec.Removes == nil && c.Spec.Undoes == nil && c.Spec.Options.OnDuplicate != plan.Replace {
+	if !fault.Is(failure, fault.Corrupt) || c.Spec.Removes == nil && c.Spec.Undoes == nil && !c.Spec.Options.OnDuplicate.Overwrites() {
 		return false
 	}
 	table, err := c.Table(ctx)

@@ -12,7 +12,6 @@ import (
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/codec"
-	"bulkhead/internal/data/schema"
 )
 
 // Each part of a join reads all the rows again, which soon costs more than sorting its own share.
@@ -21,7 +20,7 @@ const rowsPerPart, mostParts = 1 << 20, 16
 // CompareRows returns a row that the table keeps and that the load would store again, or nil. The load must be staged and
 // verified, or be a dry run that has ended. The shards then guard its keys, so no row can leave one of them unnoticed.
 //
-// It asks in up to three rounds: whether any related row is kept, how many each side has, and which have equal first keys.
+// It asks in up to three rounds: whether any related row is kept or has moved, how many each side has, and which have equal first keys.
 func (l *Load) CompareRows(ctx context.Context, relations []lineup.Relation) (*lineup.Clash, error) {
 	condensed := lineup.Condense(relations)
 	if len(condensed) == 0 {
@@ -31,7 +30,7 @@ func (l *Load) CompareRows(ctx context.Context, relations []lineup.Relation) (*l
 	if err != nil {
 		return nil, err
 	}
-	if keeps, err := l.keepsAny(ctx, rows, lineup.Union(condensed, lineup.Kept)); !keeps || err != nil {
+	if may, err := l.mayClash(ctx, rows, condensed); !may || err != nil {
 		return nil, err
 	}
 	if rows.DryRun && rows.OnDuplicate == "" {
@@ -86,30 +85,32 @@ func (l *Load) keepDryRows(ctx context.Context) (map[int]placement.NodeID, error
 	return l.keepers, draft.EncodeBuildAndStage(ctx)
 }
 
-func (l *Load) keepsAny(ctx context.Context, rows worker.Lineup, origins schema.OriginSet) (keeps bool, err error) {
-	err = job.TableWork[int, bool]{
-		Table: l.Plan.Table, Items: l.Plan.Table.ShardIDs(), Unit: l.Fleet.Hosted,
-		Call: func(ctx context.Context, addr string, order worker.Order, shard int) (bool, error) {
-			return worker.KeepsAny.Call(ctx, l.Client, addr, worker.KeepsAnyRequest{Order: order, Lineup: rows, Shard: shard, Origins: origins})
-		},
-		Done: func(_ int, found bool) error {
-			keeps = keeps || found
-			return nil
+// mayClash is false if no related row is kept, or if the primary key decides for all.
+func (l *Load) mayClash(ctx context.Context, rows worker.Lineup, relations []lineup.Relation) (bool, error) {
+	order, err := l.OrderToRead(l.Plan.Table)
+	if err != nil {
+		return false, err
+	}
+	all := worker.Glimpse{NoneMoved: !rows.DryRun} // which may not have its rows at hand yet
+	err = job.ShardWork[worker.GlanceRequest, worker.Glimpse]{
+		Table: l.Plan.Table, Unit: l.Fleet.Hosted, Method: worker.Glance,
+		Request: worker.GlanceRequest{Order: order, Lineup: rows, Origins: lineup.Union(relations, lineup.Kept)},
+		Done: func(found worker.Glimpse) {
+			all = worker.Glimpse{Keeps: all.Keeps || found.Keeps, NoneMoved: all.NoneMoved && found.NoneMoved}
 		},
 	}.Do(ctx, l.Coordinator)
-	return keeps, err
+	lacksKeys := func(r lineup.Relation) bool { return r.By == lineup.Always }
+	return all.Keeps && (!all.NoneMoved || slices.ContainsFunc(relations, lacksKeys)), err
 }
 
-func (l *Load) takeCensus(ctx context.Context, rows worker.Lineup, relations []lineup.Relation) (all lineup.Census, err error) {
-	err = job.TableWork[int, lineup.Census]{
-		Table: l.Plan.Table, Items: l.Plan.Table.ShardIDs(), Unit: l.Fleet.Hosted,
-		Call: func(ctx context.Context, addr string, order worker.Order, shard int) (lineup.Census, error) {
-			return worker.CountRows.Call(ctx, l.Client, addr, worker.CountRowsRequest{Order: order, Lineup: rows, Shard: shard, Relations: relations})
-		},
-		Done: func(_ int, census lineup.Census) error {
-			all.Merge(census)
-			return nil
-		},
+func (l *Load) takeCensus(ctx context.Context, rows worker.Lineup, relations []lineup.Relation) (all lineup.Census, _ error) {
+	order, err := l.OrderToRead(l.Plan.Table)
+	if err != nil {
+		return all, err
+	}
+	err = job.ShardWork[worker.CountRowsRequest, lineup.Census]{
+		Table: l.Plan.Table, Unit: l.Fleet.Hosted, Method: worker.CountRows,
+		Request: worker.CountRowsRequest{Order: order, Lineup: rows, Relations: relations}, Done: all.Merge,
 	}.Do(ctx, l.Coordinator)
 	return all, err
 }

@@ -42,8 +42,6 @@ type Load struct {
 	lost map[placement.NodeID]bool
 
 	duplicates duplicates
-	// IfDuplicates, if set, is the error for any, which are then neither located nor listed.
-	IfDuplicates error
 }
 
 // StartLoad returns a load that has taken no step yet. The version is 0 before the claim.
@@ -52,7 +50,9 @@ func (c *Pipeline) StartLoad(p *plan.Plan, version mvcc.Timestamp) *Load {
 	c.meter.expect(p)
 	c.WithFiles = nil
 	l := &Load{Pipeline: c, Plan: p, Order: c.OrderFor(&p.Recipe, version), Results: plan.NewResults(p.Tasks), staged: make([]bool, p.Table.Shards), lost: map[placement.NodeID]bool{}}
-	l.Order.Shared = c.Job.Shared
+	if l.Order.Shared = c.Job.Shared; p.Pass == plan.FinalPass {
+		l.Results.Input = c.drafted
+	}
 	l.orderRemovals()
 	l.Order.Batch = c.isBatch(p) || p.IsUrgentPass()
 	if c.MayBeBatch() {

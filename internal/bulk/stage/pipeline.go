@@ -1,7 +1,3 @@
-// Package stage is the pipeline of a load, which every job that stores rows or entries uses: it has the workers encode
-// a plan's tasks, build each shard's files and stage them, verifies their digests, and publishes. These are steps 3 to 7
-// of an import, and package imports lists them all. It knows plans, and not the statements that they come from.
-// Start reading at load.go.
 package stage
 
 import (
@@ -36,6 +32,10 @@ type Pipeline struct {
 	mayHaveRivals bool
 	// drafting is the results of the draft's tasks, if this coordinator has run them.
 	drafting *plan.Results
+	// drafted is what the last pass needs of them, in either case.
+	drafted plan.DraftInput
+	// hasSmallDraft is set if that had little for each shard.
+	hasSmallDraft bool
 	// keepers has, by shard, the node with the draft of a dry run.
 	keepers map[int]placement.NodeID
 	// checkedBy has, by shard, the replica that checked the latest load's keys.

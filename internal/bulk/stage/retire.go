@@ -28,10 +28,8 @@ func mostIntervals(shards int) int {
 // planRetirement gives the order of a removal what it can retire.
 func (l *Load) planRetirement(ctx context.Context) error {
 	p := l.Plan
-	if p.Options.DryRun || p.Pass == plan.DraftPass {
+	if p.Options.DryRun || p.Pass == plan.DraftPass || p.Doom() == nil {
 		return nil
-	} else if doomed, err := p.Doomed(p.Table); doomed == nil {
-		return err
 	}
 	table, err := l.Table(ctx)
 	if err != nil || !plan.MayRetire(table) {
@@ -39,41 +37,39 @@ func (l *Load) planRetirement(ctx context.Context) error {
 	}
 	defer timeline.Begin(ctx, "survey")()
 	stretches, err := l.findStretches(ctx)
-	if len(stretches) == 0 || err != nil {
+	if len(stretches.Ranks) == 0 || err != nil {
 		return err
 	}
 	most := mostIntervals(table.Shards)
 	var holes []columns.Interval
-	err = job.TableWork[int, worker.Screened]{
-		Table: p.Table, Items: p.Table.ShardIDs(), Unit: l.correctorOf,
-		Call: func(ctx context.Context, addr string, _ worker.Order, shard int) (worker.Screened, error) {
-			const leastHoles = 16
-			req := worker.ScreenRequest{Order: l.Order, Shard: shard, Stretches: stretches, MostHoles: max(2*most/table.Shards, leastHoles)}
-			return worker.Screen.Call(ctx, l.Client, addr, req)
-		},
-		Done: func(_ int, found worker.Screened) error {
+	const leastHoles, leastIntervals = 16, 64
+	req := worker.ScreenRequest{Order: l.Order, Stretches: stretches, MostHoles: max(2*most/table.Shards, leastHoles)}
+	err = job.ShardWork[worker.ScreenRequest, worker.Screened]{
+		Table: p.Table, Method: worker.Screen, Request: req, Unit: l.correctorOf, Brief: true,
+		Done: func(found worker.Screened) {
 			holes, l.screened = append(holes, found.Holes...), l.screened+found.Matches
-			return nil
 		},
 	}.Do(ctx, l.Coordinator)
-	if ranks := stretches.Without(columns.Unite(holes)).Widest(most); len(ranks) > 0 && err == nil {
-		l.Order.Retiring = &plan.Retiring{Stretches: stretches, Ranks: ranks}
+	// Every shard stores each interval for each index, so there must be no more of them than deletions that they save.
+	most = int(min(int64(most), max(stretches.Matches, leastIntervals)))
+	if ranks := stretches.Ranks.Without(columns.Unite(holes)).Widest(most); len(ranks) > 0 && err == nil {
+		l.Order.Retiring = &plan.Retiring{Spans: stretches.Spans, Ranks: ranks, Witnessed: stretches.Matches}
 	}
 	return err
 }
 
-func (l *Load) findStretches(ctx context.Context) (stretches columns.Intervals, err error) {
+func (l *Load) findStretches(ctx context.Context) (stretches worker.Stretches, err error) {
 	const leastOnShard = 64
 	least := max(leastRetired/l.Plan.Table.Shards, leastOnShard)
 	if testhook.On("retire-any-rows") {
 		least = 1
 	}
-	err = job.TableWork[int, columns.Intervals]{
-		Table: l.Plan.Table, Items: []int{0}, Unit: l.correctorOf,
-		Call: func(ctx context.Context, addr string, _ worker.Order, shard int) (columns.Intervals, error) {
+	err = job.TableWork[int, worker.Stretches]{
+		Table: l.Plan.Table, Items: []int{plan.WitnessShard}, Unit: l.correctorOf,
+		Call: func(ctx context.Context, addr string, _ worker.Order, shard int) (worker.Stretches, error) {
 			return worker.FindStretches.Call(ctx, l.Client, addr, worker.StretchesRequest{Order: l.Order, Shard: shard, LeastRows: least})
 		},
-		Done: func(_ int, found columns.Intervals) error {
+		Done: func(_ int, found worker.Stretches) error {
 			stretches = found
 			return nil
 		},

@@ -135,7 +135,7 @@ func (s *Store) create(id string, fill func(io.Writer) error) error {
 	}
 	to := &sparing{forJobs: headroom.ForFiles().Writer(file, s.Dir), forRows: headroom.ForRows().Writer(file, s.Dir)}
 	if strings.HasSuffix(id, string(ForWrite)) {
-		to.asRows = txn.MaxSize
+		to.asRows = txn.UsualSize
 	}
 	err = fill(to)
 	if closing := file.Close(); err == nil {

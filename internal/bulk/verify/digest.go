@@ -56,8 +56,6 @@ type Report struct {
 	Dropped Digest `cbor:",omitzero"`
 	// Inherited is what a draft's builder has given to the rows that replace others.
 	Inherited Inherited `cbor:",omitzero" since:"7"`
-	// Keys bounds the rows of a load's files.
-	Keys KeyRange `cbor:",omitzero"`
 }
 
 // Inherited accounts for the origins and first keys that rows have got from those that they replace.
@@ -87,7 +85,6 @@ func (r *Report) Merge(o Report) {
 	r.Dropped.Merge(o.Dropped)
 	r.Inherited.Edits.Merge(o.Inherited.Edits)
 	r.Inherited.Legacies.Merge(o.Inherited.Legacies)
-	r.Keys.Merge(o.Keys)
 	if o.Deleted != nil {
 		r.Deleted = cmp.Or(r.Deleted, new(Report))
 		r.Deleted.Merge(*o.Deleted)

@@ -13,7 +13,6 @@ import (
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
-	"bulkhead/internal/data/schema"
 )
 
 // File is a staged SST.
@@ -59,9 +58,7 @@ func readAll(ctx context.Context, c *codec.Table, shard int, version mvcc.Timest
 			return Report{}, damaged("verification failed on shard %d of %s: two files overlap at key %.64x", shard, c.Schema.Name, spans[i].first)
 		}
 	}
-	report := r.tally.Report()
-	report.Keys = keyRangeOf(spans, report.Have[schema.PrimaryID].Count)
-	return report, nil
+	return r.tally.Report(), nil
 }
 
 type readBack struct {

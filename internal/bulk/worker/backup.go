@@ -32,10 +32,11 @@ const (
 // BackUpRequest names a shard's snapshot, and the backup that it goes to.
 type BackUpRequest struct {
 	Order
-	URL   string
-	Token backup.Token
-	At    mvcc.Timestamp
-	Shard int
+	URL     string
+	Profile string `cbor:",omitempty"`
+	Token   backup.Token
+	At      mvcc.Timestamp
+	Shard   int
 	// Since, unless nil, is the snapshot of the backup that this one follows.
 	Since *shard.Since `cbor:",omitempty"`
 }
@@ -50,8 +51,9 @@ type RecentHistoryRequest struct {
 // CheckSliceRequest names a slice of the backup at a URL.
 type CheckSliceRequest struct {
 	Order
-	URL   string
-	Slice backup.Slice
+	URL     string
+	Profile string `cbor:",omitempty"`
+	Slice   backup.Slice
 }
 
 // CheckedSlice counts the rows that a restore would store, and the entries of the parts that make them.
@@ -64,7 +66,7 @@ func (s *session) backUp(ctx context.Context, req BackUpRequest) ([]backup.Part,
 		return nil, err
 	}
 	defer release()
-	place, err := s.Sources.Place(req.URL)
+	place, err := s.Sources.Under(req.Profile).Place(req.URL)
 	if err != nil {
 		return nil, err
 	}
@@ -122,13 +124,13 @@ func (s *session) wholeShard(ctx context.Context, table *schema.Table, at mvcc.T
 // admitSlice returns a reader once the node has the memory for a slice. Those with very long rows take turns, as such
 // files do.
 func (s *session) admitSlice(
-	ctx context.Context, url string, slice *backup.Slice,
+	ctx context.Context, url, profile string, slice *backup.Slice,
 ) (reader backup.SliceReader, release func(), err error) {
 	reader = backup.SliceReader{Table: s.planned, Scratch: s.Dir, Read: func(size, _ int) error {
 		s.advance(uint64(size)) // most of what is read may be superseded
 		return yield.Pause(ctx)
 	}}
-	reader.Place, err = s.Sources.Place(url)
+	reader.Place, err = s.Sources.Under(profile).Place(url)
 	if err != nil || slice.Memory() <= readerMemory {
 		return reader, func() {}, err
 	}
@@ -140,7 +142,7 @@ func (s *session) admitSlice(
 }
 
 func (s *session) checkSlice(ctx context.Context, req CheckSliceRequest) (checked CheckedSlice, err error) {
-	reader, release, err := s.admitSlice(ctx, req.URL, &req.Slice)
+	reader, release, err := s.admitSlice(ctx, req.URL, req.Profile, &req.Slice)
 	if err != nil {
 		return checked, err
 	}

@@ -15,10 +15,13 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/bulk/build"
+	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/exchange"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/verify"
+	"bulkhead/internal/bulk/worklist"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sorting"
 	"bulkhead/internal/storage/shard"
@@ -115,6 +118,9 @@ func (s *session) build(ctx context.Context, req BuildRequest) (built Built, err
 	if err != nil {
 		return built, err
 	}
+	if written := req.Recipe.Written(claimed.Schema); written != claimed.Schema {
+		claimed = codec.New(written)
+	}
 	testhook.Wait(ctx, "after-gather")
 	return b.finish(ctx, claimed)
 }
@@ -144,7 +150,7 @@ func (s *session) newBuilder(ctx context.Context, req BuildRequest) *builder {
 	b.unstaged.inline = req.IsInline()
 	recipe := req.Recipe
 	config := build.Config{
-		Codec: codec.New(recipe.Table), Shard: req.Shard, Version: req.Version, Inline: b.unstaged.inline,
+		Codec: codec.New(recipe.Written(recipe.Table)), Shard: req.Shard, Version: req.Version, Inline: b.unstaged.inline,
 		Indexes:       recipe.Fills(recipe.Table),
 		Sort:          sorting.Config{Dir: b.dir, Memory: s.sortMemory, MaxOpen: s.maxOpenRuns},
 		FileSize:      plan.FileSize,
@@ -168,19 +174,27 @@ func (s *session) newBuilder(ctx context.Context, req BuildRequest) *builder {
 		config.Sort.Memory = func() int64 { return beside(b.deletions) }
 		b.deletions = build.NewShard(deleting)
 	}
-	config.Unordered = build.Unordered{Tasks: b.req.Recipe.UnorderedTasks, Refusal: b.req.Recipe.OrderError()}
+	config.Unordered = build.Unordered{Tasks: recipe.UnorderedTasks, Refusal: recipe.OrderError(), Partial: recipe.Merges()}
 	b.shard = build.NewShard(config)
 	return b
 }
 
 // buildDeletions must give each key once, since no row is removed twice and no two stored rows share a unique value.
+// They may share one of an index that is being built, which will then fail.
 func (b *builder) buildDeletions(ctx context.Context) error {
 	if b.deletions == nil {
 		return nil
 	}
 	repeated, err := b.deletions.Build(ctx)
-	if len(repeated) > 0 {
-		err = fault.New(fault.Corrupt, "verification failed on shard %d: two of the rows that are removed have key %.64x", b.req.Shard, repeated[0])
+	isOfFinished := func(key []byte) bool {
+		position, _ := b.req.Recipe.Table.Index(codec.IndexOf(key))
+		index := b.req.Recipe.Table.Indexes[position]
+		return !index.WriteOnly || !index.Unique
+	}
+	if i := slices.IndexFunc(repeated, isOfFinished); i >= 0 {
+		err = fault.New(fault.Corrupt, "verification failed on shard %d: two of the rows that are removed have key %.64x", b.req.Shard, repeated[i])
+	} else if len(repeated) > 0 {
+		err = encode.RefusalByUnfinished("two of the rows that are removed have the same value in a unique index that is being built")
 	}
 	return errors.Join(err, b.deletions.Close())
 }
@@ -190,14 +204,13 @@ func (b *builder) buildEntries(ctx context.Context, claimed *codec.Table) (repea
 	if !b.req.Recipe.SetsAside() {
 		return b.shard.Build(ctx)
 	}
-	scan := store.LocalScan{Snapshot: claimed.Schema.Snapshot(b.req.Version)}
+	scan := store.LocalScan{Snapshot: claimed.Schema.Snapshot(b.req.Version), Issued: true}
 	scan.Lo, scan.Hi = codec.IndexBounds(b.req.Shard, claimed.Schema.ID, schema.PrimaryID)
+	if b.req.Recipe.Options.OnDuplicate == plan.Replace {
+		return b.buildReplacing(ctx, claimed, scan)
+	}
 	err = b.Store.WithLookup(ctx, scan, func(stored shard.Lookup) (err error) {
-		if b.req.Recipe.Options.OnDuplicate == plan.Replace {
-			repeated, err = b.buildReplacing(ctx, claimed, scan, stored)
-			return err
-		}
-		b.shard.SetAside(stored)
+		b.shard.SetAside(func(rows *columns.Batch) ([]int, error) { return stored(rows, nil) })
 		repeated, err = b.shard.Build(ctx)
 		return err
 	})
@@ -257,6 +270,7 @@ func (b *builder) finish(ctx context.Context, claimed *codec.Table) (Built, erro
 	case len(repeated) == plan.MaxDuplicates || len(b.unstaged.files) == 0 && !b.req.KeepsDraft && b.req.Retiring == nil:
 		return Built{Repeated: repeated}, nil
 	}
+	worklist.NearsEnd(ctx)
 	defer timeline.Begin(ctx, "read back")()
 	var files []verify.File
 	_, restored := b.req.Recipe.Input.Kind.(plan.RestoreRows)

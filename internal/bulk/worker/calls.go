@@ -68,6 +68,9 @@ type Order struct {
 	Batch bool `cbor:",omitempty"`
 }
 
+// MostlyRetires reports whether the load adds nothing and retires rows. Its tasks then have little to do, and often no output.
+func (o Order) MostlyRetires() bool { return o.Retiring != nil && o.Recipe.Input.Kind == nil }
+
 func (o Order) order() Order { return o }
 
 // Disk is a node's free bytes. Nodes of one machine with the same Device share them.
@@ -95,6 +98,8 @@ type ShardToBuild struct {
 	Shard int
 	// Owner is the node that has collected for it.
 	Owner placement.NodeID
+	// SparesOwner has a guest ask the sources instead.
+	SparesOwner bool `cbor:",omitempty"`
 	// KeepsDraft says that its rows and local indexes are those of its draft.
 	KeepsDraft bool `cbor:",omitempty"`
 }
@@ -252,7 +257,7 @@ type pullRequest struct {
 	Shards        []int
 	Outputs       []plan.OutputID
 	After         int
-	// InLull has the worker wait until it has run out of tasks.
+	// InLull has the worker go on until it has run out of tasks.
 	InLull bool `cbor:",omitempty"`
 	// Collected asks instead for what the worker has collected from the others, for one shard.
 	Collected bool `cbor:",omitempty"`

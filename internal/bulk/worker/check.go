@@ -49,6 +49,9 @@ func (w *Worker) check(ctx context.Context, req CheckRequest) (_ Checked, err er
 	if err = c.run(); err == nil {
 		c.reportGenerated()
 	}
+	if err == nil && req.Constraints && req.Probe == nil && c.covers(schema.PrimaryID) {
+		err = c.checkRetirements(w.Catalog)
+	}
 	return c.Checked, err
 }
 

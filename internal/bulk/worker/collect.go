@@ -27,7 +27,7 @@ const (
 	leastRound, mostRound = 8 << 20, 96 << 20
 	// leastFleet is how many nodes make one.
 	leastFleet = 22
-	// The last round has room for a pull that waits for one of so many peers. All at once would flood the links.
+	// The last round has room for a pull that waits for the first bytes of one of so many peers. All at once would flood the links.
 	peersPerLaggard = 16
 	// lullPatience is how long a pull may wait for its source to run out of tasks.
 	lullPatience = 3 * time.Second
@@ -35,6 +35,8 @@ const (
 	spareShare = 0.25
 	// In a fleet, such a machine begins a round that is earlyBy times smaller, since its store sets its pace meanwhile.
 	earlyBy = 3
+	// But none whose pulls would be below earlyPull, which cost both ends more for the call than for the bytes.
+	earlyPull = 160 << 10
 	// After longDial a dial goes on by itself, and the next one begins.
 	longDial = 2 * time.Second
 )
@@ -44,8 +46,8 @@ const (
 //
 // Among a few nodes a round also needs time to spare, or the memory of an inbox costs more than the overlap gains.
 // In a fleet a busy machine collects too. It then gets fewer tasks, which is cheaper than losing shards to guests.
-// A fleet's last round begins when the node has run out of tasks, and each source answers when it has too. So the
-// rest moves while the slowest tasks end.
+// A fleet's last round begins when the node has run out of tasks. A source that has not sends what it has, and
+// the rest when it has too. So little is left to move once the slowest tasks have ended.
 type collector struct {
 	*session
 	inbox *exchange.Inbox
@@ -56,6 +58,8 @@ type collector struct {
 	// allKnown is set once a task has come with EncodeRequest.AllKnown.
 	allKnown atomic.Bool
 	peers    sync.Map // of *peer, by node
+	// called counts the turns of all rounds, so that one which is cut short leaves its place to the next.
+	called int
 }
 
 // peer admits one pull into the inbox at a time, so that none brings what another does.
@@ -103,7 +107,7 @@ func (c *collector) run(ctx context.Context, peers []placement.NodeID) {
 	round := min(max(int64(len(peers))*goodPull, leastRound), mostRound)
 	isFleet := len(peers) >= leastFleet || testhook.On("guests-ask-owners")
 	if isFleet { // its handshakes take seconds, and the build should not begin with them
-		c.callAll(ctx, peers, pullsAtOnce, c.connect)
+		c.callAll(ctx, peers, pullsAtOnce, nil, c.connect)
 	}
 	var lull <-chan struct{}
 	for last, meter := int64(0), newIdleMeter(); !c.stopped.Load() && !c.inbox.Full(); {
@@ -115,13 +119,15 @@ func (c *collector) run(ctx context.Context, peers []placement.NodeID) {
 		}
 		if isFleet && c.allKnown.Load() {
 			if lull = c.lulls.coming(); lull == nil {
-				c.callAll(ctx, peers, 2*pullsAtOnce+len(peers)/peersPerLaggard, func(ctx context.Context, id placement.NodeID) { c.collectNew(ctx, id, true) })
+				c.callAll(ctx, peers, 2*pullsAtOnce+len(peers)/peersPerLaggard, nil, func(ctx context.Context, id placement.NodeID, answered func()) {
+					c.collectNew(ctx, id, true, answered)
+				})
 				return
 			}
 		}
 		sealed := c.outputs.Bytes()
 		isDue := sealed-last >= round
-		if !isDue && (!isFleet || sealed-last < round/earlyBy) {
+		if !isDue && (!isFleet || sealed-last < max(round/earlyBy, int64(len(peers))*earlyPull)) {
 			continue
 		}
 		begins := isFleet && isDue || meter.idleShare() >= spareShare
@@ -129,25 +135,34 @@ func (c *collector) run(ctx context.Context, peers []placement.NodeID) {
 			last = sealed
 		}
 		if begins {
-			c.callAll(ctx, peers, pullsAtOnce, func(ctx context.Context, id placement.NodeID) { c.collectNew(ctx, id, false) })
+			c.callAll(ctx, peers, pullsAtOnce, lull, func(ctx context.Context, id placement.NodeID, _ func()) { c.collectNew(ctx, id, false, func() {}) })
 		}
 	}
 }
 
-// callAll returns once the last call has begun. Each node begins after itself, so that few pairs dial each other at once.
-func (c *collector) callAll(ctx context.Context, peers []placement.NodeID, atOnce int, call func(context.Context, placement.NodeID)) {
+// callAll returns once the last call has begun, or cut is closed. A call may give up its place among those at once before its end.
+// Each node begins after itself, so that few pairs dial each other at once.
+func (c *collector) callAll(
+	ctx context.Context, peers []placement.NodeID, atOnce int, cut <-chan struct{}, call func(_ context.Context, _ placement.NodeID, makeWay func()),
+) {
 	defer timeline.Begin(ctx, "collect")()
-	width := make(chan struct{}, atOnce)
-	for i, first := 1, slices.Index(peers, c.Node); i < len(peers) && !c.stopped.Load() && ctx.Err() == nil; i++ {
-		width <- struct{}{}
+	width, own := make(chan struct{}, atOnce), slices.Index(peers, c.Node)
+	for left := len(peers) - 1; left > 0 && !c.stopped.Load() && ctx.Err() == nil; left-- {
+		select {
+		case width <- struct{}{}:
+		case <-cut:
+			return
+		}
+		id, makeWay := peers[(own+1+c.called%(len(peers)-1))%len(peers)], sync.OnceFunc(func() { <-width })
+		c.called++
 		c.calls.Go(func() {
-			call(yield.Fork(ctx), peers[(first+i+len(peers))%len(peers)])
-			<-width
+			defer makeWay()
+			call(yield.Fork(ctx), id, makeWay)
 		})
 	}
 }
 
-func (c *collector) connect(ctx context.Context, id placement.NodeID) {
+func (c *collector) connect(ctx context.Context, id placement.NodeID, _ func()) {
 	layout, _ := c.Catalog.Map()
 	ctx, cancel := context.WithTimeout(ctx, longDial)
 	defer cancel()
@@ -155,13 +170,13 @@ func (c *collector) connect(ctx context.Context, id placement.NodeID) {
 }
 
 // collectNew leaves a peer alone whose last pull has not ended.
-func (c *collector) collectNew(ctx context.Context, id placement.NodeID, inLull bool) {
+func (c *collector) collectNew(ctx context.Context, id placement.NodeID, inLull bool, answered func()) {
 	p := c.peer(id)
 	select {
 	case p.turn <- struct{}{}:
 		ctx, stop := c.whilePrompt(ctx, true, id)
 		defer stop()
-		n, _ := c.collect(ctx, id, pullRequest{After: p.collected, InLull: inLull}) // a build will meet the fault again, and name it
+		n, _ := c.collect(ctx, id, pullRequest{After: p.collected, InLull: inLull}, answered) // a build will meet the fault again, and name it
 		p.collected += n
 		<-p.turn
 	default:
@@ -185,15 +200,17 @@ func (c *collector) complete(ctx context.Context, source plan.Source, shard int,
 	if len(lacking) == 0 || int64(len(lacking))*perOutput >= smallPull || c.inbox.Full() {
 		return nil
 	}
-	if _, err := c.collect(ctx, source.Producer.Node, pullRequest{Outputs: lacking}); !errors.Is(err, exchange.ErrFull) {
+	if _, err := c.collect(ctx, source.Producer.Node, pullRequest{Outputs: lacking}, func() {}); !errors.Is(err, exchange.ErrFull) {
 		return err
 	}
 	return nil
 }
 
-func (c *collector) collect(ctx context.Context, from placement.NodeID, req pullRequest) (outputs int, err error) {
+// collect calls answered when the first bytes have come.
+func (c *collector) collect(ctx context.Context, from placement.NodeID, req pullRequest, answered func()) (outputs int, err error) {
 	req.Shards = c.inbox.Shards()
 	err = c.pull(ctx, from, req, func(r io.Reader) (err error) {
+		answered()
 		outputs, err = c.inbox.Collect(r, func(int) error { return yield.Pause(ctx) })
 		return err
 	})

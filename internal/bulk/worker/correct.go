@@ -37,6 +37,8 @@ type corrector struct {
 	selection *encode.Selection
 	removal   *encode.Removal
 	retiring  *plan.Retiring
+	// selected counts the rows that meet it and get deletions.
+	selected int64
 	// generatedFrom is as in plan.ApplyDraft.
 	generatedFrom uint64
 	// metLater is set once a later import's row has had one of the draft's keys.
@@ -63,7 +65,7 @@ func (t *task) removeRows(ctx context.Context) (plan.Result, error) {
 func (t *task) applyDraft(ctx context.Context, kind plan.ApplyDraft) (plan.Result, error) {
 	return t.correct(ctx, func(c *corrector) error {
 		c.generatedFrom = kind.GeneratedFrom
-		return c.applyDraft(ctx, t.req.Keepers[c.shard], t.out)
+		return c.applyDraft(ctx, t.req.Keepers[c.shard], t.req.Assignment, t.out)
 	})
 }
 
@@ -109,26 +111,34 @@ func (t *task) correct(ctx context.Context, rest func(*corrector) error) (_ plan
 }
 
 func (c *corrector) scanOf(ctx context.Context, lo, hi []byte, want []bool) store.LocalScan {
-	scan := store.LocalScan{Snapshot: c.snapshot, Lo: lo, Hi: hi, Fields: c.table.Fields(0, want)}
+	scan := store.LocalScan{Snapshot: c.snapshot, Lo: lo, Hi: hi, Fields: c.table.Fields(0, want), Issued: !c.recipe.Options.DryRun}
 	if scan.Pace = func(n int) error { return c.pace(ctx, n) }; c.selection != nil {
 		scan.Fields = c.selection.Fields(want)
 	}
 	return scan
 }
 
-// removeSelected fails unless it has judged as many rows as the store counts by other means.
 func (c *corrector) removeSelected(ctx context.Context) error {
 	lo, hi := c.selection.Span(c.shard)
-	if bytes.Compare(lo, hi) >= 0 {
-		return nil
-	}
-	var judged, counted int64
 	scan := c.scanOf(ctx, lo, hi, c.removal.Columns())
-	scan.Where, scan.Recount, scan.Retiring = c.selection.Constraints(), &counted, c.retiring.For(c.table, c.snapshot.At)
+	scan.Where, scan.Retiring = c.selection.Constraints(), c.retiring.For(c.table, c.snapshot.At)
+	for _, part := range c.besideRetired(scan) {
+		if err := c.removeSelectedIn(ctx, part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeSelectedIn fails unless it has judged as many rows as the store counts by other means.
+func (c *corrector) removeSelectedIn(ctx context.Context, scan store.LocalScan) error {
+	var judged, counted int64
+	scan.Recount = &counted
 	err := c.Store.ScanBatches(ctx, scan, c.table.Layout(0), func(rows *columns.Batch) error {
 		return c.selection.Each(rows, func(matches *columns.Batch, of int) error {
-			judged += int64(of)
+			judged, c.selected = judged+int64(of), c.selected+int64(matches.Len)
 			c.noteLongest(matches)
+			c.countInHoles(matches)
 			return c.remove(matches)
 		})
 	})
@@ -144,11 +154,13 @@ func (c *corrector) noteLongest(rows *columns.Batch) {
 	}
 }
 
-func (c *corrector) applyDraft(ctx context.Context, keeper placement.NodeID, out encode.Output) error {
+func (c *corrector) applyDraft(ctx context.Context, keeper placement.NodeID, a plan.Assignment, out encode.Output) error {
 	draft, release, err := c.draft(ctx, keeper)
 	defer release()
 	if err != nil {
 		return err
+	} else if c.recipe.Merges() {
+		return c.mergeDraft(ctx, draft.Rows, a)
 	}
 	var built loggedReport
 	if len(draft.Report) > 0 {
@@ -386,14 +398,24 @@ func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile, edit 
 // addDraft is a draftAdder for all rows that edit leaves.
 func (c *corrector) addDraft(ctx context.Context, file shard.DraftFile, edit func(*columns.Batch) error) error {
 	var hasher verify.Hasher
-	layout := func(*packed.Run) (columns.Layout, error) { return c.table.Layout(0), nil }
-	_, hash, err := packed.ReadBack(packed.File{Path: file.Path}, layout, func(rows *columns.Batch) error {
-		if err := errors.Join(c.pace(ctx, columns.Size(rows.Columns)), yield.Pause(ctx), edit(rows)); err != nil || rows.Len == 0 {
+	return c.readDraft(ctx, file, c.table.Layout(0), func(rows *columns.Batch) error {
+		if err := edit(rows); err != nil || rows.Len == 0 {
 			return err
 		}
 		c.result.Rows.Merge(hasher.Rows(rows))
 		c.noteLongest(rows)
 		return c.add(rows)
+	})
+}
+
+// readDraft fails at its end unless the file has the hash under which it was staged.
+func (c *corrector) readDraft(ctx context.Context, file shard.DraftFile, layout columns.Layout, visit func(*columns.Batch) error) error {
+	layoutOf := func(*packed.Run) (columns.Layout, error) { return layout, nil }
+	_, hash, err := packed.ReadBack(packed.File{Path: file.Path}, layoutOf, func(rows *columns.Batch) error {
+		if err := errors.Join(c.pace(ctx, columns.Size(rows.Columns)), yield.Pause(ctx)); err != nil {
+			return err
+		}
+		return visit(rows)
 	})
 	if err == nil && !c.recipe.Options.DryRun && hash != file.Hash {
 		err = fault.New(fault.Corrupt, "this node's copy of the job's sorted input on shard %d is damaged", c.shard)

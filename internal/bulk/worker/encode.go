@@ -80,7 +80,7 @@ func (s *session) shuffle(ctx context.Context, req EncodeRequest, run func(*task
 	}
 	defer release()
 	defer timeline.Begin(ctx, "task")()
-	if !req.Batch { // or each of its readers would call every node
+	if !req.Batch && !req.MostlyRetires() { // or each of its readers would call every node
 		defer s.collectorOf(req.Owned).duringTask(req)()
 	}
 	partitioner, out, a := s.takePartitioner(), s.outputs.NewDraft(), req.Assignment
@@ -111,7 +111,7 @@ func (s *session) takePartitioner() (p *encode.Partitioner) {
 	if n := len(s.idle); n > 0 {
 		p, s.idle = s.idle[n-1], s.idle[:n-1]
 	} else if s.recipe.Pass == plan.DraftPass {
-		p = encode.NewDraftPartitioner(s.planned, s.recipe.Options.OnDuplicate == plan.Replace)
+		p = encode.NewDraftPartitioner(s.planned, s.recipe.Options.OnDuplicate.Overwrites())
 	} else {
 		p = encode.NewPartitioner(s.planned, s.shuffled)
 	}
@@ -129,16 +129,7 @@ func (s *session) putPartitioner(p *encode.Partitioner) {
 // addRows partitions the rows of the job's input.
 func (t *task) addRows(ctx context.Context) (plan.Result, error) {
 	testhook.Wait(ctx, "before-input")
-	var keys verify.KeyRange
-	add := t.adding(ctx)
-	result, err := t.readTask(ctx, t.req.Assignment, func(rows encode.Rows) error {
-		if t.req.Batch && rows.Len > 0 {
-			keys.Widen(rows.Batch)
-		}
-		return add(rows)
-	})
-	result.Keys = keys
-	return result, err
+	return t.readTask(ctx, t.req.Assignment, t.adding(ctx))
 }
 
 func (t *task) adding(ctx context.Context) func(encode.Rows) error {

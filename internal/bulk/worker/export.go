@@ -34,7 +34,7 @@ func (s *session) export(ctx context.Context, req ExportRequest) (none export.Wr
 		return none, err
 	}
 	defer release()
-	place, err := s.Sources.Place(req.URL)
+	place, err := s.Sources.Under(req.Spec.Profile).Place(req.URL)
 	if err != nil {
 		return none, err
 	}
@@ -50,7 +50,7 @@ func (s *session) export(ctx context.Context, req ExportRequest) (none export.Wr
 	if err := s.scanExported(ctx, req, func(rows *columns.Batch) error { return writer.Add(ctx, rows) }); err != nil {
 		return none, err
 	}
-	return writer.Finish(ctx)
+	return writer.Finish(ctx, req.Shard == 0)
 }
 
 func (s *session) scanExported(ctx context.Context, req ExportRequest, visit func(*columns.Batch) error) error {

@@ -22,7 +22,7 @@ const (
 // The collector may be nil. Its entries last until leave is called.
 func (s *session) collectFromOwner(ctx context.Context, req BuildRequest, sources int) (_ *collector, leave func()) {
 	bytes := req.Bytes / int64(s.recipe.Table.Shards)
-	pays := sources >= manySources && bytes < int64(sources)*smallPull/2 || testhook.On("guests-ask-owners")
+	pays := !req.SparesOwner && sources >= manySources && bytes < int64(sources)*smallPull/2 || testhook.On("guests-ask-owners")
 	if layout, _ := s.Catalog.Map(); !pays || !layout.Nodes[req.Owner].Prompt() {
 		return nil, func() {}
 	}
@@ -31,7 +31,7 @@ func (s *session) collectFromOwner(ctx context.Context, req BuildRequest, source
 	defer cancel()
 	defer delay.Begin(ctx, delay.Peers)()
 	c := &collector{session: s, inbox: exchange.NewInbox(s.waves, []int{req.Shard})}
-	_, _ = c.collect(ctx, req.Owner, pullRequest{Collected: true}) // the sources have whatever is lacking
+	_, _ = c.collect(ctx, req.Owner, pullRequest{Collected: true}, func() {}) // the sources have whatever is lacking
 	return c, c.inbox.Close
 }
 

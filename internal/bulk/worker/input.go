@@ -20,7 +20,7 @@ func (s *session) readTask(ctx context.Context, a plan.Assignment, visit func(en
 	case plan.ReadFiles:
 		return encode.Read(ctx, s.Sources, s.recipe, s.planned, a, visit)
 	case plan.RestoreRows:
-		reader, release, err := s.admitSlice(ctx, kind.URL, a.Slice)
+		reader, release, err := s.admitSlice(ctx, kind.URL, s.recipe.Options.Profile, a.Slice)
 		if err != nil {
 			return plan.Result{}, err
 		}

@@ -35,6 +35,9 @@ type linedUp struct {
 	reader  *codec.RowReader
 	// want marks the columns that are read of a stored row.
 	want []bool
+	// layout is that of the files, and fields are their provenance.
+	layout columns.Layout
+	fields pages.Fields
 }
 
 func (s *session) withLineup(ctx context.Context, of Lineup, id int, use func(*linedUp) error) (err error) {
@@ -49,6 +52,10 @@ func (s *session) withLineup(ctx context.Context, of Lineup, id int, use func(*l
 			l.want[position] = true
 		}
 	}
+	staged := codec.New(of.OnDuplicate.DraftTable(s.recipe.Table))
+	want := make([]bool, len(staged.Schema.Columns))
+	staged.WantProvenance(want)
+	l.layout, l.fields = staged.Layout(0), staged.OwnFields(want)
 	var draft shard.Draft
 	switch {
 	case of.DryRun && of.Keepers[id] != 0:
@@ -71,7 +78,7 @@ func (s *session) withLineup(ctx context.Context, of Lineup, id int, use func(*l
 			l.added = append(l.added, packed.File{Path: file.Path})
 		}
 	}
-	if of.OnDuplicate == plan.Replace {
+	if of.OnDuplicate.Overwrites() {
 		l.removed = l.added
 	}
 	return fault.AboutStored(use(l))
@@ -80,7 +87,7 @@ func (s *session) withLineup(ctx context.Context, of Lineup, id int, use func(*l
 // each visits the rows of one side that have some origins. They are valid only during the visit.
 func (l *linedUp) each(ctx context.Context, side lineup.Side, origins schema.OriginSet, visit func(lineup.Row) error) error {
 	if side == lineup.Kept {
-		return l.eachKept(ctx, origins, visit)
+		return l.eachKept(ctx, origins, nil, visit)
 	}
 	aside := newKeyWalk(func(visit func(key []byte) error) error { return l.eachKey(l.aside, visit) })
 	err := l.eachAdded(ctx, l.added, origins, func(row lineup.Row) error {
@@ -97,15 +104,42 @@ func (l *linedUp) each(ctx context.Context, side lineup.Side, origins schema.Ori
 
 func (l *linedUp) storedScan(ctx context.Context) store.LocalScan {
 	scan := l.wholeShard(ctx, l.recipe.Table, 0, l.shard)
-	scan.Snapshot, scan.Fields = l.Snapshot, l.planned.Fields(0, l.want)
+	scan.Snapshot, scan.Issued, scan.Fields = l.Snapshot, !l.DryRun, l.planned.Fields(0, l.want)
 	return scan
 }
 
-// eachKept skips the runs whose bounds rule the origins out. It fails unless it has seen as many rows as the store counts.
-func (l *linedUp) eachKept(ctx context.Context, origins schema.OriginSet, visit func(lineup.Row) error) error {
+// stopAtMoved is errEnough if an added row, or a kept one of some origins, has left its first key. Few rows ever do, so
+// bounds rule nearly all runs out.
+func (l *linedUp) stopAtMoved(ctx context.Context, origins schema.OriginSet) error {
+	stop := func(row lineup.Row) error {
+		if row.FirstKey != nil {
+			return errEnough
+		}
+		return nil
+	}
+	for _, file := range slices.Concat(l.added, l.aside) {
+		err := packed.ReadColumns(file, l.layout, l.fields, func(rows *columns.Batch) error {
+			p := l.planned.ProvenanceOf(rows)
+			for i := range rows.Len {
+				if !p.FirstKeys.InAll() || p.FirstKey(i) != nil {
+					return errEnough
+				}
+			}
+			return yield.Pause(ctx)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return l.eachKept(ctx, origins, l.planned.MovedConstraints(), stop)
+}
+
+// eachKept skips the runs whose bounds rule the origins out, and may skip the rows that fail some other constraints.
+// It fails unless it has seen as many rows as the store counts.
+func (l *linedUp) eachKept(ctx context.Context, origins schema.OriginSet, also []columns.Constraint, visit func(lineup.Row) error) error {
 	var seen, counted int64
 	scan, table := l.storedScan(ctx), l.planned
-	scan.Where, scan.Recount = table.OriginConstraints(origins), &counted
+	scan.Where, scan.Recount = append(table.OriginConstraints(origins), also...), &counted
 	removed := newKeyWalk(func(visit func(key []byte) error) error { return l.eachKey(l.removed, visit) })
 	backfiller, hasOld := table.NewBackfiller(l.want), origins.Has(table.Schema.OldOrigin())
 	var joiner columns.Joiner
@@ -144,7 +178,7 @@ func (l *linedUp) eachAdded(ctx context.Context, files []packed.File, origins sc
 func (l *linedUp) eachAddedBy(ctx context.Context, file packed.File, origins schema.OriginSet, visit func(lineup.Row) error) error {
 	taken := newKeyWalk(func(visit func(key []byte) error) error { return l.eachTaken(ctx, file, visit) })
 	var joiner columns.Joiner
-	err := packed.ReadColumns(file, l.planned.Layout(0), l.planned.OwnFields(l.want), func(rows *columns.Batch) error {
+	err := packed.ReadColumns(file, l.layout, l.fields, func(rows *columns.Batch) error {
 		if err := yield.Pause(ctx); err != nil {
 			return err
 		}
@@ -199,9 +233,8 @@ func (l *linedUp) eachOf(rows *columns.Batch, origins schema.OriginSet, joiner *
 
 func (l *linedUp) eachKey(files []packed.File, visit func(key []byte) error) (err error) {
 	var joiner columns.Joiner
-	layout := l.planned.Layout(0)
 	for i := 0; i < len(files) && err == nil; i++ {
-		err = packed.ReadColumns(files[i], layout, make(pages.Fields, len(layout.Payload)), func(rows *columns.Batch) error {
+		err = packed.ReadColumns(files[i], l.layout, make(pages.Fields, len(l.layout.Payload)), func(rows *columns.Batch) error {
 			l.advance(1)
 			keys := joiner.Join(nil, rows.Key(), nil, rows.Len)
 			for _, cell := range keys.Cells {

@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/lineup"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/worklist"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -22,10 +23,10 @@ import (
 
 // The calls by which a job compares its rows with those that its table keeps: see package lineup.
 const (
-	// KeepsAny tells whether a shard keeps a row of some origins.
-	KeepsAny = wire.Method[KeepsAnyRequest, bool]("bulk.keepsany")
+	// Glance tells whether a shard keeps a row of some origins.
+	Glance = worklist.Method[GlanceRequest, int, Glimpse]("bulk.glance")
 	// CountRows takes the census of a shard.
-	CountRows = wire.Method[CountRowsRequest, lineup.Census]("bulk.countrows")
+	CountRows = worklist.Method[CountRowsRequest, int, lineup.Census]("bulk.countrows")
 	// JoinRows does one part of a join, on any node. It pulls that part's entries from every shard.
 	JoinRows = wire.Method[JoinRowsRequest, *lineup.Pair]("bulk.joinrows")
 
@@ -49,19 +50,24 @@ type Lineup struct {
 	Removes *schema.Condition `cbor:",omitempty"`
 }
 
-// KeepsAnyRequest goes to a replica of the shard.
-type KeepsAnyRequest struct {
+// GlanceRequest goes to a replica of each shard.
+type GlanceRequest struct {
 	Order
 	Lineup  Lineup
-	Shard   int
 	Origins schema.OriginSet
 }
 
-// CountRowsRequest goes to a replica of the shard.
+// Glimpse is what a shard can tell without a look at each row.
+type Glimpse struct {
+	Keeps bool
+	// NoneMoved is set if all of its added rows, and its kept ones of those origins, are known to have their first keys.
+	NoneMoved bool
+}
+
+// CountRowsRequest goes to a replica of each shard.
 type CountRowsRequest struct {
 	Order
 	Lineup    Lineup
-	Shard     int
 	Relations []lineup.Relation
 }
 
@@ -78,21 +84,26 @@ type entriesRequest struct {
 	Shards []int
 }
 
-func (s *session) keepsAny(ctx context.Context, req KeepsAnyRequest) (bool, error) {
-	err := s.withLineup(ctx, req.Lineup, req.Shard, func(rows *linedUp) error {
-		return rows.each(ctx, lineup.Kept, req.Origins, func(lineup.Row) error { return errEnough })
+func (s *session) glance(ctx context.Context, req GlanceRequest, shard int) (found Glimpse, err error) {
+	err = s.withLineup(ctx, req.Lineup, shard, func(rows *linedUp) error {
+		err := rows.eachKept(ctx, req.Origins, nil, func(lineup.Row) error { return errEnough })
+		if found.Keeps = errors.Is(err, errEnough); !found.Keeps {
+			return err
+		}
+		err = rows.stopAtMoved(ctx, req.Origins)
+		if found.NoneMoved = err == nil; errors.Is(err, errEnough) {
+			return nil
+		}
+		return err
 	})
-	if errors.Is(err, errEnough) {
-		return true, nil
-	}
-	return false, err
+	return found, err
 }
 
 var bothSides = []lineup.Side{lineup.Added, lineup.Kept}
 
-func (s *session) countRows(ctx context.Context, req CountRowsRequest) (census lineup.Census, err error) {
+func (s *session) countRows(ctx context.Context, req CountRowsRequest, shard int) (census lineup.Census, err error) {
 	testhook.Wait(ctx, "before-count")
-	err = s.withLineup(ctx, req.Lineup, req.Shard, func(rows *linedUp) (err error) {
+	err = s.withLineup(ctx, req.Lineup, shard, func(rows *linedUp) (err error) {
 		for i := 0; i < len(bothSides) && err == nil; i++ {
 			count := census.Counter(req.Relations, bothSides[i])
 			err = rows.each(ctx, bothSides[i], lineup.Union(req.Relations, bothSides[i]), func(row lineup.Row) error {

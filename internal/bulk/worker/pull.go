@@ -27,7 +27,7 @@ import (
 const pullsAtOnce = 8
 
 // mostRoundTrips is how many a build waits for in turn, however many workers there are.
-const mostRoundTrips = 16
+const mostRoundTrips = 8
 
 // missingFor is how long a failed pull speaks for those that were queued behind
 // it, so that each of them doesn't wait in turn for the same silent worker.
@@ -195,8 +195,8 @@ func (w *Worker) servePull(ctx context.Context, req pullRequest, out io.Writer) 
 	s.calls.Add(1)
 	w.mu.Unlock()
 	defer s.calls.Done()
-	if req.InLull {
-		s.lulls.await(ctx, lullPatience)
+	if req.InLull && s.lulls.coming() != nil {
+		return s.outputs.SendAround(out, req.After, req.Shards, func() { s.lulls.await(ctx, lullPatience) })
 	}
 	if req.Collected {
 		return s.forward(ctx, out, req.Shards[0])

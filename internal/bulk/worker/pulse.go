@@ -68,7 +68,8 @@ func (ps *pulses) of(job uint64) *pulse {
 		ps.byJob = map[uint64]*pulse{}
 	}
 	if ps.byJob[job] == nil {
-		ps.byJob[job] = &pulse{allWork: &ps.allWork}
+		p := &pulse{allWork: &ps.allWork}
+		p.timeline.Delays, ps.byJob[job] = &p.delays, p
 	}
 	return ps.byJob[job]
 }

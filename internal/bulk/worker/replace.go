@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -63,8 +64,9 @@ func (h *heirs) inherit(rows *columns.Batch, edits *verify.Edits, stored func(ke
 }
 
 // buildReplacing builds the draft of a job that replaces rows, given the scan of those that are stored.
-func (b *builder) buildReplacing(ctx context.Context, table *codec.Table, scan store.LocalScan, stored shard.Lookup) (repeated [][]byte, err error) {
+func (b *builder) buildReplacing(ctx context.Context, table *codec.Table, scan store.LocalScan) (repeated [][]byte, err error) {
 	h, report := newHeirs(table, b.req.Shard), &b.inherited
+	at, _ := table.Schema.Provenance()
 	var selection *encode.Selection
 	if scan.Fields = table.Fields(0, h.want); b.req.Recipe.Removes != nil {
 		if selection, err = encode.NewSelection(ctx, table, *b.req.Recipe.Removes); err != nil {
@@ -72,38 +74,52 @@ func (b *builder) buildReplacing(ctx context.Context, table *codec.Table, scan s
 		}
 		scan.Fields = selection.Fields(h.want)
 	}
-	err = b.Store.WithFinder(ctx, scan, func(ctx context.Context, find store.Finder) (err error) {
-		isReplaced := func(key []byte) (bool, error) {
-			row, err := find(h.wholeKey(key))
-			if err != nil || !row.Live {
-				return false, err
-			} else if selection != nil {
-				if removed, err := selection.Has(h.key, row.Payload); removed || err != nil {
-					return false, err
-				}
+	var found []legacy // for each row of a batch whose key is stored
+	note := func(key, payload []byte) error {
+		if selection != nil {
+			if removed, err := selection.Has(key, payload); removed || err != nil {
+				found = append(found, legacy{removed: true})
+				return err
 			}
-			return true, h.decode(key, row.Payload)
 		}
-		b.shard.CopyAside(stored, func(rows *columns.Batch, picked []int) (err error) {
-			next := 0
-			h.inherit(rows, &report.Edits, func(key []byte) []codec.Value {
-				if next++; err != nil || len(picked) == 0 || picked[0] != next-1 {
-					return nil
-				}
-				picked = picked[1:]
-				var replaced bool
-				if replaced, err = isReplaced(key); !replaced {
-					return nil
-				}
-				h.note(&report.Legacies)
-				return h.row
-			})
+		if err := h.decode(key[codec.PrefixLen:], payload); err != nil {
 			return err
+		}
+		h.note(&report.Legacies)
+		found = append(found, legacy{origin: h.row[at.Origin].Int, firstKey: bytes.Clone(h.row[at.FirstKey].Bytes)})
+		return nil
+	}
+	inherit := func(rows *columns.Batch, picked []int) error {
+		next := 0
+		h.inherit(rows, &report.Edits, func([]byte) []codec.Value {
+			if next++; len(picked) == 0 || picked[0] != next-1 {
+				return nil
+			}
+			own := found[len(found)-len(picked)]
+			if picked = picked[1:]; own.removed {
+				return nil
+			}
+			h.row[at.Origin], h.row[at.FirstKey] = codec.Value{Int: own.origin}, codec.Value{Bytes: own.firstKey}
+			return h.row
 		})
+		return nil
+	}
+	err = b.Store.WithLookup(ctx, scan, func(stored shard.Lookup) (err error) {
+		b.shard.CopyAside(func(rows *columns.Batch) ([]int, error) {
+			found = found[:0]
+			return stored(rows, note)
+		}, inherit)
 		repeated, err = b.shard.Build(ctx)
 		return err
 	})
 	return repeated, err
+}
+
+// legacy is what a stored row hands on, unless the job's condition has it removed.
+type legacy struct {
+	origin   int64
+	firstKey []byte
+	removed  bool
 }
 
 // addReplacing adds the rows of a draft's file once more, with what the stored rows hand on now.

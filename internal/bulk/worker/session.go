@@ -104,7 +104,7 @@ func (w *Worker) enter(order Order) *session {
 			Worker: w, sessionKey: key, recipe: order.Recipe, version: order.Version, pulse: w.pulses.of(key.job),
 			generation: order.Generation,
 			producer:   plan.Producer{Node: w.Node, Session: rand.Uint64()},
-			planned:    codec.New(order.Recipe.Table),
+			planned:    codec.New(order.Recipe.Written(order.Recipe.Table)),
 			shuffled:   order.Recipe.Shuffled(),
 			share:      w.shareFor(order.Recipe),
 			finished:   map[plan.OutputID]plan.Result{},

@@ -15,7 +15,10 @@ import (
 // longPull is how long a build waits even for a slow node, since its tasks would take time to run again.
 const longPull = 500 * time.Millisecond
 
-var errSlowSource = fault.New(fault.Unavailable, "the node is far slower than its peers")
+var (
+	errSlowSource = fault.New(fault.Unavailable, "the node is far slower than its peers")
+	errLostSource = fault.New(fault.Unavailable, "the node is quiet, and has no lease")
+)
 
 // unlessSlow refuses or stops work that would hold the job to the pace of this node's link.
 func unlessSlow[Req, Resp any](handle func(*session, context.Context, Req) (Resp, error)) func(*session, context.Context, Req) (Resp, error) {
@@ -31,7 +34,8 @@ func unlessSlow[Req, Resp any](handle func(*session, context.Context, Req) (Resp
 	}
 }
 
-// whilePrompt ends a long pull from a node that the metas find slow.
+// whilePrompt ends a long pull from a node that the metas find slow or lost. A build that takes a lost node's place begins
+// only once that is silent, and would otherwise wait as long again.
 func (s *session) whilePrompt(ctx context.Context, shunsSlow bool, source placement.NodeID) (_ context.Context, stop func()) {
 	if !shunsSlow || source == s.Node {
 		return ctx, func() {}
@@ -39,6 +43,10 @@ func (s *session) whilePrompt(ctx context.Context, shunsSlow bool, source placem
 	ctx, cancel := context.WithCancelCause(ctx)
 	long := time.AfterFunc(longPull, func() {
 		for layout, changed := s.Catalog.Map(); !layout.Nodes[source].Slow; layout, changed = s.Catalog.Map() {
+			if node, known := layout.Nodes[source]; known && !node.Live && !s.Client.Liveness(node.Addr).HeardWithin(longPull) {
+				cancel(errLostSource)
+				return
+			}
 			select {
 			case <-changed:
 			case <-ctx.Done():
@@ -54,9 +62,9 @@ func isSlowness(err error) bool {
 	return errors.Is(err, slowlink.ErrSlow) || errors.Is(err, errSlowSource)
 }
 
-// blameSlowness names the real cause of a failure, if a slow link or node ended ctx.
+// blameSlowness names the real cause of a failure, if a slow link, or a slow or lost node, ended ctx.
 func blameSlowness(ctx context.Context, err error) error {
-	if cause := context.Cause(ctx); err != nil && isSlowness(cause) {
+	if cause := context.Cause(ctx); err != nil && (isSlowness(cause) || errors.Is(cause, errLostSource)) {
 		return cause
 	}
 	return err

@@ -15,6 +15,8 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/bulk/worklist"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
@@ -28,6 +30,8 @@ const (
 	shardPatience = 15 * time.Second
 	// catchUpPatience is how long a replica may take to apply a prepare. After it another one checks the keys.
 	catchUpPatience = 2 * time.Second
+	// A builder waits for another node's check for half as long as it has built, and at least leastCheckPatience.
+	leastCheckPatience = 500 * time.Millisecond
 )
 
 // unstaged is a shard's files between their building and their staging. They last as long as its context.
@@ -36,6 +40,7 @@ type unstaged struct {
 	drop context.CancelFunc
 	// detach ends the tie to the call that builds.
 	detach func() bool
+	began  time.Time
 	files  []stagedFile
 	report loggedReport
 	// keeps and inline are store.Load's KeepsDraft and Inline.
@@ -43,7 +48,7 @@ type unstaged struct {
 }
 
 func (s *session) newUnstaged(building context.Context) *unstaged {
-	d := new(unstaged)
+	d := &unstaged{began: time.Now()}
 	d.ctx, d.drop = context.WithCancel(s.ended)
 	d.detach = context.AfterFunc(building, d.drop)
 	return d
@@ -60,6 +65,7 @@ type fileWriter interface {
 	File() replica.File
 	Path() string
 	Durable(context.Context) error
+	FirstCopy() (placement.Node, bool)
 }
 
 // written says where the closed file can be read.
@@ -77,11 +83,13 @@ func (*inlineFile) Close() error                  { return nil }
 func (*inlineFile) Path() string                  { return "" }
 func (*inlineFile) Durable(context.Context) error { return nil }
 
+func (*inlineFile) FirstCopy() (_ placement.Node, found bool) { return }
+
 func (f *inlineFile) File() replica.File {
 	return replica.File{Hash: xxh3.Hash128(f.Bytes()).Bytes(), Size: int64(f.Len())}
 }
 
-// InlineLimit is the size of its tasks' outputs up to which a shared import or a rewrite's pass is inline.
+// InlineLimit is the size of its tasks' outputs up to which a shared import, a retiring removal or a rewrite's pass is inline.
 func InlineLimit(shards int) int64 {
 	const inAll, leastPerShard, mostPerShard = 12 << 20, 16 << 10, 1 << 20
 	return min(max(inAll, leastPerShard*int64(shards)), mostPerShard*int64(shards))
@@ -94,7 +102,7 @@ func (r BuildRequest) IsInline() bool {
 		limit = 96 << 10
 	}
 	onlyAdds := r.Shared && r.Recipe.Removes == nil && r.Recipe.Options.OnDuplicate == ""
-	return (onlyAdds || r.Recipe.IsRewritePass()) && r.Bytes <= limit
+	return (onlyAdds || r.MostlyRetires() || r.Recipe.IsRewritePass()) && r.Bytes <= limit
 }
 
 // pacedFile holds a file's bytes to the rate limit.
@@ -151,6 +159,9 @@ func (d *unstaged) load(ctx context.Context, order Order) (load store.Load, err 
 	}
 	if order.Retiring != nil {
 		load.Retires = order.Retiring.For(codec.New(order.Recipe.Table), order.Version)
+		if load.Retires.Reason, err = wire.Marshal(plan.Reason{Doom: *order.Recipe.Doom(), Table: order.Recipe.Table}); err != nil {
+			return load, err
+		}
 	}
 	defer timeline.Begin(ctx, "replicate")()
 	for _, file := range d.files {
@@ -180,9 +191,29 @@ func (s *session) stage(ctx context.Context, req StageRequest) (built Built, err
 	}
 	testhook.Wait(ctx, "after-prepare")
 	if built, err = s.checkKeys(ctx, req); isBehind(err) {
-		return leaveUnchecked(ctx), nil
+		return s.haveKeysChecked(ctx, req), nil
 	}
 	return built, err
+}
+
+// haveKeysChecked has a node that is out of work ask the replica that had the files first, since the whole fleet may be
+// waiting. Otherwise, or if that takes long, it is left to the coordinator, which would take a long wait for a build to repeat.
+func (s *session) haveKeysChecked(ctx context.Context, req StageRequest) Built {
+	unchecked := leaveUnchecked(ctx)
+	if len(req.files.files) == 0 || !worklist.HasRunOut(ctx) {
+		return unchecked
+	}
+	replica, found := req.files.files[len(req.files.files)-1].FirstCopy()
+	if !found || !s.Client.Liveness(replica.Addr).HeardWithin(leastCheckPatience) { // the prepare has waited, maybe for its loss
+		return unchecked
+	}
+	defer yield.Waiting(ctx)()
+	ctx, cancel := context.WithTimeout(ctx, max(time.Since(req.files.began)/2, leastCheckPatience))
+	defer cancel()
+	if built, err := CheckKeys.Call(ctx, s.Client, replica.Addr, req); err == nil {
+		return built
+	}
+	return unchecked
 }
 
 // isBehind reports whether a check of keys failed because this node holds no replica that can serve it.

@@ -90,10 +90,11 @@ func New(config Config) (*Worker, error) {
 	BackUp.Handle(w.Server, inSession(w, unlessSlow((*session).backUp)))
 	RecentHistory.Handle(w.Server, inSession(w, unlessSlow((*session).recentHistory)))
 	FindStretches.Handle(w.Server, inSession(w, unlessSlow((*session).findStretches)))
-	Screen.Handle(w.Server, inSession(w, unlessSlow((*session).screen)))
+	Screen.Handle(desk, forEachShard(w, (*session).screen))
 	FindMissed.Handle(w.Server, inSession(w, unlessSlow((*session).findMissed)))
 	CheckSlice.Handle(w.Server, inSession(w, unlessSlow((*session).checkSlice)))
 	Export.Handle(w.Server, inSession(w, unlessSlow((*session).export)))
+	FeedShard.Handle(w.Server, w.feedShard)
 	Hash.Handle(w.Server, w.hash)
 	Inspect.Handle(w.Server, w.inspect)
 	Space.Handle(w.Server, w.space)
@@ -101,8 +102,8 @@ func New(config Config) (*Worker, error) {
 	Survey.Handle(w.Server, w.survey)
 	DigestEntries.Handle(w.Server, inSession(w, unlessSlow(afterLoads((*session).digestEntries))))
 	ProbeIndex.Handle(w.Server, inSession(w, unlessSlow((*session).probeIndex)))
-	KeepsAny.Handle(w.Server, inSession(w, unlessSlow((*session).keepsAny)))
-	CountRows.Handle(w.Server, inSession(w, unlessSlow((*session).countRows)))
+	Glance.Handle(desk, forEachShard(w, (*session).glance))
+	CountRows.Handle(desk, forEachShard(w, (*session).countRows))
 	JoinRows.Handle(w.Server, inSession(w, unlessSlow((*session).joinRows)))
 	pullEntries.Handle(w.Server, w.serveEntries)
 	Sample.Handle(w.Server, w.sample)
@@ -113,14 +114,14 @@ func New(config Config) (*Worker, error) {
 }
 
 // reserve waits for working memory. A need above all there is runs alone.
-func (s *session) reserve(ctx context.Context, bytes int64) (release func(), err error) {
-	bytes = min(bytes, s.Memory/2)
+func (w *Worker) reserve(ctx context.Context, bytes int64) (release func(), err error) {
+	bytes = min(bytes, w.Memory/2)
 	defer delay.Begin(ctx, delay.Memory)()
 	defer yield.Waiting(ctx)()
-	if err := s.working.Acquire(ctx, bytes); err != nil {
+	if err := w.working.Acquire(ctx, bytes); err != nil {
 		return nil, err
 	}
-	return sync.OnceFunc(func() { s.working.Release(bytes) }), nil
+	return sync.OnceFunc(func() { w.working.Release(bytes) }), nil
 }
 
 // yielding returns the context of work that gives way to statements.

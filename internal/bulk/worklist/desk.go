@@ -23,9 +23,11 @@ type Desk struct {
 
 // queue lasts while it has a list. The desk's mu guards it, and its lists and items.
 type queue struct {
-	slots, running int
-	waiting        []*item
-	lists          []*list
+	// An item that nears its end passes its slot on, but keeps its core until its release. There are as many of both.
+	slots, running, computing int
+	// waiting lack a slot, and admitted lack only a core.
+	waiting, admitted []*item
+	lists             []*list
 	// asked is set once the coordinator has been told of a free slot, and has sent nothing for it.
 	asked bool
 }
@@ -48,12 +50,12 @@ type list struct {
 type item struct {
 	list  *list
 	place int
-	// run and ctx are its own. It has a slot from began until its release.
-	run           func(ctx context.Context, release func() error) (any, error)
-	ctx           context.Context
-	stop          context.CancelFunc
-	began         time.Time
-	hasSlot, over bool
+	// run and ctx are its own. It has had its slot since began.
+	run                    func(ctx context.Context, release func() error) (any, error)
+	ctx                    context.Context
+	stop                   context.CancelFunc
+	began                  time.Time
+	hasSlot, hasCore, over bool
 }
 
 type news struct {
@@ -79,7 +81,7 @@ func (m Method[Common, Item, Result]) Handle(d *Desk, run func(ctx context.Conte
 			it := &item{list: l, place: place, run: func(ctx context.Context, release func() error) (any, error) {
 				return goroutines.Try(string(m), func() (Result, error) { return run(ctx, req.Common, value, release) })
 			}}
-			it.ctx, it.stop = context.WithCancel(ctx)
+			it.ctx, it.stop = context.WithCancel(context.WithValue(ctx, itemKey{}, atDesk{d, it}))
 			l.items = append(l.items, it)
 		}
 		d.open(l)
@@ -93,6 +95,32 @@ func (m Method[Common, Item, Result]) Handle(d *Desk, run func(ctx context.Conte
 			}
 		}
 	})
+}
+
+type itemKey struct{}
+
+type atDesk struct {
+	*Desk
+	item *item
+}
+
+// NearsEnd says that the item of ctx, if it has one, will soon be released. The coordinator may hear that it has been,
+// so that the node's next item is there in time.
+func NearsEnd(ctx context.Context) {
+	if at, isItem := ctx.Value(itemKey{}).(atDesk); isItem {
+		at.passSlotOn(at.item)
+	}
+}
+
+// HasRunOut reports whether the item of ctx has been released, and its node has got nothing more to do.
+func HasRunOut(ctx context.Context) bool {
+	at, isItem := ctx.Value(itemKey{}).(atDesk)
+	if !isItem {
+		return false
+	}
+	at.mu.Lock()
+	defer at.mu.Unlock()
+	return at.item.list.queue.running == 0
 }
 
 func eventsOf[Result any](news []news) []sentEvent[Result] {
@@ -177,14 +205,26 @@ func (d *Desk) amend(_ context.Context, a Amendment) (struct{}, error) {
 
 // advance fills the free slots.
 func (d *Desk) advance(q *queue) {
-	q.waiting = slices.DeleteFunc(q.waiting, func(it *item) bool { return it.over || it.list.ctx.Err() != nil })
-	for ; len(q.waiting) > 0 && q.running < q.slots; q.waiting = q.waiting[1:] {
+	isUnwanted := func(it *item) bool { return it.over || it.list.ctx.Err() != nil }
+	for q.waiting = slices.DeleteFunc(q.waiting, isUnwanted); len(q.waiting) > 0 && q.running < q.slots; q.waiting = q.waiting[1:] {
 		it := q.waiting[0]
-		it.began, it.hasSlot, q.running = time.Now(), true, q.running+1
+		it.began, it.hasSlot, q.running, q.admitted = time.Now(), true, q.running+1, append(q.admitted, it)
+	}
+	for q.admitted = slices.DeleteFunc(q.admitted, isUnwanted); len(q.admitted) > 0 && q.computing < q.slots; q.admitted = q.admitted[1:] {
+		it := q.admitted[0]
+		it.hasCore, q.computing = true, q.computing+1
 		goroutines.Go(func() {
 			result, err := it.run(it.ctx, func() error { return d.release(it) })
 			d.note(news{item: it, result: result, err: err})
 		})
+	}
+}
+
+func (d *Desk) passSlotOn(it *item) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if it.list.AsksEarly {
+		d.tell(news{item: it, released: true})
 	}
 }
 
@@ -200,13 +240,20 @@ func (d *Desk) release(it *item) error {
 	}
 }
 
-// note reports whether the item's list is held.
+// note is for an item that needs its core no longer. It reports whether its list is held.
 func (d *Desk) note(n news) (held bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	n.item.leaveCore()
+	d.tell(n)
+	d.advance(n.item.list.queue)
+	return n.item.list.Held
+}
+
+func (d *Desk) tell(n news) {
 	it, l := n.item, n.item.list
-	if it.over {
-		return l.Held
+	if it.over || n.released && !it.hasSlot {
+		return
 	}
 	n.at = time.Now()
 	freed := it.hasSlot
@@ -218,7 +265,6 @@ func (d *Desk) note(n news) (held bool) {
 		l.queue.reportIfShort()
 	}
 	wait.Nudge(l.changed)
-	return l.Held
 }
 
 // reportIfShort hurries all news once nothing waits, since the coordinator must then send more, or may be done.
@@ -239,11 +285,19 @@ func (it *item) vacate() {
 	}
 }
 
+func (it *item) leaveCore() {
+	if it.hasCore {
+		it.hasCore = false
+		it.list.queue.computing--
+	}
+}
+
 // end frees the slot at once, since an item that was stopped may be slow to notice.
 func (it *item) end() {
 	if !it.over {
 		it.over, it.list.left = true, it.list.left-1
 		it.stop()
 		it.vacate()
+		it.leaveCore()
 	}
 }

@@ -28,6 +28,8 @@ type Header struct {
 	ReportEvery time.Duration
 	// Held keeps each item waiting after its release, until an Amendment lets the list proceed.
 	Held bool `cbor:",omitempty"`
+	// AsksEarly has an item reported as released once it NearsEnd.
+	AsksEarly bool `cbor:",omitempty"`
 	// ExpectsMore tells the sender that the work does not have all its units yet.
 	ExpectsMore bool `cbor:"-"`
 }

@@ -2,6 +2,7 @@ package worklist
 
 import (
 	"context"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,13 +21,14 @@ type node struct {
 	client        *wire.Client
 	addr          string
 	began         chan string
+	finish        chan struct{}
 	running, most atomic.Int64
 }
 
 func newNode(t *testing.T) *node {
 	config := wiretest.TLS(t)
 	server, addr := wiretest.Serve(t, config)
-	n := &node{client: wire.NewClient(config), addr: addr, began: make(chan string, 100)}
+	n := &node{client: wire.NewClient(config), addr: addr, began: make(chan string, 100), finish: make(chan struct{})}
 	t.Cleanup(n.client.Close)
 	method.Handle(NewDesk(server), func(ctx context.Context, common int, item string, release func() error) (int, error) {
 		n.most.Store(max(n.most.Load(), n.running.Add(1)))
@@ -40,6 +42,15 @@ func newNode(t *testing.T) *node {
 			return 0, fault.New(fault.BadInput, "no")
 		case "panics":
 			panic("no")
+		case "lingers":
+			NearsEnd(ctx)
+			<-n.finish
+			n.began <- "finished"
+			return common, release()
+		case "looks":
+			err := release()
+			n.began <- strconv.FormatBool(HasRunOut(ctx))
+			return common, err
 		case "waits":
 			return common, release()
 		}
@@ -125,4 +136,26 @@ func TestAHeldListGoesOnOnlyOnceItMay(t *testing.T) {
 		ended += len(events)
 	}
 	require.Equal(t, 2, ended)
+}
+
+func TestAnItemThatNearsItsEndIsReportedOnceAndKeepsItsCore(t *testing.T) {
+	n := newNode(t)
+	reports := n.send(t.Context(), Header{ID: 1, AsksEarly: true}, "lingers")
+	require.True(t, (<-reports)[0].Released)
+	next := n.send(t.Context(), Header{ID: 2}, "next")
+	<-n.send(t.Context(), Header{ID: 3, Queue: 1}, "other queue")
+	close(n.finish)
+	<-next
+	require.Equal(t, []string{"lingers", "other queue", "finished", "next"}, []string{<-n.began, <-n.began, <-n.began, <-n.began})
+	last := <-reports
+	require.Len(t, last, 1)
+	require.False(t, last[0].Released)
+}
+
+func TestOnlyTheLastItemFindsThatItsNodeHasRunOut(t *testing.T) {
+	n := newNode(t)
+	n.send(t.Context(), Header{ID: 1}, "looks")
+	require.Equal(t, []string{"looks", "true"}, []string{<-n.began, <-n.began})
+	n.send(t.Context(), Header{ID: 2, Queue: 1}, "looks", "hangs")
+	require.ElementsMatch(t, []string{"looks", "false", "hangs"}, []string{<-n.began, <-n.began, <-n.began})
 }

@@ -31,7 +31,7 @@ func (c *Catalog) Plan(ctx context.Context, job uint64) ([]byte, error) {
 	return c.readBlob(ctx, fence.Blob{Job: job, Name: fence.PlanBlob})
 }
 
-// SaveBadRows replaces a running job's bad rows. They are kept as long as the job is,
+// SaveBadRows replaces a running job's bad rows. They are kept at least as long as the job is,
 // unless later jobs need the room. It fails with NoSpace while the catalog is half full.
 func (c *Catalog) SaveBadRows(ctx context.Context, hold Hold, rows []BadRow) error {
 	// Each row spells out its file and its cause, so the list is packed a part at a time.
@@ -65,6 +65,34 @@ func (c *Catalog) BadRows(ctx context.Context, job uint64) (rows []BadRow, err e
 		err = wire.Unmarshal(value, &rows)
 	}
 	return rows, err
+}
+
+// Rejects lists the imports that have bad rows: one, or with 0 all.
+func (c *Catalog) Rejects(ctx context.Context, job uint64) ([]fence.Rejects, error) {
+	return result(ctx, c, func(tx *kv.Tx) ([]fence.Rejects, error) { return fence.ListRejects(tx, job), nil })
+}
+
+// ReadRejects fills in their State, and returns what gives their BadRows. That gives none unless they stand.
+func (c *Catalog) ReadRejects(ctx context.Context, r *fence.Rejects) (unpack func() ([]BadRow, error), _ error) {
+	var packed []byte
+	var unread error
+	err := c.update(ctx, func(tx *kv.Tx) error {
+		if r.State = fence.StateOfRejects(tx, *r); r.State != "" {
+			packed, unread = fence.Blob{Job: r.ID, Name: fence.BadRowsBlob}.Read(tx)
+		}
+		return nil
+	})
+	return func() (rows []BadRow, _ error) {
+		if packed == nil {
+			return nil, unread
+		}
+		value, err := s2.Decode(nil, packed)
+		if err != nil {
+			return nil, err
+		}
+		err = wire.Unmarshal(value, &rows)
+		return rows, err
+	}, err
 }
 
 func (c *Catalog) saveBlob(ctx context.Context, hold Hold, name string, value []byte) error {

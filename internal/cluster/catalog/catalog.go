@@ -120,7 +120,8 @@ type Catalog struct {
 	// claiming is for queued jobs. All loads share their table, so many come free at once, and their claims void each other.
 	claiming line
 	// silence ticks while no news comes.
-	silence *time.Ticker
+	silence   *time.Ticker
+	isolation isolation
 
 	// current ends once the cluster has gone on to a version that this binary does not know.
 	current  context.Context
@@ -145,14 +146,15 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	noted := metas.witness.get()
 	c := &Catalog{metas: metas, mirror: newMirror(), tableIDs: make(line, 1), jobIDs: make(line, 1), silence: time.NewTicker(patience)}
 	c.rehearsed, c.joining, c.reporting = make(line, 24), make(line, 1), make(line, 4)
-	c.claiming = make(line, 4)
+	c.claiming, c.isolation.news = make(line, 4), time.NewTicker(isolatedAfter)
 	c.stamps.Serve, c.submissions.Serve, c.idRequests.Serve = c.fetchStamps, c.recordSubmissions, c.takeIDs
 	c.current, c.outdated = context.WithCancelCause(context.Background())
 	c.confirmed, c.marks = confirmed.New(), config.Marks
 	c.startKeeper()
 	c.startHerald()
 	c.view.Store(&View{})
-	if err := untilReached(ctx, func() error { return c.poll(ctx) }); err != nil {
+	metas.findServing(ctx)
+	if err := untilReached(ctx, func() error { return c.poll(ctx, 0) }); err != nil {
 		return nil, err
 	}
 	compat.Reach(c.mirror.state.Load().Map.Version)
@@ -165,8 +167,10 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 		return nil, err
 	}
 	c.life, c.stop = context.WithCancel(context.WithoutCancel(ctx))
+	c.isolation.renew(c.life)
 	c.tasks.Go(c.follow)
 	c.tasks.Go(c.watchSilence)
+	c.tasks.Go(c.watchIsolation)
 	c.tasks.Go(c.keepMetasTold)
 	c.tasks.Go(func() { metas.witness.keepSaved(c.life, c.mirror.nodes) })
 	return c, nil

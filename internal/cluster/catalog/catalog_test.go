@@ -52,16 +52,16 @@ func submit(t testing.TB, c *catalog.Catalog, table *schema.Table) catalog.Hold 
 func claim(t testing.TB, c *catalog.Catalog, table *schema.Table) catalog.Job {
 	job, _, err := c.Claim(t.Context(), submit(t, c, table), catalog.Claim{Table: table.ID, Generation: table.Generation})
 	require.NoError(t, err)
-	return job
+	return *job
 }
 
 // holdAlone has a job take the table for itself, as one that adds a column and an index does.
 func holdAlone(t testing.TB, c *catalog.Catalog, table *schema.Table) catalog.Job {
 	job, _, err := c.Submit(t.Context(), catalog.Job{Kind: catalog.IndexBuild, Database: table.Database, TableName: table.Name})
 	require.NoError(t, err)
-	job, _, err = c.Claim(t.Context(), job.Hold(), catalog.Claim{Table: table.ID, Generation: table.Generation})
+	claimed, _, err := c.Claim(t.Context(), job.Hold(), catalog.Claim{Table: table.ID, Generation: table.Generation})
 	require.NoError(t, err)
-	return job
+	return *claimed
 }
 
 func awaitWaiters(t *testing.T, c *catalog.Catalog, n int) {

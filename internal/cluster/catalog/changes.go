@@ -40,6 +40,17 @@ func (c *Catalog) LastChange(at mvcc.Timestamp, table schema.TableID, shard int)
 	return max(mvcc.At(at.Revision(), 0), min(committed, at))
 }
 
+// MayHaveCommits reports whether a table may have had one between a timestamp and the last that this Catalog has given
+// out. A newly elected meta knows of none, but has another LastLead.
+func (c *Catalog) MayHaveCommits(table *schema.Table, since mvcc.Timestamp) bool {
+	for shard := range min(table.Shards, metarpc.Slots) {
+		if mvcc.Timestamp(c.changes.last[metarpc.SlotOf(table.ID, shard)].Load()) > since {
+			return true
+		}
+	}
+	return c.LastLead() > since
+}
+
 // LastLead is for any timestamp that this Catalog has given out. A shard's leader that a majority has confirmed since
 // either of the two was given out has had no successor whose commands that timestamp sees. It is 0 if that is not known.
 func (c *Catalog) LastLead() mvcc.Timestamp { return mvcc.Timestamp(c.changes.lastLead.Load()) }

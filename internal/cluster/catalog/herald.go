@@ -21,8 +21,8 @@ import (
 // restarted asks most metas too, so it meets one that knows. The others hear of it a moment later.
 
 const (
-	// A commit leaves its news to a bare majority for heraldHedge, and then tells the others too.
-	heraldHedge = 20 * time.Millisecond
+	// A commit leaves its news to a bare majority for heraldHedge, and longer in a fleet, and then tells the others too.
+	heraldHedge, hedgePerNode = 20 * time.Millisecond, 100 * time.Microsecond
 	// After heraldDetour it asks a meta that has answered to tell those that this node may not reach.
 	// If that ends the round, the rounds of the next detourFor begin with it.
 	heraldDetour, detourFor = 100 * time.Millisecond, 5 * time.Second
@@ -38,7 +38,9 @@ type herald struct {
 	// quickest are the metas that ended the last round.
 	quickest    []string
 	detourUntil time.Time
-	news        chan struct{}
+	// sparedAt is when another meta was last tried in the place of the elected one.
+	sparedAt time.Time
+	news     chan struct{}
 
 	mu sync.Mutex
 	// Most metas may lack what is fresh, and some may lack what is recent.
@@ -98,7 +100,8 @@ func (c *Catalog) tellMostMetas(news confirmed.News) error {
 		missing int
 		err     error
 	}
-	h, addrs := &c.herald, c.metas.all()
+	h := &c.herald
+	addrs, elected := c.metas.preferred()
 	answers := make(chan answer, len(addrs))
 	var asking, told []string
 	ask := func(addr string, method metarpc.Telling) {
@@ -107,15 +110,18 @@ func (c *Catalog) tellMostMetas(news confirmed.News) error {
 			method.Start(ctx, c.metas.client, addr, news, func(missing int, err error) { answers <- answer{addr, method, missing, err} })
 		}
 	}
-	began, pauses := time.Now(), wait.Backoff{First: 2 * heraldHedge, Longest: maxBackoff}
+	firstHedge := heraldHedge + time.Duration(c.mirror.nodes())*hedgePerNode
+	began, pauses := time.Now(), wait.Backoff{First: 2 * firstHedge, Longest: maxBackoff}
 	detours := began.Before(h.detourUntil)
 	if detours {
 		ask(h.quickest[0], metarpc.SpreadConfirmed)
+	} else {
+		h.spare(addrs[elected], addrs, began, func(addr string) bool { return c.metas.client.Liveness(addr).HeardWithin(detourFor) })
 	}
 	for _, addr := range h.quickest {
 		ask(addr, metarpc.TellConfirmed)
 	}
-	hedge := time.NewTimer(heraldHedge)
+	hedge := time.NewTimer(firstHedge)
 	defer hedge.Stop()
 	if len(asking) == 0 {
 		hedge.Reset(0)
@@ -150,6 +156,18 @@ func (c *Catalog) tellMostMetas(news confirmed.News) error {
 				return nil
 			}
 		}
+	}
+}
+
+// spare has the next round begin with another meta in the place of the elected one, whose calls every statement waits for.
+// One that then proves slow is outrun, and costs a hedge in each shunFor.
+func (h *herald) spare(elected string, addrs []string, now time.Time, isHeard func(addr string) bool) {
+	place := slices.Index(h.quickest, elected)
+	if place < 0 || now.Sub(h.sparedAt) < shunFor {
+		return
+	}
+	if i := slices.IndexFunc(addrs, func(addr string) bool { return !slices.Contains(h.quickest, addr) && isHeard(addr) }); i >= 0 {
+		h.quickest[place], h.sparedAt = addrs[i], now
 	}
 }
 

@@ -42,21 +42,21 @@ func (c *Catalog) Attach(ctx context.Context, job Job) (stored Job, attached boo
 // Claim waits for the job's turn, and then compares and claims its table. It returns
 // the job with its Version, and the table as the catalog holds it under the claim.
 // With fault.SchemaChanged it returns the table to plan on; the job keeps its place.
-// After fault.LockWait the caller aborts the job.
-func (c *Catalog) Claim(ctx context.Context, hold Hold, claim Claim) (Job, *schema.Table, error) {
+// After fault.LockWait the caller aborts the job. The record comes by pointer, to keep it off the stacks of those that wait.
+func (c *Catalog) Claim(ctx context.Context, hold Hold, claim Claim) (*Job, *schema.Table, error) {
 	return c.claim(ctx, hold, claim, func(*kv.Tx) error { return nil })
 }
 
 // ClaimWithPlan is SavePlan and then Claim. The plan's last chunk, which is mostly all of it, takes no write of its own.
-func (c *Catalog) ClaimWithPlan(ctx context.Context, hold Hold, claim Claim, plan []byte) (Job, *schema.Table, error) {
+func (c *Catalog) ClaimWithPlan(ctx context.Context, hold Hold, claim Claim, plan []byte) (*Job, *schema.Table, error) {
 	finishPlan, err := c.beginBlob(ctx, hold, fence.PlanBlob, pack(plan))
 	if err != nil {
-		return Job{}, nil, err
+		return nil, nil, err
 	}
 	return c.claim(ctx, hold, claim, finishPlan)
 }
 
-func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(*kv.Tx) error) (Job, *schema.Table, error) {
+func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(*kv.Tx) error) (*Job, *schema.Table, error) {
 	var got fence.Claimed
 	runs := 0
 	deadline := func() time.Time {
@@ -97,12 +97,12 @@ func (c *Catalog) claim(ctx context.Context, hold Hold, claim Claim, first func(
 		err = c.keepAllSeen(ctx)
 	}
 	if err != nil {
-		return Job{}, nil, err
+		return nil, nil, err
 	}
 	if got.Stale {
 		err = fault.New(fault.SchemaChanged, "table %s changed after job %d was planned", got.Table.Name, hold.Job)
 	}
-	return got.Job, got.Table, err
+	return &got.Job, got.Table, err
 }
 
 // Restamp gives a job whose draft is prepared the version of its real load. See fence.Restamp.
@@ -168,7 +168,7 @@ func (c *Catalog) Abort(ctx context.Context, hold Hold, cause error) error {
 
 // Cancel ends a job whoever runs it. It is fault.BadInput if the job has succeeded or failed.
 func (c *Catalog) Cancel(ctx context.Context, job uint64) error {
-	return c.change(ctx, func(tx *kv.Tx) error { return fence.Cancel(tx, job, time.Now()) })
+	return c.change(ctx, onceHeld(ctx, func(tx *kv.Tx) error { return fence.Cancel(tx, job, time.Now()) }))
 }
 
 // Adopt takes over a job that was seen at an epoch, and returns it under the next one, with its progress.

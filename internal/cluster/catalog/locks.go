@@ -22,7 +22,7 @@ type HeldLocks = access.HeldLocks
 
 type heldKey struct{}
 
-// Holding returns a context in which a database, a table, accounts and settings are written only while the locks are held.
+// Holding returns a context in which databases, tables, accounts, settings, tasks, jobs and nodes are changed only while the locks are held.
 func Holding(ctx context.Context, locks HeldLocks) context.Context {
 	return context.WithValue(ctx, heldKey{}, locks)
 }

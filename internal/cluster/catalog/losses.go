@@ -59,7 +59,7 @@ func (c *Catalog) AcceptDispute(ctx context.Context, table schema.TableID, shard
 
 // TakeBack undoes GiveUp, as long as some shard has not gone on without the node.
 func (c *Catalog) TakeBack(ctx context.Context, name string) error {
-	return c.change(ctx, func(tx *kv.Tx) error { return evidence.TakeBack(tx, name) })
+	return c.change(ctx, onceHeld(ctx, func(tx *kv.Tx) error { return evidence.TakeBack(tx, name) }))
 }
 
 // Forgotten says what Jobs leaves out for its age.

@@ -164,7 +164,7 @@ func (c *Catalog) GiveUp(ctx context.Context, name string) error {
 }
 
 func (c *Catalog) markNode(ctx context.Context, name string, mark func(*placement.Node)) error {
-	return c.change(ctx, func(tx *kv.Tx) error { return topology.Retire(tx, name, mark) })
+	return c.change(ctx, onceHeld(ctx, func(tx *kv.Tx) error { return topology.Retire(tx, name, mark) }))
 }
 
 // Metas asks every meta how it is. It needs no majority.

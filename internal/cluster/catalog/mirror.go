@@ -32,8 +32,8 @@ const newsPacePerNode = 10 * time.Millisecond
 
 // mirror is this node's copy of the watched keys, with a signal for each part.
 type mirror struct {
-	state                          atomic.Pointer[fence.State]
-	layout, fence, settings, users *notify.Notifier
+	state                                 atomic.Pointer[fence.State]
+	layout, fence, settings, users, tasks *notify.Notifier
 
 	// lost is notified each time that no meta has answered the polls for as long as a call would wait.
 	lost *notify.Notifier
@@ -52,7 +52,7 @@ func newMirror() *mirror {
 	m := &mirror{
 		layout: notify.NewNotifier(), fence: notify.NewNotifier(), settings: notify.NewNotifier(),
 		users: notify.NewNotifier(), attended: notify.NewNotifier(), lost: notify.NewNotifier(),
-		awaited: map[string]chan struct{}{},
+		tasks: notify.NewNotifier(), awaited: map[string]chan struct{}{},
 	}
 	m.state.Store(fence.NewState())
 	return m
@@ -116,6 +116,7 @@ func (m *mirror) apply(d kv.Delta) error {
 		m.layout:   state.Map != old.Map,
 		m.fence:    state.FenceRevision != old.FenceRevision,
 		m.settings: state.Settings != old.Settings || rescaled,
+		m.tasks:    state.TasksRevision != old.TasksRevision,
 		m.users:    state.Users.Version != old.Users.Version,
 	} {
 		if changed {
@@ -127,9 +128,9 @@ func (m *mirror) apply(d kv.Delta) error {
 
 // follow keeps the mirror current. Its polls also renew the node's lease.
 func (c *Catalog) follow() {
-	for c.life.Err() == nil {
+	for rest := time.Duration(0); c.life.Err() == nil; {
 		before := c.mirror.state.Load().Map
-		if err := c.pollCurrentMeta(); err != nil {
+		if err := c.pollCurrentMeta(rest); err != nil {
 			slog.Error("the catalog cannot be followed", "error", err)
 			if fault.Is(err, fault.Unsupported) {
 				c.outdated(err)
@@ -139,28 +140,29 @@ func (c *Catalog) follow() {
 			}
 			wait.Sleep(c.life, metarpc.PollTime)
 		}
-		if c.mirror.state.Load().Map != before {
-			wait.Sleep(c.life, min(maxPace, time.Duration(c.mirror.nodes())*pacePerNode))
+		if rest = 0; c.mirror.state.Load().Map != before {
+			rest = min(maxPace, time.Duration(c.mirror.nodes())*pacePerNode)
+			wait.Sleep(c.life, rest)
 		}
 	}
 }
 
 // pollCurrentMeta ends early when another call finds that the meta is gone.
-func (c *Catalog) pollCurrentMeta() error {
+func (c *Catalog) pollCurrentMeta(rested time.Duration) error {
 	ctx, cancel := wait.Until(c.life, c.metas.moved.Receive())
 	defer cancel()
 	overdue := time.AfterFunc(metarpc.PollTime+hedgeAfter+2*deadline.Leeway(c.mirror.nodes()), func() { c.mirror.behind.Store(true) })
 	defer func() { c.mirror.behind.Store(!overdue.Stop()) }()
-	if err := c.poll(ctx); ctx.Err() == nil {
+	if err := c.poll(ctx, rested); ctx.Err() == nil {
 		return err
 	}
 	return nil
 }
 
-func (c *Catalog) poll(ctx context.Context) error {
+func (c *Catalog) poll(ctx context.Context, rested time.Duration) error {
 	state := c.mirror.state.Load()
 	poll := metarpc.Poll{After: state.Revision, Lease: c.lease(), Disk: c.disk.Load(), SlowLink: c.slowLink.Load()}
-	poll.CatchingUp = c.catchingUp.Load()
+	poll.CatchingUp, poll.Rested = c.catchingUp.Load(), rested
 	attended := c.mirror.attended.Receive()
 	attending := c.mirror.attending.Load() > 0
 	// The loss of a job that is far back in the queue holds up nobody.
@@ -225,6 +227,7 @@ func (c *Catalog) takeChanges(changes metarpc.Changes) (kv.Delta, error) {
 		return delta, err
 	}
 	c.silence.Reset(patience)
+	c.isolation.hear()
 	err = c.mirror.apply(delta)
 	c.metas.follow(c.mirror.state.Load().Metas)
 	c.metas.joined.Store(int64(c.mirror.nodes()))

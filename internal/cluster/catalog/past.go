@@ -42,6 +42,31 @@ func (c *Catalog) PastView(ctx context.Context, name Name, then time.Time) (mvcc
 	return 0, nil, fault.New(fault.BadInput, "%s is no longer kept: the earliest time is %s", spell(then), spell(earliest))
 }
 
+// Present returns a timestamp as Now does, and a time at which AS OF reads the same rows.
+func (c *Catalog) Present(ctx context.Context) (past.Moment, error) {
+	now, _, err := c.Now(ctx)
+	if err != nil {
+		return past.Moment{}, err
+	}
+	moment, err := call(ctx, c.metas, metarpc.LatestMoment, struct{}{}, hedgeAfter)
+	moment.At = max(moment.At, now) // the last change may be older than the safe points
+	return moment, err
+}
+
+// TimeBefore returns the last time, from a given one on, at which AS OF does not yet see a change of a table.
+// It is 0 if that time is no longer kept.
+func (c *Catalog) TimeBefore(ctx context.Context, change mvcc.Timestamp, from int64) (micros int64, _ error) {
+	first, err := call(ctx, c.metas, metarpc.FirstSeeing, past.Moment{Time: from, At: change}, hedgeAfter)
+	if err != nil {
+		return 0, err
+	}
+	micros = max(first-1, from)
+	if moment, err := call(ctx, c.metas, metarpc.MomentAt, micros, hedgeAfter); err != nil || moment.At == 0 && moment.UnknownUntil == 0 {
+		return 0, err
+	}
+	return micros, nil
+}
+
 // TimeEnds moves each job's Finished on to the first time at which AS OF sees what the job did.
 // Where that cannot be learnt, it leaves none.
 func (c *Catalog) TimeEnds(ctx context.Context, jobs []Job) {
@@ -62,6 +87,20 @@ func (c *Catalog) TimeEnds(ctx context.Context, jobs []Job) {
 	for i, micros := range times {
 		ended[i].Finished = time.UnixMicro(micros)
 	}
+}
+
+// TimeBeforeEnd returns the last time at which AS OF does not yet see what a job did, or 0 if that cannot be learnt.
+func (c *Catalog) TimeBeforeEnd(ctx context.Context, job Job) (micros int64) {
+	end, ok := job.End()
+	if !ok {
+		return 0
+	}
+	end.Finished = 0 // which is by a node's clock
+	times, err := call(ctx, c.metas, metarpc.TimeEnds, []fence.End{end}, hedgeAfter)
+	if err != nil {
+		return 0
+	}
+	return max(times[0]-1, 0)
 }
 
 // EarliestTime is past.EarliestTime.

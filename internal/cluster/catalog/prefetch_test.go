@@ -38,8 +38,9 @@ func runBatch(t *testing.T, node *catalog.Catalog, table *schema.Table, label st
 	asked := catalog.Job{Kind: catalog.Import, Database: table.Database, TableName: table.Name, Shared: true, Label: label}
 	job, _, err := node.Submit(ctx, asked)
 	require.NoError(t, err)
-	job, _, err = node.ClaimWithPlan(ctx, job.Hold(), catalog.Claim{Table: table.ID, Generation: table.Generation}, []byte("plan"))
+	claimed, _, err := node.ClaimWithPlan(ctx, job.Hold(), catalog.Claim{Table: table.ID, Generation: table.Generation}, []byte("plan"))
 	require.NoError(t, err)
+	job = *claimed
 	var staged placement.ShardSet
 	staged.Add(0)
 	require.NoError(t, node.Publish(ctx, job.Hold(), catalog.Publication{Staged: staged}))

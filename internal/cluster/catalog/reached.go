@@ -62,13 +62,13 @@ func (c *Catalog) Evidence(ctx context.Context, givenUp []placement.NodeID) (pla
 // RecordReached keeps the catalog's record current until ctx ends, and once more then.
 func (c *Catalog) RecordReached(ctx context.Context, reached func() map[int]placement.Position) {
 	var recorded map[int]placement.Position
-	record := func(ctx context.Context) error {
+	record := func(ctx context.Context, store kv.Store) error {
 		testhook.Wait(ctx, "before-recording-logs")
 		now := reached()
 		if recorded != nil && maps.Equal(now, recorded) {
 			return nil
 		}
-		err := c.update(ctx, func(tx *kv.Tx) error {
+		_, err := commitTo(ctx, store, func(tx *kv.Tx) error {
 			evidence.RecordReached(tx, c.lease(), now)
 			return nil
 		})
@@ -80,7 +80,7 @@ func (c *Catalog) RecordReached(ctx context.Context, reached func() map[int]plac
 	}
 	pause := func() time.Duration { return max(recordEvery, time.Duration(c.mirror.nodes())*recordPerNode) }
 	for wait.Sleep(ctx, pause()) {
-		if err := record(ctx); err != nil && ctx.Err() == nil {
+		if err := record(ctx, unhurried{c.metas}); err != nil && ctx.Err() == nil {
 			slog.Warn("could not record how far this node's logs have come", "error", err)
 		} else {
 			testhook.Wait(ctx, "after-recording-logs")
@@ -88,7 +88,15 @@ func (c *Catalog) RecordReached(ctx context.Context, reached func() map[int]plac
 	}
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastRecordTime)
 	defer cancel()
-	_ = record(last) // the record before stays true
+	_ = record(last, c.metas) // the record before stays true
+}
+
+// unhurried is the kv.Store of a write that nobody waits for.
+type unhurried struct{ *router }
+
+func (u unhurried) Commit(ctx context.Context, c kv.Commit) (kv.Committed, error) {
+	c.Unhurried = true
+	return u.router.Commit(ctx, c)
 }
 
 // Cutoffs returns the peers that this node's earlier processes have undertaken to ignore.

@@ -95,7 +95,9 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 				asked[meta] = true
 				request := metarpc.Request[Req]{From: r.name, Seen: r.witness.get(), Body: req}
 				method.Start(ctx, client, addrs[meta], request, func(reply metarpc.Reply[Resp], err error) { answers <- answer{meta, reply, err} })
-				return
+				if !r.client.Liveness(addrs[meta]).Silent() {
+					return
+				}
 			}
 		}
 	}
@@ -126,6 +128,31 @@ func call[Req, Resp any](ctx context.Context, r *router, method metarpc.Method[R
 				return none, a.err
 			}
 			timer.Reset(pauses.Next())
+		}
+	}
+}
+
+// findServing begins with the first meta to say that it serves. A node that starts is slow to give up on a silent one.
+func (r *router) findServing(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
+	defer cancel()
+	addrs := r.all()
+	serving := make(chan string, len(addrs))
+	for _, addr := range addrs {
+		metarpc.Describe.Start(ctx, r.client, addr, struct{}{}, func(status metarpc.Status, _ error) {
+			if !status.Quorate {
+				serving <- ""
+			} else {
+				serving <- addr
+			}
+		})
+	}
+	for range addrs {
+		if addr := <-serving; addr != "" {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.current = addr
+			return
 		}
 	}
 }

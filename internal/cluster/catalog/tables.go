@@ -28,11 +28,16 @@ func (c *Catalog) CreateTable(ctx context.Context, t *schema.Table) (*schema.Tab
 
 // CreateTableFrom is CreateTable with the first AUTO_INCREMENT value.
 func (c *Catalog) CreateTableFrom(ctx context.Context, t *schema.Table, firstID uint64) (*schema.Table, error) {
-	token := rand.Text()
+	return c.createTable(ctx, rand.Text(), t, firstID, func(*kv.Tx) {})
+}
+
+// createTable does nothing if the token has a receipt. prepare is part of its write.
+func (c *Catalog) createTable(ctx context.Context, token string, t *schema.Table, firstID uint64, prepare func(*kv.Tx)) (*schema.Table, error) {
 	var id uint64
 	var created *schema.Table
 	create := func(tx *kv.Tx) (err error) {
 		id, err = receipts.Once(tx, token, func() (uint64, error) {
+			prepare(tx)
 			id, err := tables.Create(tx, t)
 			tables.StartIDs(tx, id, firstID)
 			return uint64(id), cmp.Or(heldIn(ctx).Check(tx), err)

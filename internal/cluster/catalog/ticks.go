@@ -9,7 +9,9 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/placement"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -40,6 +42,34 @@ func (c *Catalog) Board(ctx context.Context, tick Job, members []fence.Member) (
 		return boarding, err
 	}
 	return boarding, <-noted
+}
+
+// TicketOf returns the number that Board will give the rows of a batch with no record.
+func (c *Catalog) TicketOf(ctx context.Context, m fence.Member) (mvcc.Timestamp, error) {
+	if m.Place == "" {
+		return m.Record.Sent, nil
+	}
+	isOwn := func(t *order.Ticket) bool { return t.ID == string(m.Place) }
+	for refreshed := false; ; refreshed = true {
+		queue := c.mirror.state.Load().Queue
+		if i := slices.IndexFunc(queue, isOwn); i >= 0 {
+			return queue[i].Number, nil
+		} else if refreshed {
+			return 0, nil // Board will say what has become of it
+		} else if err := c.refresh(ctx); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// UnfinishedImports counts those of a table that this node knows to be jobs.
+func (c *Catalog) UnfinishedImports(table schema.TableID) (count int) {
+	for _, job := range c.mirror.state.Load().Jobs {
+		if job.Kind == Import && job.Table == table && !job.Ended() {
+			count++
+		}
+	}
+	return count
 }
 
 // PublishTick is fence.PublishTick. After fault.Undecided the tick may have been published.

@@ -66,7 +66,7 @@ func (c *Catalog) fetchStamps(requests []stampRequest) ([]stamp, error) {
 			request.Locks = append(request.Locks, r.locks)
 		}
 	}
-	got, err := call(c.life, c.metas, metarpc.Timestamps, request, hedgeAfter/2) // so that it waits at another meta when an election ends
+	got, err := call(c.UntilIsolated(), c.metas, metarpc.Timestamps, request, hedgeAfter/2) // so that it waits at another meta when an election ends
 	if err != nil {
 		return nil, err
 	}

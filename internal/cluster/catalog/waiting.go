@@ -48,14 +48,18 @@ func backOff(ctx context.Context, losing time.Duration) {
 	wait.Sleep(ctx, rand.N(min(losing, longest)+1))
 }
 
-// WhileRunning sleeps for as long as this node's copy shows a job as running. That takes a quarter of Await's stack.
-func (c *Catalog) WhileRunning(ctx context.Context, id uint64) {
+// WhileRunning sleeps for as long as this node's copy shows a job as running. That takes a fraction of Await's stack.
+// Like Await, it gives up if it cannot reach the metas.
+func (c *Catalog) WhileRunning(ctx context.Context, id uint64) error {
 	for state := c.mirror.state.Load(); ctx.Err() == nil && state.Runs(id); state = c.mirror.state.Load() {
 		select {
 		case <-c.mirror.changeOf(fence.JobKey(id), state):
+		case <-c.mirror.lost.Receive():
+			return errNoMetas
 		case <-ctx.Done():
 		}
 	}
+	return context.Cause(ctx)
 }
 
 // Await returns a job once it has ended. Like any call, it gives up if it cannot reach the metas.

@@ -157,7 +157,7 @@ func sparingFounder(metas []metarpc.Status, missing []string) string {
 }
 
 // How long metas wait for one that they can do without: if all have restarted, and if they have marks.
-const missedFor, markedWait = deadline.MissingMeta, 5 * time.Second
+const missedFor, markedWait = deadline.MissingMeta, 2 * time.Second
 
 // missed remembers since when each meta has not answered this one's surveys.
 type missed map[string]time.Time

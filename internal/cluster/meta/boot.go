@@ -63,7 +63,7 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 	if own.Damage != "" {
 		slog.Error("this meta's copy of the catalog is damaged, and will not be used", "error", own.Damage)
 	}
-	foreign, spares, silence := false, s.status().Spares, missed{}
+	foreign, spares, silence := false, s.status().Spares, s.unheard
 	if own.Damage != "" || slices.ContainsFunc(spares, func(name string) bool { return own.Members[s.raftURLs()[name]] != 0 }) {
 		spares = nil // one of them was being admitted as the session ended
 	}
@@ -78,7 +78,7 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 			return start{}, err
 		}
 		surveyed := s.roster.Load().Version
-		metas := s.survey(ctx)
+		metas := s.surveyInOutage(ctx)
 		if outdated, err := s.adoptNewest(metas, surveyed); err != nil {
 			return start{}, err
 		} else if outdated {
@@ -129,7 +129,7 @@ func (s *server) awaitStart(ctx context.Context) (start, error) {
 		if chosen == s.Name && s.listed() && !slices.ContainsFunc(metas, hasRight) {
 			// It says so before it looks again, so of two that choose themselves at most one finds the other waiting.
 			s.setPhase(metarpc.Status{Phase: metarpc.Starting})
-			if slices.EqualFunc(metas, s.survey(ctx), s.stillWaits) {
+			if slices.EqualFunc(metas, s.surveyInOutage(ctx), s.stillWaits) {
 				how, err := s.found(own.Log, metas)
 				how.forsakes = s.forsakes(own, metas)
 				if byMarks {

@@ -57,6 +57,8 @@ func (s *server) handle(calls *wire.Server) {
 	elected(s, calls, metarpc.Timestamps, (*term).timestamps)
 	elected(s, calls, metarpc.Sync, (*term).sync)
 	elected(s, calls, metarpc.MomentAt, (*term).momentAt)
+	elected(s, calls, metarpc.FirstSeeing, (*term).firstSeeing)
+	elected(s, calls, metarpc.LatestMoment, (*term).latestMoment)
 	elected(s, calls, metarpc.TimeEnds, (*term).timeEnds)
 	elected(s, calls, metarpc.GatherConfirmed, (*term).gatherConfirmed)
 	elected(s, calls, metarpc.HaveNoted, (*term).haveNoted)

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"slices"
 	"testing"
 	"time"
 	"unicode"
@@ -16,7 +17,8 @@ const ms = time.Millisecond
 
 type polls struct {
 	chart
-	nodes map[placement.NodeID]placement.Node
+	nodes  map[placement.NodeID]placement.Node
+	rested time.Duration
 }
 
 // round has each node poll so many times with its lag, and returns the nodes that are then slow.
@@ -28,7 +30,7 @@ func (p *polls) round(times int, lags ...time.Duration) (slow []placement.NodeID
 		id, now := placement.NodeID(i+1), time.Now()
 		p.nodes[id] = placement.Node{ID: id, Live: true, Slow: p.nodes[id].Slow}
 		for n := 0; n < times && lag > 0; n++ {
-			poll := metarpc.Poll{Lease: topology.Lease{Node: id}}
+			poll := metarpc.Poll{Lease: topology.Lease{Node: id}, Rested: p.rested}
 			p.polled(poll, 0, now)
 			p.answered(poll.Lease, now)
 			p.polled(poll, 0, now.Add(lag))
@@ -129,4 +131,15 @@ func TestANodesOwnWordOnItsLinkMakesItSlow(t *testing.T) {
 	e.vitals[2] = vitals{poll: metarpc.Poll{SlowLink: true}, expires: time.Second}
 	verdicts, _ := diagnose(e)
 	require.Equal(t, map[placement.NodeID]health{1: {live: true}, 2: {live: true, slow: true}, 3: {live: true}}, verdicts)
+}
+
+// On 400 nodes a rest is longer than manyLag. Those that had yet to outlive a few were called slow, which changed the map again.
+func TestARestAfterAChangeOfTheMapIsNoLag(t *testing.T) {
+	const nodes, rest = 400, 400 * ms
+	p := &polls{rested: rest}
+	require.Empty(t, p.round(9, slices.Repeat([]time.Duration{rest + ms}, nodes)...))
+	p.rested = 0
+	require.Empty(t, p.round(5, slices.Repeat([]time.Duration{ms}, nodes*2/3)...))
+	p.rested = rest
+	require.Len(t, p.round(5, rest+time.Second), 1, "one that is late besides")
 }

@@ -41,7 +41,9 @@ type housekeeper struct {
 	labelsTrimmedAt time.Duration
 	// pastTrimmedAt is the Elapsed time at which this term last trimmed the log of the past, or 0.
 	pastTrimmedAt time.Duration
-	wasShort      bool
+	// rejectsTrimmedAt is the like for imports' bad rows.
+	rejectsTrimmedAt time.Duration
+	wasShort         bool
 }
 
 func (h *housekeeper) elapsed() time.Duration { return h.began + h.clock.now() }
@@ -72,7 +74,19 @@ func (h *housekeeper) collectGarbage(state *fence.State) error {
 	// Nodes may still go by the Floor before this one.
 	compactTo := min(min(floor, state.SafePoints.Floor).Revision(), ago(min(lag, historyAge)))
 	return errors.Join(h.compact(compactTo), h.dropReceipts(ago(receiptAge)),
-		h.trimHistory(), h.trimBadRows(), h.trimLabels(now), h.trimPast(now, reach), h.trimSkips(floor))
+		h.trimHistory(), h.trimBadRows(), h.trimRejects(now), h.trimLabels(now), h.trimPast(now, reach), h.trimSkips(floor), h.dropOrphans())
+}
+
+// dropOrphans drops the temporary tables of the sessions that were lost with their nodes.
+func (h *housekeeper) dropOrphans() error {
+	databases, err := result(h.term, fence.OrphanedTemporaries)
+	for i := 0; i < len(databases) && err == nil; i++ {
+		err = h.update(func(tx *kv.Tx) error {
+			fence.DropTemporary(tx, databases[i], time.Now())
+			return nil
+		})
+	}
+	return err
 }
 
 func (h *housekeeper) trimSkips(floor mvcc.Timestamp) error {
@@ -205,6 +219,22 @@ func (h *housekeeper) trimBadRows() error {
 	jobs := fence.SurplusBadRows(h.store.verifier.sizes(fence.Blobs), int(quota()/badRowsShare))
 	return inBatches(h.term, jobs, func(tx *kv.Tx, job uint64) error {
 		fence.DropBadRows(tx, job)
+		return nil
+	})
+}
+
+func (h *housekeeper) trimRejects(now time.Duration) error {
+	const every = 10 * time.Minute
+	if h.rejectsTrimmedAt != 0 && now < h.rejectsTrimmedAt+every {
+		return nil
+	}
+	h.rejectsTrimmedAt = now
+	jobs, err := result(h.term, func(tx *kv.Tx) []uint64 { return fence.OldRejects(tx, time.Now()) })
+	if err != nil {
+		return err
+	}
+	return inBatches(h.term, jobs, func(tx *kv.Tx, job uint64) error {
+		fence.ForgetRejects(tx, job)
 		return nil
 	})
 }

@@ -1,14 +1,3 @@
-// Package meta is the catalog's server: embedded etcd, and the controllers of the elected one.
-//
-// A meta goes through three stages, and back to the first when it loses the others:
-//
-//  1. It waits, without etcd, since it cannot tell that its disk is not old (boot.go),
-//     and checks that its copy is whole (inspect.go).
-//  2. It runs a session of etcd, and relays the nodes' calls to the leader (session.go).
-//     It stops as soon as it finds its database damaged (scrub.go).
-//  3. While it is etcd's leader it serves a term: timestamps, leases, placement (term.go).
-//
-// Nodes never talk to etcd, which listens only for its peers.
 package meta
 
 import (
@@ -99,6 +88,8 @@ type server struct {
 	stopping  atomic.Bool
 	// lastMembers has, by name, the last id that each meta was seen to have in etcd.
 	lastMembers sync.Map
+	// unheard is kept by a session without a leader, and then by the wait that follows it.
+	unheard missed
 	// accused is the leader's address while this meta finds it slow.
 	accused atomic.Value
 
@@ -172,7 +163,7 @@ func newServer(config Config) (*server, *wire.Server, error) {
 		return nil, nil, err
 	}
 	s := &server{Config: config, client: wire.NewClientOn(config.Network, tls), relays: semaphore.NewWeighted(maxRelays)}
-	s.self.Phase = metarpc.Starting
+	s.self.Phase, s.unheard = metarpc.Starting, missed{}
 	if err := s.loadRoster(); err != nil {
 		return nil, nil, err
 	}
@@ -243,14 +234,25 @@ func (s *server) status() metarpc.Status {
 }
 
 // survey asks every meta for its status, this one too, and returns them in order of name.
-func (s *server) survey(ctx context.Context) []metarpc.Status {
+func (s *server) survey(ctx context.Context) []metarpc.Status { return s.surveyBy(ctx, metarpc.Ask) }
+
+// surveyInOutage is for the steps that every statement may be waiting for. A meta that was given up gets its full
+// time, since its silence alone lets the others go on without its copy.
+func (s *server) surveyInOutage(ctx context.Context) []metarpc.Status {
+	if len(s.excused()) > 0 {
+		return s.survey(ctx)
+	}
+	return s.surveyBy(ctx, metarpc.AskThoseAround)
+}
+
+func (s *server) surveyBy(ctx context.Context, ask func(context.Context, *wire.Client, []string) []metarpc.Status) []metarpc.Status {
 	peers := s.peers()
 	names := slices.Sorted(maps.Keys(peers))
 	addrs := make([]string, len(names))
 	for i, name := range names {
 		addrs[i] = peers[name]
 	}
-	all := metarpc.Ask(ctx, s.client, addrs)
+	all := ask(ctx, s.client, addrs)
 	for i, name := range names {
 		if all[i].Live && all[i].Name != name {
 			slog.Error("another meta answers at this address", "address", addrs[i], "want", name, "got", all[i].Name)

@@ -212,6 +212,24 @@ func (t *term) momentAt(ctx context.Context, micros int64) (metarpc.Moment, erro
 	})
 }
 
+func (t *term) latestMoment(ctx context.Context, _ struct{}) (past.Moment, error) {
+	if _, err := t.timestamps(ctx, metarpc.StampRequest{}); err != nil {
+		return past.Moment{}, err
+	}
+	recent, _ := t.oracle.moments.unsaved(false)
+	latest := recent.List[len(recent.List)-1]
+	latest.Time = max(latest.Time, recent.Through-1) // the next may yet come within this microsecond
+	return latest, nil
+}
+
+func (t *term) firstSeeing(ctx context.Context, from past.Moment) (int64, error) {
+	if _, err := t.timestamps(ctx, metarpc.StampRequest{}); err != nil {
+		return 0, err
+	}
+	recent, _ := t.oracle.moments.unsaved(false)
+	return result(t, func(tx *kv.Tx) int64 { return past.FirstSeeing(tx, recent, from.At, from.Time) })
+}
+
 func (t *term) timeEnds(ctx context.Context, ends []fence.End) ([]int64, error) {
 	// This gives every change so far its moment.
 	if _, err := t.timestamps(ctx, metarpc.StampRequest{}); err != nil {

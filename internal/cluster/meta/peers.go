@@ -218,7 +218,7 @@ func (s *server) giveUp(ctx context.Context, name string, outdated func() bool) 
 // too many of its members are waiting. They wait for this meta to join them.
 // It also returns if the others have a leader that never calls this etcd, which may have an id that nobody knows.
 func (s *session) watchPeers(ctx context.Context) {
-	silence := missed{}
+	silence := s.unheard
 	for led := time.Now(); ; {
 		select {
 		case <-ctx.Done():
@@ -239,7 +239,7 @@ func (s *session) watchPeers(ctx context.Context) {
 			clear(silence)
 		} else if time.Since(led) <= leaderlessFor {
 			continue
-		} else if metas := s.survey(ctx); (voting || !slices.ContainsFunc(metas, isQuorate)) && quorumLost(metas, s.voters(), s.excused()) {
+		} else if metas := s.surveyInOutage(ctx); (voting || !slices.ContainsFunc(metas, isQuorate)) && quorumLost(metas, s.voters(), s.excused()) {
 			slog.Warn("a majority of the metas has restarted: stopping etcd to compare disks with them")
 			return
 		} else if voting && s.marksMayDo(metas, silence.note(metas, markedWait)) {

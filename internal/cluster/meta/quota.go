@@ -31,6 +31,9 @@ func quota() int64 {
 // commit serves a node's write. It fails with NoSpace, and writes nothing, if that adds to a plan
 // while the catalog is full, or to bad rows while it is half full. So bad rows leave room for plans.
 func (t *term) commit(ctx context.Context, c kv.Commit) (kv.Committed, error) {
+	if c.Unhurried && !awaitBeat(ctx, t.ExpectNodes) {
+		return kv.Committed{}, classify(ctx.Err())
+	}
 	for _, write := range c.Writes {
 		blob, ok := fence.BlobOf(write.Key)
 		if !ok || write.Value == nil {

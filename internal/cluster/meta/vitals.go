@@ -30,7 +30,7 @@ type vitals struct {
 	// expires is by the term's clock, and heardAt by the chart's.
 	expires, heardAt time.Duration
 	answeredAt       time.Time
-	// A node polls again as soon as it has an answer, so the gap is a round trip through its link and its processor.
+	// A node polls again once it has an answer and has rested, so the rest of the gap is a round trip through its link and its processor.
 	lags [lagSamples]time.Duration // the latest first
 }
 
@@ -72,7 +72,7 @@ func (c *chart) polled(poll metarpc.Poll, now time.Duration, at time.Time) (numb
 		return v.polls, false
 	}
 	copy(v.lags[1:], v.lags[:])
-	v.lags[0], v.answeredAt = at.Sub(v.answeredAt), time.Time{}
+	v.lags[0], v.answeredAt = max(at.Sub(v.answeredAt)-poll.Rested, time.Microsecond), time.Time{} // 0 stands for none
 	return v.polls, c.bar > 0 && v.lags[0] >= c.bar
 }
 

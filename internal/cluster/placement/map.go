@@ -1,5 +1,3 @@
-// Package placement says which nodes hold each shard, and works out which should.
-// It does no I/O: the elected meta stores its answers, and the shards' leaders act on them.
 package placement
 
 import (

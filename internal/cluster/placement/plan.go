@@ -11,7 +11,7 @@ const movesPerPlan = 256
 
 // First returns the targets of a new cluster's shards. Nodes form fixed groups of
 // three, so that few pairs of failures share a shard. Those left over then take
-// their share as added nodes do. At least one node must be Eligible.
+// their share: see seatLeftOver. At least one node must be Eligible.
 //
 // The result has a target for each shard, with its leader first. It depends only
 // on the arguments, and Plan finds nothing to change in it.
@@ -22,14 +22,20 @@ func First(nodes map[NodeID]Node, shards int) [][]NodeID { return place(&Map{Nod
 func Added(old *Map, shards int) [][]NodeID { return place(old, shards, old.WantedCopies()) }
 
 func place(old *Map, shards, leastCopies int) (targets [][]NodeID) {
-	groups := newPlan(old).groups()
+	p := newPlan(old)
+	groups := p.groups()
 	if len(groups) == 0 || len(groups[0]) < leastCopies {
 		return nil
 	}
-	m := &Map{Nodes: old.Nodes, Shards: slices.Clone(old.Shards), Scale: old.Scale}
 	for i := range shards - len(old.Shards) {
 		group, turn := groups[i%len(groups)], i/len(groups)
-		m.Shards = append(m.Shards, Shard{Target: slices.Concat(group[turn%len(group):], group[:turn%len(group)])})
+		p.targets = append(p.targets, nil)
+		p.set(i, slices.Concat(group[turn%len(group):], group[:turn%len(group)]))
+	}
+	p.seatLeftOver(groups)
+	m := &Map{Nodes: old.Nodes, Shards: slices.Clone(old.Shards), Scale: old.Scale}
+	for _, target := range p.targets {
+		m.Shards = append(m.Shards, Shard{Target: target})
 	}
 	for changes := Plan(m); len(changes) > 0; changes = Plan(m) {
 		for shard, target := range changes {

@@ -43,11 +43,11 @@ func Collator(name string) func(dst, text []byte) []byte {
 	if name == "" {
 		return appendEscaped
 	}
-	return collations[name]().appendKey
+	return collations[schema.Twin(name)]().appendKey
 }
 
 // Pads reports whether the named collation compares texts as if spaces followed them.
-func Pads(name string) bool { return name != "" && collations[name]().padSpace }
+func Pads(name string) bool { return name != "" && collations[schema.Twin(name)]().padSpace }
 
 // OrderKey is equal for two texts when their stored keys are, and sorts as MySQL does. If the collation Pads,
 // "a" comes after "a\t", since a tab is below a space. In stored keys it comes before.

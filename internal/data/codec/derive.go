@@ -44,8 +44,12 @@ func (c *Table) AddAsInserted(made *columns.Scratch, position int, from *columns
 		return
 	}
 	const growth = 2 // if every byte is escaped
-	room := growth*columns.LensOf(from.Cells).Total/max(len(from.Cells), 1) + growth
+	lens := columns.LensOf(from.Cells)
+	room := growth*lens.Total/max(len(from.Cells), 1) + growth + columns.Slack
 	made.AddMany(len(from.Cells), room, func(text []byte, at uint32, keys []columns.Cell) int {
+		if lens.Least > 0 && lens.Most <= 1+maxSmall && copyUnescaped(text, at, keys, from) {
+			return len(keys)
+		}
 		text = text[:at]
 		for i, cell := range from.Cells {
 			if stored := cell.In(from.Text); stored[0] == nullTag {
@@ -57,6 +61,30 @@ func (c *Table) AddAsInserted(made *columns.Scratch, position int, from *columns
 		}
 		return len(keys)
 	})
+}
+
+// copyUnescaped is appendEscaped for cells whose lengths take one byte. It reports false if a byte needs an escape.
+func copyUnescaped(dst []byte, at uint32, keys []columns.Cell, from *columns.Column) bool {
+	const plain = 0xFF // holds the place of each key's last byte
+	text, cells, start := from.Text, from.Cells[:len(keys)], at
+	for i, cell := range cells {
+		columns.CopyCell(dst, at, text, columns.Cell{At: cell.At + 1, Len: cell.Len - 1})
+		keys[i], at = columns.Cell{At: at, Len: cell.Len}, at+cell.Len
+		dst[at-1] = plain
+	}
+	for escaped := range byte(firstPlain) {
+		if bytes.IndexByte(dst[start:at], escaped) >= 0 {
+			return false
+		}
+	}
+	for i, key := range keys {
+		last := byte(terminator)
+		if text[cells[i].At] == nullTag {
+			last = nullTag
+		}
+		dst[key.End()-1] = last
+	}
+	return true
 }
 
 // InKeys returns a column of n rows as keys have it, in the given memory. It is for checking a Deriver, which must not use it.

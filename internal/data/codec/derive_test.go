@@ -21,11 +21,15 @@ func TestAColumnInKeysIsEachCellInAKey(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		var stored, made columns.Scratch
 		stored.Reset()
-		n, longest := 1+r.IntN(40), []int{3, 70, 300}[r.IntN(3)]
+		n, longest := 1+r.IntN(40), []int{3, 70, 193, 300}[r.IntN(4)]
+		oneInLow := []int{80, n * longest}[r.IntN(2)]
 		for range n {
 			value := Value{Null: r.IntN(5) == 0, Bytes: make([]byte, r.IntN(longest))}
 			for i := range value.Bytes {
-				value.Bytes[i] = byte(r.Uint32())
+				value.Bytes[i] = byte(firstPlain + r.IntN(256-firstPlain))
+				if r.IntN(oneInLow) == 0 {
+					value.Bytes[i] = byte(r.IntN(firstPlain))
+				}
 			}
 			stored.Add(table.fields[1].appendValue(stored.Text, &value))
 		}

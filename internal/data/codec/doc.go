@@ -33,4 +33,16 @@
 // spaces first. utf8mb4_0900_ai_ci and utf8mb4_unicode_ci skip combining accents and expand ß and ligatures.
 // The weights are go-mysql-server's, with further expansions in the folder expansions. Neither may ever change.
 // Columns from before 0.5.0 expand a few characters more than MySQL does: see schema.Type.HasOldWeights.
+//
+// # Shards and hidden keys
+//
+// An entry's shard is xxh3_64(column values) × shards >> 64. The numbers of a key's prefix are big-endian, and its ids
+// are never reused: TRUNCATE gives the table a new one. A table with no primary key gets a hidden one of two integers:
+// a timestamp of the transaction or import that wrote the row, and a number within it.
+//
+// # Rows
+//
+// A row's value holds its columns in the order in which they were added. It leaves out the primary key's, except floats
+// and collated text, whose keys do not give the value back. After ADD COLUMN an old row ends early, and the table's
+// definition keeps the value that it reads as. After DROP COLUMN new rows hold a NULL there.
 package codec

@@ -69,6 +69,11 @@ func (c *Table) OriginConstraints(origins schema.OriginSet) []columns.Constraint
 	return []columns.Constraint{{Field: c.provenanceAt, Interval: bounds}}
 }
 
+// MovedConstraints lets a scan skip the rows that have their first key, since NULL has no rank.
+func (c *Table) MovedConstraints() []columns.Constraint {
+	return []columns.Constraint{{Field: c.provenanceAt + 2, Interval: columns.Everything}}
+}
+
 // provenanceLen is how many bytes of a row's value those columns take.
 func (c *Table) provenanceLen(value []byte) (size int) {
 	for i := 0; i < len(c.stored) && len(value) > 0; i++ {

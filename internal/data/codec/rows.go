@@ -67,3 +67,17 @@ func (r *RowReader) Extremes(dst []int, rows *columns.Batch) (_ []int, known boo
 	}
 	return dst, true
 }
+
+// Corners makes two rows that have the least and the greatest value of each of its columns within some bounds, and
+// nothing else. It reports false unless those are known, and are numbers. Bounds say nothing of NULLs.
+func (r *RowReader) Corners(rows *columns.Batch, layout columns.Layout, bounds *columns.Bounds) (known bool) {
+	rows.Reset(layout, 2)
+	for _, s := range r.sources {
+		c, ranks := &rows.Columns[s.column], bounds.Of(layout, s.column)
+		if !columns.Numeric(c.Field) || ranks == columns.Everything || ranks == columns.Nothing {
+			return false
+		}
+		c.Numbers = []int64{ranks.Least, ranks.Most}
+	}
+	return true
+}

@@ -178,6 +178,16 @@ func intervalAt(intervals []Interval, field int) Interval {
 	return Everything
 }
 
+// Of returns the interval of one column of a layout's batches.
+func (b *Bounds) Of(layout Layout, column int) Interval {
+	if column >= len(layout.Key) {
+		return intervalAt(b.Payload, column-len(layout.Key))
+	} else if !bytes.HasPrefix(b.KeyLayout, layout.Key[:column+1]) {
+		return Everything
+	}
+	return intervalAt(b.Key, column)
+}
+
 // MayShareKeys reports whether an entry within b could have the key of one within other.
 func (b *Bounds) MayShareKeys(other *Bounds) bool {
 	if !bytes.Equal(b.KeyLayout, other.KeyLayout) { // 0.3 cut collated keys in other places

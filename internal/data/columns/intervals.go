@@ -35,6 +35,12 @@ func (s Intervals) from(rank int64) Intervals {
 	return s[sort.Search(len(s), func(i int) bool { return s[i].Most >= rank }):]
 }
 
+// Touching returns those that overlap an interval, whole. They share the set's memory.
+func (s Intervals) Touching(other Interval) Intervals {
+	s = s.from(other.Least)
+	return s[:sort.Search(len(s), func(i int) bool { return s[i].Least > other.Most })]
+}
+
 // Overlaps reports whether the set has a rank of an interval.
 func (s Intervals) Overlaps(other Interval) bool {
 	s = s.from(other.Least)

@@ -6,7 +6,6 @@ import (
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/parquet-go/parquet-go/bloom"
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
@@ -79,12 +78,13 @@ func (c *filterCheck) page(prefix []byte, key []columns.Column, entries int) (er
 			return damaged("%w: a reader hashes %.64x otherwise", ErrFilter, keys.key(from))
 		}
 		isLater := func(i int) bool { return bytes.Compare(keys.key(from+1+i), c.bound) > 0 }
-		filter := bloom.MakeSplitBlockFilter(c.filter)
-		for to := from + 1 + sort.Search(entries-from-1, isLater); from < to; from++ {
-			if len(filter) > 0 && !filter.Check(hashes[from]) {
+		to := from + 1 + sort.Search(entries-from-1, isLater)
+		if len(c.filter) > 0 {
+			if from += untilAnswer(false, c.filter, hashes[from:to]); from < to {
 				return damaged("%w: %.64x", ErrFilter, keys.key(from))
 			}
 		}
+		from = to
 	}
 	return nil
 }

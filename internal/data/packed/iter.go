@@ -24,6 +24,7 @@ type Iter struct {
 	runs           Runs
 	only           pages.Fields
 	where          []columns.Constraint
+	known          func(*columns.Bounds) bool
 	snapshot       *mvcc.Snapshot
 	everyCopy      bool
 	// external is set if records reads a file outside any store, and so cannot be cloned.
@@ -153,7 +154,7 @@ func (it *Iter) enter(prefix []byte) {
 	if it.plain == nil {
 		lanes = it.runs.Of(prefix)
 	}
-	lanes, it.retiring.seen = it.unretired(allowing(lanes, it.where)), it.retirementsOf(prefix)
+	lanes, it.retiring.seen = it.unretired(it.allowing(lanes)), it.retirementsOf(prefix)
 	if len(lanes) > 0 && !it.openRecords() {
 		return
 	}

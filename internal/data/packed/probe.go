@@ -102,21 +102,31 @@ type Prober struct {
 	// newest has, for each key, the newest packed entry that has been found.
 	newest []packedEntry
 	hits   []Hit
+	// guesses is as Guess says.
+	guesses bool
 }
+
+// Guess has Hits go by the filters alone, and so name some keys that the index lacks. That is for a caller who expects
+// to find most of its keys, and will read their pages anyway.
+func (p *Prober) Guess() { p.guesses = true }
 
 // laneProber has an iterator for pages and one for filters, so that each can read ahead.
 // They are made when first needed, and most lanes of small runs need neither.
 type laneProber struct {
 	pages, filters *place
 	store          *pebble.Iterator
+	guesses        bool
 }
 
 func newLaneProber(lane Lane, store *pebble.Iterator) laneProber {
 	return laneProber{pages: newPlace(lane, nil, nil), filters: newPlace(lane, nil, nil), store: store}
 }
 
-// has leaves pages at a key that has passed the run's filter, if it is there.
+// has leaves pages at a key that has passed the run's filter, if it is there. One that guesses reads no page.
 func (l laneProber) has(run *Run, keys *Keys, i int) bool {
+	if l.guesses {
+		return true
+	}
 	p, key := l.pages, keys.key(i)
 	if p.run >= 0 && p.at+1 < p.page.Len() && bytes.Equal(p.page.Key(p.at+1), key) { // as when a night comes again
 		p.at++
@@ -136,6 +146,9 @@ func (l laneProber) equip(p *place) bool {
 // sparseKeys is the entries of a lane for each key asked, from which it is faster to read only the filters that
 // are needed. Below it about a quarter are, and one long read costs less than so many short ones.
 const sparseKeys = 4 * filterKeys
+
+// denseHits in one filter reach most of the blocks that it covers, which are then best read as in a scan.
+const denseHits = 4
 
 // NewProber probes what it would read of the index from lo up to hi, and leaves it as it is.
 func (it *Iter) NewProber(lo, hi []byte, unions []*Union, unreadable func(*Union, error)) (_ *Prober, err error) {
@@ -193,6 +206,8 @@ type packedEntry struct {
 	run     *Run
 	version mvcc.Timestamp
 	retired bool
+	// rivalled marks a guess that another run may have the key too.
+	rivalled bool
 }
 
 func (e packedEntry) age() age { return age{e.version, e.run.Deletes()} }
@@ -219,7 +234,7 @@ func (p *Prober) Hits(
 			plain = plain[1:]
 		}
 		isPacked := len(p.newest) > 0 && p.newest[i].run != nil
-		if isPacked && decides(p.newest[i].version) {
+		if isPacked && !p.newest[i].rivalled && (p.guesses || decides(p.newest[i].version)) {
 			hit.Run = p.newest[i].run
 		}
 		if isPlain || isPacked && (hit.Run == nil || !hit.Run.Deletes() && !p.newest[i].retired) {
@@ -256,16 +271,23 @@ func (p *Prober) findNewest(ctx context.Context, g *laneGroup, all *Keys) error 
 		if len(p.newest) == 0 { // most imports never get here
 			clear(columns.Resize(&p.newest, len(all.Bare)))
 		}
-		if p.newest[i].run == nil || found.age().compare(p.newest[i].age()) < 0 {
+		if p.newest[i].run != nil && p.guesses {
+			p.newest[i].rivalled = true
+		} else if p.newest[i].run == nil || found.age().compare(p.newest[i].age()) < 0 {
 			p.newest[i] = found
 		}
 	}
 	return p.askGroup(ctx, g, all, keys, func(l laneProber, asked *Keys, matches []match) error {
+		l.guesses = p.guesses
 		return l.eachShared(asked, func(i int, run *Run) (more bool) {
 			if matches != nil {
 				i = matches[i].key
 			}
-			note(i, packedEntry{run, l.pages.version(), l.pages.retiredSince() != 0})
+			found := packedEntry{run: run} // with no version, it leaves the key undecided
+			if !p.guesses {
+				found.version, found.retired = l.pages.version(), l.pages.retiredSince() != 0
+			}
+			note(i, found)
 			return true
 		})
 	})
@@ -291,9 +313,12 @@ func (l laneProber) eachShared(keys *Keys, visit func(i int, in *Run) (more bool
 			break
 		}
 		filter, bound := l.filters.filter(lane[run], keys.key(from))
+		falseHits := 0
 		for to := upTo(bound, 1); from < to && l.filters.err == nil; from++ {
-			if len(filter) > 0 && !(mvcc.Filter{}).Has(filter, keys.Hashes[from]) {
-				continue
+			if len(filter) > 0 {
+				if from += untilAnswer(true, filter, keys.Hashes[from:to]); from == to {
+					break
+				}
 			}
 			if l.has(lane[run], keys, from) {
 				if !visit(from, lane[run]) {
@@ -301,8 +326,11 @@ func (l laneProber) eachShared(keys *Keys, visit func(i int, in *Run) (more bool
 					break
 				}
 			} else if len(filter) > 0 {
-				l.pages.stopReadingAhead()
+				falseHits++
 			}
+		}
+		if falseHits > 0 && falseHits < denseHits {
+			l.pages.stopReadingAhead()
 		}
 		if entries > sparseKeys*int64(len(keys.Bare)) {
 			l.filters.stopReadingAhead()

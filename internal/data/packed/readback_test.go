@@ -69,8 +69,9 @@ func TestRunThatWouldMisleadAReaderIsRefused(t *testing.T) {
 		"a range deletion": func(w *Writer) error {
 			return w.sst.(*sstable.Writer).DeleteRange(mvcc.Bare([]byte("a")), mvcc.Bare([]byte("z")))
 		},
-		"a key out of order": func(w *Writer) error { return w.Add([]byte("key19999"), nil) },
-		"a narrow head":      func(w *Writer) error { w.run.First = []byte("key1"); return nil },
+		"a key out of order":        func(w *Writer) error { return w.Add([]byte("key19999"), nil) },
+		"a narrow head":             func(w *Writer) error { w.run.First = []byte("key1"); return nil },
+		"a filter that lacks a key": func(w *Writer) error { w.hashes[len(w.hashes)/2]++; return nil },
 		"a misplaced page": func(w *Writer) error {
 			w.page.Add([]byte("key3"), nil)
 			w.run.Entries++

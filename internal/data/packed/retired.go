@@ -54,6 +54,8 @@ type Retirement struct {
 	Version, UpTo mvcc.Timestamp
 	Field         RowField
 	Ranks         columns.Intervals
+	// Reason is kept for whoever checks it.
+	Reason []byte `cbor:",omitempty"`
 }
 
 // MayEnd reports whether it may end an entry of a run.
@@ -149,18 +151,56 @@ func (it *Iter) unretired(lanes []Lane) (left []Lane) {
 		return lanes
 	}
 	seen := it.retirementsOf(lanes[0][0].Prefix())
-	ended := func(run *Run) bool {
-		return slices.ContainsFunc(seen, func(r *Retirement) bool { return r.EndsAll(run) })
+	if len(seen) == 0 {
+		return lanes
 	}
+	search := newEndSearch(seen)
 	for _, lane := range lanes {
-		if slices.ContainsFunc(lane, ended) {
-			lane = slices.DeleteFunc(slices.Clone(lane), ended)
+		if first := slices.IndexFunc(lane, search.isEnded); first >= 0 {
+			lane = append(slices.Clone(lane[:first]), slices.DeleteFunc(slices.Clone(lane[first+1:]), search.isEnded)...)
 		}
 		if len(lane) > 0 {
 			left = append(left, lane)
 		}
 	}
 	return left
+}
+
+// endSearch finds the runs that some retirements of one index end. Every read does so, and a long retention keeps
+// thousands of both, so it seldom tries each pair: the runs that are left mostly lie beyond all retirements, and the
+// others come in the order of theirs, or in its reverse.
+type endSearch struct {
+	among []*Retirement
+	hull  columns.Interval
+	// last is the one that has ended a run last, and tries counts the pairs that were tried.
+	last, tries int
+}
+
+func newEndSearch(among []*Retirement) endSearch {
+	s := endSearch{among: among, hull: columns.Nothing}
+	for _, r := range among {
+		hull := r.Ranks.Hull()
+		s.hull = columns.Interval{Least: min(s.hull.Least, hull.Least), Most: max(s.hull.Most, hull.Most)}
+	}
+	return s
+}
+
+func (s *endSearch) isEnded(run *Run) bool {
+	if bounds := s.among[0].Field.boundsIn(run); run.Deletes() || bounds.Least < s.hull.Least || bounds.Most > s.hull.Most {
+		return false
+	}
+	for n := range s.among {
+		step := (n + 1) / 2
+		if n%2 == 0 {
+			step = len(s.among) - step
+		}
+		i := (s.last + step) % len(s.among)
+		if s.tries++; s.among[i].EndsAll(run) {
+			s.last = i
+			return true
+		}
+	}
+	return false
 }
 
 // RetiredAt returns the version of the load that has retired the entry, or 0.
@@ -181,6 +221,19 @@ func (it *Iter) RetiredAt() mvcc.Timestamp {
 		return 0
 	}
 	return it.retiring.of(source.key, payload, source.version)
+}
+
+// RetiredPayload returns what an entry had before it was retired. It is valid until it moves.
+func (it *Iter) RetiredPayload() ([]byte, error) {
+	if p := it.sources[0].place; p != nil {
+		return p.payload(p.at)
+	}
+	value, err := it.plain.ValueAndErr()
+	if err != nil {
+		return nil, err
+	}
+	payload, _ := it.retiring.decode(value)
+	return payload, nil
 }
 
 // retiredSince is RetiredAt for the entry that it is at.

@@ -1,6 +1,3 @@
-// Package packed stores what a load brings as runs of pages, and reads them
-// together with a store's plain entries. A page is one value of Pebble's, which
-// so does for hundreds of entries at once what it would do for each.
 package packed
 
 import (

@@ -22,14 +22,17 @@ import (
 // depend on the direction. It must come before Within.
 func (it *Iter) Where(constraints []columns.Constraint) { it.where = constraints }
 
-// allowing returns the lanes without the runs whose bounds rule the constraints out.
-func allowing(lanes []Lane, constraints []columns.Constraint) (left []Lane) {
-	if len(constraints) == 0 {
+// Except lets it leave out the runs whose bounds tell its caller enough. It must come before Within.
+func (it *Iter) Except(known func(*columns.Bounds) bool) { it.known = known }
+
+// allowing returns the lanes without the runs that their bounds rule out.
+func (it *Iter) allowing(lanes []Lane) (left []Lane) {
+	if len(it.where) == 0 && it.known == nil {
 		return lanes
 	}
 	for _, lane := range lanes {
 		lane = slices.DeleteFunc(slices.Clone(lane), func(run *Run) bool {
-			return !run.Deletes() && run.Bounds != nil && !run.Bounds.Allows(constraints)
+			return !run.Deletes() && run.Bounds != nil && (!run.Bounds.Allows(it.where) || it.known != nil && it.known(run.Bounds))
 		})
 		if len(lane) > 0 {
 			left = append(left, lane)

@@ -20,8 +20,11 @@ import (
 const (
 	// filterKeys is about how many keys share a filter, which so stays in the cache while sorted keys probe it.
 	filterKeys = 8192
-	// filterBits is per key. It gives one false hit in 2,400, each of which costs as much as 100 KB of filters.
+	// filterBits is per key of a SmallRun, of which dozens may overlap. It gives one false hit in 2,400.
 	filterBits = 20
+	// laterFilterBits is for the keys after those, and gives one in 80. A night is sent to each replica with its filters,
+	// and soon has a union. Until then, another night would read most of its blocks even with filterBits.
+	laterFilterBits = 10
 )
 
 // Target says which run a Writer makes.
@@ -200,7 +203,11 @@ func (w *Writer) endFilter() {
 	for _, hash := range w.hashes {
 		w.run.KeySum += hash
 	}
-	filter := w.kept.Take(bloom.BlockSize * bloom.NumSplitBlocksOf(int64(len(w.hashes)), filterBits))
+	bits := uint(filterBits)
+	if w.run.Entries > SmallRun {
+		bits = laterFilterBits
+	}
+	filter := w.kept.Take(bloom.BlockSize * bloom.NumSplitBlocksOf(int64(len(w.hashes)), bits))
 	if clear(filter); !w.dense {
 		bloom.MakeSplitBlockFilter(filter).InsertBulk(w.hashes)
 	}

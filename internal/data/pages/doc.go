@@ -36,4 +36,9 @@
 //
 // With flag 0x40, patches follow: a count, and as two more sequences the places and the high bits of values that
 // are past the width. With flag 0x80, the values are the differences between neighbours, and the first value comes last.
+//
+// # Size
+//
+// A page has up to 512 entries and 40 to 64 KiB, and a larger entry has its own. A read by key decodes only its own
+// entry. A page needs no schema to be read, and has no checksum, since its file has one.
 package pages

@@ -17,8 +17,9 @@ type Page struct {
 	header
 	keys, payloads decoder
 	only           Fields
-	// The first payload that is asked for may be picked out. The next one has all unpacked.
-	asked, unpacked bool
+	// The first few payloads that are asked for may be picked out, and the last of those was pickedAt. Then all are unpacked.
+	picks, pickedAt int
+	unpacked        bool
 	picked          []byte
 	// stored is how many entries it was built with, and kept is nil unless Keep has hidden some.
 	stored int
@@ -27,7 +28,7 @@ type Page struct {
 
 // Open decodes a page's keys. It keeps referring to encoded. After an error the page is empty.
 func (p *Page) Open(encoded []byte) error {
-	p.entries, p.only, p.asked, p.unpacked, p.kept = 0, nil, false, false, nil
+	p.entries, p.only, p.picks, p.picked, p.unpacked, p.kept = 0, nil, 0, p.picked[:0], false, nil
 	h, err := parseHeader(encoded)
 	if err != nil {
 		return err
@@ -113,18 +114,19 @@ func (p *Page) Only(fields Fields) { p.only = fields }
 
 var errPayloads = fault.New(fault.Corrupt, "the payloads of a page cannot be decoded")
 
-// Payload returns the payload of entry i. A scan, which begins at 0 or asks again, has the columns of all decoded.
+// Payload returns the payload of entry i. A scan, which begins at 0 or asks for a neighbour, has the columns of all decoded.
 func (p *Page) Payload(i int) ([]byte, error) {
-	isFirst := !p.asked
-	if p.asked = true; isFirst && (i > 0 || p.entries == 1) && p.stored >= leastToPick {
+	if p.mayPick(i) {
+		p.picks, p.pickedAt = p.picks+1, i
 		if p.kept != nil {
 			i = int(p.kept[i])
 		}
 		var ok bool
-		if p.picked, ok = p.payloads.pick(p.picked[:0], p.packedPayloads, p.stored, i, p.only); !ok {
+		start := len(p.picked)
+		if p.picked, ok = p.payloads.pick(p.picked, p.packedPayloads, p.stored, i, p.only); !ok {
 			return nil, errPayloads
 		}
-		return p.picked[:len(p.picked):len(p.picked)], nil
+		return p.picked[start:len(p.picked):len(p.picked)], nil
 	}
 	if err := p.DecodePayloads(); err != nil {
 		return nil, err
@@ -132,9 +134,19 @@ func (p *Page) Payload(i int) ([]byte, error) {
 	return p.payloads.entry(i), nil
 }
 
+// mayPick goes on picking while the entries that are asked for lie so far apart that few more will follow.
+func (p *Page) mayPick(i int) bool {
+	if p.unpacked || p.stored < leastToPick {
+		return false
+	} else if p.picks == 0 {
+		return i > 0 || p.entries == 1
+	}
+	return i > p.pickedAt+1 && i > p.picks*leastToPick
+}
+
 // DecodePayloads decodes those of all entries, after which the page no longer refers to its encoded bytes for them.
 func (p *Page) DecodePayloads() error {
-	if p.asked = true; p.unpacked {
+	if p.unpacked {
 		return nil
 	} else if p.unpacked = p.payloads.decode(p.packedPayloads, p.stored, p.only); !p.unpacked {
 		return errPayloads

@@ -105,12 +105,17 @@ func (t *Table) validateColumns() error {
 			return duplicateColumn(column.Name)
 		}
 		seen[name] = true
+		if Twin(column.Type.Collation) != column.Type.Collation {
+			if err := column.checkCharacters(); err != nil {
+				return err
+			}
+		}
 		if !column.AutoIncrement {
 			continue
 		}
 		counters++
 		keyed := slices.ContainsFunc(t.Indexes, func(index Index) bool { return slices.Contains(index.Columns, position) })
-		if counters > 1 || !keyed || column.Type.Kind != Int {
+		if counters > 1 || !keyed || column.Type.Kind != Int || column.Type.Bit {
 			return fault.New(fault.BadInput,
 				"Incorrect table definition; there can be only one auto column and it must be an integer defined as a key").WithCode(1075)
 		}

@@ -79,8 +79,10 @@ func (t *Table) setCollation(c Clause) error {
 	for _, position := range t.Visible {
 		typ := &t.Columns[position].Type
 		if c.Op == ConvertText && (typ.Kind == Text || typ.Kind == Enum) && typ.Collation != c.Text {
-			typ.Collation, typ.Revised = c.Text, false
-			*typ = typ.Revise()
+			*typ = typ.convertedTo(c.Text)
+			if err := t.Columns[position].checkCharacters(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

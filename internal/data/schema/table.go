@@ -1,5 +1,3 @@
-// Package schema describes tables, and the changes that migrations make to them.
-// A Table that has been shared is never modified: change a Clone.
 package schema
 
 import (
@@ -45,6 +43,8 @@ type Table struct {
 	EarlierImports []Import `json:"earlier_imports,omitempty"`
 	// LastSkip is the highest ticket of an import that has skipped stored rows: see package skips.
 	LastSkip mvcc.Timestamp `json:"last_skip,omitempty" since:"7"`
+	// LastAmend is the highest ticket of an import with on_duplicate = 'update'. The rows that it has updated lack that ticket.
+	LastAmend mvcc.Timestamp `json:"last_amend,omitempty" since:"7"`
 	// RestoredAt is when a dump created the table, in nanoseconds since 1970, or 0. A dump has no such history.
 	RestoredAt int64 `json:"restored_at,omitempty"`
 	// Removing is set while a job removes the rows that meet a condition. Nobody may write such a row meanwhile.
@@ -205,7 +205,7 @@ func (t *Table) SameButForLoads(other *Table) bool {
 
 func (t *Table) withoutLoads() Table {
 	bare := *t
-	bare.Closing, bare.LastSkip = nil, 0
+	bare.Closing, bare.LastSkip, bare.LastAmend = nil, 0, 0
 	bare.LastLoad, bare.Overtaken, bare.Lineage.LastChange = 0, "", 0
 	bare.LastImport, bare.LastImportKeys, bare.EarlierImports = 0, KeySpan{}, nil
 	return bare
@@ -295,4 +295,14 @@ func (t *Table) Pending(position int) bool {
 		return !column.Dropped && !t.isIndexed(position)
 	}
 	return !column.Dropped && column.Type.Kind != RowID && !t.IsProvenance(position) && !slices.Contains(t.Visible, position)
+}
+
+const internalPrefix = "#bulkhead "
+
+// InternalName is that of a table which the cluster keeps for itself, and which no statement sees. It ends in a space, as no other does.
+func InternalName(name string) string { return internalPrefix + name + " " }
+
+// IsInternal reports whether a table's name is an InternalName.
+func IsInternal(name string) bool {
+	return strings.HasPrefix(name, internalPrefix) && strings.HasSuffix(name, " ")
 }

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"unicode/utf8"
 )
 
 // Kind is a family of types that share an encoding.
@@ -39,6 +38,11 @@ type Type struct {
 	Unsigned bool `json:"unsigned,omitempty"`
 	// Boolean marks TINYINT(1), which some clients read as true or false.
 	Boolean bool `json:"boolean,omitempty"`
+	// Bit marks BIT, which is an unsigned Int of any width up to 64.
+	Bit bool `json:"bit,omitempty" since:"7"`
+	// Digits and Places are M and D of FLOAT(M,D) and DOUBLE(M,D), or both 0.
+	Digits int `json:"digits,omitempty" since:"7"`
+	Places int `json:"places,omitempty" since:"7"`
 	// Precision counts a Decimal's digits. Scale counts those after the point, for times too.
 	Precision int `json:"precision,omitempty"`
 	Scale     int `json:"scale,omitempty"`
@@ -68,7 +72,7 @@ func (t Type) Weights() string {
 	if t.HasOldWeights() {
 		return t.Collation + OldWeights
 	}
-	return t.Collation
+	return Twin(t.Collation)
 }
 
 // WithOldWeights returns the table as a release before 0.5.0 would have made it.
@@ -88,11 +92,14 @@ func (t Type) Revise() Type {
 
 // Widens reports whether t holds every value of old, stored in the same bytes.
 func (t Type) Widens(old Type) bool {
-	if t.Kind != old.Kind || t.Collation != old.Collation {
+	if t.Kind != old.Kind || t.Collation != old.Collation || t.Bit != old.Bit || t.Places != old.Places || t.Digits < old.Digits {
 		return false
 	}
 	switch t.Kind {
 	case Int:
+		if t.Bit { // more bytes would be another string
+			return t.Bits >= old.Bits && (t.Bits+7)/8 == (old.Bits+7)/8
+		}
 		return t.Unsigned == old.Unsigned && t.Bits >= old.Bits || !t.Unsigned && t.Bits > old.Bits
 	case Decimal:
 		return t.Scale == old.Scale && t.Precision >= old.Precision
@@ -120,15 +127,30 @@ func (t Type) Largest() uint64 {
 	return math.MaxInt64 >> (64 - t.Bits)
 }
 
+// LargestFloat is the highest value of a Float, before it is narrowed to 32 bits.
+func (t Type) LargestFloat() float64 {
+	largest := math.MaxFloat64
+	if t.Bits == 32 {
+		largest = math.MaxFloat32
+	}
+	if t.Places > 0 {
+		largest = min(largest, math.Pow10(t.Digits-t.Places)-1/math.Pow10(t.Places))
+	}
+	return largest
+}
+
 func (t Type) maxBytes() int64 {
 	if t.Kind == Text && !t.Large {
-		return t.Length * utf8.UTFMax
+		return t.Length * int64(CharacterBytes(t.Collation))
 	}
 	return t.Length
 }
 
 // String spells the type as SQL does, for messages.
 func (t Type) String() string {
+	if t.Bit {
+		return fmt.Sprintf("BIT(%d)", t.Bits)
+	}
 	name := strings.ToUpper(string(t.Kind))
 	switch t.Kind {
 	case Int:
@@ -136,6 +158,9 @@ func (t Type) String() string {
 	case Float:
 		if t.Bits == 64 {
 			name = "DOUBLE"
+		}
+		if t.Places > 0 {
+			name = fmt.Sprintf("%s(%d,%d)", name, t.Digits, t.Places)
 		}
 	case Decimal:
 		name = fmt.Sprintf("%s(%d,%d)", name, t.Precision, t.Scale)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -94,6 +95,23 @@ func (d *dictionary) code(codes []int64, text []byte, cells []columns.Cell, mark
 		literals += int(^codes[i] & (codes[i] >> 63))
 	}
 	return literals
+}
+
+// mostShared is the bytes up to which a list of words is likely to be the same in many codebooks.
+const mostShared = 1 << 10
+
+// learnInOrder adds the words of some cells, if they are few. Writers that see the same few words in their first
+// batches then have the same list, which a sort looks up only once.
+func (d *dictionary) learnInOrder(text []byte, cells []columns.Cell) {
+	own, codes := make([]byte, columns.Slack), make([]int64, len(cells))
+	seen := newDictionary(&own, mostShared)
+	if seen.code(codes, text, cells, nil, 0); seen.room <= 0 {
+		return
+	}
+	words := seen.words[1:]
+	slices.SortFunc(words, func(a, b columns.Cell) int { return bytes.Compare(a.In(own), b.In(own)) })
+	columns.Extend(&own, columns.Slack)
+	d.code(codes[:len(words)], own, words, nil, 0)
 }
 
 // codeEights is code for whole eights of a batch, if the processor has AVX-512. That looks only in each word's first slot.

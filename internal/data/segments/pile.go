@@ -27,9 +27,6 @@ type pile struct {
 	values []block // by lane
 	words  records
 
-	// last is the frame of the last part, which most others share, and lastEncoded its bytes.
-	last        frame
-	lastEncoded []byte
 	// spelled is where intern lays out a codebook's words.
 	spelled struct {
 		text  []byte
@@ -52,6 +49,9 @@ type pileLane struct {
 	dictionary *dictionary
 	literals   int // at most
 	none       int64
+	// codes has every source's, and interned has those of short lists of words.
+	codes    [][]int64
+	interned map[string][]int64
 }
 
 func (l *pileLane) widen(s span) {
@@ -68,16 +68,8 @@ type source struct {
 	foreign []foreignColumn
 	count   int // of entries
 	spans   []span
-}
-
-// parse reports whether the part's frame differs from the last.
-func (p *pile) parse(part Part) (changed bool, err error) {
-	changed = p.lastEncoded == nil || !bytes.Equal(p.lastEncoded, part.Frame)
-	if changed && !p.last.parse(part.Frame) {
-		return false, errDamaged
-	}
-	p.lastEncoded = part.Frame
-	return changed, nil
+	// latest is the position of its last stretch so far, whose records have size bytes.
+	latest, size int
 }
 
 type sourceLane struct {
@@ -102,7 +94,7 @@ var (
 // newPile keeps no reference to the parts. With ordered, the lanes of its keys can be ranked.
 func newPile(layout columns.Layout, parts []Part, ordered bool, pause func() error) (*pile, error) {
 	p := &pile{layout: layout}
-	sources, order, literals, err := p.survey(parts)
+	stretches, order, literals, err := p.survey(parts, ordered)
 	if err != nil {
 		return nil, err
 	}
@@ -143,9 +135,9 @@ func newPile(layout columns.Layout, parts []Part, ordered bool, pause func() err
 	if slices.ContainsFunc(p.lanes[:p.keyLanes], func(l *pileLane) bool { return l.literals > 0 }) {
 		settled = 0
 	}
-	p.rankWords(order, pause)
+	p.rankWords(pause)
 	p.buckets = newBuckets(p.entries, p.frame.words(), settled)
-	return p, p.fill(parts, sources, pause)
+	return p, p.fill(stretches, pause)
 }
 
 // foreignSize is about what spellForeign adds to the text, which would otherwise be copied again and again as it grew.
@@ -179,43 +171,42 @@ func (p *pile) newLanes(c *pileColumn) (lanes []*pileLane) {
 	for _, coded := range c.shape.lanes(c.field) {
 		l := new(pileLane)
 		if coded {
-			l.dictionary = newDictionary(&p.text, math.MaxInt)
+			l.dictionary, l.interned = newDictionary(&p.text, math.MaxInt), map[string][]int64{}
 		}
 		lanes = append(lanes, l)
 	}
 	return lanes
 }
 
-// survey joins the spans of each codebook's parts.
-func (p *pile) survey(parts []Part) (sources map[*Codebook]*source, order []*source, literals int, err error) {
-	sources = map[*Codebook]*source{}
-	fields := slices.Concat(p.layout.Key, p.layout.Payload)
-	for i, part := range parts {
-		if soon := i + 4; soon < len(parts) {
-			lanes.PrefetchAll(parts[soon].Data[:1]) // its count
-		}
+// survey gathers the parts into stretches, in their order unless they will be sorted, and joins the spans of each codebook's.
+func (p *pile) survey(parts []Part, anyOrder bool) (stretches []stretch, order []*source, literals int, err error) {
+	sources := map[*Codebook]*source{}
+	for _, part := range parts {
 		s := sources[part.Codebook]
 		if s == nil {
-			s = new(source)
-			if s.entries, err = part.Codebook.entries(); err != nil || len(s.entries) != len(fields) {
+			s = &source{latest: -1}
+			if s.entries, err = part.Codebook.entries(); err != nil || len(s.entries) != len(p.layout.Key)+len(p.layout.Payload) {
 				return nil, nil, 0, errDamaged
 			}
 			sources[part.Codebook], order = s, append(order, s)
 		}
-		changed, err := p.parse(part)
-		if err != nil {
-			return nil, nil, 0, err
+		if s.latest < 0 || !anyOrder && s.latest < len(stretches)-1 || !bytes.Equal(stretches[s.latest].encoded, part.Frame) {
+			if !p.frame.parse(part.Frame) {
+				return nil, nil, 0, errDamaged
+			}
+			s.widen(&p.frame)
+			s.latest, s.size, stretches = len(stretches), p.frame.bytes(), append(stretches, stretch{source: s, encoded: part.Frame})
 		}
-		if changed || part.Codebook != parts[i-1].Codebook {
-			s.widen(&p.last)
+		n, expanded := part.counts()
+		text := len(part.Data) - int(n)*s.size // with the counts
+		if text < 0 {
+			return nil, nil, 0, errDamaged
 		}
-		n, text, _, err := part.split(&p.last)
-		if err != nil {
-			return nil, nil, 0, err
-		}
-		s.count, p.entries, literals = s.count+n, p.entries+n, literals+len(text)+part.expandedLen()
+		stretches[s.latest].parts = append(stretches[s.latest].parts, part.Data)
+		s.count, p.entries, literals = s.count+int(n), p.entries+int(n), literals+text+int(expanded)
 	}
-	return sources, order, literals, nil
+	p.frame.reset()
+	return stretches, order, literals, nil
 }
 
 func (s *source) widen(f *frame) {
@@ -239,15 +230,6 @@ func eachWord(list []byte, visit func(word []byte)) {
 		visit(list[1:end])
 		list = list[end:]
 	}
-}
-
-// stems returns nil for a lane that does not abridge its literals.
-func (e *entry) stems(lane int) (stems [][]byte) {
-	if list, abridges := e.Stems[lane]; abridges {
-		stems = [][]byte{}
-		eachWord(list, func(stem []byte) { stems = append(stems, stem) })
-	}
-	return stems
 }
 
 // chooseShape takes the shape of most entries. A key keeps its pieces only if they order as its cells do:
@@ -307,7 +289,7 @@ func (p *pile) connect(s *source) (blocks int) {
 		for k, l := range c.lanes {
 			from, to := s.spans[len(s.lanes)], sourceLane{to: l, position: c.first + k}
 			if l.dictionary != nil {
-				to.codes, to.stems = p.intern(l, e, k), e.stems(k)
+				to.codes, to.stems = p.intern(l, e, k), e.stems[k]
 				if from.least < none {
 					l.literals += s.count
 					l.widen(span{none, 1, 0})
@@ -321,36 +303,45 @@ func (p *pile) connect(s *source) (blocks int) {
 	return blocks
 }
 
-// intern returns the codes that a lane of the pile has for the words of a codebook's.
+// intern returns the codes that a lane of the pile has for the words of a codebook's. Sources that have the same words share them.
 func (p *pile) intern(l *pileLane, e *entry, lane int) []int64 {
+	if codes, known := l.interned[string(e.Words[lane])]; known {
+		return codes
+	}
 	text, cells := slices.Grow(p.spelled.text[:0], len(e.Words[lane])+columns.Slack), p.spelled.cells[:0]
 	e.words(lane, func(word []byte) { cells = append(cells, appendCell(&text, word)) })
 	p.spelled.text, p.spelled.cells = text, cells
 	codes := make([]int64, 1+len(cells))
 	l.dictionary.code(codes[1:], text[:cap(text)], cells, nil, 0)
+	if len(e.Words[lane]) <= mostShared {
+		l.interned[string(e.Words[lane])] = codes
+	}
+	l.codes = append(l.codes, codes)
 	return codes
 }
 
 // fill reads the parts, a block of entries at a time.
-func (p *pile) fill(parts []Part, sources map[*Codebook]*source, pause func() error) error {
+func (p *pile) fill(stretches []stretch, pause func() error) error {
 	var memory []int64
 	var words records
 	var literal []sourceLane
+	var f frame
+	var in partReader
 	filled := 0
-	for i, part := range parts {
-		if i+1 < len(parts) {
-			next := parts[i+1].Data
-			lanes.PrefetchAll(next[:min(len(next), 8*cachedWords)])
+	for i, stretch := range stretches {
+		if i+1 < len(stretches) {
+			prefetchHeads(stretches[i+1].parts, partsAhead)
 		}
-		s := sources[part.Codebook]
-		_, _ = p.parse(part) // survey has checked it
-		f, size := &p.last, p.last.bytes()
-		left, text, data, _ := part.split(f)
+		s := stretch.source
+		f.parse(stretch.encoded) // survey has checked it
 		words.cut(columns.Resize(&memory, f.words()*columns.BatchLen), columns.BatchLen)
-		literals := appendCell(&p.text, text)
+		left, literals, err := in.begin(stretch.parts, f.bytes(), &p.text)
+		if err != nil {
+			return err
+		}
 		for left > 0 {
 			n := min(left, columns.BatchLen-filled)
-			load(words, data, n, size)
+			load(words, in.next(n), n, f.bytes())
 			literal = literal[:0]
 			for k, from := range s.lanes {
 				x, values := &f.fields[k], p.values[from.position][filled:filled+n]
@@ -372,7 +363,7 @@ func (p *pile) fill(parts []Part, sources map[*Codebook]*source, pause func() er
 			for _, foreign := range s.foreign {
 				p.spellForeign(foreign, filled, n)
 			}
-			if left, data, filled = left-n, data[n*size:], filled+n; filled == columns.BatchLen {
+			if left, filled = left-n, filled+n; filled == columns.BatchLen {
 				p.keep(filled)
 				if filled = 0; pause() != nil {
 					return pause()

@@ -5,11 +5,8 @@ package segments
 
 import (
 	"encoding/binary"
-	"sync"
-	"sync/atomic"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/wire"
 )
 
 // Segment is some entries of one index, by partition. It never changes.
@@ -27,7 +24,7 @@ func (s *Segment) Part(partition int) Part {
 	if partition > 0 {
 		start = s.Ends[partition-1]
 	}
-	return Part{s.Codebook, s.Frame, s.Data[start:s.Ends[partition]]}
+	return Part{Codebook: s.Codebook, Frame: s.Frame, Data: s.Data[start:s.Ends[partition]]}
 }
 
 // Part is one partition of a segment. Its bytes are trusted: whoever stores or sends them guards them.
@@ -36,72 +33,41 @@ type Part struct {
 	Frame    []byte
 	// Data is a count of entries, the bytes of literals that stems have abridged, the literals, and the records.
 	Data []byte
+	// entries and expanded are the two counts, unless entries is 0.
+	entries, expanded uint32
+}
+
+// SetData also notes the counts while they are in the cache. Fetching them again for each of a fleet's small parts would be slow.
+func (p *Part) SetData(data []byte) {
+	p.Data, p.entries = data, 0
+	p.entries, p.expanded = p.counts()
+}
+
+// counts returns the number of entries, and what the literals that have stems will take beside Data.
+func (p Part) counts() (entries, expanded uint32) {
+	if p.entries > 0 {
+		return p.entries, p.expanded
+	}
+	n, head := binary.Uvarint(p.Data)
+	more, _ := binary.Uvarint(p.Data[max(head, 0):])
+	return uint32(n), uint32(more)
 }
 
 // Len is the number of entries.
 func (p Part) Len() int {
-	n, _ := binary.Uvarint(p.Data)
+	n, _ := p.counts()
 	return int(n)
 }
 
-// expandedLen is what the literals that have stems will take beside Data.
-func (p Part) expandedLen() int {
-	_, head := binary.Uvarint(p.Data)
-	n, _ := binary.Uvarint(p.Data[max(head, 0):])
-	return int(n)
-}
-
-// split takes Data apart, given the part's frame.
-func (p Part) split(f *frame) (entries int, literals, records []byte, err error) {
-	n, head := binary.Uvarint(p.Data)
-	_, more := binary.Uvarint(p.Data[max(head, 0):])
-	if head <= 0 || more <= 0 || n*uint64(f.bytes()) > uint64(len(p.Data)-head-more) {
+// split takes a part's Data apart, given the size of its records.
+func split(data []byte, size int) (entries int, literals, records []byte, err error) {
+	n, head := binary.Uvarint(data)
+	_, more := binary.Uvarint(data[max(head, 0):])
+	if head <= 0 || more <= 0 || n*uint64(size) > uint64(len(data)-head-more) {
 		return 0, nil, nil, errDamaged
 	}
-	end := len(p.Data) - int(n)*f.bytes()
-	return int(n), p.Data[head+more : end], p.Data[end:], nil
+	end := len(data) - int(n)*size
+	return int(n), data[head+more : end], data[end:], nil
 }
 
 var errDamaged = fault.New(fault.Corrupt, "a part of a task's output cannot be decoded")
-
-// Codebook has the shapes and dictionaries that many segments of a Writer share. It only
-// grows, so its bytes at any time serve all segments that were sealed before.
-type Codebook struct{ latest atomic.Pointer[edition] }
-
-// edition is a codebook at one time. It is decoded once for all the shards that a node builds, since each may have a thousand.
-type edition struct {
-	encoded []byte
-	entries func() ([]entry, error)
-}
-
-func newEdition(encoded []byte) *edition {
-	return &edition{encoded, sync.OnceValues(func() (entries []entry, err error) {
-		if wire.Unmarshal(encoded, &entries) != nil {
-			return nil, errDamaged
-		}
-		return entries, nil
-	})}
-}
-
-// NewCodebook undoes Bytes. It keeps encoded.
-func NewCodebook(encoded []byte) *Codebook {
-	c := new(Codebook)
-	c.latest.Store(newEdition(encoded))
-	return c
-}
-
-// Bytes returns what another node needs to read the parts.
-func (c *Codebook) Bytes() []byte { return c.latest.Load().encoded }
-
-// entry is what a codebook says of one column.
-type entry struct {
-	_     struct{} `cbor:",toarray"`
-	Shape shape
-	// Words has, for each lane, a byte of length and the text of each word.
-	Words [][]byte
-	// Stems has the same of stems, for the lanes that abridge their literals.
-	Stems map[int][]byte
-}
-
-// entries must not be changed.
-func (c *Codebook) entries() ([]entry, error) { return c.latest.Load().entries() }

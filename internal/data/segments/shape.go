@@ -21,7 +21,6 @@ type shape []piece
 
 // piece is up to columns.WordLen digits, or any text.
 type piece struct {
-	_        struct{} `cbor:",toarray"`
 	Len      uint32
 	Digits   bool
 	Alphabet uint8

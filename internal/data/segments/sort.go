@@ -19,7 +19,8 @@ type Emit func(batch *columns.Batch, repeats []int) error
 
 // SortMemory is about what Sort needs for a part, beside the part itself.
 func SortMemory(p Part) int64 {
-	return int64(len(p.Data))*5/4 + int64(p.expandedLen()) + int64(p.Len())*32
+	entries, expanded := p.counts()
+	return int64(len(p.Data))*5/4 + int64(expanded) + int64(entries)*32
 }
 
 // Sort emits the entries of parts in the order of their keys. None may be empty, and
@@ -87,19 +88,15 @@ func visit(ctx context.Context, layout columns.Layout, parts []Part, ordered boo
 }
 
 // rankWords renumbers, in their order, the words of the keys' lanes that have all of theirs before any entry is read.
-func (p *pile) rankWords(sources []*source, pause func() error) {
+func (p *pile) rankWords(pause func() error) {
 	columns.Extend(&p.text, columns.Slack)
 	for k, l := range p.lanes[:p.keyLanes] {
 		if l.dictionary == nil || l.literals > 0 || p.frame.fields[k].width == 0 {
 			continue
 		}
 		ranks := p.rank(l, pause)
-		for _, s := range sources {
-			for _, from := range s.lanes {
-				for i := 0; from.to == l && i < len(from.codes); i++ {
-					from.codes[i] = ranks[from.codes[i]]
-				}
-			}
+		for _, codes := range l.codes {
+			lanes.Gather(codes, ranks, codes)
 		}
 		integers.Put(ranks)
 	}

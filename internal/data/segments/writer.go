@@ -5,8 +5,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/lanes"
@@ -56,9 +54,9 @@ type columnWriter struct {
 }
 
 type lane struct {
-	// values are those of one batch, if it is used in that. If not, they are all 0.
-	values block
-	used   bool
+	// used has the values of one batch, in room or in the batch itself. If it is nil, they are all 0.
+	used []int64
+	room block
 
 	span       span        // in the open segment
 	framed     span        // in the last one's frame
@@ -118,18 +116,18 @@ func (w *Writer) hold(n int, first bool) {
 	w.own.reset()
 	for _, l := range w.lanes {
 		s := only(0)
-		if l.used {
-			s = spanOf(l.values[:n])
+		if l.used != nil {
+			s = spanOf(l.used)
 		}
 		own := s
 		if l.framed.holds(s) {
 			own = l.framed
 		}
-		if !l.used && own.width() > 0 {
-			clear(l.values[:n])
+		if l.used == nil && own.width() > 0 {
+			clear(l.use(n))
 		}
 		w.own.add(own)
-		if w.spans, l.used = append(w.spans, own), false; !first {
+		if w.spans = append(w.spans, own); !first {
 			s = s.join(l.span)
 		}
 		l.span = s
@@ -139,7 +137,8 @@ func (w *Writer) hold(n int, first bool) {
 	words := w.words.cut(columns.Extend(&w.held, size), n)
 	words.clear()
 	for k, l := range w.lanes {
-		w.own.fields[k].pack(words, l.values[:n])
+		w.own.fields[k].pack(words, l.used)
+		l.used = nil
 	}
 }
 
@@ -158,11 +157,13 @@ func (w *Writer) train(b *columns.Batch) {
 			if coded {
 				l.dictionary = newDictionary(&w.text, dictionaryRoom)
 				words := column.shape.wordsOf(k, c.Cells)
-				if len(column.shape) > 0 && k == oddLane || !repeat(c.Text, words) {
-					l.dictionary.room = 0
-				}
 				if beginAlike(c.Text, words) {
 					l.stems = new(stems)
+				}
+				if len(column.shape) > 0 && k == oddLane || !repeat(c.Text, words) {
+					l.dictionary.room = 0
+				} else if c.Numbers == nil {
+					l.dictionary.learnInOrder(c.Text, words)
 				}
 			}
 			column.lanes, w.lanes = append(column.lanes, l), append(w.lanes, l)
@@ -201,8 +202,8 @@ func repeat(text []byte, cells []columns.Cell) bool {
 
 // use returns the lane's values for a batch.
 func (l *lane) use(n int) []int64 {
-	l.used = true
-	return l.values[:n]
+	l.used = l.room[:n]
+	return l.used
 }
 
 func (w *Writer) addWords(l *lane, text []byte, cells []columns.Cell, marks []int64, mark int64) {
@@ -247,10 +248,12 @@ func (w *Writer) addAbridged(l *lane, text []byte, cells []columns.Cell, codes [
 
 func (w *Writer) addNumbers(c *columns.Column, lanes []*lane) {
 	numbers := lanes[firstLane]
-	values := numbers.use(len(c.Numbers))
-	if copy(values, c.Numbers); c.Cells == nil {
+	if c.Cells == nil {
+		numbers.used = c.Numbers
 		return
 	}
+	values := numbers.use(len(c.Numbers))
+	copy(values, c.Numbers)
 	marks := w.marks[:len(values)]
 	for i, cell := range c.Cells {
 		marks[i] = int64(min(cell.At, 1))
@@ -297,7 +300,7 @@ func (w *Writer) addShaped(c *columns.Column, s shape, its []*lane) {
 		if !p.Digits {
 			w.addWords(l, c.Text, columns.Pieces(cells, c.Cells, back, p.Len), marks, 0)
 		} else if marks != nil {
-			w.standIn(l, l.values[:n], marks)
+			w.standIn(l, l.room[:n], marks)
 		}
 	}
 }
@@ -335,6 +338,8 @@ func (l *lane) reframe() {
 	case l.dictionary != nil && s.least >= none: // a wider span would have codes without words
 		l.framed = s
 	case l.framed.holds(s) && l.framed.width() <= s.width():
+	case l.dictionary == nil && l.framed.join(s).width() <= s.width(): // a lane that fills its bits cannot be rounded
+		l.framed = l.framed.join(s).rounded()
 	case l.dictionary != nil: // the next literal may be a little longer
 		l.framed = span{s.most - (1<<s.width()-1)<<s.shift, s.most, s.shift}
 	default:
@@ -404,7 +409,7 @@ func (w *Writer) place(data []byte) {
 		w.own.reset()
 		for k, l := range w.lanes {
 			if w.own.add(spans[k]); len(l.literals) > 0 {
-				w.own.fields[k].unpack(l.values[:b.entries], words)
+				w.own.fields[k].unpack(l.room[:b.entries], words)
 			}
 		}
 		if !slices.Equal(w.own.fields, w.frame.fields) {
@@ -415,7 +420,7 @@ func (w *Writer) place(data []byte) {
 		// An entry's literals stay together, so that a reader can stop after any.
 		for i := 0; i < b.entries && len(literal) > 0; i++ {
 			for k, l := range literal {
-				if code := l.values[i]; code < none {
+				if code := l.room[i]; code < none {
 					w.sizes[to[i]] += uint32(copy(data[w.sizes[to[i]]:], l.literals[taken[k]:taken[k]+^code]))
 					taken[k] += ^code
 				}
@@ -431,8 +436,8 @@ func (w *Writer) repack(old records, n int) records {
 	words.clear()
 	for k, l := range w.lanes {
 		if w.frame.fields[k].width > 0 {
-			w.own.fields[k].unpack(l.values[:n], old)
-			w.frame.fields[k].pack(words, l.values[:n])
+			w.own.fields[k].unpack(l.room[:n], old)
+			w.frame.fields[k].pack(words, l.room[:n])
 		}
 	}
 	return words
@@ -461,27 +466,9 @@ func (w *Writer) publishCodebook() {
 	if words == w.written {
 		return
 	}
-	entries := make([]entry, len(w.columns))
-	for i, c := range w.columns {
-		entries[i] = entry{Shape: c.shape, Words: make([][]byte, len(c.lanes))}
-		for k, l := range c.lanes {
-			if l.dictionary == nil {
-				continue
-			}
-			if l.stems != nil {
-				if entries[i].Stems == nil {
-					entries[i].Stems = map[int][]byte{}
-				}
-				entries[i].Stems[k] = l.stems.words
-			}
-			for _, word := range l.dictionary.words[1:] {
-				entries[i].Words[k] = append(append(entries[i].Words[k], byte(word.Len)), word.In(w.text)...)
-			}
-		}
-	}
-	encoded, err := cbor.Marshal(entries)
-	if err != nil {
-		panic(err) // it is all bytes and small numbers
+	var encoded []byte
+	for _, c := range w.columns {
+		encoded = appendEntry(encoded, c, w.text)
 	}
 	w.codebook.latest.Store(newEdition(encoded))
 	w.written = words

@@ -206,7 +206,7 @@ func groupConcat(ctx *sql.Context, args []sql.Expression) (sql.Expression, error
 		return nil, sql.ErrInvalidArgument.New("group_concat")
 	}
 	count := strings.Count(roles, roles[1:2])
-	values, keys := args[2:2+count], mapped(ctx, mapped(ctx, args[2+count:], SortKey), byInstant)
+	values, keys := mapped(ctx, args[2:2+count], BitsAsNumber), mapped(ctx, mapped(ctx, args[2+count:], SortKey), byInstant)
 	typ, texts := stringType(ctx, values), mapped(ctx, mapped(ctx, values, Padded), asText)
 	limit, err := ctx.GetSessionVariable(ctx, "group_concat_max_len")
 	var equal []func(string) string

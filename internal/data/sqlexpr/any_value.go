@@ -15,7 +15,7 @@ func AnyValue(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if isUntyped(e) && !transform.InspectExpr(ctx, e, isField) { // a parameter has yet to take its type, and needs no exemption
 		return e
 	}
-	return anyValue{expression.NewAlias(ctx, "any_value", e)}
+	return anyValue{expression.NewAlias(ctx, "any_value", refusingBits("in ANY_VALUE")(ctx, e))}
 }
 
 // AnyValueOf is AnyValue in a tree. It gives an ENUM's label, but in a table's definition its place, which stored rows were made with.

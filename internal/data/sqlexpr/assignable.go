@@ -18,10 +18,12 @@ func Assignable(ctx *sql.Context, e sql.Expression, column sql.Type) sql.Express
 		if number := hexNumber(e); number != nil {
 			return expression.NewLiteral(apd.NewWithBigInt(new(apd.BigInt).SetMathBigInt(number), 0), Fixed(0))
 		}
-	case types.IsEnum(t), isTemporal(t) && isString(column):
+	case types.IsEnum(t), isTemporal(t) && isString(column), types.IsTextBlob(column) && ColumnPlaces(ctx, e) > 0:
 		if text, ok := asText(ctx, e).(*call); ok {
 			return scaleText(ctx, text)
 		}
+	case types.IsBit(t):
+		return refusingBits("for a column that holds no numbers")(ctx, e)
 	case types.IsYear(t) && types.IsText(column):
 		return asText(ctx, e)
 	}

@@ -87,7 +87,7 @@ func cast(ctx *sql.Context, e sql.Expression, to *sqlparser.ConvertType) (sql.Ex
 			return nil
 		}, asInstant(ctx, e)), nil
 	case "time":
-		c := roundTime(asLabel(ctx, e), min(size(to.Length, 0), sqlvalue.MicroDigits))
+		c := roundTime(asTimeText(ctx, e), min(size(to.Length, 0), sqlvalue.MicroDigits))
 		c.hidden, c.format = false, format
 		return c, nil
 	case "year":

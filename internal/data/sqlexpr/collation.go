@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/dolthub/vitess/go/mysql"
@@ -37,7 +39,7 @@ func collationOf(ctx *sql.Context, operands ...sql.Expression) string {
 
 // orderOf returns a collation's name for codec.OrderKey, or "" if that has none.
 func orderOf(collation sql.CollationID) string {
-	name := collation.Name()
+	name := schema.Twin(collation.Name())
 	if strings.HasPrefix(name, "utf8mb3_unicode") { // for the expansions
 		name = strings.Replace(name, "mb3", "mb4", 1)
 	}
@@ -67,7 +69,7 @@ func coercibility(ctx *sql.Context, operands []sql.Expression) (collation sql.Co
 		case ownRank <= columnCoercibility && ownRank < rank:
 			collation, rank = own, ownRank
 		case ownRank <= columnCoercibility:
-			collation, rank = sql.ResolveCoercibility(collation, rank, own, ownRank)
+			collation, rank = resolve(collation, rank, own, ownRank)
 		case rank > columnCoercibility && own != sql.Collation_binary && (own != sql.Collation_Default || named && own != nearest(ctx.GetCollation())):
 			if collation == sql.Collation_Unspecified || isBinary(own) && !isBinary(collation) {
 				collation = nearest(own)
@@ -78,6 +80,68 @@ func coercibility(ctx *sql.Context, operands []sql.Expression) (collation sql.Co
 		collation = nearest(ctx.GetCollation())
 	}
 	return collation, rank
+}
+
+// resolve has the wider character set win among equal ranks. The engine makes bytes of utf8mb3 beside utf8mb4.
+func resolve(a sql.CollationID, aRank byte, b sql.CollationID, bRank byte) (sql.CollationID, byte) {
+	switch sets := [2]sql.CharacterSetID{a.CharacterSet(), b.CharacterSet()}; {
+	case aRank == bRank && sets == [2]sql.CharacterSetID{sql.CharacterSet_utf8mb4, sql.CharacterSet_utf8mb3}:
+		return a, aRank
+	case aRank == bRank && sets == [2]sql.CharacterSetID{sql.CharacterSet_utf8mb3, sql.CharacterSet_utf8mb4}:
+		return b, bRank
+	}
+	return sql.ResolveCoercibility(a, aRank, b, bRank)
+}
+
+// checkSpelt refuses a constant that the character set of the winning collation cannot spell, as MySQL does.
+func checkSpelt(ctx *sql.Context, operands ...sql.Expression) error {
+	if !slices.ContainsFunc(operands, func(e sql.Expression) bool { return isNarrow(ctx, e) }) {
+		return nil
+	}
+	operands = mapped(ctx, operands, asLabel)
+	collation, _ := coercibility(ctx, operands)
+	for _, e := range operands {
+		if !isText(e.Type(ctx)) {
+			continue
+		} else if value, ok := constant(ctx, e); ok && !schema.Spells(collation.Name(), fmt.Sprint(value)) {
+			return fault.New(fault.BadInput, "Illegal mix of collations: %s cannot spell a constant that it is compared with", collation).
+				WithCode(mysql.ERCantAggregate2Collations)
+		}
+	}
+	return nil
+}
+
+// checkSpeltOperands is checkSpelt for those of a comparison, which may be rows, or a list after IN.
+func checkSpeltOperands(ctx *sql.Context, operands []sql.Expression) error {
+	first, others := operands[0], slices.DeleteFunc(slices.Clone(operands[1:]), func(e sql.Expression) bool { return e == nil })
+	row, isRow := first.(expression.Tuple)
+	if list, ok := others[0].(expression.Tuple); ok && (!isRow || len(list) > 0 && isA[expression.Tuple](list[0])) {
+		others = list
+	}
+	if !isRow {
+		return checkSpelt(ctx, append([]sql.Expression{first}, others...)...)
+	}
+	for i, part := range row {
+		column := []sql.Expression{part}
+		for _, other := range others {
+			if other, ok := other.(expression.Tuple); ok && i < len(other) {
+				column = append(column, other[i])
+			}
+		}
+		if err := checkSpelt(ctx, column...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isNarrow reports whether a text's character set is utf8mb3 or ascii. The names in information_schema hold more than their type says.
+func isNarrow(ctx *sql.Context, e sql.Expression) bool {
+	if field, ok := e.(*expression.GetField); ok && strings.EqualFold(field.Database(), sql.InformationSchemaDatabaseName) {
+		return false
+	}
+	text, ok := e.Type(ctx).(sql.TypeWithCollation)
+	return ok && schema.Twin(text.Collation().Name()) != text.Collation().Name()
 }
 
 // ownText are the functions whose text has nothing of its arguments' collations.

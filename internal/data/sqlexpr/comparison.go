@@ -24,6 +24,7 @@ func alike(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression) {
 		right, left = alike(ctx, right, left)
 		return left, right
 	}
+	left, right = comparedBits(ctx, left, right), comparedBits(ctx, right, left)
 	l, r := left.Type(ctx), right.Type(ctx)
 	if fitted := fit(ctx, right, left); fitted != nil {
 		return left, fitted

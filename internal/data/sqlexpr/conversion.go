@@ -41,7 +41,7 @@ func asNumeric(ctx *sql.Context, e sql.Expression) sql.Expression {
 	}
 	switch t := e.Type(ctx); {
 	case isNumber(t):
-		return e
+		return BitsAsNumber(ctx, e)
 	case types.IsDateType(t):
 		return wrap("numeric", e, types.Int64, func(_ *sql.Context, value any) (any, error) { return int64(sqlvalue.IntegerOf(nil, value) / 1e6), nil })
 	case types.IsTime(t) && Scale(ctx, e) == 0:
@@ -124,12 +124,17 @@ func asLabel(ctx *sql.Context, e sql.Expression) sql.Expression {
 	return e
 }
 
+// asTimeText is for what is to be read as a date or a time.
+func asTimeText(ctx *sql.Context, e sql.Expression) sql.Expression {
+	return refusingBits("as a date or time")(ctx, asLabel(ctx, e))
+}
+
 // asInstant gives NULL for what is no date.
 func asInstant(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if types.IsTime(e.Type(ctx)) {
 		return e
 	}
-	return wrap("instant", asLabel(ctx, e), datetime(instantScale(ctx, e)), instantOrNull)
+	return wrap("instant", asTimeText(ctx, e), datetime(instantScale(ctx, e)), instantOrNull)
 }
 
 func instantOrNull(ctx *sql.Context, value any) (any, error) {
@@ -148,7 +153,7 @@ func asMonth(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if isTemporal(e.Type(ctx)) {
 		return asInstant(ctx, e)
 	}
-	return wrap("month", asLabel(ctx, e), datetime(secondScale(ctx, e)), func(ctx *sql.Context, value any) (any, error) {
+	return wrap("month", asTimeText(ctx, e), datetime(secondScale(ctx, e)), func(ctx *sql.Context, value any) (any, error) {
 		if text := fmt.Sprint(sqlvalue.Scalar(value)); dayZero.MatchString(text) {
 			value = dayZero.ReplaceAllString(text, "${1}${3}01${2}${4}")
 		}
@@ -171,7 +176,7 @@ func asFields(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if types.IsTime(e.Type(ctx)) {
 		return e
 	}
-	return wrap("fields", asLabel(ctx, e), datetime(secondScale(ctx, e)), func(ctx *sql.Context, value any) (any, error) {
+	return wrap("fields", asTimeText(ctx, e), datetime(secondScale(ctx, e)), func(ctx *sql.Context, value any) (any, error) {
 		_, isText := sqlvalue.Scalar(value).(string)
 		if at, _, ok := sqlvalue.InstantOf(ctx, value); ok {
 			return at, nil
@@ -189,7 +194,7 @@ func asDuration(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if isTemporal(e.Type(ctx)) {
 		return e
 	}
-	return roundTime(asLabel(ctx, e), secondScale(ctx, e))
+	return roundTime(asTimeText(ctx, e), secondScale(ctx, e))
 }
 
 // roundedTime, with a digit, names a call that gives a TIME of that scale.

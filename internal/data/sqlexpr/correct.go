@@ -68,6 +68,11 @@ func convertOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, error)
 			return nil, err
 		}
 	}
+	if isA[expression.Comparer](e) || isA[*expression.Between](e) || isA[*expression.Like](e) {
+		if err := checkSpeltOperands(ctx, e.Children()); err != nil {
+			return nil, err
+		}
+	}
 	switch e := e.(type) {
 	case *expression.Like:
 		sides := mapped(ctx, e.Children()[:2], asText)

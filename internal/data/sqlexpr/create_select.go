@@ -20,6 +20,8 @@ func queryOfCreate(text string, options sqlparser.ParserOptions) int {
 		}
 		count++
 		switch {
+		case count == 2 && t.Is("temporary"):
+			count--
 		case count == 1 && !t.Is("create"), count == 2 && !t.Is("table"):
 			return 0
 		case (t.Is("select") || t.Is("with")) && previous.Text != "." && (depth == 0 || opened > 0):

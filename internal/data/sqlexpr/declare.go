@@ -24,7 +24,7 @@ type Declarer struct {
 // Declare returns the type of an expression's results.
 func (r Declarer) Declare(e sql.Expression) Declared {
 	d := r.declare(e)
-	if d.kind == sqltypes.Float64 {
+	if d.isFloat() {
 		if places := doublePlaces(r.Context, e); places > 0 {
 			d.scale = places
 		}
@@ -83,6 +83,10 @@ func (r Declarer) converted(c *call) Declared {
 	isVariable := isA[*expression.UserVar](operand) || isA[*expression.SystemVar](operand)
 	if isVariable || strings.HasPrefix(c.name, roundedTime) && isA[*expression.Literal](operand) { // or a parameter that has become a TIME
 		return r.widest(c)
+	} else if types.IsBit(c.typ) {
+		return r.widest(c)
+	} else if types.IsBit(operand.Type(r.Context)) && isNumber(c.typ) { // a client would read its digits as bits
+		return declaredInteger(int64(bitWidth(operand.Type(r.Context))), true)
 	}
 	return r.declare(operand)
 }

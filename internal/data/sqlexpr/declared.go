@@ -133,6 +133,8 @@ func declareSized(t sql.Type) Declared {
 		return declaredDecimal(int(t.Precision()), int(t.Scale()))
 	case sql.DatetimeType:
 		return declaredTime(t.Type(), t.Precision())
+	case types.BitType:
+		return Declared{kind: sqltypes.Bit, length: int64(t.NumberOfBits()), unsigned: true}
 	case sql.EnumType:
 		d := Declared{kind: sqltypes.Enum, scale: anyPlaces}
 		for _, label := range t.Values() {
@@ -151,7 +153,18 @@ func declareSized(t sql.Type) Declared {
 	return Declared{kind: t.Type(), length: math.MaxUint32, scale: anyPlaces}
 }
 
-func (d Declared) isWhole() bool { return integerRank(d.kind) >= 0 || d.kind == sqltypes.Year }
+// WithDigits makes a column's FLOAT a FLOAT(M,D), unless they are 0.
+func (d Declared) WithDigits(digits, places int) Declared {
+	if places > 0 {
+		d.length, d.scale = int64(digits), places
+	}
+	return d
+}
+
+func (d Declared) isWhole() bool {
+	return integerRank(d.kind) >= 0 || d.kind == sqltypes.Year || d.kind == sqltypes.Bit
+}
+
 func (d Declared) isExact() bool { return d.isWhole() || d.kind == sqltypes.Decimal }
 func (d Declared) isFloat() bool { return sqltypes.IsFloat(d.kind) }
 
@@ -229,12 +242,12 @@ func (d Declared) Selected() Declared {
 
 // Outgrows reports whether d is an integer that may not fit the bytes in which a prepared statement sends other.
 func (d Declared) Outgrows(other Declared) bool {
-	return other.isWhole() && other.kind != sqltypes.Int64 && (!d.isWhole() || mergeIntegers([]Declared{other, d}).kind != other.kind || other.unsigned && !d.unsigned)
+	return other.isWhole() && other.kind != sqltypes.Int64 && other.kind != sqltypes.Bit && (!d.isWhole() || mergeIntegers([]Declared{other, d}).kind != other.kind || other.unsigned && !d.unsigned)
 }
 
 // Widened is the widest type of d's sign, if d is an integer.
 func (d Declared) Widened() Declared {
-	if !d.isWhole() || d.kind == sqltypes.Int64 {
+	if !d.isWhole() || d.kind == sqltypes.Int64 || d.kind == sqltypes.Bit {
 		return d
 	}
 	return declaredInteger(bigintLength, d.unsigned).by(d.maker)
@@ -258,7 +271,9 @@ func (d Declared) Derived(copied bool) Declared {
 	kept := DeclareColumn(d.ColumnType(sql.Collation_Default), d.scale)
 	switch {
 	case kept.isFloat():
-		kept.scale = d.scale
+		if kept.scale = d.scale; d.stored != nil && d.scale != anyPlaces {
+			kept.length = d.length
+		}
 	case d.stored != nil:
 		kept.length, kept.shown = d.length, d.shown
 	case d.concatenates && d.maker == byAggregate:
@@ -280,6 +295,8 @@ func (d Declared) ColumnType(collation sql.CollationID) sql.Type {
 	switch {
 	case d.stored != nil && !d.isString() || d.stored != nil && d.kind == sqltypes.Enum:
 		return d.stored
+	case d.kind == sqltypes.Bit:
+		return types.MustCreateBitType(uint8(min(d.length, types.BitTypeMaxBits)))
 	case d.kind == sqltypes.Year && (d.maker == byFunction || d.maker == byUnion):
 		return types.Year
 	case d.isWhole():
@@ -346,6 +363,9 @@ func (d Declared) stringColumn(collation sql.CollationID) sql.Type {
 
 // Scale is the digits after the point.
 func (d Declared) Scale() int { return d.scale }
+
+// Length counts the characters of a value.
+func (d Declared) Length() int { return int(d.length) }
 
 // Describe fills in a field's type, length, scale and sign, for a client whose characters take up to so many bytes.
 func (d Declared) Describe(f *query.Field, clientBytes int64) {

@@ -1,6 +1,7 @@
 package sqlexpr
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -41,7 +42,9 @@ func mergeDeclared(results []Declared, binary bool) Declared {
 	switch {
 	case len(results) == 0:
 		return Declared{kind: sqltypes.Null}
-	case all(Declared.isWhole):
+	case all(func(d Declared) bool { return d.kind == sqltypes.Bit }):
+		return slices.MaxFunc(results, func(a, b Declared) int { return cmp.Compare(a.length, b.length) }).by(byFunction)
+	case all(Declared.isWhole) && !hasKind(results, sqltypes.Bit):
 		return mergeIntegers(results)
 	case all(Declared.isExact):
 		return mergeDecimals(results)
@@ -119,7 +122,9 @@ func mergeStrings(results []Declared, binary bool) Declared {
 
 // lengthIn is how much of a string of bytes, or else of text, a value can take.
 func (d Declared) lengthIn(binary bool) int64 {
-	if binary {
+	if d.kind == sqltypes.Float64 { // M of DOUBLE(M,D) leaves no room for a sign and a point
+		return max(d.length, doubleLength-1)
+	} else if binary {
 		return d.bytes()
 	}
 	return d.length

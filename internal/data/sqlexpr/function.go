@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
@@ -38,7 +39,7 @@ func Hidden() map[string]func(*sql.Context, sql.Expression) sql.Expression {
 }
 
 // lacking are MySQL's functions that the engine would call unknown, less the spatial ones and those of MySQL's own workings.
-const lacking = `addtime subtime makedate maketime period_add period_diff sec_to_time to_seconds aes_decrypt aes_encrypt
+const lacking = `addtime subtime maketime period_add period_diff sec_to_time to_seconds aes_decrypt aes_encrypt
 	benchmark current_role extractvalue updatexml format_bytes format_pico_time grouping`
 
 // kept are the engine's functions that serve as they are, besides the spatial ones, st_…. Any other that is not corrected is refused.
@@ -46,7 +47,7 @@ const kept = `bin_to_uuid charset coercibility collation connection_id current_u
 	is_ipv4_compat is_ipv4_mapped isnull last_insert_id random_bytes row_count schema sleep uncompressed_length user uuid uuid_to_bin
 	validate_password_strength point linestring polygon multipoint multilinestring multipolygon geometrycollection geomcollection ` +
 	// The planner, the gateway or the tree's corrections take these over.
-	`any_value avg char count extract json_table load_file sum timestampdiff values
+	`any_value char count extract json_table load_file timestampdiff values
 	dense_rank first_value lag last_value lead ntile percent_rank rank row_number ` +
 	// MySQL 8.4 has none of these.
 	`datetime first last is_binary last_insert_uuid distance from_vector string_to_vector to_vector vector_to_string
@@ -83,8 +84,18 @@ var functions = sync.OnceValue(func() map[string]constructor {
 	}
 	define("uuid_short", shortID)
 	replaced["timestamp"] = timestamp
+	replaced["makedate"] = makeDate
 	change("json_value", jsonValue)
 	change("mod", remainder)
+	change("conv", func(engine constructor) constructor { // a BIT is its number, whatever base it is said to have
+		return func(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
+			if len(args) == 3 && types.IsBit(args[0].Type(ctx)) {
+				args = []sql.Expression{BitsAsNumber(ctx, args[0]), expression.NewLiteral(int8(10), types.Int8), args[2]}
+			}
+			return engine(ctx, args)
+		}
+	})
+	change("sum avg", onEach(BitsAsNumber))
 	change("round truncate format", onArgument(0, asExactParameter))
 	change("rand", seeded)
 	change("nullif", nullIf)

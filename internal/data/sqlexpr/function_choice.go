@@ -25,7 +25,7 @@ func choiceFunctions() map[string]definition {
 }
 
 func coalesce(ctx *sql.Context, args []sql.Expression) *call {
-	args = TypeParameters(ctx, args...)
+	args = chosenBits(ctx, TypeParameters(ctx, args...))
 	typ := mergedType(ctx, args...)
 	args = each(args, func(e sql.Expression) sql.Expression { return asType(ctx, e, typ) })
 	return &call{args: args, typ: typ, choose: func(ctx *sql.Context, row sql.Row, args []sql.Expression) (any, error) {
@@ -45,6 +45,7 @@ func coalesce(ctx *sql.Context, args []sql.Expression) *call {
 // firstTrue takes pairs of a condition and a result, and then the result for when none holds.
 func firstTrue(ctx *sql.Context, args []sql.Expression) *call {
 	args = typeResults(ctx, args)
+	args = withResults(args, mapped(ctx, resultsOf(args), refusingBits("that IF, CASE or NULLIF gives")))
 	typ, last := mergedType(ctx, resultsOf(args)...), len(args)-1
 	for i := range args {
 		if i%2 == 0 && i < last {
@@ -136,7 +137,7 @@ func nullIf(engine constructor) constructor {
 // extreme is GREATEST if sign is 1, and LEAST if it is -1. With a date among the arguments, they all compare as dates.
 func extreme(sign int) definition {
 	return func(ctx *sql.Context, args []sql.Expression) *call {
-		args = TypeParameters(ctx, args...)
+		args = chosenBits(ctx, TypeParameters(ctx, args...))
 		typ, as := mergedType(ctx, args...), asItIs
 		order := func(a *arguments, i, j int) int { return a.decimal(i).Cmp(a.decimal(j)) }
 		result := func(a *arguments, i int) (any, error) {

@@ -222,7 +222,7 @@ func asNumeral(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if isBytes(e.Type(ctx)) {
 		e = asReadable(ctx, e)
 	}
-	return asText(ctx, e)
+	return asText(ctx, BitsAsNumber(ctx, e))
 }
 
 // conv takes a hexadecimal constant as its number, whatever base it is told.

@@ -290,7 +290,8 @@ func searchFunctions() map[string]definition {
 		},
 		"find_in_set": func(ctx *sql.Context, args []sql.Expression) *call {
 			typ := stringType(ctx, args)
-			key := orderKey(typ)
+			padded := orderKey(typ)
+			key := func(text string) string { return padded(text + ",") } // unlike =, it counts the spaces at the end
 			return operator("", types.Int64, func(a *arguments) any {
 				wanted, place := key(a.text(0)), 0
 				for element := range strings.SplitSeq(a.text(1), ",") {

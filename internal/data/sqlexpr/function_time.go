@@ -54,7 +54,7 @@ func timeFunctions() map[string]builtin {
 		"microsecond":    timePart(func(d time.Duration) time.Duration { return d.Abs() % time.Second / time.Microsecond }),
 		"time_to_sec":    timePart(func(d time.Duration) time.Duration { return d / time.Second }),
 		"time":           {takes: takes{asDuration}, gives: always(types.Time), body: func(a *arguments) any { return sqlvalue.Timespan(a.duration(0)) }},
-		"timediff":       {takes: takes{asLabel}, gives: always(types.Time), body: timeDiff},
+		"timediff":       {takes: takes{asTimeText}, gives: always(types.Time), body: timeDiff},
 		"last_day": {takes: takes{asMonth}, gives: always(types.Date), body: func(a *arguments) any {
 			return lastDay(a.instant(0).Year(), a.instant(0).Month())
 		}},
@@ -69,8 +69,8 @@ func timeFunctions() map[string]builtin {
 			return dayNumber(a.instant(0)) - dayNumber(a.instant(1))
 		}},
 		"from_days": {takes: takes{asInteger}, gives: always(types.Date), body: func(a *arguments) any {
-			if days := a.integer(0); days > 365 && days <= dayNumber(lastDay(9999, time.December)) {
-				return time.Unix(int64(days-epochDay)*codec.SecondsPerDay, 0).UTC()
+			if days := a.integer(0); days > 365 && days <= lastDayNumber {
+				return dayNumbered(days)
 			}
 			return types.ZeroTime
 		}},
@@ -86,7 +86,7 @@ func timeFunctions() map[string]builtin {
 		"time_format": {takes: takes{asDuration, asText}, gives: aText, body: func(a *arguments) any { return formatTime(a.text(1), nil, a.duration(0)) }},
 		"str_to_date": {takes: takes{asText}, gives: parsedType, body: strToDate},
 		"convert_tz":  {takes: takes{asInstant, asText}, gives: instantOfArgs, body: convertZone},
-		"unix_timestamp": {takes: takes{asLabel}, gives: func(ctx *sql.Context, args []sql.Expression) sql.Type {
+		"unix_timestamp": {takes: takes{asTimeText}, gives: func(ctx *sql.Context, args []sql.Expression) sql.Type {
 			if len(args) == 0 || instantScale(ctx, args[0]) == 0 {
 				return types.Int64
 			}
@@ -154,6 +154,27 @@ func timestamp(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) 
 	return c, singleValues(ctx, args...)
 }
 
+// makeDate is MAKEDATE(), which the engine lacks.
+func makeDate(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
+	if len(args) != 2 {
+		return nil, sql.ErrInvalidArgumentNumber.New("makedate", 2, len(args))
+	}
+	c := builtin{takes: takes{asInteger}, gives: always(types.Date), body: func(a *arguments) any {
+		year, day := a.integer(0), a.integer(1)
+		if year < 0 || year > lastYear || day < 1 || day > lastDayNumber {
+			return nil
+		} else if year < 100 {
+			year = sqlvalue.FullYear(year)
+		}
+		if number := dayNumber(newYear(year)) + day - 1; number <= lastDayNumber {
+			return dayNumbered(number)
+		}
+		return nil
+	}}.build(ctx, args)
+	c.name = "makedate"
+	return c, singleValues(ctx, args...)
+}
+
 // asTimeAlone is asDuration, but gives NULL for a date with a time.
 func asTimeAlone(ctx *sql.Context, e sql.Expression) sql.Expression {
 	t := e.Type(ctx)
@@ -203,6 +224,16 @@ func dayNumber(at time.Time) int {
 	return epochDay + int(sqlvalue.Midnight(counted(at)).Unix()/codec.SecondsPerDay)
 }
 
+// lastDayNumber is TO_DAYS of the end of lastYear.
+const lastYear, lastDayNumber = 9999, 3652424
+
+// dayNumbered undoes dayNumber, from the year 1 on.
+func dayNumbered(number int) time.Time {
+	return time.Unix(int64(number-epochDay)*codec.SecondsPerDay, 0).UTC()
+}
+
+func newYear(year int) time.Time { return time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC) }
+
 func quarter(at time.Time) int { return (int(at.Month()) + 2) / 3 }
 
 func lastDay(year int, month time.Month) time.Time {
@@ -220,15 +251,20 @@ const (
 
 type week struct{ year, number int }
 
-func weekOf(at time.Time, mode int) week {
-	firstDay := func(year int) int { // of week 1
-		newYear := time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC)
-		into := (int(newYear.Weekday()) + 7 - mode&weeksFromMonday) % 7
-		if byFourDays := (mode&weeksFromMonday != 0) != (mode&weeksOtherRule != 0); into == 0 || byFourDays && into < 4 {
-			return dayNumber(newYear) - into
-		}
-		return dayNumber(newYear) - into + 7
+// intoWeek counts the days of a week that come before one.
+func intoWeek(day time.Weekday, mode int) int { return (int(day) + 7 - mode&weeksFromMonday) % 7 }
+
+// firstWeek returns the number of the day on which a year's week 1 begins.
+func firstWeek(year, mode int) int {
+	into := intoWeek(newYear(year).Weekday(), mode)
+	if byFourDays := (mode&weeksFromMonday != 0) != (mode&weeksOtherRule != 0); into == 0 || byFourDays && into < 4 {
+		return dayNumber(newYear(year)) - into
 	}
+	return dayNumber(newYear(year)) - into + 7
+}
+
+func weekOf(at time.Time, mode int) week {
+	firstDay := func(year int) int { return firstWeek(year, mode) }
 	year, today := at.Year(), dayNumber(at)
 	if mode&weeksFromOne != 0 && today < firstDay(year) {
 		year--
@@ -322,7 +358,7 @@ func extract(ctx *sql.Context, unit string, e sql.Expression) sql.Expression {
 	case dated:
 		e = asFields(ctx, e)
 	case !isTemporal(t):
-		e = asLabel(ctx, e)
+		e = asTimeText(ctx, e)
 	}
 	return operator("extract("+unit+" from %s)", types.Int64, func(a *arguments) any {
 		var values [fieldCount]int

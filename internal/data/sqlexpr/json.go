@@ -20,7 +20,7 @@ func asJSON(ctx *sql.Context, e sql.Expression) sql.Expression {
 	switch t := e.Type(ctx); {
 	case types.IsJSON(t):
 		return e
-	case isBytes(t):
+	case isBytes(t) || types.IsBit(t):
 		return refused(ctx, retyped(e, types.JSON), "a binary string as a JSON value")
 	case types.IsTimespan(t):
 		e = printedAs("json text", refusingLongTime(ctx, e), scaledTime{t, sqlvalue.MicroDigits}, types.LongText)

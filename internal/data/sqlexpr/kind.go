@@ -67,7 +67,7 @@ func commonType(ctx *sql.Context, list ...sql.Expression) sql.Type {
 		return types.Year
 	case all(isUnsigned):
 		return types.Uint64
-	case all(func(t sql.Type) bool { return isWhole(t) && t != types.Uint64 }):
+	case all(func(t sql.Type) bool { return isWhole(t) && t != types.Uint64 && !types.IsBit(t) }):
 		return types.Int64
 	case all(isExact):
 		return Fixed(digits)

@@ -61,6 +61,9 @@ func (m *Match) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 
 // likeWeights gives one weight to the characters that LIKE takes for each other.
 func likeWeights(collation sql.CollationID) sql.CollationSorter {
+	if collation == sql.Collation_utf8mb3_unicode_ci {
+		collation = sql.Collation_utf8mb4_unicode_ci
+	}
 	weight := collation.Sorter()
 	if collation != sql.Collation_utf8mb4_unicode_ci && collation != sql.Collation_utf8mb4_0900_ai_ci {
 		return weight

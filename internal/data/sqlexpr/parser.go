@@ -53,11 +53,18 @@ func (p Parser) parse(
 		return nil, "", "", err
 	}
 	if stmt, parsed, rest, err = p.Parser.ParseWithOptions(ctx, text, delimiter, multi, options); err != nil {
-		older := useOlderSyntax(splitAddedColumns(encloseDefaults(sqltext.EncloseKeyParts(text, options), options)))
+		opened, refusal := sqltext.OpenQuery(text, options)
+		if refusal != nil {
+			return nil, "", "", refusal
+		}
+		older := useOlderSyntax(splitAddedColumns(encloseDefaults(sqltext.EncloseKeyParts(opened, options), options)))
 		if stmt, parsed, rest, err = p.Parser.ParseWithOptions(ctx, older, delimiter, multi, options); err != nil {
 			if quoted := sqltext.QuoteKeywordNames(older, options); quoted != older {
 				stmt, parsed, rest, err = p.Parser.ParseWithOptions(ctx, quoted, delimiter, multi, options)
 			}
+		}
+		if _, selects := stmt.(sqlparser.SelectStatement); err == nil && opened != text && !selects {
+			return nil, "", "", fault.New(fault.BadInput, "syntax error: only a query may be in parentheses").WithCode(1064)
 		}
 	}
 	if err != nil && !errors.Is(err, sqlparser.ErrEmpty) {

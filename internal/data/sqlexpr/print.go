@@ -127,6 +127,8 @@ func asText(ctx *sql.Context, e sql.Expression) sql.Expression {
 			text, err := printJSON(ctx, sqljson.ValueOf(value))
 			return string(text), err
 		})
+	} else if types.IsBit(from) {
+		return bitsAsBytes(ctx, e)
 	} else if isWhole(from) && !types.IsYear(from) {
 		return wrap("text", e, to, func(_ *sql.Context, value any) (any, error) { return fmt.Sprint(sqlvalue.Scalar(value)), nil })
 	} else if !isTemporal(from) && !isNumber(from) {

@@ -2,6 +2,7 @@ package sqlexpr
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -31,6 +32,7 @@ func shownPlaces(ctx *sql.Context, e sql.Expression) (places int, fixed bool) {
 	}
 	operands, more := e.Children(), 0
 	switch e := e.(type) {
+	case anyValue:
 	case *arithmetic:
 		if e.Op == "/" {
 			more = QuotientDigits
@@ -68,22 +70,30 @@ func mostPlaces(ctx *sql.Context, operands ...sql.Expression) (places int, fixed
 	return places, true
 }
 
-// doublePlaces returns the places of numbers that are made of PI() and exact ones, or else 0.
+// doublePlaces returns the places of numbers that are made of PI(), FLOAT(M,D) columns and exact ones, or else 0.
 func doublePlaces(ctx *sql.Context, operands ...sql.Expression) int {
-	if !hasType(ctx, operands, func(t sql.Type) bool { return t == types.Float64 }) {
+	if !hasType(ctx, operands, types.IsFloat) {
 		return 0
-	} else if places, fixed := mostPlaces(ctx, operands...); fixed && places >= piPlaces {
+	} else if places, fixed := mostPlaces(ctx, operands...); fixed && (places >= piPlaces || hasPlacedColumn(operands...)) {
 		return places
 	}
 	return 0
 }
 
-// withPlaces marks a DOUBLE as showing so many places, unless they are 0.
-func withPlaces(e sql.Expression, places int) sql.Expression {
+// hasPlacedColumn reports whether any of the expressions reads a column that shows a fixed number of places.
+func hasPlacedColumn(list ...sql.Expression) bool {
+	return slices.ContainsFunc(list, func(e sql.Expression) bool {
+		c, ok := e.(*call)
+		return ok && c.name == markedPlaces || hasPlacedColumn(e.Children()...)
+	})
+}
+
+// WithShownPlaces marks a FLOAT or a DOUBLE as showing so many places, unless they are 0.
+func WithShownPlaces(e sql.Expression, places int) sql.Expression {
 	if places == 0 {
 		return e
 	}
-	marked := retyped(e, types.Float64)
+	marked := retyped(e, e.Type(sql.NewEmptyContext()))
 	marked.name, marked.digits, marked.marks = markedPlaces, places, true
 	return marked
 }
@@ -99,7 +109,7 @@ func withinPlaces(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expres
 	}
 	places := doublePlaces(ctx, left, right)
 	if places == 0 {
-		return left, right
+		return narrowedFor(ctx, left, right), narrowedFor(ctx, right, left)
 	}
 	return operator("(%s - %s)", types.Int64, func(a *arguments) any {
 		if math.Abs(a.double(0)-a.double(1)) < 5/math.Pow10(places+1) {
@@ -109,10 +119,35 @@ func withinPlaces(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expres
 	}, left, right), expression.NewLiteral(int64(0), types.Int64)
 }
 
+// narrowedFor gives a DOUBLE or a text that a FLOAT(M,D) column could hold the digits that it would have there, as MySQL does in WHERE.
+func narrowedFor(ctx *sql.Context, e, column sql.Expression) sql.Expression {
+	mark, ok := column.(*call)
+	if !ok || mark.name != markedPlaces || mark.typ != types.Float32 || !IsColumn(mark) || !isText(e.Type(ctx)) && !types.IsFloat(e.Type(ctx)) {
+		return e
+	}
+	value, ok := constant(ctx, e)
+	if !ok {
+		return e
+	}
+	number, err := strconv.ParseFloat(fmt.Sprint(sqlvalue.Scalar(value)), 64)
+	if _, fraction, _ := strings.Cut(strconv.FormatFloat(number, 'f', -1, 64), "."); err != nil || len(fraction) > mark.digits || !(math.Abs(number) <= math.MaxFloat32) {
+		return e
+	}
+	return expression.NewLiteral(float64(float32(number)), types.Float64)
+}
+
+// ColumnPlaces returns those of a number that is made from FLOAT(M,D) columns, or else 0.
+func ColumnPlaces(ctx *sql.Context, e sql.Expression) int {
+	if !types.IsFloat(e.Type(ctx)) || !hasPlacedColumn(e) {
+		return 0
+	}
+	return doublePlaces(ctx, e)
+}
+
 // numberPrinter returns the type that prints a number otherwise than its own would, or nil.
 func numberPrinter(ctx *sql.Context, e sql.Expression) sql.Type {
 	switch t := e.Type(ctx); t {
-	case types.Float64:
+	case types.Float64, types.Float32:
 		if places := doublePlaces(ctx, e); places > 0 {
 			return toPlaces{t, places}
 		}
@@ -158,7 +193,11 @@ func (p toPlaces) SQL(_ *sql.Context, _ []byte, value any) (sqltypes.Value, erro
 	if value == nil {
 		return sqltypes.NULL, nil
 	}
-	text := strconv.FormatFloat(sqlvalue.DoubleOf(nil, value), 'f', p.places, 64)
+	number := sqlvalue.DoubleOf(nil, value)
+	text := strconv.FormatFloat(number, 'f', p.places, 64)
+	if whole, fraction, _ := strings.Cut(strconv.FormatFloat(number, 'f', -1, 64), "."); len(fraction) < p.places { // no digit that tells nothing
+		text = whole + "." + fraction + strings.Repeat("0", p.places-len(fraction))
+	}
 	return sqltypes.MakeTrusted(p.Type(), []byte(text)), nil
 }
 

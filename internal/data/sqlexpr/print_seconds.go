@@ -23,7 +23,7 @@ func WithScale(e sql.Expression, scale int) sql.Expression {
 	return marked
 }
 
-// Unmarked undoes WithScale and withPlaces.
+// Unmarked undoes WithScale and WithShownPlaces.
 func Unmarked(e sql.Expression) sql.Expression {
 	if c, ok := e.(*call); ok && c.marks {
 		return c.args[0]

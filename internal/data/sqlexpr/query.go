@@ -1,6 +1,7 @@
 package sqlexpr
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -35,7 +36,7 @@ func Like(ctx *sql.Context, holder, e sql.Expression) sql.Expression {
 	if types.IsTimespan(holder.Type(ctx)) { // a subquery's parameters say nothing of its digits
 		return roundTime(holder, TimeScale(ctx, e))
 	} else if !isText(holder.Type(ctx)) {
-		return withPlaces(holder, doublePlaces(ctx, e))
+		return WithShownPlaces(holder, doublePlaces(ctx, e))
 	}
 	_, rank := coercibility(ctx, []sql.Expression{e})
 	if rank == columnCoercibility && isA[*expression.GetField](holder) {
@@ -70,7 +71,9 @@ const merged = "merged"
 func Merger(ctx *sql.Context, list []sql.Expression) func(sql.Expression) sql.Expression {
 	typ, typed := mergedType(ctx, list...), nonNull(ctx, list)
 	differs := func(e sql.Expression) bool { return !ColumnType(ctx, e).Equals(typed[0].Type(ctx)) }
-	if len(typed) > 1 && !types.IsEnum(typed[0].Type(ctx)) && !slices.ContainsFunc(typed, differs) {
+	if len(typed) > 0 && allOfType(ctx, typed, types.IsBit) {
+		typ = slices.MaxFunc(typed, func(a, b sql.Expression) int { return cmp.Compare(bitWidth(a.Type(ctx)), bitWidth(b.Type(ctx))) }).Type(ctx)
+	} else if len(typed) > 1 && !types.IsEnum(typed[0].Type(ctx)) && !slices.ContainsFunc(typed, differs) {
 		typ = typed[0].Type(ctx)
 	}
 	if len(typed) > 0 && allOfType(ctx, typed, types.IsTimestampType) { // so that they still go by their instants
@@ -78,11 +81,19 @@ func Merger(ctx *sql.Context, list []sql.Expression) func(sql.Expression) sql.Ex
 	}
 	_, rank := coercibility(ctx, mapped(ctx, list, asLabel))
 	places, shortYear := doublePlaces(ctx, list...), !types.IsYear(typ) && slices.ContainsFunc(typed, hasShortYear)
+	isPlacedFloat := func(e sql.Expression) bool { return e.Type(ctx) == types.Float32 && ColumnPlaces(ctx, e) > 0 }
+	losesDigits := isString(typ) && slices.ContainsFunc(typed, isPlacedFloat) // MySQL's digits vary with the other's type
 	return func(e sql.Expression) sql.Expression {
+		if !isNumber(typ) {
+			e = refusingBits("in a UNION with anything but numbers")(ctx, e)
+		}
+		if losesDigits {
+			e = refused(ctx, e, "a FLOAT(M,D) that UNION, LAG or LEAD merges with anything but numbers (CAST it to CHAR)")
+		}
 		if shortYear {
 			e = refused(ctx, e, "a UNION of other types with a parameter under 100 for a YEAR (send four digits)")
 		}
-		return withPlaces(ranked(mergedAs(asType(ctx, e, typ), typ, places), rank), places)
+		return WithShownPlaces(ranked(mergedAs(asType(ctx, e, typ), typ, places), rank), places)
 	}
 }
 

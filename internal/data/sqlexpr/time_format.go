@@ -119,6 +119,50 @@ type parsedTime struct {
 	yearDay    int
 	twelveHour bool
 	afternoon  bool
+	// The specifiers of a week, of its year and of a day in it are 0 until they have been read.
+	weekBy, weekYearBy, weekdayBy byte
+	week                          week
+	weekday                       time.Weekday
+}
+
+// readWeek is read for the numbers that give a date by its week.
+func (p *parsedTime) readWeek(specifier byte, digits string) (length int, ok bool) {
+	first := func(most int) int {
+		length = min(len(digits), most)
+		return sqlvalue.Atoi(digits[:length])
+	}
+	switch specifier {
+	case 'w':
+		p.weekdayBy, p.weekday = specifier, time.Weekday(first(1))
+		ok = p.weekday <= time.Saturday
+	case 'X', 'x':
+		p.weekYearBy, p.week.year, ok = specifier, first(4), true
+	default:
+		p.weekBy, p.week.number = specifier, first(2)
+		ok = p.week.number <= 53 && (p.week.number > 0 || weekModes[specifier]&weeksFromOne == 0)
+	}
+	return length, ok && length > 0
+}
+
+// dateByWeek sets the date, if a week and a day in it have been read. %V needs %X, %v needs %x, and %U and %u take neither.
+func (p *parsedTime) dateByWeek() (ok bool, _ error) {
+	if p.weekBy == 0 || p.weekdayBy == 0 {
+		return true, nil
+	} else if p.weekYearBy != map[byte]byte{'V': 'X', 'v': 'x'}[p.weekBy] {
+		return false, nil
+	}
+	year, mode := p.week.year, weekModes[p.weekBy]
+	if p.weekYearBy == 0 {
+		year = p.fields[yearField]
+	}
+	if year <= 1 { // whose first week may begin in the year 0
+		return false, errYearZero
+	} else if p.yearDay > 0 {
+		return false, fault.NotSupported("%%j beside a week in the format of STR_TO_DATE")
+	}
+	date := dayNumbered(firstWeek(year, mode) + 7*(p.week.number-1) + intoWeek(p.weekday, mode))
+	p.fields[yearField], p.fields[monthField], p.fields[dayField] = date.Year(), int(date.Month()), date.Day()
+	return date.Year() <= lastYear, nil
 }
 
 // numberSpecifiers are those that read up to so many digits into a field.
@@ -158,8 +202,13 @@ func (p *parsedTime) read(specifier byte, text string) (rest string, ok bool) {
 		}
 		if specifier == 'M' || specifier == 'b' {
 			p.fields[monthField] = int(named.Month())
+		} else if err == nil {
+			p.weekdayBy, p.weekday = specifier, time.Weekday(strings.Index("sun mon tue wed thu fri sat", strings.ToLower(word[:3]))/len("sun "))
 		}
 		return text[len(word):], err == nil
+	case 'U', 'u', 'V', 'v', 'X', 'x', 'w':
+		length, ok := p.readWeek(specifier, text[:len(text)-len(skip(isDigit))])
+		return text[length:], ok
 	case 'p':
 		word = strings.ToUpper(word[:min(len(word), 2)])
 		p.afternoon = word == "PM"
@@ -183,12 +232,16 @@ func strToDate(a *arguments) any {
 			break
 		}
 		if format[0] == '%' && len(format) > 1 {
-			if format = format[1:]; strings.IndexByte("UuVvXxw", format[0]) >= 0 {
-				return fault.NotSupported("a week in the format of STR_TO_DATE")
-			}
+			format = format[1:]
 			text, ok = p.read(format[0], text)
 		} else if format[0] != ' ' {
 			text, ok = strings.CutPrefix(text, format[:1])
+		}
+	}
+	if ok {
+		var err error
+		if ok, err = p.dateByWeek(); err != nil {
+			return err
 		}
 	}
 	at, valid := p.clock(types.IsTimespan(a.call.typ))

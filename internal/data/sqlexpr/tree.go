@@ -12,6 +12,14 @@ import (
 // CorrectTree is for a statement that is about to be planned. It may be repeated on a prepared one.
 func CorrectTree(stmt sqlparser.Statement) error { return sqltree.Walk(correctSyntax, stmt) }
 
+// CorrectDerived is CorrectTree for the query of a view, which MySQL may be told to copy to a temporary table.
+func CorrectDerived(query sqlparser.SelectStatement, copied bool) error {
+	if copied || materialized(query) {
+		dropSpareDigits(query)
+	}
+	return CorrectTree(query)
+}
+
 // correctSyntax mends what the engine would lose when it reads a statement's tree.
 func correctSyntax(node sqlparser.SQLNode) (descend bool, err error) {
 	if n, ok := node.(*sqlparser.ComparisonExpr); ok {

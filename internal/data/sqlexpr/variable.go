@@ -19,6 +19,8 @@ func AsVariable(ctx *sql.Context, e sql.Expression) sql.Expression {
 	c, isCall := e.(*call)
 	if isBytes(e.Type(ctx)) && (!isCall || c.name != "bytes") { // the engine takes any string for text
 		return asBytes(ctx, e)
+	} else if e.Type(ctx) == types.Float32 { // a variable has no FLOAT, which would print only six digits
+		return converted(e, types.Float64)
 	} else if t := e.Type(ctx); isCall && c.name == name || !isText(t) && !isTemporal(t) && !types.IsEnum(t) && !types.IsJSON(t) {
 		return e
 	}

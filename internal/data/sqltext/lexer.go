@@ -131,7 +131,7 @@ func StatementTokens(text string, options sqlparser.ParserOptions) iter.Seq[Toke
 			if !started && t.Kind != CommentToken && t.Text != ";" {
 				started, defines = true, t.Is("create") || t.Is("alter")
 			}
-			defines = defines && !t.Is("table")
+			defines = defines && !t.Is("table") && !t.Is("view")
 			program = program || defines && (t.Is("procedure") || t.Is("trigger") || t.Is("event"))
 			if !yield(t) || t.Text == ";" && started && !program {
 				return

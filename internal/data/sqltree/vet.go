@@ -25,6 +25,10 @@ func Vet(stmt sqlparser.Statement, restores bool) error {
 			if IsLanguageCollation(n.Collation) && !restores {
 				return false, fault.NotSupported("COLLATE %s, which has a language's own rules,", n.Collation)
 			}
+		case *sqlparser.JSONTableColDef:
+			if name := strings.ToLower(n.Type.Type); n.Type.Scale != nil && slices.Contains([]string{"float", "double", "real", "double precision"}, name) {
+				return false, fault.NotSupported("%s(M,D) in JSON_TABLE (use DECIMAL)", strings.ToUpper(name))
+			}
 		case *sqlparser.AndExpr:
 			balance(n, func(e *sqlparser.AndExpr) (l, r *sqlparser.Expr) { return &e.Left, &e.Right })
 		case *sqlparser.OrExpr:

@@ -158,7 +158,7 @@ func Field(at int, c schema.Column) sql.Expression {
 	} else if c.Type.HasOldWeights() {
 		return sqlexpr.WithOldWeights(field)
 	}
-	return field
+	return sqlexpr.WithShownPlaces(field, c.Type.Places)
 }
 
 // Violates reports whether a row fails a bound CHECK. An unknown result passes.

@@ -67,7 +67,7 @@ func TestTypesAndValuesRoundTrip(t *testing.T) {
 
 func TestUnsupportedTypesAreRefusedByName(t *testing.T) {
 	for text, name := range map[string]string{
-		"set('a')": "set", "bit(3)": "bit", "point": "point", "text character set latin1": "latin1_swedish_ci",
+		"set('a')": "set", "point": "point", "text character set latin1": "latin1_swedish_ci",
 	} {
 		_, err := FromEngine(parseType(t, text))
 		require.ErrorContains(t, err, name)

@@ -21,7 +21,7 @@ func Schema(t *schema.Table) sql.PrimaryKeySchema {
 		c := t.Columns[position]
 		columns[ordinal] = &sql.Column{
 			Name: c.Name, Type: ToEngine(c.Type), Nullable: c.Nullable, AutoIncrement: c.AutoIncrement,
-			Source: t.Name, DatabaseSource: t.Database, Comment: c.Comment, PrimaryKey: slices.Contains(key, ordinal),
+			Source: t.Name, DatabaseSource: t.ShownDatabase(), Comment: c.Comment, PrimaryKey: slices.Contains(key, ordinal),
 		}
 		if c.AutoIncrement {
 			columns[ordinal].Extra = "auto_increment"

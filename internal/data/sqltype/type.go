@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
@@ -43,6 +44,8 @@ func ToEngine(t schema.Type) sql.Type {
 	switch {
 	case t.Boolean:
 		return types.Boolean
+	case t.Bit:
+		return types.MustCreateBitType(uint8(t.Bits))
 	case t.Kind == schema.Decimal:
 		// With a column decimal type, the engine would round the other side of a comparison to this scale.
 		return types.MustCreateDecimalType(uint8(t.Precision), uint8(t.Scale))
@@ -83,6 +86,8 @@ func FromEngine(t sql.Type) (schema.Type, error) {
 	switch t := t.(type) {
 	case sql.DecimalType:
 		return schema.Type{Kind: schema.Decimal, Precision: int(t.Precision()), Scale: int(t.Scale())}, nil
+	case types.BitType:
+		return schema.Type{Kind: schema.Int, Bits: int(t.NumberOfBits()), Unsigned: true, Bit: true}, nil
 	case sql.EnumType:
 		collation, err := CollationName(t.Collation())
 		return schema.Type{Kind: schema.Enum, Labels: t.Values(), Collation: collation}, err
@@ -136,7 +141,9 @@ func CollationName(id sql.CollationID) (string, error) {
 	if id == sql.Collation_Default || id == sql.Collation_Unspecified {
 		return "", nil
 	}
-	if !codec.HasCollation(id.Name()) {
+	if twin := schema.Twin(id.Name()); twin != id.Name() && compat.Active() < 7 {
+		return "", fault.New(fault.Unsupported, "the character set %s needs cluster version 7: run bulkhead upgrade finish first", id.CharacterSet())
+	} else if !codec.HasCollation(twin) {
 		return "", fault.New(fault.Unsupported, "the collation %s is not supported: use utf8mb4_0900_bin (the default), "+
 			"utf8mb4_0900_ai_ci, utf8mb4_bin, utf8mb4_general_ci or utf8mb4_unicode_ci", id.Name())
 	}

@@ -158,7 +158,7 @@ func Decode(t schema.Type, v codec.Value) any {
 
 func decodeInt(t schema.Type, i int64) any {
 	switch {
-	case t.Bits == 64 && t.Unsigned:
+	case t.Bits == 64 && t.Unsigned, t.Bit:
 		return uint64(i)
 	case t.Bits == 64:
 		return i

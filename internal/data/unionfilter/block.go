@@ -1,15 +1,9 @@
-// Package unionfilter stores one filter for the keys of many runs, so that a key is asked once, and in one block.
-//
-// A file keeps a print of each key: 38 bits of its hash, and the group of runs that has it. The prints lie in the order
-// of their hashes, so their places stand for about half of those bits, and each takes about three bytes. An absent key
-// passes once in 2^38 for each stored one.
-//
-// Nothing else is needed to make a larger file of several, so a run's keys are read and hashed only once.
 package unionfilter
 
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -126,6 +120,34 @@ func (s shape) appendMatches(dst []Print, b block, sought ...Print) []Print {
 		}
 	}
 	return dst
+}
+
+// eachUnsure visits all the prints but those of which a comparison, unless it is nil, is sure.
+func eachUnsure(c *comparison, b block, sought []Print, visit func(Print)) {
+	for i := 0; i < len(sought); i++ {
+		if c != nil {
+			if i += countSure(c, b, sought[i:]); i == len(sought) {
+				return
+			}
+		}
+		visit(sought[i])
+	}
+}
+
+// appendAllMatches is appendMatches for many prints, given the shape's absence.
+func (s shape) appendAllMatches(dst []Print, absence *comparison, b block, sought []Print) []Print {
+	if absence == nil {
+		return s.appendMatches(dst, b, sought...)
+	}
+	eachUnsure(absence, b, sought, func(p Print) { dst = s.appendMatches(dst, b, p) })
+	return dst
+}
+
+// hasAll reports whether a block has each print with its group, given the shape's presence.
+func (s shape) hasAll(presence *comparison, b block, sought []Print) bool {
+	all, matches := true, make([]Print, 0, 8)
+	eachUnsure(presence, b, sought, func(p Print) { all = all && slices.Contains(s.appendMatches(matches, b, p), p) })
+	return all
 }
 
 // decode fills as many prints as the block has. It finds their buckets with no branch, which would be guessed wrong.

@@ -3,7 +3,6 @@ package unionfilter
 import (
 	"context"
 	"errors"
-	"slices"
 )
 
 // Check asks a filter for most of its keys, which may come in any order. They wait until the last has come, so that
@@ -29,15 +28,10 @@ func (c *Check) Denies(ctx context.Context) (denied bool, err error) {
 	r := c.filter.newReader(int(countOf(c.groups)))
 	defer func() { err = errors.Join(err, r.close()) }()
 	var s sorter
-	var matches []Print
+	presence := r.shape.presence()
 	err = eachStretch(ctx, c.sources(), bits, func(prints []Print) error {
 		s.sort(prints, bits)
-		return r.visit(ctx, prints, func(b block, own []Print) {
-			for _, p := range own {
-				matches = r.shape.appendMatches(matches[:0], b, p)
-				denied = denied || !slices.Contains(matches, p)
-			}
-		})
+		return r.visit(ctx, prints, func(b block, own []Print) { denied = denied || !r.shape.hasAll(presence, b, own) })
 	})
 	return denied, err
 }

@@ -105,10 +105,10 @@ func (f *Filter) offset(block int) int64 { return int64(f.starts[block]) * wordL
 // Ask returns its prints that have the hash of one in a sorted pile, in the order of their hashes. Every block is
 // checked as it is read: a damaged one gives ErrUnreadable, never an answer.
 func (f *Filter) Ask(ctx context.Context, sought *Pile) (matches []Print, err error) {
-	r := f.newReader(sought.Len())
+	r, absence := f.newReader(sought.Len()), f.shape.absence()
 	for i := 0; i < len(sought.parts) && err == nil; i++ {
 		r.announce(sought.parts[i:])
-		err = r.visit(ctx, sought.parts[i], func(b block, own []Print) { matches = f.shape.appendMatches(matches, b, own...) })
+		err = r.visit(ctx, sought.parts[i], func(b block, own []Print) { matches = f.shape.appendAllMatches(matches, absence, b, own) })
 	}
 	return matches, errors.Join(err, r.close())
 }

@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/tasks"
 )
 
 // Caller is an account at work, with the privileges of all its roles.
@@ -41,6 +42,17 @@ func (s *Set) Caller(name Name, id string) *Caller {
 	return c
 }
 
+// Named returns whichever account has the name now, as a view's definer is known.
+func (s *Set) Named(name Name) *Caller {
+	if user := s.users[name]; user != nil {
+		return s.Caller(name, ID(user))
+	}
+	return s.Caller(name, "")
+}
+
+// Unchecked is no account, and may do anything.
+var Unchecked = &Caller{held: mysql_db.NewPrivilegeSetWithAllPrivileges()}
+
 // AuthorizationQueryStateImpl lets the engine carry a Caller.
 func (*Caller) AuthorizationQueryStateImpl() {}
 
@@ -67,7 +79,7 @@ func (c *Caller) Sees(on catalog.Name) bool {
 	if on.Table == "" {
 		return c.held.Count() > 0 || c.held.Database(on.Database).HasPrivileges()
 	}
-	return slices.ContainsFunc(databasePrivileges, func(privilege sql.PrivilegeType) bool { return c.Has(on, privilege) })
+	return slices.ContainsFunc(tablePrivileges, func(privilege sql.PrivilegeType) bool { return c.Has(on, privilege) })
 }
 
 // Require refuses a caller who lacks any of the privileges.
@@ -91,6 +103,11 @@ func (c *Caller) Require(on catalog.Name, privileges ...sql.PrivilegeType) error
 // Owns reports whether the caller submitted a job. Of a job of 0.4 or before only the user's name is known.
 func (c *Caller) Owns(job catalog.Job) bool {
 	return !c.gone && job.User == c.User && job.AccountID == c.ID && (job.Host == c.Host || job.Host == "")
+}
+
+// Created reports whether the caller is a standing task's creator.
+func (c *Caller) Created(t tasks.Task) bool {
+	return c.Owns(catalog.Job{User: t.Creator.User, Host: t.Creator.Address, AccountID: t.Creator.AccountID})
 }
 
 // cluster is what a global privilege is held on.

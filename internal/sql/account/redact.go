@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/schema"
 )
 
 // This file decides who sees the stored values that a job's errors quote. It goes by what the job reads, by the kind
@@ -23,6 +24,9 @@ var summaries = map[fault.Kind]string{
 	fault.Internal:  "the job met an internal error",
 	fault.Corrupt:   "the job met damaged data",
 }
+
+// MayQuoteRows reports whether a statement's error could hold a stored value.
+func MayQuoteRows(err *fault.Error) bool { return err.Stored || summaries[err.Kind] != "" }
 
 // Nobody is a caller who has no account, such as a reader of the status page.
 func Nobody() *Caller { return &Caller{held: mysql_db.NewPrivilegeSet(), gone: true} }
@@ -44,7 +48,7 @@ func (c *Caller) seesError(job catalog.Job) bool {
 		return true
 	case !c.readsSource(job):
 		return false
-	case c.Has(job.Name(), sql.PrivilegeType_Select):
+	case c.reads(job, job.Name()):
 		return true
 	case job.Error.Stored || !job.MarksStored || job.Error.Kind == fault.Corrupt: // damage is located by its key
 		return false
@@ -65,13 +69,18 @@ func (c *Caller) RedactRow(job catalog.Job, row catalog.BadRow) catalog.BadRow {
 	switch {
 	case !c.readsSource(job):
 		return catalog.BadRow{File: job.Source, Column: row.Column, Cause: withheld}
-	case c.Has(job.Name(), sql.PrivilegeType_Select):
+	case c.reads(job, job.Name()):
 	case job.Kind == fence.Rewrite, job.Kind == fence.RewritePass, !c.Owns(job) && (row.Taken || !job.MarksStored):
 		row.Cause = withheld
 	default:
 		row.Cause = cmp.Or(row.Redacted, row.Cause)
 	}
 	return row
+}
+
+// reads reports whether the caller may read one of a job's tables. A temporary one takes no privilege, and is its owner's.
+func (c *Caller) reads(job catalog.Job, table catalog.Name) bool {
+	return c.Has(table, sql.PrivilegeType_Select) || schema.IsTemporary(table.Database) && c.Owns(job)
 }
 
 // readsSource reports whether the caller may read the table that a job copies, if it copies one.
@@ -90,5 +99,5 @@ func (c *Caller) readsSource(job catalog.Job) bool {
 			tables = append(tables, catalog.Name{Database: name[:i], Table: name[i+1:]})
 		}
 	}
-	return !slices.ContainsFunc(tables, func(table catalog.Name) bool { return !c.Has(table, sql.PrivilegeType_Select) })
+	return !slices.ContainsFunc(tables, func(table catalog.Name) bool { return !c.reads(job, table) })
 }

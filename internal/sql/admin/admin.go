@@ -18,8 +18,10 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk"
+	"bulkhead/internal/bulk/pipeline"
 	"bulkhead/internal/bulk/upload"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/tasks"
 	"bulkhead/internal/sql/account"
 	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/session"
@@ -44,13 +46,17 @@ type Config struct {
 	Scrubber *scrub.Scrubber
 	// Uploads holds the files that clients send.
 	Uploads *upload.Store
+	// RunForTask runs a statement as the creator of a standing task, during the epoch of its record.
+	// Without parsed, text is the user's own statement, and its error is as a client would get it.
+	RunForTask func(ctx context.Context, task tasks.Task, text string, parsed ast.Statement) error
 }
 
 // Admin runs the statements of one node.
 type Admin struct {
 	Config
-	engine   *sqle.Engine
-	accounts accounts
+	engine    *sqle.Engine
+	accounts  accounts
+	pipelines *pipeline.Service
 	// showing keeps an older copy of the settings from overwriting a newer one.
 	showing sync.Mutex
 }
@@ -66,8 +72,12 @@ func (a *Admin) Parser(inner sql.Parser) sql.Parser {
 // Install gives the engine the cluster's settings and accounts, and keeps them current until ctx ends.
 func (a *Admin) Install(ctx context.Context, engine *sqle.Engine) error {
 	a.engine = engine
+	a.pipelines = pipeline.New(a.Bulk.Imports, a.defineRunning)
+	a.Bulk.Tasks.Register(tasks.Pipeline, a.pipelines)
 	engine.Analyzer.Catalog.AuthHandler = authorizer{a}
 	engine.Analyzer.Catalog.DbProvider = visible{engine.Analyzer.Catalog.DbProvider.(*backend.Provider), authorizer{a}}
+	a.installEvents()
+	engine.Analyzer.Catalog.InfoSchema = informationSchema{engine.Analyzer.Catalog.InfoSchema, a}
 	return errors.Join(a.installSettings(ctx), a.installAccounts(ctx))
 }
 

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"strconv"
@@ -13,10 +14,16 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/backup"
+	"bulkhead/internal/bulk/events"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/snapshot"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/bulk/standing"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/tasks"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
@@ -76,7 +83,7 @@ func (a *Admin) jointStatement(
 			return nil, err
 		}
 		submitted, err := a.submitOnce(call, name, options, submit)
-		if err != nil || detached {
+		if err != nil || detached && call.Access().Task.ID == 0 { // an event's run lasts as long as its job
 			return submitted, err
 		}
 		return a.awaitAll(call, submitted, func() bool { return false })
@@ -91,6 +98,24 @@ func takeSwitch(options map[string]string, name string) (bool, error) {
 		return false, fault.New(fault.BadInput, "the option %s is true or false, not %q", name, text)
 	}
 	return on, nil
+}
+
+// takeProfile returns the option profile, if it is given, of a statement that has the URL.
+func (a *Admin) takeProfile(options map[string]string, url string) (string, error) {
+	profile, given := options["profile"]
+	if delete(options, "profile"); given && profile == "" {
+		return "", fault.New(fault.BadInput, "option profile: a profile has a name")
+	}
+	return profile, a.Bulk.Sources.CheckProfile(profile, url)
+}
+
+// placeOf takes the option profile, and refuses any other.
+func (a *Admin) placeOf(url string, options map[string]string, verb, known string) (source.Place, error) {
+	profile, err := a.takeProfile(options, url)
+	if err = cmp.Or(err, refuseOthers(options, verb, known)); err != nil {
+		return nil, err
+	}
+	return a.Bulk.Sources.Under(profile).Place(url)
 }
 
 func refuseOthers(options map[string]string, verb, known string) error {
@@ -114,10 +139,11 @@ func (a *Admin) readBackup(t *tokens) ast.Statement {
 		if err != nil {
 			return none, err
 		}
-		if err := refuseOthers(options, "BACKUP", "full and detached"); err != nil {
+		profile, err := a.takeProfile(options, url)
+		if err := cmp.Or(err, refuseOthers(options, "BACKUP", "full, profile and detached")); err != nil {
 			return none, err
 		}
-		return a.Bulk.Snapshots.Backup(call, name, url, full, call.Access())
+		return a.Bulk.Snapshots.Backup(call, name, url, profile, full, call.Access())
 	})
 }
 
@@ -138,6 +164,9 @@ func (a *Admin) readRestore(t *tokens) ast.Statement {
 	return a.jobStatement("RESTORE", readOptions(t), func(call *statement.Call, options map[string]string) (catalog.Job, error) {
 		request, err := authorizeRestore(call, from, to)
 		if err == nil {
+			request.Profile, err = a.takeProfile(options, url)
+		}
+		if err == nil {
 			err = readRestoreOptions(&request, options)
 		}
 		if err != nil {
@@ -156,6 +185,7 @@ func authorizeRestore(call *statement.Call, from, to scope) (r snapshot.Restore,
 		return r, err
 	}
 	r.MayCreateDatabase = call.Has(statement.Name{Database: r.To.Database}, sql.PrivilegeType_Create)
+	r.MayCreateViews, r.KeepsDefiners = call.Has(r.To, sql.PrivilegeType_CreateView), call.Has(cluster, sql.PrivilegeType_Super)
 	if to.isCluster() {
 		return r, nil
 	}
@@ -175,7 +205,7 @@ func readRestoreOptions(r *snapshot.Restore, options map[string]string) (err err
 	if r.DryRun, err = takeSwitch(options, "dry_run"); err != nil {
 		return err
 	}
-	return refuseOthers(options, "RESTORE", "backup, dry_run and detached")
+	return refuseOthers(options, "RESTORE", "backup, dry_run, profile and detached")
 }
 
 var backups = result[backup.Manifest]{
@@ -191,8 +221,9 @@ var backups = result[backup.Manifest]{
 func (a *Admin) readShowBackups(t *tokens) ast.Statement {
 	t.need("IN")
 	url := t.literal("the backups' URL")
+	given := readOptions(t)
 	return backups.query("SHOW BACKUPS", func(call *statement.Call) ([]backup.Manifest, error) {
-		place, err := a.Bulk.Sources.Place(url)
+		place, err := a.placeOf(url, maps.Clone(given), "SHOW BACKUPS", "profile")
 		if err != nil {
 			return nil, err
 		}
@@ -200,31 +231,88 @@ func (a *Admin) readShowBackups(t *tokens) ast.Statement {
 	})
 }
 
-// readDropBackups reads what follows DROP, if that is BACKUPS IN 'url' BEFORE 'time' [WITH drop_last].
+// readDropBackups reads what follows DROP, if that is BACKUPS IN 'url' BEFORE time [WITH drop_last].
+// A time that is only text is in UTC, and any other expression in the session's zone.
 func (a *Admin) readDropBackups(t *tokens) ast.Statement {
 	if !t.take("BACKUPS") {
 		return nil
 	}
 	t.need("IN")
 	url := t.literal("the backups' URL")
-	t.need("BEFORE")
-	text := t.literal("a date or a time")
+	expression := t.clause("BEFORE", ast.WITH)
+	if expression == "" {
+		t.fail("BEFORE")
+	}
+	alone := newTokens(expression, t.options)
+	text := alone.literal("a time")
+	if alone.finish(); alone.err == nil {
+		expression = ""
+	}
 	given := readOptions(t)
 	return backups.query("DROP BACKUPS", func(call *statement.Call) ([]backup.Manifest, error) {
 		options := maps.Clone(given) // a prepared statement runs again
 		dropLast, err := takeSwitch(options, "drop_last")
-		if err = cmp.Or(err, refuseOthers(options, "DROP BACKUPS", "drop_last")); err != nil {
-			return nil, err
-		}
-		place, err := a.Bulk.Sources.Place(url)
 		if err != nil {
 			return nil, err
 		}
+		place, err := a.placeOf(url, options, "DROP BACKUPS", "drop_last and profile")
+		if err != nil {
+			return nil, err
+		}
+		drop := func(before time.Time) ([]backup.Manifest, error) {
+			decided := backupDrop{URL: url, Profile: given["profile"], Before: before, DropLast: dropLast}
+			return backup.Drop(call, place, before, dropLast, func() error { return a.decide(call, decided) })
+		}
+		if expression != "" {
+			before, err := a.evaluateTime(call, "BEFORE", expression, t.options)
+			if err != nil {
+				return nil, err
+			}
+			return drop(before)
+		}
 		for _, layout := range []string{time.DateOnly, time.DateTime, time.RFC3339} {
 			if before, err := time.Parse(layout, text); err == nil {
-				return backup.Drop(call, place, before, dropLast)
+				return drop(before)
 			}
 		}
 		return nil, fault.New(fault.BadInput, "BEFORE takes a time in UTC, such as '2027-01-01' or '2027-01-01 04:30:00', not %q", text)
 	})
+}
+
+// backupDrop is a DROP BACKUPS that has chosen its backups. To run it again later removes at least those.
+type backupDrop struct {
+	URL, Profile string
+	Before       time.Time
+	DropLast     bool
+}
+
+// decide is the point up to which a lost lock stops a drop. No store can fence the removals that follow,
+// so an event's next owner makes them too before it goes on. Any that come late then find nothing.
+func (a *Admin) decide(call *statement.Call, drop backupDrop) error {
+	by := call.Access()
+	if by.Task.ID == 0 {
+		return a.Catalog.CheckLocks(call, by.Locks)
+	}
+	defer testhook.Wait(call, "after-deciding-a-drop")
+	return a.Catalog.UpdateTask(call.UnderLocks(), by.Task.ID, func(tx *kv.Tx, t tasks.Task) error {
+		tx.Put(events.DecidedKey(t), drop)
+		return nil
+	})
+}
+
+// finishDrop is events.Kind.Finish.
+func (a *Admin) finishDrop(ctx context.Context, run *standing.Run) error {
+	var drop backupDrop
+	err := run.Update(ctx, func(tx *kv.Tx) error {
+		tx.Get(events.DecidedKey(run.Task), &drop)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	place, err := a.Bulk.Sources.Under(drop.Profile).Place(drop.URL)
+	if err == nil {
+		_, err = backup.Drop(ctx, place, drop.Before, drop.DropLast, func() error { return run.Check(ctx) })
+	}
+	return err
 }

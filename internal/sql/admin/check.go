@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/bulk/check"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/sql/planner"
 	"bulkhead/internal/sql/statement"
 	"bulkhead/internal/storage/scrub"
 )
@@ -35,6 +36,12 @@ func (a *Admin) checkTables(tables []ast.TableName) ast.Statement {
 			name, err := call.Authorize(table, sql.PrivilegeType_Select)
 			if err != nil {
 				return nil, err
+			}
+			if v, err := planner.FindView(call.Context, table); err != nil {
+				return nil, err
+			} else if v != nil {
+				messages = append(messages, a.checkView(call, v)...)
+				continue
 			}
 			replicas, rows, err := a.checkNamed(call, name)
 			if err != nil {

@@ -25,10 +25,14 @@ func (a *Admin) showStatus() ast.Statement {
 
 func changeMember(name string, change func(context.Context, string) error) ast.Statement {
 	return statement.Exec("member change", func(call *statement.Call) error {
-		return change(call, name)
+		return change(call.UnderLocks(), name)
 	})
 }
 
 func (a *Admin) finishUpgrade() ast.Statement {
-	return changeMember("", func(ctx context.Context, _ string) error { return a.Catalog.FinishUpgrade(ctx) })
+	return statement.Exec("FINISH UPGRADE", func(call *statement.Call) error { return a.Catalog.FinishUpgrade(call) })
+}
+
+func (a *Admin) giveUpMeta(name string) ast.Statement {
+	return statement.Exec("GIVE UP META", func(call *statement.Call) error { return a.Catalog.GiveUpMeta(call, name) })
 }

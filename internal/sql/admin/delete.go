@@ -49,6 +49,9 @@ func (a *Admin) DeleteJob(ctx *sql.Context, stmt *ast.Delete, placeholders map[s
 	deletion := &DeleteJob{admin: a, table: statement.Name{Database: cmp.Or(name.DbQualifier.String(), ctx.GetCurrentDatabase()), Table: name.Name.String()}}
 	deletion.serializable = session.IsSerializable(ctx)
 	known := deletion.table
+	if deletion.table, err = session.Resolve(ctx, known); err != nil {
+		return nil, err
+	}
 	if !from.As.IsEmpty() {
 		known.Table = from.As.String()
 	}

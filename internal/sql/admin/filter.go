@@ -179,3 +179,21 @@ type typedNull struct{ sql.Type }
 func (n typedNull) WithResolvedChildren(context.Context, []any) (any, error) {
 	return expression.NewLiteral(nil, n.Type), nil
 }
+
+// evaluate returns the text of an expression that reads no table, and false for NULL.
+func (a *Admin) evaluate(call *statement.Call, expression string, options ast.ParserOptions) (text string, found bool, _ error) {
+	query, err := filter{condition: "CONCAT((" + expression + "\n))", options: options}.parse(call.Context)
+	if err != nil {
+		return "", false, err
+	}
+	bound, err := bindWhere(call.Context, a.engine.Analyzer.Catalog, query, sql.Schema{{Name: "", Type: types.Text}})
+	if err != nil {
+		return "", false, err
+	}
+	value, err := bound.Eval(call.Context, sql.Row{nil})
+	if err != nil || value == nil {
+		return "", false, err
+	}
+	text, err = types.ConvertToString(call, value, types.LongText, nil)
+	return text, true, err
+}

@@ -8,12 +8,16 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
 
 // read parses the statements that MySQL's grammar lacks, or that the engine's does.
 func (a *Admin) read(text string, options ast.ParserOptions) (stmt ast.Statement, end int) {
+	if plain, end := sqltext.CutViewStatement(text, options); end > 0 {
+		return a.readViewStatement(plain, options), end
+	}
 	t := newTokens(text, options)
 	switch {
 	case t.take("IMPORT"):
@@ -34,8 +38,14 @@ func (a *Admin) read(text string, options ast.ParserOptions) (stmt ast.Statement
 		stmt = a.readUndo(t)
 	case t.take("UNDROP"):
 		stmt = a.readUndrop(t)
+	case t.take("CREATE"):
+		stmt = a.readCreateTask(t)
+	case t.take("ALTER"):
+		stmt = a.readAlterEvent(t)
 	case t.take("DROP"):
-		stmt = a.readDropBackups(t)
+		if stmt = a.readDropTask(t); stmt == nil {
+			stmt = a.readDropBackups(t)
+		}
 	case t.take("SHOW"):
 		stmt = a.readShow(t)
 	case t.take("REVOKE"):
@@ -44,11 +54,17 @@ func (a *Admin) read(text string, options ast.ParserOptions) (stmt ast.Statement
 		t.need("IMPORT", "JOB")
 		stmt = a.controlJob("CANCEL", t.number("a job id"), a.Catalog.Cancel)
 	case t.take("PAUSE"):
-		t.need("IMPORT", "JOB")
-		stmt = a.controlJob("PAUSE", t.number("a job id"), a.Catalog.Pause)
+		if stmt = a.readPauseTask(t, "PAUSE"); stmt == nil {
+			t.need("IMPORT", "JOB")
+			stmt = a.controlJob("PAUSE", t.number("a job id"), a.Catalog.Pause)
+		}
 	case t.take("RESUME"):
-		t.need("IMPORT", "JOB")
-		stmt = a.controlJob("RESUME", t.number("a job id"), a.Catalog.Resume)
+		if stmt = a.readPauseTask(t, "RESUME"); stmt == nil {
+			t.need("IMPORT", "JOB")
+			stmt = a.controlJob("RESUME", t.number("a job id"), a.Catalog.Resume)
+		}
+	case t.take("RETRY"):
+		stmt = a.readRetryPipeline(t)
 	case t.take("CHECK"):
 		stmt = statement.As(session.Maintains, a.checkTables(readCheck(t)))
 	case t.take("START"):
@@ -69,13 +85,12 @@ func (a *Admin) read(text string, options ast.ParserOptions) (stmt ast.Statement
 		t.need("BACK", "NODE")
 		stmt = changeMember(t.literal("the node's name"), a.Catalog.TakeBack)
 	case t.take("GIVE"):
-		t.need("UP")
-		giveUp := a.Catalog.GiveUpMeta
-		if !t.take("META") {
+		if t.need("UP"); t.take("META") {
+			stmt = a.giveUpMeta(t.literal("the member's name"))
+		} else {
 			t.need("NODE")
-			giveUp = a.Catalog.GiveUp
+			stmt = changeMember(t.literal("the member's name"), a.Catalog.GiveUp)
 		}
-		stmt = changeMember(t.literal("the member's name"), giveUp)
 	}
 	if stmt == nil {
 		return nil, 0
@@ -113,7 +128,7 @@ func (a *Admin) readShow(t *tokens) ast.Statement {
 	case t.take("BACKUPS"):
 		return a.readShowBackups(t)
 	case !t.take("IMPORT"):
-		return nil
+		return a.readShowTasks(t)
 	case t.take("JOB"):
 		return a.showJob(t.number("a job id"))
 	case t.take("ERRORS"):

@@ -86,9 +86,17 @@ func (a *Admin) prepareImport(call *statement.Call, request importRequest) (none
 		}
 		delete(options, "detached")
 	}
+	if err := a.Bulk.Sources.CheckProfile(options["profile"], request.urls...); err != nil {
+		return none, err
+	}
 	text, removing := options["replace_where"]
 	if removing || strings.EqualFold(options["on_duplicate"], string(plan.Replace)) {
 		if err := call.Require(name, sql.PrivilegeType_Delete); err != nil {
+			return none, err
+		}
+	}
+	if strings.EqualFold(options["on_duplicate"], string(plan.Update)) {
+		if err := call.Require(name, sql.PrivilegeType_Update); err != nil {
 			return none, err
 		}
 	}
@@ -108,7 +116,7 @@ func (a *Admin) prepareImport(call *statement.Call, request importRequest) (none
 		return none, err
 	}
 	access := call.Access()
-	access.Detached = detached
+	access.Detached = detached && access.Task.ID == 0 // an event's run lasts as long as its job
 	return imports.Import{
 		Table: t, Columns: request.columns, URLs: request.urls, From: from, Options: options, Removes: removes, Transform: transform,
 		Session: call.ID(), Access: access, TimeZone: session.TimeZone(call.Context), LockWait: session.LockWait(call.Context),
@@ -129,21 +137,32 @@ func (a *Admin) submitImport(call *statement.Call, parts []imports.Import) ([]ca
 // awaitImport waits for the jobs unless they are detached. See statement.Await for cancels.
 func (a *Admin) awaitImport(call *statement.Call, first imports.Import, submitted []catalog.Job, cancels func() bool) ([]catalog.Job, error) {
 	if first.Access.Detached {
-		go a.keepTurn(call.Context.Context, submitted[0].ID, admission.Prolong(call))
+		go a.keepTurn(admission.Pass(a.Bulk.Life, call), submitted[0].ID, admission.Prolong(call))
 		return submitted, nil
 	}
 	return a.awaitAll(call, submitted, cancels)
 }
 
 // keepTurn has a detached job count as the statement that waited for it would. By the time limit its turn has lapsed.
-func (a *Admin) keepTurn(statement context.Context, job uint64, done func()) {
+func (a *Admin) keepTurn(ctx context.Context, job uint64, done func()) {
 	defer done()
-	ctx, cancel := context.WithTimeout(a.Bulk.Life, deadline.Call)
+	ctx, cancel := context.WithTimeout(ctx, deadline.Call)
 	defer cancel()
-	_, err := goroutines.Try("watching a detached job", func() (catalog.Job, error) { return a.Catalog.Await(ctx, job) })
+	_, err := goroutines.Try("watching a detached job", func() (any, error) {
+		if err := a.Catalog.WhileRunning(ctx, job); err != nil {
+			return nil, err
+		}
+		return nil, a.awaitEnd(ctx, job)
+	})
 	if err != nil {
-		admission.StepAside(statement)
+		admission.StepAside(ctx)
 	}
+}
+
+// awaitEnd covers a job that this node's copy of the catalog does not have yet.
+func (a *Admin) awaitEnd(ctx context.Context, job uint64) error {
+	_, err := a.Catalog.Await(ctx, job)
+	return err
 }
 
 // awaitAll is statement.Await for the jobs of one statement. Partners have one outcome, but dry runs each their own.
@@ -178,7 +197,7 @@ func (a *Admin) awaitAll(
 
 // authorizeImport asks for more than INSERT, since an import holds its table.
 func authorizeImport(call *statement.Call, table ast.TableName) (statement.Name, error) {
-	name, err := call.Authorize(table, sql.PrivilegeType_Insert)
+	name, err := call.AuthorizeAny(table, sql.PrivilegeType_Insert)
 	if err != nil {
 		return name, err
 	}
@@ -192,7 +211,7 @@ func authorizeSource(call *statement.Call, request importRequest) (*statement.Na
 	} else if request.from.IsEmpty() {
 		return nil, call.Require(cluster, sql.PrivilegeType_File)
 	}
-	name, err := call.Authorize(request.from, sql.PrivilegeType_Select)
+	name, err := call.AuthorizeAny(request.from, sql.PrivilegeType_Select)
 	return &name, err
 }
 

@@ -149,7 +149,7 @@ func (a *Admin) controlJob(verb string, id uint64, control func(context.Context,
 		if _, err := a.job(call, id, sql.PrivilegeType_Super); err != nil {
 			return err
 		}
-		return control(call, id)
+		return control(call.UnderLocks(), id)
 	})
 }
 

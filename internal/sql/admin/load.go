@@ -58,7 +58,7 @@ func (l *Load) Close() {
 }
 
 // IsLarge reports whether the file may well be too large for a transaction.
-func (l *Load) IsLarge() bool { return l.received != nil && l.received.Size > txn.MaxSize/16 }
+func (l *Load) IsLarge() bool { return l.received != nil && l.received.Size > txn.UsualSize/16 }
 
 // NeedsJob reports whether the statement has options that only a job takes.
 func (l *Load) NeedsJob() bool { return l.hasOptions }

@@ -69,7 +69,7 @@ func (l *Load) authorizeInserts(call *statement.Call) (statement.Name, error) {
 	if l.replaces {
 		needs = append(needs, sql.PrivilegeType_Delete)
 	}
-	return call.Authorize(l.request.table, needs...)
+	return call.AuthorizeAny(l.request.table, needs...)
 }
 
 func (l *Load) insert(call *statement.Call) (none types.OkResult, _ error) {
@@ -80,7 +80,8 @@ func (l *Load) insert(call *statement.Call) (none types.OkResult, _ error) {
 	if err != nil {
 		return none, err
 	}
-	table, _, err := l.admin.engine.Analyzer.Catalog.Table(call.Context, name.Database, name.Table)
+	named, _ := call.Qualify(l.request.table) // it has been authorized
+	table, _, err := l.admin.engine.Analyzer.Catalog.Table(call.Context, named.Database, named.Table)
 	if err != nil {
 		return none, err
 	}

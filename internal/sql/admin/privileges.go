@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/sql/account"
 	"bulkhead/internal/sql/gateway/backend"
+	"bulkhead/internal/sql/planner"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
@@ -19,8 +20,13 @@ import (
 // cluster is what a global privilege is held on.
 var cluster statement.Name
 
-// caller is the session's account, as this node last read it.
+// caller is the session's account, as this node last read it. While a view's tables are looked up, it may be the view's.
 func (a *Admin) caller(ctx *sql.Context) *account.Caller {
+	if actor, acts := session.ActorOf(ctx); actor.Describes {
+		return account.Unchecked
+	} else if acts {
+		return a.Accounts().Named(account.Name(actor.Definer))
+	}
 	client := ctx.Client()
 	return a.Accounts().Caller(account.Name{User: client.User, Host: client.Address}, session.Of(ctx).AccountID)
 }
@@ -43,6 +49,7 @@ var asked = map[string][]sql.PrivilegeType{
 	ast.AuthType_SHOW:               nil,
 	ast.AuthType_VISIBLE:            nil,
 	ast.AuthType_SELECT:             {sql.PrivilegeType_Select},
+	planner.ShowView:                {sql.PrivilegeType_ShowView},
 	ast.AuthType_INSERT:             {sql.PrivilegeType_Insert},
 	ast.AuthType_UPDATE:             {sql.PrivilegeType_Update},
 	ast.AuthType_DELETE:             {sql.PrivilegeType_Delete},
@@ -56,7 +63,9 @@ var asked = map[string][]sql.PrivilegeType{
 
 func (h authorizer) NewQueryState(ctx *sql.Context) sql.AuthorizationQueryState {
 	caller := h.caller(ctx)
-	ctx.SetPrivilegeSet(caller.Privileges(), 1) // for information_schema
+	if _, acts := session.ActorOf(ctx); !acts {
+		ctx.SetPrivilegeSet(caller.Privileges(), 1) // for information_schema
+	}
 	return caller
 }
 
@@ -112,16 +121,26 @@ func (h authorizer) allowOn(ctx *sql.Context, on statement.Name, privileges []sq
 	case isSchema(on.Database) && strings.EqualFold(on.Table, "processlist"):
 		// It shows every session's statement, which may hold a password.
 		return allow(caller, cluster, sql.PrivilegeType_Process)
-	case isSchema(on.Database):
+	case isSchema(on.Database), isTemporary(ctx, on):
 		return nil
 	}
-	if err := cmp.Or(reveal(caller, on), allow(caller, on, privileges...)); err != nil {
+	// To name the missing privilege tells nothing of whether the table exists.
+	database := statement.Name{Database: on.Database}
+	if err := cmp.Or(reveal(caller, database), allow(caller, on, privileges...), reveal(caller, on)); err != nil {
 		return err
 	}
 	if isMySQL(on.Database) && slices.ContainsFunc(privileges, isWrite) {
 		return fault.New(fault.Denied, "Access denied: the tables of mysql are read-only; use ALTER USER, GRANT and the like").WithCode(1044)
+	} else if slices.Contains(privileges, sql.PrivilegeType_Select) {
+		return h.requireInSnapshot(ctx, caller, on)
 	}
 	return nil
+}
+
+// isTemporary reports whether a name is that of one of the session's temporary tables, which need no privileges.
+func isTemporary(ctx *sql.Context, name statement.Name) bool {
+	_, found := session.Temporary(ctx, name)
+	return found
 }
 
 func isSchema(database string) bool {
@@ -166,7 +185,11 @@ func (h authorizer) CheckSchema(ctx *sql.Context, _ sql.AuthorizationQueryState,
 }
 
 func (h authorizer) CheckTable(ctx *sql.Context, _ sql.AuthorizationQueryState, database, _, table string) error {
-	return reveal(h.caller(ctx), statement.Name{Database: cmp.Or(database, ctx.GetCurrentDatabase()), Table: table})
+	name := statement.Name{Database: cmp.Or(database, ctx.GetCurrentDatabase()), Table: table}
+	if isTemporary(ctx, name) {
+		return nil
+	}
+	return reveal(h.caller(ctx), name)
 }
 
 // visible gives the engine the databases and tables that the caller sees, and mysql.

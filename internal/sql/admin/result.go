@@ -11,7 +11,9 @@ import (
 )
 
 // result describes the columns of a statement that returns one row per T.
-type result[T any] []struct {
+type result[T any] []column[T]
+
+type column[T any] struct {
 	name    string
 	sqlType sql.Type
 	value   func(T) any

@@ -30,6 +30,8 @@ import (
 type SelectJob struct {
 	// Creates, if set, is the table of an INSERT that belongs to a CREATE TABLE.
 	Creates *schema.Table
+	// Check, if set, runs on the definitions that an INSERT's job goes by.
+	Check func(*sql.Context) error
 
 	admin *Admin
 	// source is the table that is read, and known the name that the statement has for it.
@@ -37,12 +39,15 @@ type SelectJob struct {
 	where         schema.Condition
 	placeholders  map[string]ast.Expr
 	serializable  bool
+	// isUnfolded is set once insert reads the table beneath the views in the place of the first.
+	isUnfolded bool
+	views      []*schema.View
 	// One of these is set.
 	update *ast.Update
 	insert *ast.Insert
 }
 
-// SelectJob says why, if the statement cannot be a job. It does no I/O.
+// SelectJob says why, if the statement cannot be a job. It does no I/O, unless the statement reads a view.
 func (a *Admin) SelectJob(ctx *sql.Context, stmt ast.Statement, placeholders map[string]ast.Expr) (*SelectJob, error) {
 	j := &SelectJob{admin: a, placeholders: placeholders, serializable: session.IsSerializable(ctx)}
 	if update, ok := stmt.(*ast.Update); ok {
@@ -65,10 +70,10 @@ func (a *Admin) SelectJob(ctx *sql.Context, stmt ast.Statement, placeholders map
 	return j, j.read(ctx, query.From, query.Where)
 }
 
-func (j *SelectJob) read(ctx *sql.Context, tables ast.TableExprs, where *ast.Where) (err error) {
+func (j *SelectJob) read(ctx *sql.Context, list ast.TableExprs, where *ast.Where) (err error) {
 	var from *ast.AliasedTableExpr
-	if len(tables) == 1 {
-		from, _ = tables[0].(*ast.AliasedTableExpr)
+	if len(list) == 1 {
+		from, _ = list[0].(*ast.AliasedTableExpr)
 	}
 	if from == nil || backend.ReadsPast(from) {
 		return fault.NotSupported("a job that reads anything but one table, as it is now,")
@@ -79,6 +84,12 @@ func (j *SelectJob) read(ctx *sql.Context, tables ast.TableExprs, where *ast.Whe
 	}
 	j.source = statement.Name{Database: cmp.Or(name.DbQualifier.String(), ctx.GetCurrentDatabase()), Table: name.Name.String()}
 	j.known = statement.Name{Database: j.source.Database, Table: cmp.Or(from.As.String(), j.source.Table)}
+	if j.source, err = session.Resolve(ctx, j.source); err != nil {
+		return err
+	}
+	if _, isView := j.admin.Catalog.LastView().FindView(j.source); isView { // one that this node has yet to hear of is refused later
+		return j.readBeneath(ctx)
+	}
 	var condition ast.Expr = ast.BoolVal(true)
 	if where != nil {
 		condition = where.Expr
@@ -266,15 +277,18 @@ func (j *SelectJob) prepareUpdate(call *statement.Call) (s change.Selection, err
 }
 
 func (j *SelectJob) prepareInsert(call *statement.Call) (s change.Selection, err error) {
-	target, err := call.Authorize(j.insert.Table, sql.PrivilegeType_Insert)
+	target, err := call.AuthorizeAny(j.insert.Table, sql.PrivilegeType_Insert)
 	if err == nil {
-		err = call.Require(j.source, sql.PrivilegeType_Select)
+		err = cmp.Or(j.requireViews(call), call.Require(j.source, sql.PrivilegeType_Select))
 	}
 	if err == nil && j.Creates != nil {
 		s.From, err = call.Table(j.source)
 		s.Table, err = j.Creates, cmp.Or(err, requireToWrite(call, j.Creates, sql.PrivilegeType_Insert))
 	} else if err == nil {
 		s.Table, s.From, err = findTables(call, target, &j.source)
+	}
+	if err == nil && j.Check != nil {
+		err = j.Check(call.Context)
 	}
 	if err != nil {
 		return s, err

@@ -38,7 +38,7 @@ func placeFor(part imports.Import) (_ fence.Place, overwrites bool) {
 	if err == nil && !options.DryRun {
 		place.Corrects, place.Replaces, place.Removes = options.OnDuplicate != "", part.Removes != nil, part.Removes
 	}
-	return place, place.Replaces || place.Corrects && options.OnDuplicate == plan.Replace
+	return place, place.Replaces || place.Corrects && options.OnDuplicate.Overwrites()
 }
 
 // takeForUpload is Take, after which no job may take a new place: not even if an upgrade ends during the upload.

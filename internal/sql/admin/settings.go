@@ -94,6 +94,9 @@ func (a *Admin) showSettings(context.Context) error {
 			values[name] = s.get(stored)
 		}
 	}
+	for name, d := range sessionDefaults {
+		values[name] = d.valueIn(&stored)
+	}
 	return sql.SystemVariables.AssignValues(values)
 }
 
@@ -126,6 +129,19 @@ func (a *Admin) setGlobal(call *statement.Call, set *ast.Set) error {
 	for _, e := range set.Exprs {
 		name, global := assignee(e)
 		s, ours := settings[name]
+		if global && name == "event_scheduler" {
+			if !slices.Contains([]string{"on", "1", "true"}, strings.ToLower(strings.Trim(ast.String(e.Expr), "'`"))) {
+				return fault.NotSupported("turning event_scheduler off (use ALTER EVENT … DISABLE)")
+			}
+			continue // it is always on, and scripts ask anyway
+		}
+		if d, kept := sessionDefaults[name]; kept && global {
+			var err error
+			if texts[name], err = d.read(name, e.Expr); err != nil {
+				return err
+			}
+			continue
+		}
 		if !ours || e.Scope == ast.SetScope_User {
 			if global && name != "gtid_purged" { // a dump sets it, and nothing reads it
 				return fault.NotSupported("SET GLOBAL %s (set it in each session)", name)
@@ -161,7 +177,11 @@ func (a *Admin) setGlobal(call *statement.Call, set *ast.Set) error {
 			}
 		}
 		for name, text := range texts {
-			*settings[name].text(stored) = text
+			if d, isDefault := sessionDefaults[name]; isDefault {
+				*d.stored(stored) = text
+			} else {
+				*settings[name].text(stored) = text
+			}
 		}
 	})
 	if err != nil {

@@ -102,7 +102,7 @@ func (t *tokens) value(keepCase bool) string {
 	case t.kind == ast.NULL:
 		t.fail("the option's value, which cannot be NULL (leave the option out, or quote the word)")
 	}
-	word := t.expect(t.isName() || t.kind == ast.INTEGRAL, "the option's value")
+	word := t.expect(t.isName() || t.kind == ast.INTEGRAL || t.kind == ast.FLOAT, "the option's value")
 	if keepCase {
 		return word
 	}

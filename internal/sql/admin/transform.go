@@ -22,13 +22,13 @@ import (
 var clockFunctions = append(strings.Fields("curdate current_date curtime current_time utc_date utc_time utc_timestamp"), sqlexpr.CurrentTime...)
 
 // clause returns the text after a keyword, if that is next, up to a word that stands outside parentheses.
-func (t *tokens) clause(keyword string, until int) string {
+func (t *tokens) clause(keyword string, until ...int) string {
 	from := t.position()
 	if !t.take(keyword) {
 		return ""
 	}
 	to := from
-	for depth := 0; t.kind != 0 && t.kind != ';' && t.kind != ast.LEX_ERROR && (t.kind != until || depth > 0); t.next() {
+	for depth := 0; t.kind != 0 && t.kind != ';' && t.kind != ast.LEX_ERROR && (!slices.Contains(until, t.kind) || depth > 0); t.next() {
 		if depth == 0 && t.atAlsoInto() {
 			break
 		}
@@ -230,7 +230,7 @@ func (s *speller) spellName(out *ast.TrackedBuffer, n *ast.ColName) (string, err
 	name := n.Name.String()
 	switch {
 	case !sqltree.IsVariable(n) && !strings.HasPrefix(name, convert.InputPrefix):
-		return name, spellColumn(out, statement.Name{Database: s.table.Database, Table: s.table.Name}, n)
+		return name, spellColumn(out, statement.Name{Database: s.table.ShownDatabase(), Table: s.table.Name}, n)
 	case strings.HasPrefix(ast.String(n), "@@"):
 		return name, fault.NotSupported("%s in an import's SET or WHERE", ast.String(n))
 	case sqltree.IsVariable(n) && !n.Qualifier.IsEmpty():

@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/data/sqlvalue"
 )
 
 // The parser does not export its names for the key that a column declares.
@@ -93,12 +94,16 @@ func readType(declared ast.ColumnType, tableCollation string) (schema.Type, erro
 		return readTime(declared.Length) // the engine knows only TIME(6)
 	}
 	if inheritsCollation(declared.Charset, declared.Collate) && !declared.BinaryCollate && !types.IsBinary(declared.SQLType()) {
-		declared.Collate = sqltype.Collation(tableCollation).Name()
+		declared.Collate = sqltype.Collation(inherit(declared.Charset, tableCollation)).Name()
 	}
 	if declared.BinaryCollate {
-		declared.Charset = cmp.Or(declared.Charset, sql.Collation_Default.CharacterSet().Name())
+		declared.Charset = cmp.Or(declared.Charset, sqltype.Collation(tableCollation).CharacterSet().Name())
 	}
-	engineType, err := types.ColumnTypeToType(&declared)
+	forEngine := declared
+	if declared.Scale != nil && strings.EqualFold(declared.Type, "float") { // the engine would go by M, as for FLOAT(p)
+		forEngine.Length = nil
+	}
+	engineType, err := types.ColumnTypeToType(&forEngine)
 	if err == nil && strings.EqualFold(declared.Type, "text") && declared.Length != nil && types.IsTextOnly(engineType) {
 		text := engineType.(sql.StringType) // the engine has taken the characters of TEXT(n) for bytes
 		characters, _ := strconv.ParseInt(string(declared.Length.Val), 10, 64)
@@ -115,9 +120,26 @@ func readType(declared ast.ColumnType, tableCollation string) (schema.Type, erro
 	case bool(declared.Unsigned) && t.Kind != schema.Int:
 		return t, fault.NotSupported("UNSIGNED on %s (use a CHECK constraint)", t)
 	case declared.Scale != nil && t.Kind == schema.Float:
-		return t, fault.NotSupported("%s(M,D) (use DECIMAL)", t)
+		return withPlaces(t, declared)
 	}
 	return t.Revise(), nil
+}
+
+// withPlaces reads M and D of FLOAT(M,D) or DOUBLE(M,D).
+func withPlaces(t schema.Type, declared ast.ColumnType) (schema.Type, error) {
+	const mostDigits = 255
+	t.Digits, t.Places = sqlvalue.Atoi(string(declared.Length.Val)), sqlvalue.Atoi(string(declared.Scale.Val))
+	switch {
+	case t.Digits > mostDigits:
+		return t, fault.New(fault.BadInput, "Display width out of range (max = %d)", mostDigits).WithCode(1439)
+	case t.Places > types.DecimalTypeMaxScale:
+		return t, fault.New(fault.BadInput, "Too big scale %d specified. Maximum is %d.", t.Places, types.DecimalTypeMaxScale).WithCode(1425)
+	case t.Places > t.Digits:
+		return t, fault.New(fault.BadInput, "For float(M,D), double(M,D) or decimal(M,D), M must be >= D").WithCode(1427)
+	case t.Places == 0:
+		return t, fault.NotSupported("%s(M,0) (use DECIMAL or BIGINT)", t)
+	}
+	return t, nil
 }
 
 func readTime(digits *ast.SQLVal) (t schema.Type, err error) {
@@ -136,10 +158,18 @@ func inheritsCollation(charset, collate string) bool {
 	return collate == "" && (charset == "" || strings.EqualFold(charset, sql.Collation_Default.CharacterSet().Name()))
 }
 
+// inherit returns the collation that inheritsCollation gives. One of a narrower character set cannot serve utf8mb4, so MySQL's own does.
+func inherit(charset, inherited string) string {
+	if charset != "" && schema.Twin(inherited) != inherited {
+		return sql.Collation_utf8mb4_0900_ai_ci.Name()
+	}
+	return inherited
+}
+
 // readCollation reads the default of a table or a database, which inherits one if it names none.
 func readCollation(charset, collate, inherited string) (string, error) {
 	if inheritsCollation(charset, collate) {
-		return inherited, nil
+		return inherit(charset, inherited), nil
 	}
 	id, err := sql.ParseCollation(charset, collate, false)
 	if err != nil {

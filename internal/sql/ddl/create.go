@@ -17,7 +17,7 @@ import (
 
 // placeOf checks that the caller may create a table of that name, and finds its database.
 func placeOf(call *statement.Call, stmt *ast.DDL) (name statement.Name, view *catalog.View, _ catalog.Database, err error) {
-	if name, err = call.Authorize(stmt.Table, sql.PrivilegeType_Create); err == nil {
+	if name, err = authorizeCreate(call, stmt); err == nil {
 		view, err = call.Latest()
 	}
 	if err != nil {
@@ -45,7 +45,9 @@ func (r *Runner) createTable(call *statement.Call, stmt *ast.DDL) error {
 		return err
 	}
 	def.Table.Rename(database.Name, name.Table)
-	if session.Restores(call.Context) {
+	if stmt.Temporary {
+		return noteIfAllowed(call, createTemporary(call, name, def), stmt.IfNotExists, fault.Exists)
+	} else if session.Restores(call.Context) {
 		def.Table.RestoredAt = time.Now().UnixNano()
 	}
 	created, err := r.Catalog.CreateTableFrom(call.UnderLocks(), def.Table, def.FirstID)
@@ -57,7 +59,7 @@ func (r *Runner) createTable(call *statement.Call, stmt *ast.DDL) error {
 
 // copyDefinition is CREATE TABLE ... LIKE.
 func copyDefinition(call *statement.Call, view *catalog.View, like ast.TableName) (*schema.Table, error) {
-	name, err := call.Authorize(like, sql.PrivilegeType_Select)
+	name, err := call.AuthorizeAny(like, sql.PrivilegeType_Select)
 	if err != nil {
 		return nil, err
 	}
@@ -84,8 +86,6 @@ func readTable(ctx *sql.Context, database catalog.Database, stmt *ast.DDL, selec
 ) (def Definition, err error) {
 	spec := stmt.TableSpec
 	switch {
-	case stmt.Temporary:
-		return def, fault.NotSupported("CREATE TEMPORARY TABLE")
 	case stmt.OptLike != nil || spec == nil:
 		return def, fault.NotSupported("this form of CREATE TABLE")
 	case spec.PartitionOpt != nil:

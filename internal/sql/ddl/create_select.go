@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
 
@@ -20,6 +21,9 @@ type CreateSelect struct {
 
 // Name is the new table's.
 func (c *CreateSelect) Name() ast.TableName { return c.tree.Table }
+
+// IsTemporary reports whether the new table is.
+func (c *CreateSelect) IsTemporary() bool { return c.tree.Temporary }
 
 // Query gives its rows.
 func (c *CreateSelect) Query() ast.SelectStatement { return c.tree.OptSelect.Select }
@@ -34,9 +38,11 @@ func (c *CreateSelect) Define(call *statement.Call, describe func() ([]schema.Co
 	if err != nil {
 		return Definition{}, err
 	}
-	if _, taken := view.Table(name.Database, name.Table); taken {
-		exists := fault.New(fault.Exists, "table '%s' already exists", name.Table).WithCode(1050)
-		return Definition{}, noteIfAllowed(call, exists, c.tree.IfNotExists, fault.Exists)
+	_, hidden := session.Temporary(call.Context, name)
+	if view.IsTaken(name) && !c.IsTemporary() || hidden && c.IsTemporary() {
+		return Definition{}, noteIfAllowed(call, errTableExists(name), c.tree.IfNotExists, fault.Exists)
+	} else if hidden { // the name would mean two tables
+		return Definition{}, statement.RefuseTemporary(name.Table)
 	}
 	stmt := *c.tree
 	stmt.TableSpec = cmp.Or(stmt.TableSpec, new(ast.TableSpec))

@@ -3,6 +3,7 @@ package ddl
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -32,7 +33,7 @@ func (r *Runner) changeDatabase(call *statement.Call, stmt *ast.DBDDL) error {
 	if stmt.Action == ast.CreateStr {
 		return r.createDatabase(call, stmt)
 	}
-	err := r.migrate(call, fence.DropDatabase(stmt.DBName), session.LockWait(call.Context))
+	err := r.migrate(call, fence.DropDatabase(stmt.DBName, time.Now()), session.LockWait(call.Context))
 	if err == nil && strings.EqualFold(call.GetCurrentDatabase(), stmt.DBName) {
 		call.SetCurrentDatabase("")
 	}

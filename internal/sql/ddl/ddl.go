@@ -37,10 +37,10 @@ func (r *Runner) replace(stmt ast.Statement) ast.Statement {
 	case *ast.AlterTable:
 		return r.alter(alterStatement{AlterTable: stmt})
 	case *ast.DDL:
-		if stmt.Temporary { // which commits nothing in MySQL
-			return statement.As(session.Joins, exec(stmt, r.changeTables))
-		} else if stmt.OptSelect != nil {
+		if stmt.OptSelect != nil {
 			return &CreateSelect{tree: stmt}
+		} else if stmt.Temporary { // which commits nothing in MySQL
+			return statement.As(session.Joins, exec(stmt, r.changeTables))
 		} else if stmt.User.IsEmpty() { // the parser counts ALTER USER as DDL
 			return exec(stmt, r.changeTables)
 		}
@@ -89,16 +89,12 @@ func (r *Runner) changeTables(call *statement.Call, stmt *ast.DDL) error {
 
 func otherObject(stmt *ast.DDL) string {
 	switch {
-	case stmt.ViewSpec != nil || len(stmt.FromViews) > 0:
-		return "VIEW"
 	case stmt.TriggerSpec != nil:
 		return "TRIGGER"
 	case stmt.ProcedureSpec != nil:
 		return "PROCEDURE"
-	case stmt.EventSpec != nil:
+	case stmt.EventSpec != nil: // package admin reads all that MySQL would
 		return "EVENT"
-	case stmt.Temporary:
-		return "TEMPORARY TABLE"
 	default:
 		return ""
 	}

@@ -158,7 +158,7 @@ func keyType(t *schema.Table, hidden *schema.Column) (schema.Type, error) {
 func widest(t schema.Type) (schema.Type, error) {
 	switch t.Kind {
 	case schema.Int:
-		t.Bits, t.Boolean = 64, false
+		t.Bits, t.Boolean, t.Bit = 64, false, false
 	case schema.Decimal:
 		t.Precision = types.DecimalTypeMaxPrecision
 	case schema.Enum, schema.Text:

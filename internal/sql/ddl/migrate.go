@@ -29,7 +29,7 @@ func (r *Runner) alterTable(call *statement.Call, stmt alterStatement) error {
 	if len(parts) == 1 && parts[0].Action == ast.RenameStr {
 		return r.rename(call, parts[0])
 	}
-	name, err := call.Qualify(stmt.Table)
+	name, err := call.Resolve(stmt.Table)
 	if err != nil {
 		return err
 	}
@@ -153,26 +153,36 @@ func checkedChange(
 }
 
 func (r *Runner) truncate(call *statement.Call, table ast.TableName) error {
-	name, err := call.Authorize(table, sql.PrivilegeType_Drop)
+	name, err := call.AuthorizeAny(table, sql.PrivilegeType_Drop)
 	if err != nil {
 		return err
 	}
 	return r.migrate(call, fence.Truncate(name), session.LockWait(call.Context))
 }
 
-func (r *Runner) dropTables(call *statement.Call, stmt *ast.DDL) (err error) {
-	names := make([]statement.Name, len(stmt.FromTables))
-	for i, table := range stmt.FromTables {
-		if names[i], err = call.Authorize(table, sql.PrivilegeType_Drop); err != nil {
-			return err
-		}
-	}
+// dropTables takes a temporary table in the place of the one that it hides.
+func (r *Runner) dropTables(call *statement.Call, stmt *ast.DDL) error {
+	temporary, names, err := splitTemporary(call, stmt.FromTables)
 	noted := map[statement.Name]bool{}
-	return r.migrate(call, fence.DropTables(names, func(absent statement.Name) error {
-		if noted[absent] {
+	absent := func(name statement.Name) error {
+		if noted[name] {
 			return nil
 		}
-		noted[absent] = stmt.IfExists
-		return noteIfAllowed(call, fault.New(fault.NotFound, "Unknown table '%s'", absent).WithCode(1051), stmt.IfExists, fault.NotFound)
-	}), session.LockWait(call.Context))
+		noted[name] = stmt.IfExists
+		return noteIfAllowed(call, fault.New(fault.NotFound, "Unknown table '%s'", name).WithCode(1051), stmt.IfExists, fault.NotFound)
+	}
+	for i := 0; i < len(names) && err == nil; i++ {
+		if stmt.Temporary {
+			err = absent(names[i])
+		} else {
+			err = call.Require(names[i], sql.PrivilegeType_Drop)
+		}
+	}
+	if err == nil && len(names) > 0 && !stmt.Temporary {
+		err = r.migrate(call, fence.DropTables(names, absent), session.LockWait(call.Context))
+	}
+	for i := 0; i < len(temporary) && err == nil; i++ {
+		session.Of(call.Context).DropTemporary(temporary[i])
+	}
+	return err
 }

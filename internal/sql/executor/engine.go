@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/sql/session"
 )
 
 // EngineTable reads what only the engine has, such as information_schema.
@@ -18,12 +19,15 @@ type EngineTable struct {
 	Builder sql.NodeExecBuilder
 	// Slots has one for each of the node's columns, or -1 if it is not wanted.
 	Slots []int
+	// Equal has the text that some columns must equal. The table may pass over other rows.
+	Equal map[string]string
 }
 
 func (t *EngineTable) Explain() (string, []Operator) { return "Read " + t.Name, nil }
 
 func (t *EngineTable) Run(ctx *sql.Context, frame sql.Row, emit func() error) error {
-	rows, err := t.Builder.Build(ctx, t.Node, frame)
+	ctx = session.WithoutTemporary(ctx)
+	rows, err := t.Builder.Build(session.WithEqualities(ctx, t.Equal), t.Node, frame)
 	if err != nil {
 		return err
 	}

@@ -85,6 +85,8 @@ type client struct {
 	sequence byte
 	// flags are the capabilities that the peer claims.
 	flags uint32
+	// atPrompt is set if a person types its statements.
+	atPrompt bool
 	// awaitsChallenge is set if the peer has named mysql_native_password and sent no answer.
 	awaitsChallenge bool
 	requested       *requestedAccount
@@ -132,6 +134,7 @@ func (c *client) nextPacket() error {
 	packet[sequenceAt] -= c.unseen
 	if first && len(packet) > loginUserAt {
 		c.flags = binary.LittleEndian.Uint32(packet[headerLen:])
+		c.atPrompt = isAtPrompt(c.flags, packet)
 		_, answer, _ := bytes.Cut(packet[loginUserAt:], []byte{0})
 		c.awaitsChallenge = c.flags&mysql.CapabilityClientPluginAuth != 0 && bytes.HasPrefix(answer, []byte{0}) &&
 			bytes.Contains(answer, []byte(mysql.MysqlNativePassword))

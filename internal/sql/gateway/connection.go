@@ -63,6 +63,7 @@ func newConnection(h *handler, conn *mysql.Conn, ctx *sql.Context) *connection {
 
 // serve returns when the connection is to end. What a client has sent ahead of leaving is not run, since the statement before it may have been cut short.
 func (c *connection) serve() {
+	defer c.endSession()
 	defer c.closeHandles()
 	defer c.command.release(0)
 	defer c.files.Release()
@@ -89,6 +90,9 @@ func (c *connection) serve() {
 		}
 	}
 }
+
+// endSession may wait for the metas. The engine would end the session under a lock that every login needs.
+func (c *connection) endSession() { session.Of(c.session).SessionEnd() }
 
 // mayEndTransaction takes the start of a command that was refused unread. Such a COMMIT or ROLLBACK must not leave its transaction open.
 func mayEndTransaction(start []byte) bool {
@@ -246,6 +250,7 @@ func (c *connection) reset() error {
 	c.files.Release()
 	c.closeHandles()
 	c.points.forget()
+	c.endSession()
 	ctx, err := c.startSession(c.conn, c.session.GetCurrentDatabase())
 	if err != nil {
 		c.left(err)
@@ -275,10 +280,14 @@ func (c *connection) sendError(err error) {
 	}
 }
 
-func (c *connection) asMySQL(err error) *mysql.SQLError {
+func (c *connection) address() string { return c.conn.RemoteAddr().String() }
+
+func (c *connection) asMySQL(err error) *mysql.SQLError { return c.gateway.asMySQL(err) }
+
+func (g *Gateway) asMySQL(err error) *mysql.SQLError {
 	sent, ok := errors.AsType[*mysql.SQLError](err)
 	if !ok {
-		sent, _ = errors.AsType[*mysql.SQLError](c.gateway.unlessStopping(toMySQL(err)))
+		sent, _ = errors.AsType[*mysql.SQLError](g.unlessStopping(toMySQL(err)))
 	}
 	return sent
 }

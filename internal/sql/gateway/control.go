@@ -15,6 +15,14 @@ import (
 	"bulkhead/internal/sql/statement"
 )
 
+// Dumps send these at their defaults. One transaction's snapshot covers all tables, and needs no lock.
+var (
+	errFlushLock = fault.NotSupported("FLUSH TABLES WITH READ LOCK (for a consistent dump, give mydumper --no-locks --threads 1, " +
+		"and mysqldump --single-transaction --skip-add-locks with no --source-data)")
+	errLockTables = fault.NotSupported("LOCK TABLES (for a consistent dump that can be restored, give mysqldump " +
+		"--single-transaction --skip-add-locks; from an existing dump, remove the lines that begin with LOCK TABLES)")
+)
+
 // kindOf is the one table of what each statement does to the transaction. It refuses, with nothing changed, one that it doesn't list.
 func kindOf(stmt Statement) (session.Kind, error) {
 	switch s := stmt.Parsed.(type) {
@@ -23,6 +31,9 @@ func kindOf(stmt Statement) (session.Kind, error) {
 	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *admin.LoadData:
 		return session.Writes, nil
 	case *ddl.CreateSelect:
+		if s.IsTemporary() {
+			return session.Joins, nil
+		}
 		return session.Defines, nil
 	case *sqlparser.Set:
 		return session.Sets, nil
@@ -37,7 +48,7 @@ func kindOf(stmt Statement) (session.Kind, error) {
 		return session.Maintains, nil
 	case *sqlparser.Flush:
 		if s.Option.ReadLock {
-			return 0, fault.NotSupported("FLUSH TABLES WITH READ LOCK (read in one transaction, whose snapshot covers all tables)")
+			return 0, errFlushLock
 		}
 		return session.Maintains, nil
 	case *sqlparser.Savepoint, *sqlparser.RollbackSavepoint, *sqlparser.ReleaseSavepoint, *sqlparser.UnlockTables,
@@ -46,7 +57,7 @@ func kindOf(stmt Statement) (session.Kind, error) {
 	case sqlparser.InjectedStatement:
 		return statement.KindOf(s), nil
 	case *sqlparser.LockTables:
-		return 0, fault.NotSupported("LOCK TABLES")
+		return 0, errLockTables
 	default:
 		return 0, fault.NotSupported("this kind of statement")
 	}

@@ -63,6 +63,7 @@ func correctInserted(ctx *sql.Context, n *plan.Project) (sql.Node, error) {
 			continue
 		case *plan.Project:
 			typed = sqlexpr.WithScale(typed, sqlexpr.TimeScale(ctx, source.Projections[at]))
+			typed = sqlexpr.WithShownPlaces(typed, sqlexpr.ColumnPlaces(ctx, source.Projections[at]))
 			if constant, ok := unaliased(source.Projections[at]).(*expression.Literal); ok {
 				typed = constant
 			}

@@ -15,6 +15,7 @@ import (
 
 	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/planner"
+	"bulkhead/internal/sql/session"
 )
 
 // version is what clients choose their dialect by.
@@ -54,6 +55,9 @@ func (g *Gateway) start(ctx *sql.Context, stmt Statement) (schema sql.Schema, ro
 	if stmt.shortcut.point != nil {
 		return g.startPoint(ctx, stmt)
 	}
+	if stmt.Parsed, err = g.admin.ForView(ctx, stmt.Parsed); err != nil {
+		return nil, nil, err
+	}
 	if analyze, ok := stmt.Parsed.(*sqlparser.Analyze); ok {
 		if err := g.planner.AuthorizeAnalyze(ctx, analyze); err != nil {
 			return nil, nil, err
@@ -74,8 +78,12 @@ func (g *Gateway) start(ctx *sql.Context, stmt Statement) (schema sql.Schema, ro
 	sql.IncrementStatusVariable(ctx, "Questions", 1)
 	ctx.ClearWarnings()
 	accounts := g.admin.AccountsVersion()
-	node, err := g.planner.Plan(ctx, stmt.Parsed, stmt.Bindings)
-	if err == nil {
+	planning := g.planner
+	planning.SafeUpdates = stmt.changesRows() && session.SafeUpdates(ctx)
+	node, err := planning.Plan(ctx, stmt.Parsed, stmt.Bindings)
+	if err == nil && stmt.onlyPlans {
+		return nil, sql.RowsToRowIter(), nil
+	} else if err == nil {
 		g.notePoint(ctx, stmt, node.Schema(ctx), accounts)
 		schema, rows, _, err = g.engine.PrepQueryPlanForExecution(ctx, stmt.Text, node, &sql.QueryFlags{})
 	}

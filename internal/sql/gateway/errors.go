@@ -19,6 +19,7 @@ const (
 	erTemporary           = 1297
 	erUnknownTimeZone     = 1298
 	erTableAccessDenied   = 1142
+	erDefinitionChanged   = 1412
 	erTooManyPrepared     = 1461
 	erReadOnlyTransaction = 1792
 	erInsecureTransport   = 3159

@@ -21,10 +21,11 @@ func printable(schema sql.Schema, stmt Statement, binary bool) sql.Schema {
 	printed := make(sql.Schema, len(schema))
 	for i, column := range schema {
 		typ := column.Type
+		if binary {
+			typ = sqlexpr.AllDigits(typ)
+		}
 		if typ == types.Float32 && (binary || stmt.dumps()) { // which need more than the six digits that MySQL prints
 			typ = types.Float64
-		} else if binary {
-			typ = sqlexpr.AllDigits(typ)
 		}
 		if typ = sqlexpr.Printable(typ); stmt.dumps() && !binary {
 			typ = sqlexpr.Restorable(typ)
@@ -46,7 +47,7 @@ func fieldsOf(ctx *sql.Context, schema sql.Schema) []*query.Field {
 			Name: c.Name, Table: c.Source, Database: c.DatabaseSource, OrgTable: heading.Table, OrgName: heading.Column, Charset: uint32(characters),
 		}
 		heading.Describe(f, characters.MaxLength())
-		if types.IsBinaryType(c.Type) {
+		if types.IsBinaryType(c.Type) || types.IsBit(c.Type) {
 			f.Charset = uint32(sql.Collation_binary)
 		}
 		flag := func(flag query.MySqlFlag, set bool) {

@@ -1,4 +1,3 @@
-// Package gateway speaks the MySQL protocol on a node, and runs SQL against the cluster.
 package gateway
 
 import (
@@ -80,7 +79,7 @@ type Gateway struct {
 	refused  refusedRemovals
 	provider *backend.Provider
 	logins   batch.Batcher[struct{}, struct{}]
-	// connections holds each open *mysql.Conn by its id.
+	// connections holds each open *mysql.Conn and taskConnection by its id.
 	connections sync.Map
 
 	mu     sync.Mutex
@@ -97,6 +96,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	config.Admin.Catalog, config.Admin.Bulk, config.Admin.Keyring = config.Catalog, config.Bulk, keyring
 	shared := cmp.Or(config.Memory, math.MaxInt64)
 	g := &Gateway{life: ctx, config: config, admin: admin.New(config.Admin), memory: memory.NewBudget(shared)}
+	g.admin.RunForTask = g.runForTask
 	g.started, g.slowLog.limit = time.Now(), rate.NewLimiter(slowLinesPerSecond, slowLinesAtOnce)
 	g.queues, g.logins.Serve = newQueues(config.Catalog.Behind), g.refreshAccounts
 
@@ -122,6 +122,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		Engine: g.engine, Nodes: nodes, Spilling: spilling,
 		Naive: config.NaivePlans, Eager: config.DistributeAll || testhook.On("distribute-all"),
 	}
+	provider.ViewColumns = g.planner.ViewColumns
 	showMaxStatement(config.MaxStatement)
 	showMaxConnections(g.mostConnections())
 	builder := g.engine.Analyzer.ExecBuilder

@@ -21,7 +21,7 @@ type handler struct {
 }
 
 func (h *handler) NewConnection(c *mysql.Conn) {
-	h.number(c)
+	c.ConnectionID = h.gateway.number(c.ConnectionID, c)
 	// Python's drivers turn autocommit off only if the greeting says that it is on.
 	if _, on, _ := sql.SystemVariables.GetGlobal(sql.AutoCommitSessionVar); on != int8(0) {
 		c.StatusFlags = mysql.ServerStatusAutocommit

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/fault"
@@ -120,11 +122,16 @@ func renameVariables(set *sqlparser.Set) {
 var namesCollation = regexp.MustCompile("(?i)\\bnames\\s+\\S+\\s+collate\\s+['\"`]?(\\w+)")
 
 // keepCollation restores the COLLATE clause of SET NAMES, which the engine's parser drops.
-func keepCollation(set *sqlparser.Set, text string) {
+func keepCollation(set *sqlparser.Set, text string) error {
 	at := slices.IndexFunc(set.Exprs, func(e *sqlparser.SetVarExpr) bool { return e.Name.Name.EqualString("names") })
 	if found := namesCollation.FindStringSubmatch(text); at >= 0 && found != nil {
+		named, setErr := sql.ParseCharacterSet(strings.ToLower(strings.Trim(sqlparser.String(set.Exprs[at].Expr), "'`")))
+		if collation, err := sql.ParseCollation("", strings.ToLower(found[1]), false); err == nil && setErr == nil && collation.CharacterSet() != named {
+			return fault.New(fault.BadInput, "COLLATION '%s' is not valid for CHARACTER SET '%s'", collation, named).WithCode(mysql.ERCollationCharsetMismatch)
+		}
 		set.Exprs = slices.Insert(set.Exprs, at+1, &sqlparser.SetVarExpr{
 			Scope: sqlparser.SetScope_Session, Name: sqlparser.NewColName("collation_connection"), Expr: sqlparser.NewStrVal([]byte(found[1])),
 		})
 	}
+	return nil
 }

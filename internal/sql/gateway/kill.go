@@ -20,11 +20,11 @@ const serialBits = 20
 func firstConnectionID(node placement.NodeID) uint32 { return uint32(node) << serialBits }
 
 // number gives a new connection an id that no open one has.
-func (h *handler) number(c *mysql.Conn) {
-	for serial := c.ConnectionID; ; serial++ {
-		c.ConnectionID = firstConnectionID(h.gateway.config.Node) | serial%(1<<serialBits)
-		if _, taken := h.gateway.connections.LoadOrStore(c.ConnectionID, c); !taken {
-			return
+func (g *Gateway) number(serial uint32, connection any) uint32 {
+	for ; ; serial++ {
+		id := firstConnectionID(g.config.Node) | serial%(1<<serialBits)
+		if _, taken := g.connections.LoadOrStore(id, connection); !taken {
+			return id
 		}
 	}
 }
@@ -45,15 +45,24 @@ type killRequest struct {
 
 var kill = wire.Method[killRequest, bool]("gateway.kill")
 
+var errOthersConnection = fault.New(fault.Denied, "the connection is another account's")
+
 // killHere reports whether this node has the connection.
 func (g *Gateway) killHere(_ context.Context, r killRequest) (bool, error) {
 	conn, ok := g.connections.Load(r.Connection)
 	if !ok {
 		return false, nil
 	}
+	if task, is := conn.(taskConnection); is {
+		if r.OnlyOf != nil && *r.OnlyOf != task.owner {
+			return false, errOthersConnection
+		}
+		task.cancel()
+		return true, nil
+	}
 	peer := conn.(*mysql.Conn).Conn.(*client)
 	if its := peer.owner.Load(); r.OnlyOf != nil && (its == nil || *its != *r.OnlyOf) {
-		return false, fault.New(fault.Denied, "the connection is another account's")
+		return false, errOthersConnection
 	}
 	g.engine.ProcessList.Kill(r.Connection)
 	if r.Close {

@@ -78,7 +78,7 @@ func (g *Gateway) findAccount(peer *client, user string) *requestedAccount {
 
 // refreshAccounts serves all the logins that wait with one read of the catalog, since they come in crowds under overload.
 func (g *Gateway) refreshAccounts(logins []struct{}) ([]struct{}, error) {
-	ctx, cancel := context.WithTimeoutCause(context.Background(), refreshTimeout, errNoAccounts)
+	ctx, cancel := context.WithTimeoutCause(g.config.Catalog.UntilIsolated(), refreshTimeout, errNoAccounts)
 	defer cancel()
 	return logins, g.admin.Refresh(ctx)
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/gateway/backend"
@@ -170,17 +172,37 @@ func (g *Gateway) notePoint(ctx *sql.Context, stmt Statement, heading sql.Schema
 	if database == "" {
 		database = p.database
 	}
-	stored, found := view.Table(database, name.Name.String())
-	if !found {
-		return
-	}
+	stored, _ := session.Table(ctx, view, catalog.Name{Database: database, Table: name.Name.String()})
 	outputs := make([]string, len(heading))
 	for i, column := range heading {
 		outputs[i] = planner.HeadingOf(column).Column
 	}
+	if stored == nil {
+		if stored = g.beneath(ctx, name, key.columns, outputs); stored == nil {
+			return
+		}
+	}
 	if p.read, p.defined = g.provider.NewPoint(ctx, stored, key.columns, outputs), view.Defined; p.read != nil {
 		all.add(p)
 	}
+}
+
+// beneath returns the table of a view that has all its rows, or nil. It changes the view's names for columns to the table's.
+func (g *Gateway) beneath(ctx *sql.Context, name sqlparser.TableName, columns ...[]string) *schema.Table {
+	v, _ := planner.FindView(ctx, name) // the statement has met any error
+	if v == nil {
+		return nil
+	}
+	stored, storedName, err := g.planner.Beneath(ctx, v)
+	if stored == nil || err != nil {
+		return nil
+	}
+	for _, names := range columns {
+		for i := range names {
+			names[i] = storedName(names[i])
+		}
+	}
+	return stored
 }
 
 // equalities are the conditions of a read by key, in the order of its text.

@@ -55,6 +55,9 @@ func (g *Gateway) prepare(ctx *sql.Context, text string) (_ *session.Prepared, f
 		return nil, nil, errNotPreparable
 	}
 	withZeros, count := fill(text, func(int) string { return "0" })
+	if _, end := sqltext.CutViewStatement(text, sql.LoadSqlMode(ctx).ParserOptions()); end > 0 && count > 0 {
+		return nil, nil, planner.ErrVariableInView
+	}
 	if p.Spelled = err != nil || !takesParameters(stmt.Parsed, count); !p.Spelled {
 		if count, err = countPlaceholders(stmt.Text); err != nil { // in its respelled text, 1--? is no comment
 			return nil, nil, err
@@ -135,6 +138,8 @@ func (g *Gateway) planUnbound(ctx *sql.Context, stmt Statement) (node sql.Node, 
 		return nil, err
 	}
 	if err := cmp.Or(g.admin.CatchUp(ctx, view), sqlexpr.CorrectTree(stmt.Parsed)); err != nil {
+		return nil, err
+	} else if stmt.Parsed, err = g.admin.ForView(ctx, stmt.Parsed); err != nil {
 		return nil, err
 	} else if planner.Plans(stmt.Parsed) {
 		return g.planner.Plan(ctx, stmt.Parsed, nil)

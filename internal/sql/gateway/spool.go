@@ -11,6 +11,7 @@ import (
 
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/sql/executor"
 	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/gateway/protocol"
@@ -33,7 +34,7 @@ type reply struct {
 
 // spool runs a statement and sends its result. An error may come after some of the rows.
 func (c *connection) spool(ctx *sql.Context, stmt Statement, how reply) (err error) {
-	ended := c.logStatement(ctx, stmt)
+	ended := c.gateway.logStatement(ctx, stmt, c.address)
 	defer func() { ended(err) }()
 	if err := limitResults(ctx); err != nil {
 		return err
@@ -55,7 +56,13 @@ func (c *connection) spool(ctx *sql.Context, stmt Statement, how reply) (err err
 		flags = mysql.ServerMoreResultsExists
 	}
 	if len(schema) == 0 || types.IsOkResultSchema(schema) {
+		warnOfIgnoredRemoval(ctx, stmt)
 		return c.sendOutcome(ctx, rows, flags, how.total)
+	}
+	if c.conn.Conn.(*client).atPrompt && stmt.isImport() {
+		if schema, rows, err = forTerminal(ctx, schema, rows); err != nil {
+			return err
+		}
 	}
 	result := encoderOf(ctx, stmt, schema, how.binary)
 	if how.cursorOf != nil {
@@ -72,14 +79,29 @@ func (c *connection) spool(ctx *sql.Context, stmt Statement, how reply) (err err
 	return err
 }
 
-func (c *connection) sendOutcome(ctx *sql.Context, rows sql.RowIter, flags uint16, total *types.OkResult) error {
-	var outcome types.OkResult
-	err := eachRow(ctx, rows, func(row sql.Row) error {
+// warnOfIgnoredRemoval follows a statement that has succeeded. Whoever wrote TTL into a table's definition counts on it.
+func warnOfIgnoredRemoval(ctx *sql.Context, stmt Statement) {
+	if !stmt.is(session.Defines) {
+		return
+	}
+	if clause := sqltext.IgnoredRemoval(stmt.Text, stmt.parserOptions(ctx)); clause != "" {
+		ctx.Warn(mysql.ERNotSupportedYet, "%s in another server's comment was ignored, so it removes no rows: use DELETE, in an EVENT if it is to repeat", clause)
+	}
+}
+
+// outcomeOf reads a statement's rows to their end.
+func outcomeOf(ctx *sql.Context, rows sql.RowIter) (outcome types.OkResult, err error) {
+	err = eachRow(ctx, rows, func(row sql.Row) error {
 		if types.IsOkResult(row) {
 			outcome = types.GetOkResult(row)
 		}
 		return nil
 	})
+	return outcome, err
+}
+
+func (c *connection) sendOutcome(ctx *sql.Context, rows sql.RowIter, flags uint16, total *types.OkResult) error {
+	outcome, err := outcomeOf(ctx, rows)
 	if err == nil && total != nil {
 		addPart(total, outcome)
 	} else if err == nil {

@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/skips"
 	"bulkhead/internal/data/sqlexpr"
@@ -44,7 +45,11 @@ type Statement struct {
 	kept     *session.Tree             // or nil, if prepared is not to keep Parsed
 	// cutsBlobs is set if sqlexpr.TypeBlobs has changed Parsed, in a way that cannot be spelled for workers.
 	cutsBlobs bool
+	// onlyPlans has a try end once the statement is planned.
+	onlyPlans bool
 	shortcut  shortcut
+	// check, if set, runs on each try's snapshot, before the statement does.
+	check func(*sql.Context) error
 }
 
 // Run executes a statement in ctx's session, which NewSession made. An autocommit
@@ -72,7 +77,8 @@ func (g *Gateway) Run(ctx *sql.Context, stmt Statement) (sql.Schema, sql.RowIter
 	} else if kind != session.Reads && kind != session.Writes {
 		return g.try(ctx, stmt, kind, false)
 	} else if !session.Autocommit(ctx) {
-		return g.tryInTurn(ctx, stmt, kind)
+		heading, rows, err := g.tryInTurn(ctx, stmt, kind)
+		return heading, rows, adviseAutocommit(ctx, stmt, err)
 	}
 	deadline := time.Now().Add(session.RetryWait(ctx))
 	if writesSelection(target) {
@@ -161,7 +167,8 @@ func (g *Gateway) tryInTurn(ctx *sql.Context, stmt Statement, kind session.Kind)
 // lost reports whether a statement surely changed nothing, and may succeed on a new snapshot.
 func lost(err error) bool {
 	wasPassed := errors.Is(err, fence.ErrOvertaken) || errors.Is(err, fence.ErrTableTaken)
-	if errors.Is(err, txn.ErrUnknown) || errors.Is(err, backend.ErrLaterRow) || wasPassed || skips.IsRefusal(err) {
+	if errors.Is(err, txn.ErrUnknown) || errors.Is(err, backend.ErrLaterRow) || wasPassed || skips.IsRefusal(err) ||
+		errors.Is(err, catalog.ErrIsolated) {
 		return false
 	}
 	return fault.Is(err, fault.Conflict, fault.TooOld, fault.Unavailable, fault.NotLeader)
@@ -179,7 +186,10 @@ func (g *Gateway) try(ctx *sql.Context, stmt Statement, kind session.Kind, blind
 	writing := kind == session.Writes
 	r := &result{ctx: ctx, writes: writing, strict: writing && !ignores(stmt.Parsed)}
 	defer r.recover(&err)
-	if err := g.admit(ctx, kind, blind); err != nil {
+	if err = g.admit(ctx, kind, blind); err == nil && stmt.check != nil {
+		err = stmt.check(ctx)
+	}
+	if err != nil {
 		return nil, nil, r.finish(err)
 	}
 	if ran, err := control(ctx, stmt); ran {
@@ -190,7 +200,10 @@ func (g *Gateway) try(ctx *sql.Context, stmt Statement, kind session.Kind, blind
 	if set, ok := stmt.Parsed.(*sqlparser.Set); ok {
 		ctx.ClearWarnings() // the engine would keep them
 		renameVariables(set)
-		keepCollation(set, stmt.Text)
+		admin.ReadDefaultsAsGlobal(set)
+		if err := keepCollation(set, stmt.Text); err != nil {
+			return nil, nil, r.finish(err)
+		}
 		session.Of(ctx).ForNextTransaction(forNextTransaction(set, stmt.Text))
 	}
 	if schema, r.rows, err = g.start(ctx, stmt); err != nil {

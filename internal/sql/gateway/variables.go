@@ -14,7 +14,7 @@ import (
 )
 
 // unheeded variables are those that the engine takes and pays no heed.
-const unheeded = `sql_safe_updates auto_increment_increment auto_increment_offset insert_id timestamp
+const unheeded = `auto_increment_increment auto_increment_offset insert_id timestamp
 	div_precision_increment default_week_format lc_time_names sql_auto_is_null rand_seed1 completion_type
 	explicit_defaults_for_timestamp default_table_encryption sql_require_primary_key sql_quote_show_create`
 

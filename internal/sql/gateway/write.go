@@ -70,6 +70,7 @@ func (g *Gateway) workersJobOf(ctx *sql.Context, stmt Statement) (_ workersJob, 
 			return job, testhook.On("delete-as-job")
 		}
 	} else if job, err := g.admin.SelectJob(ctx, stmt.Parsed, stmt.Bindings); err == nil {
+		job.Check = stmt.check
 		return job, testhook.On("write-as-job")
 	}
 	return nil, false
@@ -77,8 +78,15 @@ func (g *Gateway) workersJobOf(ctx *sql.Context, stmt Statement) (_ workersJob, 
 
 // write runs a statement that writesSelection.
 func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (_ sql.Schema, _ sql.RowIter, err error) {
+	if stmt.changesRows() && session.SafeUpdates(ctx) { // the planner enforces it, and sees nothing of a workers' job
+		planned := stmt
+		planned.onlyPlans = true
+		if _, _, err := g.repeat(ctx, planned, session.Writes, deadline); err != nil {
+			return nil, nil, err
+		}
+	}
 	job, forced := g.workersJobOf(ctx, stmt)
-	ctx, place := g.withPlace(ctx, stmt.Parsed, job)
+	ctx, place := g.withPlace(session.PreferringJob(ctx, true), stmt.Parsed, job)
 	defer func() {
 		place.Leave(err)
 		g.refused.note(ctx, stmt, err)
@@ -103,7 +111,7 @@ func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (_
 	}
 	heading, rows, jobErr := g.asJob(ctx, stmt, job)
 	if fault.Is(jobErr, fault.Unsupported) {
-		jobErr = cannotBeJob(err, jobErr)
+		return g.withoutJob(ctx, stmt, err, jobErr)
 	}
 	return heading, rows, jobErr
 }
@@ -141,10 +149,11 @@ func (g *Gateway) load(ctx *sql.Context, stmt Statement, target *admin.LoadData)
 	asInserts := Statement{Text: stmt.Text, Parsed: load.AsInserts()}
 	patiently := func() (sql.Schema, sql.RowIter, error) { return g.runAsJob(ctx, stmt, load.AsJob(false)) }
 	if !session.Autocommit(ctx) {
-		return g.tryInTurn(ctx, asInserts, session.Writes)
+		heading, rows, err := g.tryInTurn(ctx, asInserts, session.Writes)
+		return heading, rows, adviseAutocommit(ctx, stmt, err)
 	}
 	placed, place := g.admin.WithPlace(ctx.Context)
-	ctx = ctx.WithContext(placed)
+	ctx = session.PreferringJob(ctx.WithContext(placed), true)
 	defer func() { place.Leave(err) }()
 	if load.NeedsJob() {
 		return patiently()
@@ -182,7 +191,7 @@ func (g *Gateway) afterTriedJob(ctx *sql.Context, stmt Statement, jobErr error, 
 	case !tooLarge(err):
 		return nil, nil, err
 	case fault.Is(jobErr, fault.Unsupported):
-		return nil, nil, cannotBeJob(err, jobErr)
+		return g.withoutJob(ctx, stmt, err, jobErr)
 	}
 	return nil, nil, jobErr
 }
@@ -248,15 +257,6 @@ func hasFailed(ctx *sql.Context, err error) bool {
 
 func (g *Gateway) runAsJob(ctx *sql.Context, stmt Statement, job sqlparser.Statement) (sql.Schema, sql.RowIter, error) {
 	return g.try(ctx, Statement{Text: stmt.Text, Parsed: job}, session.Defines, false)
-}
-
-func cannotBeJob(failure, reason error) error {
-	return fault.New(fault.BadInput, "%v. It cannot run as a job either: %v", failure, reason).WithCode(codeOf(failure))
-}
-
-// tooLarge tells that a transaction has met its own limit, or that of its node's memory.
-func tooLarge(err error) bool {
-	return codeOf(err) == txn.CodeTooLarge || codeOf(err) == mysql.EROutOfSortMemory
 }
 
 func codeOf(err error) int {

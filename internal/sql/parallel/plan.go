@@ -1,14 +1,3 @@
-// Package parallel runs the large parts of queries on all nodes: scans, joins, groupings, windows and sorts.
-//
-// The gateway cuts a plan into stages (execution.go), and runs them one after another. In a stage, each node takes its
-// share of the input through the same steps, a batch of columns at a time (task.go), and keeps the result in buckets,
-// by the hash of the keys that the next stage needs together (output.go). That stage pulls its buckets from all nodes.
-// So nothing waits for a consumer, every size is known before the next choice is made, and whatever outgrows its memory
-// is split into more buckets on the disk. No table is read twice.
-//
-// Each stage must read exactly as many rows as the last one wrote. If a node is lost, the plan starts again.
-// If a node cannot do something, as when an expression fails, the error is fault.Unsupported, and no row has been
-// given yet. The caller then runs its own operators, which are the definition of what a plan means.
 package parallel
 
 import (

@@ -94,5 +94,5 @@ func (p Planner) AuthorizeAnalyze(ctx *sql.Context, stmt *ast.Analyze) error {
 }
 
 func (b *binder) allow(t *source, privilege string) error {
-	return b.Engine.Analyzer.Catalog.AuthHandler.HandleAuth(b.ctx, nil, asking(privilege, t.reference.Expr.(ast.TableName)))
+	return b.ask(privilege, t.reference.Expr.(ast.TableName))
 }

@@ -15,9 +15,13 @@ import (
 // Columns returns those of a table that can hold a query's rows. A stored column keeps its type and its default.
 func (p Planner) Columns(ctx *sql.Context, stmt ast.SelectStatement, parameters map[string]ast.Expr,
 ) (columns []schema.Column, err error) {
-	b := p.newBinder(ctx, stmt, parameters)
 	defer recoverFailure(&err)
-	for _, o := range b.query(&scope{}, stmt).outputs {
+	b := p.newBinder(ctx, stmt, parameters)
+	return b.storedColumns(b.query(&scope{}, stmt)), nil
+}
+
+func (b *binder) storedColumns(q *query) (columns []schema.Column) {
+	for _, o := range q.outputs {
 		var column schema.Column
 		if c := b.columnOf(o.value); c != nil && c.source != nil && c.source.table != nil {
 			stored := c.source.table.StoredColumn(slices.Index(c.source.columns, c))
@@ -28,10 +32,10 @@ func (p Planner) Columns(ctx *sql.Context, stmt ast.SelectStatement, parameters 
 		} else {
 			column.Type = b.storedType(o.value)
 		}
-		column.Name, column.Nullable = o.name, sqlexpr.MayBeNull(ctx, o.value)
+		column.Name, column.Nullable = o.name, sqlexpr.MayBeNull(b.ctx, o.value)
 		columns = append(columns, column)
 	}
-	return columns, nil
+	return columns
 }
 
 func (b *binder) storedType(e sql.Expression) schema.Type {
@@ -45,6 +49,8 @@ func (b *binder) storedType(e sql.Expression) schema.Type {
 	stored := must(sqltype.FromEngine(declared.ColumnType(collation))).Revise()
 	if stored.Kind == schema.Time {
 		stored.Scale = declared.Scale()
+	} else if places := sqlexpr.ColumnPlaces(b.ctx, e); places > 0 {
+		stored.Digits, stored.Places = max(declared.Length(), places+1), places
 	}
 	return stored
 }

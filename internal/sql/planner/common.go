@@ -60,7 +60,7 @@ func (b *binder) commonQuery(t *commonTable) *query {
 	q := b.definition(t)
 	if t.uses++; t.uses > 1 && q.volatile {
 		fail(fault.NotSupported("a second use of '%s', which calls a function such as RAND or UUID,", t.As))
-	} else if (q.arbitrary || b.picksSpelling(q)) && len(q.outer) == 0 && t.namesIn(b.tree) > 1 {
+	} else if (q.arbitrary || b.picksSpelling(q)) && len(q.outer) == 0 && t.namesIn(b.whole()) > 1 {
 		q.kept = &t.kept
 	}
 	return q

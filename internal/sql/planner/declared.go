@@ -71,7 +71,7 @@ func (b *binder) deriveType(c *column) sqlexpr.Declared {
 	case c.choices != nil:
 		return r.DeclareUnion(c.Type, c.choices...)
 	case c.origin == nil:
-		return sqlexpr.DeclareColumn(c.Type, c.scale)
+		return sqlexpr.DeclareColumn(c.Type, c.scale).WithDigits(c.digits, c.places)
 	case c.source != nil:
 		return r.Declare(c.origin).Derived(!c.source.isMerged || c.source.selectsQueries)
 	default:

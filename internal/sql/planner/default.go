@@ -40,11 +40,11 @@ func (b *binder) defaultOf(s *scope, name *ast.ColName) sql.Expression {
 	switch {
 	case c == nil:
 		refuse(mysql.ERBadFieldError, "Unknown column '%s'", name.Name)
-	case c.source == nil || c.source.table == nil:
-		fail(fault.NotSupported("the DEFAULT of '%s', which is no stored column,", c.Name))
+	case c.source == nil || c.source.table == nil || c.stands != nil:
+		fail(fault.NotSupported("the DEFAULT of '%s', which is no stored column,", c.name()))
 	case c.Default != nil:
 		resolved := b.builder.ResolveSchemaDefaults(c.DatabaseSource, c.Source, sql.Schema{c.Copy()})
-		return sqlexpr.AsColumn(resolved[0].Default, c.Type, c.scale)
+		return sqlexpr.WithShownPlaces(sqlexpr.AsColumn(resolved[0].Default, c.Type, c.scale), c.places)
 	case c.AutoIncrement:
 		return expression.NewLiteral(c.Type.Zero(), c.Type)
 	case !c.Nullable || c.source.table.LostDefault(c.Name):

@@ -7,6 +7,16 @@ const (
 	erWrongColumnCount   = 1222
 	erDerivedAlias       = 1248
 	erUndeclaredVariable = 1327
+	erViewNoExplain      = 1345
+	erViewClause         = 1350
+	erViewVariable       = 1351
+	erViewTemporary      = 1352
+	erViewColumnCount    = 1353
+	erViewMerge          = 1354
+	erViewInvalid        = 1356
+	erNoSuchUser         = 1449
+	erViewRecursive      = 1462
+	erTooDeeplyNested    = 1473
 	erNoSuchWindow       = 3579
 	erWindowInheritance  = 3583
 	erWindowFrame        = 3586

@@ -33,7 +33,11 @@ func (b *binder) condition(s *scope, tree ast.Expr) sql.Expression {
 
 // raw binds an expression that may still become part of another.
 func (b *binder) raw(s *scope, tree ast.Expr) sql.Expression {
-	return b.scalar(substitute(tree, func(e ast.Expr) ast.Expr { return b.replacement(s, e) }))
+	e := b.scalar(substitute(tree, func(e ast.Expr) ast.Expr { return b.replacement(s, e) }))
+	if b.reading != nil && b.reading.isForeign {
+		return must(sqlexpr.WithFixedCollation(b.ctx, e, s.clause == inSelect))
+	}
+	return e
 }
 
 // replacement binds the nodes that depend on the query around them, and returns nil for all others.
@@ -78,6 +82,8 @@ func (b *binder) replacement(s *scope, tree ast.Expr) ast.Expr {
 		switch name := e.Name.Lowered(); {
 		case e.Over != nil:
 			return built(b.window(s, e))
+		case name == "current_user":
+			return b.currentUser()
 		case name == "any_value" && len(e.Exprs) == 1:
 			return built(sqlexpr.AnyValue(b.ctx, b.enums().Label(b.arguments(s, e.Exprs)[0])))
 		case isAggregate(name):

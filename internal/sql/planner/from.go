@@ -36,14 +36,22 @@ type source struct {
 	query *query
 	json  *sqlexpr.JSONTable
 	node  sql.Node
-	// reference is set if it is a table of a database.
+	// reference is set if the statement itself names it as a table of a database, and home is that of any such table.
 	reference *ast.AliasedTableExpr
+	home      string
+	// view is the name of the one that it stands for, if any. If that is merged, its rows are those that meet the conditions.
+	view       string
+	conditions []sql.Expression
+	// shown, unless nil, are the only columns that can be named.
+	shown []*column
 	// isMerged is set for a derived table whose expressions MySQL puts in its columns' places.
 	isMerged bool
 	// selectsQueries is set if a result has a subquery and depends on a row. MySQL then prefers a temporary table.
 	selectsQueries bool
 	// isRead is set once an expression reads one of its columns.
 	isRead bool
+	// mayNarrow is set once an index is found that spares some of its rows.
+	mayNarrow bool
 	// plan gives all its rows, unless it is a stored table.
 	plan executor.Operator
 }
@@ -52,9 +60,18 @@ type source struct {
 func (s *source) slots() []int {
 	slots := make([]int, len(s.columns))
 	for i, c := range s.columns {
-		slots[i] = c.slot
+		if slots[i] = c.slot; c.dormant {
+			slots[i] = -1
+		}
 	}
 	return slots
+}
+
+func (s *source) named() []*column {
+	if s.shown != nil {
+		return s.shown
+	}
+	return s.columns
 }
 
 // relation is the product of some members, as far as it meets some conditions.
@@ -145,12 +162,12 @@ func (b *binder) tableExpr(s *scope, tree ast.TableExpr) *relation {
 		fail(fault.NotSupported("a statement that reads more than %d tables", mostSources))
 	}
 	for _, c := range t.columns {
-		c.source, c.block, c.Source = t, s.block, t.name
+		c.source, c.block, c.Source = t, s.block, b.path()+t.name
 	}
 	s.block.reads = append(s.block.reads, t.outer...)
 	s.block.volatile = s.block.volatile || t.query != nil && t.query.volatile
 	s.block.arbitrary = s.block.arbitrary || t.query != nil && t.query.arbitrary
-	return &relation{names: names{[]*source{t}, t.columns}, members: []member{{source: t}}}
+	return &relation{names: names{[]*source{t}, t.named()}, members: []member{{source: t}}, conditions: t.conditions}
 }
 
 func (b *binder) join(s *scope, e *ast.JoinTableExpr) *relation {
@@ -159,12 +176,14 @@ func (b *binder) join(s *scope, e *ast.JoinTableExpr) *relation {
 		fail(fault.NotSupported("FULL OUTER JOIN"))
 	}
 	var left, right *relation
+	inner := s.with(s.names)
+	inner.optional = s.optional || strings.Contains(kind, "left") || strings.Contains(kind, "right")
 	if strings.Contains(kind, "right") {
 		left = b.tableExpr(s, e.RightExpr)
-		right = b.tableExpr(s, e.LeftExpr)
+		right = b.tableExpr(inner, e.LeftExpr)
 	} else {
 		left = b.tableExpr(s, e.LeftExpr)
-		right = b.tableExpr(s.with(s.and(left.names)), e.RightExpr)
+		right = b.tableExpr(inner.with(s.and(left.names)), e.RightExpr)
 	}
 	joined := product(left, right)
 	var conditions []sql.Expression
@@ -198,7 +217,7 @@ func (b *binder) using(left, right *relation, e *ast.JoinTableExpr) (shared ast.
 	}
 	shared = ast.Columns{}
 	for _, c := range left.columns {
-		if name := ast.NewColIdent(c.Name); right.column(&ast.ColName{Name: name}) != nil {
+		if name := ast.NewColIdent(c.name()); right.column(&ast.ColName{Name: name}) != nil {
 			shared = append(shared, name)
 		}
 	}
@@ -244,7 +263,7 @@ func (b *binder) aliased(s *scope, e *ast.AliasedTableExpr) *source {
 		if strings.EqualFold(name, "dual") && table.DbQualifier.IsEmpty() {
 			return nil
 		}
-		return b.table(e, table)
+		return b.named(s, e, table)
 	}
 	fail(fault.NotSupported("%s", ast.String(e)))
 	return nil
@@ -254,7 +273,7 @@ func (b *binder) derived(name string, q *query, renamed ast.Columns) *source {
 	if len(renamed) > 0 && len(renamed) != len(q.outputs) {
 		fail(sql.ErrColumnCountMismatch.New())
 	}
-	isCopied := q.limit != nil || q.isGrouped() || len(q.windows) > 0 // by MySQL, to a temporary table
+	isCopied := q.isCopied || q.limit != nil || q.isGrouped() || len(q.windows) > 0 // by MySQL, to a temporary table
 	b.pad(q, func(*output) bool { return isCopied })
 	isMerged := !isCopied && q.combined == nil && !q.distinct && len(q.having) == 0 && len(q.from.tables) > 0
 	t := &source{name: name, query: q, outer: q.outer, isMerged: isMerged}
@@ -276,9 +295,9 @@ func (b *binder) derived(name string, q *query, renamed ast.Columns) *source {
 // table has the engine find a table, and check the user's privileges on it.
 func (b *binder) table(e *ast.AliasedTableExpr, name ast.TableName) *source {
 	timed, database := b.withTime(e), cmp.Or(name.DbQualifier.String(), b.ctx.GetCurrentDatabase())
-	b.reserveListing(database, name.Name.String())
+	defer b.beginListing(database, name.Name.String())()
 	t := b.engineSource(cmp.Or(e.As.String(), name.Name.String()), &ast.AliasedTableExpr{Auth: b.toOpen(e, name), Expr: name, AsOf: timed.AsOf})
-	t.reference, t.database = timed, database
+	t.reference, t.database, t.home = timed, database, database
 	b.read = append(b.read, t)
 	if resolved, ok := t.node.(*plan.ResolvedTable); ok {
 		t.table, _ = resolved.UnderlyingTable().(*backend.Table)
@@ -289,6 +308,9 @@ func (b *binder) table(e *ast.AliasedTableExpr, name ast.TableName) *source {
 	for ordinal, c := range t.columns {
 		if t.table != nil && types.IsTimespan(c.Type) {
 			c.scale = t.table.Scale(ordinal)
+		}
+		if t.table != nil {
+			c.digits, c.places = t.table.Places(ordinal)
 		}
 		c.oldWeights = t.table != nil && t.table.HasOldWeights(ordinal)
 	}

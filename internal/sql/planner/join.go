@@ -93,7 +93,7 @@ func (b *binder) planStep(s step, needs joinNeeds) (_ executor.Operator, sorted 
 	} else if t.json != nil {
 		probe.All = &executor.JSONTable{Name: t.name, Table: t.json, Slots: t.slots()}
 	} else {
-		probe.All = &executor.EngineTable{Name: t.name, Node: t.node, Builder: b.Engine.Analyzer.ExecBuilder, Slots: t.slots()}
+		probe.All = &executor.EngineTable{Name: t.name, Node: t.node, Builder: b.Engine.Analyzer.ExecBuilder, Slots: t.slots(), Equal: b.equalTexts(probe.Fixed)}
 	}
 	t.plan = probe.All
 	if !needs.repeated || len(t.outer) > 0 {
@@ -120,6 +120,7 @@ func (b *binder) probe(t *source, conditions []sql.Expression) *executor.Probe {
 func (b *binder) scan(t *source, conditions []sql.Expression) *backend.Scan {
 	scan := t.table.NewScan(t.slots(), conditions)
 	scan.ChooseIndex(b.ctx)
+	t.mayNarrow = t.mayNarrow || scan.Narrowed
 	return scan
 }
 

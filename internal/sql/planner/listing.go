@@ -1,9 +1,13 @@
 package planner
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/data/schema"
@@ -17,11 +21,19 @@ const (
 	listingShare = 16
 )
 
-// reserveListing comes before the engine opens a table. It lists all definitions at once, whatever a query's conditions.
-func (b *binder) reserveListing(database, table string) {
+// beginListing comes before the engine opens a table. One of information_schema must not meet the temporary tables.
+func (b *binder) beginListing(database, table string) (end func()) {
 	if !strings.EqualFold(database, sql.InformationSchemaDatabaseName) {
-		return
+		return func() {}
 	}
+	b.reserveListing(table)
+	usual := b.builder
+	b.builder = planbuilder.New(session.WithoutTemporary(b.ctx), b.Engine.Analyzer.Catalog, nil)
+	return func() { b.builder = usual }
+}
+
+// reserveListing is for the engine, which lists all definitions at once, whatever a query's conditions.
+func (b *binder) reserveListing(table string) {
 	rowsOf := func(t *schema.Table) int { return len(t.Columns) }
 	switch strings.TrimSuffix(strings.ToLower(table), "_extensions") {
 	case "columns":
@@ -39,4 +51,26 @@ func (b *binder) reserveListing(database, table string) {
 	bytes = min(bytes, int(memory.Total()/listingShare)-*reserved)
 	fail(session.Reserve(b.ctx, bytes))
 	*reserved += bytes
+}
+
+// equalTexts has, by their names in lower case, the columns that some conditions compare with a constant of the same sort.
+func (b *binder) equalTexts(conditions []sql.Expression) map[string]string {
+	equal := map[string]string{}
+	for _, condition := range conditions {
+		equals, ok := condition.(*expression.Equals)
+		if !ok {
+			continue
+		}
+		c := b.columnOf(equals.Left())
+		constant, ok := equals.Right().(*expression.Literal)
+		if c == nil || !ok {
+			continue
+		}
+		if text, isText := constant.Value().(string); isText && types.IsText(c.Type) {
+			equal[strings.ToLower(c.Name)] = text
+		} else if types.IsInteger(constant.Type(b.ctx)) && types.IsInteger(c.Type) {
+			equal[strings.ToLower(c.Name)] = fmt.Sprint(constant.Value())
+		}
+	}
+	return equal
 }

@@ -79,3 +79,9 @@ func refusePast(e *ast.AliasedTableExpr) {
 		fail(fault.NotSupported("AS OF on anything but a stored table"))
 	}
 }
+
+// Instant works out the time of an AS OF that is not part of a query.
+func (p Planner) Instant(ctx *sql.Context, tree ast.Expr) (_ time.Time, err error) {
+	defer recoverFailure(&err)
+	return p.newBinder(ctx, &ast.Select{}, nil).instant(tree), nil
+}

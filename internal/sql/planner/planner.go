@@ -36,6 +36,8 @@ type Planner struct {
 	Nodes    *parallel.Service
 	Eager    bool
 	Spilling executor.Spilling
+	// SafeUpdates is sql_safe_updates.
+	SafeUpdates bool
 }
 
 // Plans reports whether a statement reads rows. The engine plans all others.
@@ -60,14 +62,15 @@ func Plans(stmt ast.Statement) bool {
 // Plan returns a node for the engine to run once. It leaves stmt as it is, which has been through sqlexpr.CorrectTree.
 // The parameters are the values of its placeholders. Without them, only the node's schema is of use.
 func (p Planner) Plan(ctx *sql.Context, stmt ast.Statement, parameters map[string]ast.Expr) (node sql.Node, err error) {
-	b := p.newBinder(ctx, stmt, parameters)
 	defer recoverFailure(&err)
-	return b.statement(stmt), nil
+	return p.newBinder(ctx, stmt, parameters).statement(stmt), nil
 }
 
 func (p Planner) newBinder(ctx *sql.Context, stmt ast.Statement, parameters map[string]ast.Expr) *binder {
 	b := &binder{Planner: p, ctx: ctx, tree: stmt, width: new(int), unwritten: new(int), builder: planbuilder.New(ctx, p.Engine.Analyzer.Catalog, nil)}
 	if len(parameters) > 0 {
+		// The engine asks this for each value, and would panic if the account has been dropped.
+		fail(p.Engine.Analyzer.Catalog.AuthHandler.HandleAuth(ctx, nil, ast.AuthInformation{AuthType: ast.AuthType_IGNORE}))
 		b.builder.SetBindings(b.noting(parameters))
 	}
 	return b
@@ -108,6 +111,9 @@ type binder struct {
 	subqueries map[*executor.Query]*query
 	// parameters are the constants that the placeholders have become, with their places.
 	parameters map[sql.Expression]int
+	// reading is the view whose query is being bound, and defining the one that the statement makes. Either may be nil.
+	reading  *reading
+	defining *defining
 	// root is the plan of the statement's own rows.
 	root executor.Operator
 }
@@ -158,7 +164,9 @@ func (b *binder) result(stmt ast.SelectStatement) sql.Node {
 		if c := b.columnOf(o.value); c != nil && c.source != nil {
 			described.Source, described.DatabaseSource = c.source.name, c.source.database
 			described.PrimaryKey, described.AutoIncrement = c.PrimaryKey, c.AutoIncrement
-			if table := c.source.table; table != nil {
+			if c.source.view != "" {
+				told.Table, told.Column = c.source.view, c.name()
+			} else if table := c.source.table; table != nil {
 				told.Table, told.Column = table.Name(), c.Name
 			}
 		}

@@ -18,8 +18,8 @@ import (
 	"bulkhead/internal/sql/session"
 )
 
-// tables come before each query, so that none needs a cluster.
-const tables = `WITH p (id, hub, kg) AS (SELECT 1, 10, 1.5 UNION ALL SELECT 2, 10, 2.5 UNION ALL SELECT 3, NULL, 4.0),
+// commonTables come before each query, so that none needs a cluster.
+const commonTables = `WITH p (id, hub, kg) AS (SELECT 1, 10, 1.5 UNION ALL SELECT 2, 10, 2.5 UNION ALL SELECT 3, NULL, 4.0),
 	h (hub, name) AS (SELECT 10, 'Oslo' UNION ALL SELECT 20, 'Kiel') `
 
 type noDatabases struct{ *backend.Provider }
@@ -30,7 +30,7 @@ func (noDatabases) Database(_ *sql.Context, name string) (sql.Database, error) {
 
 func parse(t *testing.T, query string) (*sql.Context, Planner, ast.SelectStatement) {
 	ctx := sql.NewContext(t.Context(), sql.WithSession(session.New(sql.NewBaseSession(), nil, nil, memory.NewBudget(1<<30))))
-	stmt, err := sqlexpr.Parser{Parser: sql.DefaultMySQLParser}.ParseSimple(tables + query)
+	stmt, err := sqlexpr.Parser{Parser: sql.DefaultMySQLParser}.ParseSimple(commonTables + query)
 	require.NoError(t, err)
 	return ctx, Planner{Engine: sqle.NewDefault(noDatabases{backend.NewProvider(nil, nil)})}, stmt.(ast.SelectStatement)
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/sql/executor"
 )
 
 // column is a value that can have a slot: a table's, or one that a query computes.
@@ -28,12 +30,24 @@ type column struct {
 	isHex bool
 	// scale is the digits of a second in a TIME, which its type does not tell.
 	scale int
+	// digits and places are M and D of a stored FLOAT(M,D), which its type does not tell.
+	digits, places int
 	// oldWeights is set if its text has them, which its type does not tell either.
 	oldWeights bool
 	// slot is -1 until something reads the column.
 	slot int
 	role role
+	// alias is its name in the view that has been merged. If that computes it, it stands for a raw expression, and gets no slot.
+	alias  string
+	stands sql.Expression
+	// dormant is set while only such expressions read it, and nothing reads those.
+	dormant bool
 }
+
+// name is what the statement calls it.
+func (c *column) name() string { return cmp.Or(c.alias, c.Name) }
+
+func (c *column) isFilled() bool { return c.slot >= 0 && !c.dormant }
 
 // role is how a computed column comes about.
 type role int
@@ -45,7 +59,7 @@ const (
 )
 
 func (b *binder) giveSlot(c *column) {
-	if c.slot < 0 {
+	if c.dormant = false; c.slot < 0 {
 		c.slot, b.columns = len(b.columns), append(b.columns, c)
 		*b.width = len(b.columns)
 	}
@@ -53,6 +67,13 @@ func (b *binder) giveSlot(c *column) {
 
 // field returns the expression that reads a column, and gives the column a slot.
 func (b *binder) field(c *column) sql.Expression {
+	if c.stands != nil {
+		b.countColumns(nodesOf(c.stands)) // for another copy, which no text accounts for
+		for _, slot := range executor.Slots(c.stands) {
+			b.giveSlot(b.columns[slot])
+		}
+		return c.stands
+	}
 	b.giveSlot(c)
 	if c.source != nil {
 		c.source.isRead = true
@@ -62,10 +83,10 @@ func (b *binder) field(c *column) sql.Expression {
 	} else if c.isHex {
 		return c.origin
 	}
-	if c.origin != nil && (types.IsText(c.Type) || c.Type == types.Float64) {
+	if c.origin != nil && (types.IsText(c.Type) || types.IsFloat(c.Type)) {
 		return sqlexpr.Like(b.ctx, c.getField(), c.origin)
 	}
-	return sqlexpr.WithScale(c.getField(), c.scale)
+	return sqlexpr.WithShownPlaces(sqlexpr.WithScale(c.getField(), c.scale), c.places)
 }
 
 func (c *column) getField() sql.Expression {
@@ -127,6 +148,8 @@ type scope struct {
 	block  *block
 	clause clause
 	common *commonTable
+	// optional is set while the inner side of an outer join is bound.
+	optional bool
 	// inAggregate is set for the arguments of one.
 	inAggregate bool
 	// inserted has the columns that VALUES() reads in ON DUPLICATE KEY UPDATE.
@@ -161,11 +184,11 @@ func (n names) column(name *ast.ColName) (found *column) {
 	if !name.Qualifier.IsEmpty() {
 		candidates = nil
 		for _, t := range n.table(name.Qualifier) {
-			candidates = append(candidates, t.columns...)
+			candidates = append(candidates, t.named()...)
 		}
 	}
 	for _, c := range candidates {
-		if !strings.EqualFold(c.Name, name.Name.String()) {
+		if !strings.EqualFold(c.name(), name.Name.String()) {
 			continue
 		} else if found != nil {
 			refuse(mysql.ERNonUniq, "Column '%s' is ambiguous", name.Name)
@@ -197,7 +220,7 @@ func (b *binder) resolve(from *scope, name *ast.ColName) sql.Expression {
 		if isHaving(s) && (isHaving(from) || s.block.isGrouped()) {
 			// HAVING looks at GROUP BY first, and then at the select list.
 			for _, key := range s.block.groupBy {
-				if c := b.columnOf(key); c != nil && name.Qualifier.IsEmpty() && strings.EqualFold(c.Name, name.Name.String()) {
+				if c := b.columnOf(key); c != nil && name.Qualifier.IsEmpty() && strings.EqualFold(c.name(), name.Name.String()) {
 					return key
 				}
 			}

@@ -40,6 +40,8 @@ type query struct {
 	settled bool
 	// read are the tables of a database that it and the queries inside it name.
 	read []*source
+	// isCopied says that MySQL has been told to keep its rows in a temporary table.
+	isCopied bool
 	// isResult says that the statement takes all its rows.
 	isResult bool
 }
@@ -71,6 +73,8 @@ func (k *block) isGrouped() bool { return len(k.groupBy)+len(k.aggregates) > 0 }
 type output struct {
 	name    string
 	aliased bool
+	// isColumn is set if it is written as the name of one.
+	isColumn bool
 	// carried is set if it was added for a write. DISTINCT passes over it.
 	carried bool
 	// value is raw once corrected, and field reads it from its slot.
@@ -187,7 +191,8 @@ func (b *binder) pad(q *query, kept func(*output) bool) {
 func (b *binder) selectItem(s *scope, item ast.SelectExpr) {
 	if e, ok := item.(*ast.AliasedExpr); ok {
 		raw := b.raw(s, e.Expr)
-		b.addOutput(s.block, cmp.Or(b.declaredName(e, raw), outputName(e, raw)), raw).aliased = !e.As.IsEmpty()
+		o := b.addOutput(s.block, cmp.Or(b.declaredName(e, raw), outputName(e, raw)), raw)
+		o.aliased, o.isColumn = !e.As.IsEmpty(), namesColumn(bare(e.Expr))
 		return
 	}
 	star, ok := item.(*ast.StarExpr)
@@ -200,13 +205,16 @@ func (b *binder) selectItem(s *scope, item ast.SelectExpr) {
 		if len(tables) == 0 {
 			refuse(mysql.ERBadTable, "Unknown table '%s'", star.TableName.Name)
 		}
-		columns = tables[0].columns
+		columns = tables[0].named()
 	} else if len(columns) == 0 {
 		fail(sql.ErrNoTablesUsed.New())
 	}
 	b.countColumns(len(columns))
+	if b.defining != nil {
+		b.defining.noteStar(star, s, columns)
+	}
 	for _, c := range columns {
-		b.addOutput(s.block, c.Name, b.field(c))
+		b.addOutput(s.block, c.name(), b.field(c)).isColumn = true
 	}
 }
 
@@ -279,7 +287,7 @@ func (b *binder) groupKey(s *scope, tree ast.Expr) {
 	k := s.block
 	name, isName := bare(tree).(*ast.ColName)
 	// A table's column goes before an alias, unless it is ambiguous.
-	isColumn := isName && len(slices.DeleteFunc(slices.Clone(s.columns), func(c *column) bool { return !strings.EqualFold(c.Name, name.Name.String()) })) == 1
+	isColumn := isName && len(slices.DeleteFunc(slices.Clone(s.columns), func(c *column) bool { return !strings.EqualFold(c.name(), name.Name.String()) })) == 1
 	var key sql.Expression
 	o := b.referenced(k.outputs, tree, !isColumn)
 	if o != nil {

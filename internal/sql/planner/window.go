@@ -92,6 +92,9 @@ func (b *binder) window(s *scope, e *ast.FuncExpr) sql.Expression {
 	if len(args) > 0 && (!isAggregate(name) || !types.IsEnum(args[0].Type(b.ctx))) { // only an aggregate of the column itself reads its place
 		args[0] = b.enums().Label(args[0])
 	}
+	for i, arg := range args {
+		args[i] = sqlexpr.BitsAsNumber(b.ctx, arg)
+	}
 	w.reads = b.finishAll(k, args)
 	var result sql.Expression
 	switch f := windowFunctions[name]; {

@@ -31,12 +31,12 @@ func (b *binder) enginePlan(stmt ast.Statement) sql.Node {
 	return node
 }
 
-// hide makes an expression opaque, but for the digits of a TIME. A constant stays in sight, since a column may read a hexadecimal one as a number.
+// hide makes an expression opaque, but for the digits of a TIME or a FLOAT(M,D). A constant stays in sight, since a column may read a hexadecimal one as a number.
 func (b *binder) hide(e sql.Expression) ast.Expr {
 	if isLiteral(e) {
 		return built(e)
 	}
-	return built(sqlexpr.WithScale(opaque{e}, sqlexpr.TimeScale(b.ctx, e)))
+	return built(sqlexpr.WithShownPlaces(sqlexpr.WithScale(opaque{e}, sqlexpr.TimeScale(b.ctx, e)), sqlexpr.ColumnPlaces(b.ctx, e)))
 }
 
 func isLiteral(e sql.Expression) bool {
@@ -187,7 +187,8 @@ func (b *binder) update(e *ast.Update) sql.Node {
 		assignment.Name = &ast.ColName{Qualifier: ast.TableName{Name: ast.NewTableIdent(c.source.name)}, Name: assignment.Name.Name}
 	}
 	b.authorize(q.from.tables, changed, ast.AuthType_UPDATE)
-	backend.HideLater(b.ctx, tablesOf(b.read), tablesOf(changed))
+	b.checkSafe(changed, e.Limit)
+	fail(backend.HideLater(b.ctx, tablesOf(b.read), tablesOf(changed)))
 	node, _, err := transform.Node(b.ctx, b.enginePlan(bare), func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		switch n := node.(type) {
 		case *plan.UpdateSource:
@@ -212,8 +213,13 @@ func tablesOf(sources []*source) (tables []*backend.Table) {
 	return tables
 }
 
+// ErrWriteToView refuses an INSERT, UPDATE or DELETE of one.
+var ErrWriteToView = fault.NotSupported("a write to a view (write to its table)")
+
 func checkWritable(t *source, among *relation) {
-	if t.reference == nil || t.table == nil && len(among.tables) > 1 || t.table != nil && t.table.IsPast() {
+	if t.view != "" {
+		fail(ErrWriteToView)
+	} else if t.reference == nil || t.table == nil && len(among.tables) > 1 || t.table != nil && t.table.IsPast() {
 		refuse(mysql.ERNonUpdateableTable, "The target table %s is not updatable", t.name)
 	}
 }
@@ -241,7 +247,8 @@ func (b *binder) delete(e *ast.Delete) sql.Node {
 	}
 	rows := b.found(q, s, nil, b.orderOfWrite(q, changed[0], e.OrderBy, e.Limit), e.Limit)
 	b.authorize(q.from.tables, changed, ast.AuthType_DELETE)
-	backend.HideLater(b.ctx, tablesOf(b.read), tablesOf(changed))
+	b.checkSafe(changed, e.Limit)
+	fail(backend.HideLater(b.ctx, tablesOf(b.read), tablesOf(changed)))
 	node := b.enginePlan(bare)
 	return must(node.WithChildren(b.ctx, b.standIn(rows, node.Children()[0])))
 }

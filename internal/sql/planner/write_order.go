@@ -16,7 +16,7 @@ import (
 // A write here reads the rows as they were when it began. These are the forms in which MySQL's may read its own changes.
 
 func (t *source) isTable(database, name string) bool {
-	return t.table != nil && strings.EqualFold(t.database, database) && strings.EqualFold(t.table.Name(), name)
+	return t.table != nil && strings.EqualFold(t.home, database) && strings.EqualFold(t.table.Name(), name)
 }
 
 // checkAssigned refuses a joined UPDATE that reads a column after setting it, for which MySQL gives the old value or the new, by its plan.
@@ -30,7 +30,7 @@ func (b *binder) checkAssigned(s *scope, list ast.AssignmentExprs, values []sql.
 			}
 		}
 		if c := s.column(list[i].Name); c != nil && c.source.table != nil && !slices.ContainsFunc(s.tables, func(other *source) bool {
-			return other != c.source && other.isTable(c.source.database, c.source.table.Name())
+			return other != c.source && other.isTable(c.source.home, c.source.table.Name())
 		}) {
 			assigned = append(assigned, c)
 		}

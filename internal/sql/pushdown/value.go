@@ -76,7 +76,7 @@ func Encode(t schema.Type, value any) (v codec.Value, ok bool) {
 	case types.Timespan:
 		return codec.Value{Int: int64(value)}, t.Kind == schema.Time
 	case uint64:
-		return codec.Value{Int: int64(value)}, t.Kind == schema.Int && t.Bits == 64 && (t.Unsigned || value <= math.MaxInt64)
+		return codec.Value{Int: int64(value)}, t.Kind == schema.Int && (t.Bits == 64 || t.Bit) && value <= t.Largest()
 	case bool:
 		if value {
 			v.Int = 1

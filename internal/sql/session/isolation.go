@@ -97,3 +97,11 @@ func (s *Session) snapshotPerStatement() bool {
 
 // IsSerializable reports whether the open transaction has that level, or one that began now would.
 func IsSerializable(ctx *sql.Context) bool { return characteristics(ctx).Isolation == Serializable }
+
+// CheckWritable refuses a transaction that is READ ONLY.
+func CheckWritable(ctx *sql.Context) error {
+	if *characteristics(ctx).ReadOnly {
+		return sql.ErrReadOnlyTransaction.New()
+	}
+	return nil
+}

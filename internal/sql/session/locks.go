@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"crypto/rand"
+	"maps"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -90,9 +91,10 @@ func (s *Session) getLock(ctx *sql.Context, name string, timeout []any) (any, er
 	return bit(taken), err
 }
 
-// HeldLocks are the named locks that the session has taken and not released.
+// HeldLocks are the named locks that the session has taken and not released, and that of its standing task.
 func (s *Session) HeldLocks() catalog.HeldLocks {
 	tokens := catalog.HeldLocks{}
+	maps.Copy(tokens, s.Task.Locks)
 	for name, held := range s.locks {
 		tokens[name] = held.token
 	}
@@ -140,7 +142,7 @@ func (s *Session) releaseLocks() (count int64) {
 // checkLocks fails if the session has lost a named lock, because its node was out of touch.
 // It goes on failing, as a connection to MySQL that lost its locks would be closed.
 func (s *Session) checkLocks(ctx context.Context) error {
-	if len(s.locks) == 0 {
+	if len(s.locks)+len(s.Task.Locks) == 0 {
 		return nil
 	}
 	return s.catalog.CheckLocks(ctx, s.HeldLocks())

@@ -18,6 +18,7 @@ import (
 	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/storage/txn"
@@ -29,6 +30,8 @@ type Session struct {
 	status statusCounts
 	// AccountID tells the account that logged in from a later one of its name.
 	AccountID string
+	// Task is the Access of the standing task that the session works for, if it does.
+	Task catalog.Access
 	// InsertFailed spares a run of duplicates its blind tries, each of which would waste two rounds of the log.
 	InsertFailed bool
 	Prepared     PreparedSet
@@ -36,6 +39,8 @@ type Session struct {
 	Released bool
 	// Restored is the table that a restore has made last, and whose rows follow.
 	Restored schema.TableID
+	// Effect is that of the latest write.
+	Effect Effect
 
 	txns    *txn.Client
 	catalog *catalog.Catalog
@@ -45,8 +50,9 @@ type Session struct {
 	written  int64
 	values   values
 	// variables has the bytes that each holds of the account.
-	variables map[variableKey]int
-	locks     map[string]*namedLock
+	variables   map[variableKey]int
+	locks       map[string]*namedLock
+	temporaries temporaries
 	// taken names the lock of each GET_LOCK that has succeeded in the running statement.
 	taken         []string
 	surplus       surplus
@@ -96,12 +102,13 @@ func (s *Session) CommandBegin() error { return nil }
 // CommandEnd implements sql.LifecycleAwareSession.
 func (s *Session) CommandEnd() {}
 
-// SessionEnd rolls back what a closed connection left open, and frees its named locks.
+// SessionEnd rolls back what a closed connection left open, frees its named locks, and drops its temporary tables.
 func (s *Session) SessionEnd() {
 	s.Rollback()
 	s.releaseUnused()
 	s.releaseVariables()
 	s.releaseLocks()
+	s.releaseTemporaries()
 }
 
 // View returns the databases and tables as of the statement's snapshot.
@@ -117,6 +124,14 @@ func View(ctx *sql.Context) (*catalog.View, error) {
 		return nil, err
 	}
 	return t.View(), nil
+}
+
+// Snapshot returns the time of View. It reports false for a statement that commits first, or has not asked for that.
+func (s *Session) Snapshot() (mvcc.Timestamp, bool) {
+	if s.txn == nil {
+		return 0, false
+	}
+	return s.txn.ReadAt(), true
 }
 
 // Latest returns them as they are now, for a statement that commits first.
@@ -160,6 +175,9 @@ func MaxExecutionTime(ctx *sql.Context) time.Duration {
 func LongQueryTime(ctx *sql.Context) time.Duration {
 	return time.Duration(min(variable[float64](ctx, "long_query_time"), math.MaxInt32) * float64(time.Second))
 }
+
+// SafeUpdates reports whether an UPDATE or a DELETE must use a key or have a LIMIT.
+func SafeUpdates(ctx *sql.Context) bool { return variable[int8](ctx, "sql_safe_updates") != 0 }
 
 // WaitTimeout is how long the connection may stay silent.
 func WaitTimeout(ctx *sql.Context) time.Duration {

@@ -83,7 +83,7 @@ func StartStatement(ctx *sql.Context, kind Kind) error {
 	if err := s.checkLocks(ctx); err != nil {
 		return err
 	}
-	if kind == Apart && (s.explicit || s.locked || s.txn != nil && s.txn.Size() > 0) {
+	if kind == Apart && (s.explicit || s.locked || s.HasWritten()) {
 		return errInTransaction
 	}
 	if kind.CommitsFirst() {
@@ -92,8 +92,8 @@ func StartStatement(ctx *sql.Context, kind Kind) error {
 		}
 		s.next, s.statement.alone = Characteristics{}, true
 	}
-	if kind.ChangesData() && *characteristics(ctx).ReadOnly {
-		return sql.ErrReadOnlyTransaction.New()
+	if kind.ChangesData() {
+		return CheckWritable(ctx)
 	}
 	return nil
 }
@@ -142,6 +142,7 @@ func Definitions(ctx *sql.Context) (*catalog.View, error) {
 func FinishStatement(ctx *sql.Context, err error) error {
 	s := Of(ctx)
 	defer s.releaseUnused()
+	defer s.releaseDropped()
 	ended := s.statement
 	s.statement = statement{}
 	if ended.failure != nil {

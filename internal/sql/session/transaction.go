@@ -67,8 +67,18 @@ func open(ctx *sql.Context, fixes bool) (*txn.Txn, error) {
 	if s.lasting {
 		t.TrackReads()
 	}
+	if prefers, _ := ctx.Value(prefersJobKey{}).(bool); !prefers {
+		t.AllowLargest()
+	}
 	s.noteSnapshot()
 	return t, nil
+}
+
+type prefersJobKey struct{}
+
+// PreferringJob tells whether an autocommit write is to fail at txn.UsualSize, since a job is quicker from there on.
+func PreferringJob(ctx *sql.Context, prefers bool) *sql.Context {
+	return ctx.WithContext(context.WithValue(ctx.Context, prefersJobKey{}, prefers))
 }
 
 // Begin commits the open transaction, and opens one that lasts until COMMIT or ROLLBACK. It may take its snapshot at once.
@@ -105,7 +115,7 @@ func Commit(ctx *sql.Context) error {
 	t.BeforeDecision(s.checkLocks)
 	// The next writer gets ready meanwhile. Its read waits at the shard, which is the first to know the decision.
 	t.BeforeDecision(func(context.Context) error {
-		s.places.committed = t.Stamp()
+		s.places.committed, s.Effect = t.Stamp(), Effect{Commit: t.Stamp()}
 		s.LeaveQueues()
 		return nil
 	})
@@ -146,6 +156,9 @@ func (s *Session) end() {
 
 // InTransaction reports whether a transaction is open.
 func (s *Session) InTransaction() bool { return s.explicit || s.marked || s.txn != nil }
+
+// HasWritten reports whether the open transaction, if any, has writes.
+func (s *Session) HasWritten() bool { return s.txn != nil && s.txn.Size() > 0 }
 
 // Autocommit reports whether a statement that starts now is a transaction of its own.
 func Autocommit(ctx *sql.Context) bool { return !Of(ctx).explicit && AutocommitSetting(ctx) }

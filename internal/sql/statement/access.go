@@ -19,7 +19,9 @@ func (c *Call) Has(on Name, privilege sql.PrivilegeType) bool { return c.Caller(
 
 // Require refuses a caller who lacks any of the privileges, and adds them to the statement's Access.
 func (c *Call) Require(on Name, privileges ...sql.PrivilegeType) error {
-	if err := c.Caller().Require(on, privileges...); err != nil {
+	if session.Of(c.Context).OwnsTemporary(on.Database) {
+		return c.Caller().Error()
+	} else if err := c.Caller().Require(on, privileges...); err != nil {
 		return err
 	}
 	for _, privilege := range privileges {
@@ -30,8 +32,8 @@ func (c *Call) Require(on Name, privileges ...sql.PrivilegeType) error {
 
 // Access is the caller, its named locks, and all that the statement has required of it so far.
 func (c *Call) Access() catalog.Access {
-	caller := c.Caller()
-	return catalog.Access{User: caller.User, Address: caller.Host, AccountID: caller.ID, Privileges: c.required, Locks: session.Of(c.Context).HeldLocks()}
+	caller, s := c.Caller(), session.Of(c.Context)
+	return catalog.Access{User: caller.User, Address: caller.Host, AccountID: caller.ID, Privileges: c.required, Locks: s.HeldLocks(), Task: s.Task.Task}
 }
 
 // Permit has the fence check the statement's Access again when its turn comes.

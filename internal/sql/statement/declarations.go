@@ -11,6 +11,8 @@ type Declaration struct {
 	ByTarget bool
 	// Unaudited is for a statement that only looks, or that is a step of another.
 	Unaudited bool
+	// Unfenced is for one that can take effect after its session has lost a named lock. No event may run it.
+	Unfenced bool
 }
 
 var (
@@ -26,7 +28,9 @@ var Declarations = map[string]Declaration{
 	"account change": {ByTarget: true},
 	"member change":  {Global: needsSuper},
 	"SET GLOBAL":     {Global: needsSuper},
-	"ACCEPT LOSS":    {Global: needsSuper},
+	"ACCEPT LOSS":    {Global: needsSuper, Unfenced: true},
+	"FINISH UPGRADE": {Global: needsSuper, Unfenced: true},
+	"GIVE UP META":   {Global: needsSuper, Unfenced: true},
 
 	"IMPORT INTO":       {ByTarget: true},
 	"LOAD DATA":         {ByTarget: true},
@@ -36,6 +40,18 @@ var Declarations = map[string]Declaration{
 	"RESUME IMPORT JOB": {ByTarget: true},
 	"UNDO IMPORT JOB":   {ByTarget: true},
 
+	"CREATE PIPELINE":   {ByTarget: true},
+	"RETRY PIPELINE":    {ByTarget: true},
+	"CREATE EVENT":      {ByTarget: true},
+	"ALTER EVENT":       {ByTarget: true},
+	"CREATE CHANGEFEED": {Global: needsFile, ByTarget: true},
+	"PAUSE task":        {ByTarget: true},
+	"RESUME task":       {ByTarget: true},
+	"DROP task":         {ByTarget: true},
+	"SHOW CREATE task":  {ByTarget: true, Unaudited: true},
+	"SHOW tasks":        {Unaudited: true},
+	"step of a task":    {ByTarget: true, Unaudited: true},
+
 	"BACKUP":       {Global: needsFile, ByTarget: true},
 	"RESTORE":      {Global: needsFile, ByTarget: true},
 	"EXPORT":       {Global: needsFile, ByTarget: true},
@@ -44,6 +60,7 @@ var Declarations = map[string]Declaration{
 	"CHECK TABLE":         {ByTarget: true, Unaudited: true},
 	"SHOW BACKUPS":        {Global: needsFile, Unaudited: true},
 	"SHOW CLUSTER STATUS": {Global: needsProcess, Unaudited: true},
+	"SHOW CREATE VIEW":    {ByTarget: true, Unaudited: true},
 	"SHOW GRANTS":         {ByTarget: true, Unaudited: true},
 	"SHOW IMPORT ERRORS":  {ByTarget: true, Unaudited: true},
 	"SHOW IMPORT JOB":     {ByTarget: true, Unaudited: true},

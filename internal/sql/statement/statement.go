@@ -59,8 +59,25 @@ func IsAudited(stmt ast.InjectedStatement) bool {
 	return !Declarations[stmt.Statement.(node).name].Unaudited
 }
 
+// Unfenced returns the name of a statement that is declared so, and "" for any other.
+func Unfenced(stmt ast.InjectedStatement) string {
+	if n, isOwn := stmt.Statement.(node); isOwn && Declarations[n.name].Unfenced {
+		return n.name
+	}
+	return ""
+}
+
 // Fail makes a statement that fails with err.
 func Fail(err error) ast.Statement { return Exec("refusal", func(*Call) error { return err }) }
+
+// Refusal returns the error of a statement of Fail's, and nil for any other.
+func Refusal(stmt ast.Statement) error {
+	if injected, ok := stmt.(ast.InjectedStatement); ok && Is(injected, "refusal") {
+		_, err := injected.Statement.(node).run(nil)
+		return err
+	}
+	return nil
+}
 
 type node struct {
 	name      string
@@ -96,7 +113,7 @@ func (n *node) RowIter(ctx *sql.Context, _ sql.Row) (sql.RowIter, error) {
 	if !found {
 		return nil, fault.New(fault.Internal, "the statement %s does not declare its privileges", n.name)
 	}
-	call := &Call{Context: ctx, accounts: n.databases.(sql.Catalog).AuthorizationHandler().(accounts)}
+	call := NewCall(ctx, n.databases.(sql.Catalog))
 	if declared.Global != nil && !n.kind.NeedsView() { // no snapshot has brought the accounts up to date
 		if err := call.accounts.Refresh(ctx); err != nil {
 			return nil, err

@@ -1,5 +1,3 @@
-// Package damage finds the damage that Pebble would overlook, remembers that a node's store is damaged,
-// and empties the store's folder at the next start once that has been found safe.
 package damage
 
 import (

@@ -62,8 +62,10 @@ func (g *group) wakeFor(ticks int) {
 }
 
 // wakeAll wakes the other members too. A live leader then resumes its heartbeats, and a dead one is missed by all at once.
+// One that is awake does so only once: an eager member answers by asking for votes, which would have this one wake it again.
 func (g *group) wakeAll() {
-	if g.raft != nil && !g.leads() && (!g.awake || g.leader == 0 && g.now == g.ledAt) {
+	if g.raft != nil && !g.leads() && (!g.awake || g.leader == 0 && g.now == g.ledAt && g.now >= g.wakesAgainAt) {
+		g.wakesAgainAt = g.now + 1
 		g.wakeOthers()
 	}
 	g.wake()

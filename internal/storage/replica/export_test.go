@@ -89,3 +89,14 @@ func (h *Host) LoggedFiles(shard int) int {
 	defer g.mu.Unlock()
 	return len(g.loggedFiles(math.MaxUint64))
 }
+
+// LoseLeader has a replica find, in the tick in which it last heard its leader, that there is none.
+func (h *Host) LoseLeader(shard int) {
+	g := h.group(shard)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	_ = g.raft.ForgetLeader()
+	g.ledAt = g.now
+	g.campaignEagerly()
+	g.advance()
+}

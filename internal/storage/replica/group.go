@@ -52,16 +52,17 @@ type group struct {
 	role        raft.StateType
 
 	// Times, in ticks while awake.
-	awake      bool
-	now        int
-	sleepAt    int // the earliest at which a leader lets the group sleep
-	ledAt      int // the last sign of a leader
-	leadingAt  int // the last tick as the leader
-	stoodAt    int // the start of its last candidacy
-	writtenAt  int // the last time that the log moved, or had nothing to write
-	unsyncedAt int // the last tick as a leader whose entries were not all on its disk
-	roomAt     int // the last time that the disk had room for rows
-	eagerUntil int // it campaigns on every tick until then
+	awake        bool
+	now          int
+	sleepAt      int // the earliest at which a leader lets the group sleep
+	ledAt        int // the last sign of a leader
+	leadingAt    int // the last tick as the leader
+	stoodAt      int // the start of its last candidacy
+	writtenAt    int // the last time that the log moved, or had nothing to write
+	unsyncedAt   int // the last tick as a leader whose entries were not all on its disk
+	roomAt       int // the last time that the disk had room for rows
+	wakesAgainAt int // the earliest at which it wakes the others while it is awake
+	eagerUntil   int // it campaigns on every tick until then
 	// candidacies counts its own since it last had a leader, and rest is the ticks that it adds to the next timeout.
 	candidacies, rest int
 	handOverAt        int // the earliest next transfer of the leadership
@@ -144,7 +145,7 @@ func (g *group) start() {
 }
 
 func (g *group) seekLeader() {
-	g.ledAt = g.now
+	g.ledAt, g.wakesAgainAt = g.now, 0
 	g.wakeAll()
 	if g.verdict.First {
 		g.campaignEagerly()

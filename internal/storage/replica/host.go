@@ -1,9 +1,3 @@
-// Package replica runs a node's share of the shards' Raft groups. It knows
-// nothing of keys: commands go to a Machine, and may carry files.
-//
-// There is no central loop. Whoever brings a group an input steps it under the
-// group's lock, and queues the outputs for the transport, the log store's one
-// writer, and the group's own apply goroutine. None of those can block the others.
 package replica
 
 import (

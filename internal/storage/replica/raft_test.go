@@ -226,6 +226,26 @@ func TestSlowDisksElectALeader(t *testing.T) {
 	c.eventually(func(t *assert.CollectT) { require.True(t, c.node(2).Leads(0) || c.node(3).Leads(0)) })
 }
 
+// A wake makes an eager replica ask for votes again, and a request for a vote wakes the others. Each round of that began
+// before the last one's answers had passed the log, and had more messages.
+func TestAskingForVotesAndWakingDoNotFeedEachOther(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{tick: 10 * tick})
+	c.mustWrite(0, "a")
+	c.awaitSleep()
+	for _, id := range c.running() {
+		c.node(id).SlowLog(15 * tick)
+	}
+	carried := func() int { return c.count(link{2, 3}, 0) + c.count(link{3, 2}, 0) }
+	c.isolate(1)
+	before, began := carried(), time.Now()
+	c.node(2).LoseLeader(0)
+	c.node(3).LoseLeader(0)
+	time.Sleep(3 * c.options.tick)
+	const perTick = 1 << 10 // several times what an election takes
+	require.Less(t, carried()-before, perTick*int(time.Since(began)/c.options.tick))
+}
+
 // A follower holds an append back while it fetches the files, and may have a new leader by the time that it answers.
 func TestLateAnswerToAnEarlierTermCostsNoSnapshot(t *testing.T) {
 	t.Parallel()

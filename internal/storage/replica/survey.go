@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
@@ -80,6 +82,11 @@ func (h *Host) surveyOnce(evidence *knownEvidence) (waiting bool) {
 	answers := askEach(questions, func(node placement.NodeID, shards []int) (map[int]membership.Report, error) {
 		ctx, cancel := context.WithTimeout(h.ctx, h.ticks(2*electionTicks))
 		defer cancel()
+		// While this replica waits, its shards may have no majority.
+		if peer := layout.Nodes[node]; !peer.Live && !h.config.Client.Liveness(peer.Addr).Around(ctx) {
+			h.cutOffIfAbsent(node)
+			return nil, fault.New(fault.Unavailable, "node %d is away", node)
+		}
 		reports, err := askPeer.Call(ctx, h.config.Client, layout.Nodes[node].Addr, surveyRequest{h.config.Node, node, shards, loads})
 		if err == nil {
 			h.listenTo(ctx, node)
@@ -250,6 +257,9 @@ func (g *group) answerSurvey(from placement.NodeID, missingLoads []placement.Loa
 	}
 	report := g.report(missingLoads)
 	g.suspect(from) // only a replica that has stopped asks
+	if g.trusted && g.leader == 0 && g.role != raft.StateCandidate {
+		g.eagerUntil = g.now + electionTicks // the majority is about to be back, and the asker may not stand
+	}
 	return report
 }
 

@@ -26,6 +26,8 @@ type Changes struct {
 	c       *Cursor
 	since   mvcc.Snapshot
 	started bool
+	// movedOn is set once Before has left the current key.
+	movedOn bool
 }
 
 // Changes takes over a new, forward cursor with one span. It is TooOld if a deletion since then may be gone.
@@ -60,6 +62,9 @@ func (ch *Changes) Next() bool {
 	if !ch.started {
 		ch.started = true
 		return ch.settle(ch.c.iter.First())
+	} else if ch.movedOn {
+		ch.movedOn = false
+		return ch.settle(ch.c.iter.Valid())
 	}
 	return ch.settle(ch.c.iter.Valid() && ch.c.iter.NextKey())
 }

@@ -176,15 +176,14 @@ func (c *Cursor) Taken(ctx context.Context, path string, deletions []string, lim
 
 // Shared visits, in order, the entries that Taken would name. It too needs a new cursor.
 func (c *Cursor) Shared(ctx context.Context, path string, visit func(key, payload []byte) error) error {
+	c.iter.ReadFiles(c.m.newRunFiles(c.state))
 	visitLive := func(iter *packed.Iter) (bool, error) {
 		if live, err := c.sees(iter); !live || err != nil {
 			return false, err
 		}
 		return false, visit(c.key, c.payload)
 	}
-	return c.intersect(ctx, c.m.opener(path), c.read.Spans[0], nil, &findings{
-		limit: 1,
-	}, verdict{visitLive, c.read.Snapshot.Sees})
+	return c.intersect(ctx, c.m.opener(path), c.read.Spans[0], nil, &findings{limit: 1}, verdict{collides: visitLive})
 }
 
 func (c *Cursor) sees(iter *packed.Iter) (bool, error) {
@@ -207,7 +206,8 @@ type judge func(*packed.Iter) (bool, error)
 // verdict is a judge, and the versions that decide for it: it looks at no older one, and lets such a deletion pass.
 type verdict struct {
 	collides judge
-	decides  func(mvcc.Timestamp) bool
+	// decides is nil for a judge that reads the entries of most keys: see packed.Prober.Guess.
+	decides func(mvcc.Timestamp) bool
 }
 
 // opener opens a load's file.
@@ -234,6 +234,9 @@ func (v *storeView) intersect(
 func (v *storeView) judgeHits(
 	ctx context.Context, prober *packed.Prober, keys *packed.Keys, plain [][]byte, found *findings, by verdict,
 ) error {
+	if by.decides == nil {
+		prober.Guess()
+	}
 	hits, err := prober.Hits(ctx, keys, plain, by.decides)
 	if err = cmp.Or(err, yield.Pause(ctx)); err != nil {
 		return err

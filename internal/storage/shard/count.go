@@ -21,6 +21,15 @@ func (c *Cursor) Count(ctx context.Context) (total int64, _ error) {
 	return total, nil
 }
 
+// CountRows is Count for one span of a primary index, with no Where. It takes the word of the runs' heads where it can.
+func (c *Cursor) CountRows(ctx context.Context) (int64, error) {
+	c.iter.Within(c.spans[0].Lo, c.spans[0].Hi)
+	if rows, known, err := c.iter.CountByHeads(ctx, decodePlain); known || err != nil {
+		return rows, err
+	}
+	return c.Count(ctx)
+}
+
 // passOver prepares for reading all of a span.
 func (c *Cursor) passOver(span Span) {
 	if !c.read.Recurs || !c.m.fitsCache(c.iter.Runs().Of(span.Lo)) {

@@ -56,11 +56,13 @@ func (m *Machine) Draft(shard int, job uint64) (draft Draft, err error) {
 }
 
 // Lookup returns the positions of those entries of a batch whose keys are live. The batches must ascend.
-type Lookup func(entries *columns.Batch) ([]int, error)
+// Visit, unless nil, gets the stored entry of each, which is valid only meanwhile.
+type Lookup func(entries *columns.Batch, visit func(key, payload []byte) error) ([]int, error)
 
 // WithLookup lets use ask for keys in the snapshot of a new cursor, whose one span is their index.
 func (c *Cursor) WithLookup(ctx context.Context, use func(Lookup) error) (err error) {
 	index := c.read.Spans[0]
+	c.iter.ReadFiles(c.m.newRunFiles(c.state))
 	prober, err := c.newProber(index)
 	if err != nil {
 		return err
@@ -68,7 +70,7 @@ func (c *Cursor) WithLookup(ctx context.Context, use func(Lookup) error) (err er
 	defer func() { err = errors.Join(err, prober.Close()) }()
 	var keys packed.Keys
 	var positions []int
-	return use(func(entries *columns.Batch) ([]int, error) {
+	return use(func(entries *columns.Batch, visit func(key, payload []byte) error) ([]int, error) {
 		keyAt := func(i int) []byte { return columns.AppendEntry(slices.Clip(index.Lo), entries.Key(), i) }
 		if first, err := prober.Reach(keyAt(0)); err != nil || first == nil || bytes.Compare(first, keyAt(entries.Len-1)) > 0 {
 			return nil, err
@@ -79,7 +81,16 @@ func (c *Cursor) WithLookup(ctx context.Context, use func(Lookup) error) (err er
 			return nil, err
 		}
 		live := findings{limit: entries.Len + 1}
-		err = c.judgeHits(ctx, prober, &keys, shared, &live, verdict{c.sees, c.read.Snapshot.Sees})
+		err = c.judgeHits(ctx, prober, &keys, shared, &live, verdict{collides: func(iter *packed.Iter) (bool, error) {
+			if live, err := c.sees(iter); !live || err != nil || visit == nil {
+				return live, err
+			}
+			payload := c.Payload()
+			if c.err != nil {
+				return false, c.err
+			}
+			return true, visit(c.key, payload)
+		}})
 		positions = positions[:0]
 		for _, key := range live.keys {
 			at, _ := slices.BinarySearchFunc(keys.Bare, key, bytes.Compare)

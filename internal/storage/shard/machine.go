@@ -1,8 +1,3 @@
-// Package shard is the replicated state machine of a node's shards: versioned
-// keys, Percolator's locks and records, and prepared loads, in one Pebble store.
-// It has no clock, socket or background work, and touches files only through the
-// store's vfs.FS, so a simulation can drive it. What it cannot decide alone it
-// reports as Blocked.
 package shard
 
 import (

@@ -91,11 +91,12 @@ func (m moment) check(r *rig, random *rand.Rand) error {
 		if err != nil {
 			return err
 		}
+		byHeads, headsErr := c.CountRows(context.Background())
 		count, err := c.Count(context.Background())
-		if err := errors.Join(err, c.Close()); err != nil {
+		if err := errors.Join(headsErr, err, c.Close()); err != nil {
 			return err
-		} else if count != int64(len(want)) {
-			return fmt.Errorf("from %.24q to %.24q were counted %d entries, not %d", span.Lo, span.Hi, count, len(want))
+		} else if count != int64(len(want)) || byHeads != count && r.likeRows {
+			return fmt.Errorf("from %.24q to %.24q were counted %d entries, and %d by heads, not %d", span.Lo, span.Hi, count, byHeads, len(want))
 		}
 	}
 	return nil
@@ -208,12 +209,18 @@ type model struct {
 // From firstMaskingSeed on, collection masks nearly all runs. Before it, none is large enough.
 const firstMaskingSeed = 1 << 20
 
-// bothKindsOfSeeds returns so many seeds that rewrite pages, and half as many that mask them.
+// A seed with the bit likeRowsSeed has no index builds.
+const likeRowsSeed = 1 << 21
+
+// bothKindsOfSeeds returns so many seeds that rewrite pages, and half as many that mask them. A few more of each are like rows.
 func bothKindsOfSeeds(n uint64) (seeds []uint64) {
 	for seed := range n {
 		seeds = append(seeds, seed)
 		if seed%2 == 0 {
 			seeds = append(seeds, firstMaskingSeed+seed)
+		}
+		if seed%2 == 1 {
+			seeds = append(seeds, likeRowsSeed+seed+firstMaskingSeed*(seed/2%2))
 		}
 	}
 	return seeds
@@ -222,9 +229,10 @@ func bothKindsOfSeeds(n uint64) (seeds []uint64) {
 func newModel(t *testing.T, seed uint64) *model {
 	m := &model{rig: newRig(t), random: rand.New(rand.NewPCG(seed, 1)), latest: map[string]string{}}
 	m.payloadLayout = []columns.Field{columns.Number, columns.Counted}
-	if seed >= firstMaskingSeed {
+	if seed&firstMaskingSeed != 0 {
 		m.masksFrom, m.leastMasked = 8, 8
 	}
+	m.likeRows = seed&likeRowsSeed != 0
 	m.remember()
 	return m
 }
@@ -244,7 +252,7 @@ func (m *model) stretch() (names []string) {
 func (m *model) change() {
 	defer m.remember()
 	switch change, action := len(m.log), m.random.IntN(14); {
-	case action < 5 && m.random.IntN(8) == 0:
+	case action < 5 && m.random.IntN(8) == 0 && !m.likeRows:
 		m.buildSlice(change)
 	case action < 5:
 		m.importSome(change, action < 2)

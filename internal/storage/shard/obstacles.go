@@ -32,8 +32,9 @@ func (l *Load) eachKey(picks func(LoadFile) bool, visit func(key []byte) error) 
 // reliesOnRows reports whether a file has the keys of stored rows that its load replaces or skips.
 func reliesOnRows(f LoadFile) bool { return f.Index == schema.PrimaryID && (f.Deletes || f.Aside) }
 
-// Outdated returns the keys of the rows that an inline load replaces or skips, and that are no longer as a snapshot saw them.
-func (m *Machine) Outdated(shard int, id LoadID, read mvcc.Snapshot) (_ [][]byte, err error) {
+// Outdated returns the keys of the rows that an inline load replaces or skips, and that are no longer as their snapshots
+// saw them. That is unknown, and so taken for true, once the shard has collected versions past a snapshot.
+func (m *Machine) Outdated(shard int, id LoadID, readOf func(key []byte) mvcc.Snapshot) (_ [][]byte, err error) {
 	s := m.shard(shard)
 	s.mu.RLock()
 	var v storeView
@@ -41,13 +42,15 @@ func (m *Machine) Outdated(shard int, id LoadID, read mvcc.Snapshot) (_ [][]byte
 	if err == nil {
 		v, err = m.view(s)
 	}
+	safe := s.safe.of(id.Table)
 	s.mu.RUnlock()
 	if err != nil {
 		return nil, err
 	}
 	var found findings
 	err = load.eachKey(reliesOnRows, func(key []byte) (err error) {
-		stands := seekKey(v.iter, key) && read.Sees(v.iter.Version())
+		read := readOf(key)
+		stands := read.At >= safe && seekKey(v.iter, key) && read.Sees(v.iter.Version())
 		if stands {
 			stands, err = isLive(v.iter)
 		}

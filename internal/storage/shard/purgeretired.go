@@ -33,7 +33,7 @@ func (o *overview) awaitsList(r *packed.Retirement) bool {
 
 func (o *overview) purgeRetired(ctx context.Context) error {
 	due := slices.DeleteFunc(o.dueRetirements(), o.awaitsList)
-	if len(due) == 0 {
+	if len(due) == 0 || testhook.On("keep-retired") {
 		return nil
 	}
 	whole, partly := o.retiredRuns(due)

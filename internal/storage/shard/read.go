@@ -18,12 +18,17 @@ import (
 // Read is what a cursor visits: spans of one table on one shard, ascending and disjoint, each within an index.
 type Read struct {
 	Snapshot mvcc.Snapshot
-	Spans    []Span
-	Reverse  bool
+	// Issued says that the catalog has given the snapshot's time out. A replica that has caught up since then need not
+	// do so again.
+	Issued  bool
+	Spans   []Span
+	Reverse bool
 	// Fields, unless nil, are those of a row's payload that will be read. The others may be left out.
 	Fields pages.Fields
 	// Where lets the cursor leave out entries that fail one of these constraints. It may visit any of them all the same.
 	Where []columns.Constraint
+	// Except lets it leave out the runs for whose bounds this is true.
+	Except func(*columns.Bounds) bool
 	// Retiring, unless nil, is applied as if its load were in the snapshot.
 	Retiring *Retirement
 	// Lazy unpacks a payload only when it is asked for, since a merge leaves most cursors at a row that it never takes.
@@ -127,6 +132,7 @@ func (m *Machine) open(read Read, oldest, owner mvcc.Timestamp) (*Cursor, error)
 	read.Retiring.applyTo(view.iter, s.id, codec.TableOf(first.Lo))
 	view.iter.Only(read.Fields)
 	view.iter.Where(read.Where)
+	view.iter.Except(read.Except)
 	view.iter.SeenBy(read.Snapshot)
 	view.iter.AskFilters(read.Denied)
 	if read.Reverse {

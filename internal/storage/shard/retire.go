@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"slices"
 
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
@@ -24,6 +26,8 @@ type Retirement struct {
 	Ranks columns.Intervals
 	// Fields has every index of the table.
 	Fields map[schema.IndexID]packed.RowField
+	// Reason says why those rows go. The shard keeps it with the primary index's part, and never reads it.
+	Reason []byte `cbor:",omitempty"`
 }
 
 // unpublished stands for the version of a load that has none yet. Every snapshot sees it.
@@ -38,7 +42,11 @@ func (r *Retirement) in(index schema.IndexID, version mvcc.Timestamp) *packed.Re
 	if !found {
 		return nil
 	}
-	return &packed.Retirement{Version: version, UpTo: r.UpTo, Field: field, Ranks: r.Ranks}
+	part := &packed.Retirement{Version: version, UpTo: r.UpTo, Field: field, Ranks: r.Ranks}
+	if index == schema.PrimaryID {
+		part.Reason = r.Reason
+	}
+	return part
 }
 
 // applyTo has a new iterator read a table as it will be once the load is published.
@@ -51,6 +59,38 @@ func (r *Retirement) applyTo(iter *packed.Iter, shard int, table schema.TableID)
 		all = all.With(IndexSpan(shard, table, index).Lo, r.in(index, unpublished))
 	}
 	iter.Retire(all, decodePlain)
+}
+
+// Retirements returns those that a cursor applies to the index of its first span.
+func (c *Cursor) Retirements() []*packed.Retirement {
+	unseen := func(r *packed.Retirement) bool { return !c.read.Snapshot.Sees(r.Version) }
+	return slices.DeleteFunc(slices.Clone(c.iter.Retirements().Of(c.spans[0].Lo)), unseen)
+}
+
+// EachRetired takes over a new, forward cursor with one span. It visits the entries that would be live but for a
+// retirement, with its version. They are as its job saw them, since a purge begins only when all earlier garbage is gone.
+func (c *Cursor) EachRetired(ctx context.Context, visit func(by mvcc.Timestamp, userKey, payload []byte) error) (err error) {
+	c.iter.ShowRetired()
+	c.passOver(c.spans[0])
+	for valid, steps := c.iter.First(), 1; valid && err == nil; steps++ {
+		if steps%pauseEvery == 0 {
+			if err := yield.Pause(ctx); err != nil {
+				return err
+			}
+		}
+		if !c.read.Snapshot.Sees(c.iter.Version()) {
+			valid = c.iter.Next()
+			continue
+		}
+		if by := c.iter.RetiredAt(); by != 0 {
+			var payload []byte
+			if payload, err = c.iter.RetiredPayload(); err == nil {
+				err = visit(by, c.iter.Key(), payload)
+			}
+		}
+		valid = c.iter.NextKey()
+	}
+	return cmp.Or(err, c.iter.Error())
 }
 
 // wouldEnd reports whether a prepared load retires the entry that iter is at.

@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
 )
@@ -28,7 +29,8 @@ func (r *rig) claimToRetire(ranks ...columns.Interval) *Load {
 func ranks(least, most int) columns.Interval { return between(least, most)[0].Interval }
 
 // retireSome also adds entries, some of them under keys that it frees.
-func (m *model) retireSome() {
+// It returns its version, and the entries that it has found.
+func (m *model) retireSome() (mvcc.Timestamp, map[string]string) {
 	defer m.remember()
 	var some []columns.Interval
 	for range 1 + m.random.IntN(3) {
@@ -54,7 +56,22 @@ func (m *model) retireSome() {
 	m.remember()
 	m.publish(load)
 	m.end(load, true)
+	found := m.latest
 	m.latest = left
+	return load.Version, found
+}
+
+// checkRetired requires the entries that retirements hide to be those that their jobs found, and counts them.
+func (m *model) checkRetired(found map[mvcc.Timestamp]map[string]string) (hidden int) {
+	c, err := m.Open(Read{Snapshot: m.snapshot(), Spans: wholeIndex()})
+	require.NoError(m.t, err)
+	require.NoError(m.t, c.EachRetired(context.Background(), func(by mvcc.Timestamp, key, payload []byte) error {
+		hidden++
+		require.Equal(m.t, found[by][string(key[codec.PrefixLen:])], string(payload))
+		return nil
+	}))
+	require.NoError(m.t, c.Close())
+	return hidden
 }
 
 // checkChanges requires every key that differs between two moments, with its later value.
@@ -87,11 +104,12 @@ func TestRetirementsMatchAModelWhileRunsAreRewritten(t *testing.T) {
 	for _, seed := range bothKindsOfSeeds(*modelSeeds / 2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			m := newModel(t, seed)
+			m, found, hidden := newModel(t, seed), map[mvcc.Timestamp]map[string]string{}, 0
 			for range 120 {
 				switch action := m.random.IntN(20); {
 				case action < 3:
-					m.retireSome()
+					version, entries := m.retireSome()
+					found[version] = entries
 				case action < 7:
 					m.rewriteRuns(atRandom(m.random))
 				case action == 7:
@@ -101,7 +119,9 @@ func TestRetirementsMatchAModelWhileRunsAreRewritten(t *testing.T) {
 				}
 				require.NoError(t, m.somePast().check(m.rig, m.random))
 				require.NoError(t, m.checkChanges(m.somePast(), m.kept[len(m.kept)-1]))
+				hidden += m.checkRetired(found)
 			}
+			require.Positive(t, hidden)
 			m.collectAll(m.now())
 			m.endsClean(m.rig)
 			require.Empty(t, m.shard(testShard).retired)

@@ -34,7 +34,9 @@ const (
 type rig struct {
 	// keepsApart lets nights stay unmerged. Most tests want merges, and have only a unique index.
 	keepsApart bool
-	logger     pebble.Logger
+	// likeRows says that no two runs have one key with nothing between them, as in a primary index.
+	likeRows bool
+	logger   pebble.Logger
 	*Machine
 	t        require.TestingT
 	fs       vfs.FS

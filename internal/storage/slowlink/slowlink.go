@@ -176,6 +176,7 @@ func (m *Monitor) measure(ctx context.Context, pairs []pair, first time.Duration
 		peers[p[0]], peers[p[1]] = true, true
 	}
 	var loopbacks []time.Duration
+	unheard := len(pairs)
 	began, before := time.Now(), traffic()
 	for round := 0; round < leastRounds || time.Since(began) < lostEcho && ctx.Err() == nil; round++ {
 		own := make(chan time.Duration, len(peers))
@@ -183,6 +184,9 @@ func (m *Monitor) measure(ctx context.Context, pairs []pair, first time.Duration
 			go func() { own <- m.echo(ctx, peer) }()
 		}
 		loopbacks = append(loopbacks, m.echo(ctx, m.config.Node))
+		for ; len(others) > 0; unheard-- { // beside a job they mostly clear the link, and further rounds would only load it
+			t.others = max(t.others, <-others)
+		}
 		for range peers {
 			if t.own = min(t.own, <-own); !t.slow() {
 				return t
@@ -192,7 +196,7 @@ func (m *Monitor) measure(ctx context.Context, pairs []pair, first time.Duration
 	slices.Sort(loopbacks)
 	t.loopback = loopbacks[len(loopbacks)/2]
 	t.carried = busiest(before, traffic()) / time.Since(began).Seconds()
-	for range pairs {
+	for range unheard {
 		t.others = max(t.others, <-others)
 	}
 	return t

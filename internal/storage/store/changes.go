@@ -17,6 +17,14 @@ import (
 func (s *Store) ScanChanges(
 	ctx context.Context, scan LocalScan, since shard.Since, visit func(key, payload []byte, live bool) error,
 ) error {
+	return s.scanChanges(ctx, scan, since, func(_ *shard.Changes, key, payload []byte, live bool) error {
+		return visit(key, payload, live)
+	})
+}
+
+func (s *Store) scanChanges(
+	ctx context.Context, scan LocalScan, since shard.Since, visit func(_ *shard.Changes, key, payload []byte, live bool) error,
+) error {
 	return s.withScanCursor(ctx, scan.read(), func(ctx context.Context, cursor *shard.Cursor) error {
 		changes, err := cursor.Changes(since)
 		if err != nil {
@@ -28,7 +36,7 @@ func (s *Store) ScanChanges(
 			key := changes.Key()
 			payload, live, err := changes.Value()
 			if err == nil {
-				err = visit(key, payload, live)
+				err = visit(changes, key, payload, live)
 			}
 			if err != nil {
 				return err

@@ -147,8 +147,9 @@ func (c *cluster) prepare(value string, n int) catalog.Job {
 	ctx, id := c.Context(), codec.ShardOf(c.key(n))
 	job, _, err := c.catalog.Submit(ctx, catalog.Job{Kind: catalog.Import, Database: c.table.Database, TableName: c.table.Name, Coordinator: 1, Generation: c.table.Generation})
 	require.NoError(c, err)
-	job, _, err = c.catalog.Claim(ctx, job.Hold(), catalog.Claim{Table: c.table.ID, Generation: c.table.Generation})
+	claimed, _, err := c.catalog.Claim(ctx, job.Hold(), catalog.Claim{Table: c.table.ID, Generation: c.table.Generation})
 	require.NoError(c, err)
+	job = *claimed
 	require.NoError(c, c.stores[0].Host().ReadBarrier(ctx, id))
 	file := c.stores[0].Host().CreateFile(ctx, id)
 	w := packed.NewWriter(file, packed.Target{Prefix: c.key(n)[:codec.PrefixLen], Version: job.Version})

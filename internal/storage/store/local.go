@@ -10,14 +10,19 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/pages"
 	"bulkhead/internal/storage/shard"
 )
 
 // withCursor runs use on a cursor of this node's replica, once that holds the whole snapshot.
 func (s *Store) withCursor(ctx context.Context, id int, read shard.Read, use func(context.Context, *shard.Cursor) error) error {
+	var n need
+	if read.Issued {
+		n = need{at: read.Snapshot.At, lastChange: read.Snapshot.At}
+	}
 	return s.use(ctx, func(ctx context.Context) (err error) {
-		if err := s.host.ReadBarrier(ctx, id); err != nil {
+		if err := s.catchUpFor(ctx, []int{id}, func(int) need { return n }); err != nil {
 			return err
 		}
 		cursor, err := s.open(ctx, id, read)
@@ -48,12 +53,13 @@ const paceBytes = 128 << 10
 type LocalScan struct {
 	Snapshot mvcc.Snapshot
 	Lo, Hi   []byte
-	// Fields, Where, Denied, Recurs, Unordered and Retiring are as in shard.Read.
-	Fields            pages.Fields
-	Where             []columns.Constraint
-	Denied            func(error)
-	Recurs, Unordered bool
-	Retiring          *shard.Retirement
+	// Fields, Where, Except, Denied, Recurs, Unordered, Issued and Retiring are as in shard.Read.
+	Fields                    pages.Fields
+	Where                     []columns.Constraint
+	Except                    func(*columns.Bounds) bool
+	Denied                    func(error)
+	Recurs, Unordered, Issued bool
+	Retiring                  *shard.Retirement
 	// Pace, unless nil, is told of the bytes that are read, those of the other fields too.
 	Pace func(bytes int) error
 	// Recount, unless nil, is where ScanBatches puts how many keys it should have visited. It counts them by other
@@ -119,6 +125,32 @@ func (s *Store) CountLocal(ctx context.Context, scan LocalScan) (keys int64, err
 	return keys, err
 }
 
+// CountRows is CountLocal for rows, at a cost that follows the exceptions among them: see packed.Iter.CountByHeads.
+func (s *Store) CountRows(ctx context.Context, scan LocalScan) (rows int64, err error) {
+	err = s.withScanCursor(ctx, scan.read(), func(ctx context.Context, cursor *shard.Cursor) error {
+		rows, err = cursor.CountRows(ctx)
+		return err
+	})
+	return rows, err
+}
+
+// Retirements returns those that a scan would apply on this node's replica.
+func (s *Store) Retirements(ctx context.Context, scan LocalScan) (applied []*packed.Retirement, err error) {
+	err = s.withCursor(ctx, codec.ShardOf(scan.Lo), scan.read(), func(_ context.Context, cursor *shard.Cursor) error {
+		applied = cursor.Retirements()
+		return nil
+	})
+	return applied, err
+}
+
+// ScanRetired is shard.Cursor.EachRetired, on this node's replica.
+func (s *Store) ScanRetired(ctx context.Context, scan LocalScan, visit func(by mvcc.Timestamp, userKey, payload []byte) error) error {
+	if bytes.Compare(scan.Lo, scan.Hi) >= 0 {
+		return nil
+	}
+	return s.withScanCursor(ctx, scan.read(), func(ctx context.Context, cursor *shard.Cursor) error { return cursor.EachRetired(ctx, visit) })
+}
+
 // Shapes is that of packed.Iter, for this node's replica of an index.
 func (s *Store) Shapes(ctx context.Context, scan LocalScan) (shapes []uint64, err error) {
 	err = s.withCursor(ctx, codec.ShardOf(scan.Lo), scan.read(), func(_ context.Context, cursor *shard.Cursor) error {
@@ -142,7 +174,7 @@ func (s *Store) HashStored(
 func (scan LocalScan) read() shard.Read {
 	return shard.Read{
 		Snapshot: scan.Snapshot, Spans: []shard.Span{{Lo: scan.Lo, Hi: scan.Hi}},
-		Fields: scan.Fields, Where: scan.Where, Denied: scan.Denied, Recurs: scan.Recurs, Unordered: scan.Unordered,
-		Retiring: scan.Retiring,
+		Fields: scan.Fields, Where: scan.Where, Except: scan.Except, Denied: scan.Denied, Recurs: scan.Recurs, Unordered: scan.Unordered,
+		Issued: scan.Issued, Retiring: scan.Retiring,
 	}
 }

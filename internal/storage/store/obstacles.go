@@ -20,8 +20,8 @@ type Obstacles struct {
 var ErrRivalLeft = fault.New(fault.Conflict, "a rival has ended during the check of keys")
 
 // ObstaclesOf checks a prepared inline load, on a replica that has caught up. It lists up to limit keys of stored rows.
-// The snapshot is the one at which the load has read those that it replaces or skips.
-func (s *Store) ObstaclesOf(ctx context.Context, id int, load *Load, read mvcc.Snapshot, limit int) (found Obstacles, _ error) {
+// readOf gives the snapshot at which the load has read each that it replaces or skips.
+func (s *Store) ObstaclesOf(ctx context.Context, id int, load *Load, readOf func(key []byte) mvcc.Snapshot, limit int) (found Obstacles, _ error) {
 	err := s.use(ctx, func(ctx context.Context) error {
 		rivals, err := s.replica(id).Rivals(ctx, load.ID())
 		if err != nil {
@@ -34,7 +34,7 @@ func (s *Store) ObstaclesOf(ctx context.Context, id int, load *Load, read mvcc.S
 		if load.ReadAt == 0 || err != nil && fault.From(err).Code != shard.CodeRowChanged {
 			return err
 		}
-		outdated, failure := s.machine.Outdated(id, load.ID(), read)
+		outdated, failure := s.machine.Outdated(id, load.ID(), readOf)
 		if found.Outdated = outdated; len(outdated) > 0 || failure != nil {
 			return failure
 		}

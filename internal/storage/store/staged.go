@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,8 +22,8 @@ import (
 // checkStagedCall answers with what is left of the request, so that a long check shows progress.
 const checkStagedCall = wire.Method[stagedFiles, stagedFiles]("store.check-staged")
 
-// checkStagedFor is how long one call goes on to further files.
-const checkStagedFor = time.Second
+// checkStagedFor is how long one call goes on to further files. It answers before a relay of the call is given up.
+const checkStagedFor = 600 * time.Millisecond
 
 // stagedFiles are those of a load on some shards, but for the first few of the first shard.
 type stagedFiles struct {
@@ -50,16 +51,26 @@ func (s *Store) StagedRows(ctx context.Context, id int, table schema.TableID, ve
 func (s *Store) CheckStaged(ctx context.Context, ids []int, known map[int]placement.NodeID, table schema.TableID, version mvcc.Timestamp, progressed func()) error {
 	const leastPatience = 250 * time.Millisecond
 	layout, _ := s.catalog.Map()
-	groups := byReplicas(layout, ids, known)
+	groups := slices.Collect(maps.Values(byReplicas(layout, ids, known)))
+	firsts := make([]wire.Addressed[stagedFiles], len(groups))
+	for i, group := range groups {
+		firsts[i].Addr = layout.Nodes[group.replicas[0]].Addr
+		firsts[i].Request = stagedFiles{Load: shard.LoadID{Table: table, Version: version}, Shards: group.shards}
+	}
 	calls, ctx := goroutines.NewGroup(ctx)
+	firstAnswer := checkStagedCall.CallMany(ctx, s.client, firsts)
 	began, late := time.Now(), make(chan struct{})
 	var answered atomic.Int64
-	for _, group := range groups {
+	for i, group := range groups {
 		calls.Go(func() error {
 			err := askInTurn(ctx, group.replicas, late, func(ctx context.Context, node placement.NodeID) (err error) {
-				left := stagedFiles{Load: shard.LoadID{Table: table, Version: version}, Shards: group.shards}
-				for len(left.Shards) > 0 {
-					if left, err = checkStagedCall.Call(ctx, s.client, layout.Nodes[node].Addr, left); err != nil {
+				for left, isFirst := firsts[i].Request, node == group.replicas[0]; len(left.Shards) > 0; isFirst = false {
+					if isFirst {
+						left, err = firstAnswer(ctx, i)
+					} else {
+						left, err = checkStagedCall.Call(ctx, s.client, layout.Nodes[node].Addr, left)
+					}
+					if err != nil {
 						return err
 					}
 					progressed()

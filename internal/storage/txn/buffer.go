@@ -8,6 +8,7 @@ import (
 	"github.com/google/btree"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -15,16 +16,30 @@ import (
 )
 
 const (
-	// MaxSize bounds the keys and values that one transaction writes,
-	// with keyOverhead for each. Gateways and replicas hold them in memory.
-	MaxSize     = 64 << 20
+	// UsualSize bounds the keys and values that a transaction writes, with keyOverhead for each, unless it has been
+	// given AllowLargest. Gateways and replicas hold them in memory.
+	UsualSize   = 64 << 20
 	keyOverhead = 32
+	// largestShare is the part of a node's memory that those may take then. largestSize bounds how long a commit keeps
+	// its readers waiting, and the one write in which a shard resolves its locks.
+	largestShare, largestSize = 10, 1 << 30
 	// heapOverhead is what a write takes beyond that, in the tree and in the commit's copy.
 	heapOverhead = 192
 
-	// CodeTooLarge is the error of a write past MaxSize.
+	// CodeTooLarge is the error of a write past the limit.
 	CodeTooLarge = 1197
 )
+
+// largestOn goes by the node with the least memory, since any replica may have to hold all of a transaction's locks.
+func largestOn(m *placement.Map) int {
+	least := int64(largestShare * largestSize)
+	for _, node := range m.Nodes {
+		if !node.GivenUp {
+			least = min(least, node.Memory)
+		}
+	}
+	return max(UsualSize, int(least/largestShare))
+}
 
 // write is a mutation, and the snapshot in which its key was first written.
 type write struct {
@@ -67,7 +82,7 @@ func (b *buffer) get(key []byte) *write {
 	return m
 }
 
-func (b *buffer) add(m write) error {
+func (b *buffer) add(m write, limit int) error {
 	size := b.size
 	if earlier := b.get(m.Key); earlier != nil {
 		// An index that is being built hides its old rows' entries, so this transaction may have given the value to a second row.
@@ -78,9 +93,9 @@ func (b *buffer) add(m write) error {
 		size -= sizeOf(&earlier.Mutation)
 		m.readAt = earlier.readAt
 	}
-	if size += sizeOf(&m.Mutation); size > MaxSize {
-		return fault.New(fault.BadInput, "a transaction can write %s at most: change fewer rows at a time, or use IMPORT INTO",
-			humanize.IBytes(MaxSize)).WithCode(CodeTooLarge)
+	if size += sizeOf(&m.Mutation); size > limit {
+		return fault.New(fault.BadInput, "a transaction can write %s at most, a limit that grows with the nodes' --memory: "+
+			"change fewer rows at a time, or use IMPORT INTO", humanize.IBytes(uint64(limit))).WithCode(CodeTooLarge)
 	}
 	if b.tree == nil {
 		b.tree = btree.NewG(8, byValue)

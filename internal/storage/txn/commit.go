@@ -45,6 +45,10 @@ func (t *Txn) Commit(ctx context.Context) error {
 		_, _, err := t.stamp(ctx, nil)
 		return err
 	}
+	leaveRoom, err := t.awaitRoom(ctx, p.size)
+	if err != nil {
+		return err
+	}
 	testhook.Wait(ctx, "before-prewrite")
 	fallSilent := c.keepAlive(ctx, p.Txn())
 	defer fallSilent()
@@ -53,6 +57,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 	cleanedUp := admission.Prolong(ctx)
 	defer goroutines.Go(func() {
 		defer cleanedUp()
+		defer leaveRoom()
 		c.cleanUp(detached, p.Cleanup())
 	})
 
@@ -186,7 +191,7 @@ func (t *Txn) Finish() (*Protocol, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.blind, p.background, p.passed = t.blind, t.background, t.passed
+	p.blind, p.background, p.passed, p.size = t.blind, t.background, t.passed, writes.size
 	if t.primaryKey != nil {
 		p.txn.Primary = codec.ShardOf(t.primaryKey)
 	}

@@ -45,6 +45,8 @@ type Protocol struct {
 	proposed   bool
 	outcome    shard.Outcome
 	background bool
+	// size is that of the writes, as their limit counts it.
+	size int
 }
 
 // passedLoad is a table's last load in the snapshots up to some time.

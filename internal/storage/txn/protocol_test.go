@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -90,10 +91,10 @@ func TestLargeTransactionGoesInBatchesUpToItsLimit(t *testing.T) {
 	var err error
 	value := make([]byte, 100<<10)
 	for n := 0; err == nil; n++ {
-		err = b.add(write{Mutation: shard.Mutation{Op: shard.Put, Key: key(n%2, fmt.Sprint(n)), Value: value}})
+		err = b.add(write{Mutation: shard.Mutation{Op: shard.Put, Key: key(n%2, fmt.Sprint(n)), Value: value}}, UsualSize)
 	}
 	require.Equal(t, CodeTooLarge, fault.From(err).Code)
-	require.InDelta(t, MaxSize, b.size, float64(2*len(value)))
+	require.InDelta(t, UsualSize, b.size, float64(2*len(value)))
 
 	p, err := NewProtocol(start, only(&began), mutationsOf(&b))
 	require.NoError(t, err)
@@ -121,7 +122,7 @@ func TestOnlyTheFirstWriteOfAKeyReleasesItsOwner(t *testing.T) {
 	} {
 		var b buffer
 		for _, m := range c.steps {
-			require.NoError(t, b.add(write{Mutation: m}))
+			require.NoError(t, b.add(write{Mutation: m}, UsualSize))
 		}
 		require.Equal(t, []shard.Mutation{c.want}, mutationsOf(&b))
 	}
@@ -130,4 +131,18 @@ func TestOnlyTheFirstWriteOfAKeyReleasesItsOwner(t *testing.T) {
 func mutationsOf(b *buffer) []shard.Mutation {
 	mutations, _ := b.all()
 	return mutations
+}
+
+func TestTheLargestTransactionGoesByTheSmallestNode(t *testing.T) {
+	for want, nodes := range map[int][]placement.Node{
+		UsualSize: {{Memory: 200 << 20}, {Memory: 64 << 30}},
+		512 << 20: {{Memory: 64 << 30}, {Memory: 5 << 30}, {Memory: 200 << 20, GivenUp: true}},
+		1 << 30:   {{Memory: 64 << 30}},
+	} {
+		m := &placement.Map{Nodes: map[placement.NodeID]placement.Node{}}
+		for id, node := range nodes {
+			m.Nodes[placement.NodeID(id)] = node
+		}
+		require.Equal(t, want, largestOn(m))
+	}
 }

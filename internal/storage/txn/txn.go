@@ -1,11 +1,11 @@
-// Package txn runs transactions across shards, with snapshot isolation. Writes
-// are buffered, and committed in two phases in Percolator's manner.
 package txn
 
 import (
 	"context"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
@@ -33,13 +33,14 @@ type Client struct {
 	catalog *catalog.Catalog
 	shards  *remote.Client
 	spares  spares
+	room    *semaphore.Weighted
 }
 
 // NewClient returns a client of the cluster that the catalog describes.
 func NewClient(c *catalog.Catalog, client *wire.Client) *Client {
 	shards := remote.NewClient(c, client)
 	shards.HearCommitted = c.HearCommitted
-	return &Client{catalog: c, shards: shards}
+	return &Client{catalog: c, shards: shards, room: newRoom()}
 }
 
 // WithLocal lets a new client read from its own node's replicas. It returns c.
@@ -61,6 +62,8 @@ type Txn struct {
 	start, readAt mvcc.Timestamp
 	view          *catalog.View
 	pin           *pin
+	// adopted are the tables that Adopt was given.
+	adopted []*schema.Table
 	// stamped is set if those came from the client's catalog, which then knows of the commits before them.
 	stamped bool
 	// Moving must be set before the first write, if Refresh may follow.
@@ -87,6 +90,9 @@ type progress struct {
 	mu     sync.Mutex
 	writes buffer
 	ended  bool
+	// allowsLargest is set by AllowLargest, and limit once that has come to matter.
+	allowsLargest bool
+	limit         int
 	// orders are what KeepOrder was given.
 	orders []statementOrder
 	// passed is as in Protocol.
@@ -133,6 +139,7 @@ func (t *Txn) Refresh(ctx context.Context) error {
 
 // MoveTo is Refresh for a Driven transaction.
 func (t *Txn) MoveTo(at mvcc.Timestamp, view *catalog.View) error {
+	view = view.With(t.adopted)
 	for _, id := range t.writes.tables() {
 		was, is := TablesOf(t.view)(id), TablesOf(view)(id)
 		if err := unchanged(was, is); err != nil {
@@ -144,6 +151,13 @@ func (t *Txn) MoveTo(at mvcc.Timestamp, view *catalog.View) error {
 	}
 	t.readAt, t.view = at, view
 	return nil
+}
+
+// Adopt lets the transaction use a table that is newer than its snapshot. Nobody else may have written to it.
+// It must not run beside other calls.
+func (t *Txn) Adopt(table *schema.Table) {
+	t.adopted = append(t.adopted, table)
+	t.view = t.view.With(t.adopted)
 }
 
 // Getter fetches stored keys.
@@ -292,8 +306,20 @@ func (t *Txn) mutate(m shard.Mutation) error {
 		return errEnded
 	}
 	t.pin.use(codec.TableOf(m.Key))
-	return t.writes.add(write{m, t.readAt})
+	if t.allowsLargest && t.limit == 0 && t.writes.size+sizeOf(&m) > UsualSize { // few get so far
+		t.limit = t.client.LargestSize()
+	}
+	return t.writes.add(write{m, t.readAt}, max(t.limit, UsualSize))
 }
+
+// LargestSize is what the nodes' memory allows a transaction, and at least UsualSize.
+func (c *Client) LargestSize() int {
+	layout, _ := c.catalog.Map()
+	return largestOn(layout)
+}
+
+// AllowLargest lets the transaction write up to the LargestSize.
+func (t *Txn) AllowLargest() { t.allowsLargest = true }
 
 var errEnded = fault.New(fault.Internal, "the transaction has ended")
 

@@ -1,5 +1,5 @@
 // Command judge runs the fault suite's workload and checker against a running
-// cluster, while someone else breaks it. docs/testing.md describes its use.
+// cluster, while someone else breaks it. Package faults describes its use.
 package main
 
 import (

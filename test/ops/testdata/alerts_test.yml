@@ -36,6 +36,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="BulkheadNotServing"}', value: 1}
 
+  - name: a task that fails or lags, unless it is paused
+    interval: 5m
+    input_series:
+      - {series: 'bulkhead_task_failing{task="failing"}', values: 1x3}
+      - {series: 'bulkhead_task_failing{task="paused"}', values: 1x3}
+      - {series: 'bulkhead_task_paused{task="paused"}', values: 1x3}
+      - {series: 'bulkhead_task_lag_seconds{task="late"}', values: 700x3}
+      - {series: 'bulkhead_task_lag_seconds{task="prompt"}', values: 2x3}
+    promql_expr_test:
+      - eval_time: 10m
+        expr: count by (alertname, task) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="BulkheadTaskStuck", task="failing"}', value: 1}
+          - {labels: '{alertname="BulkheadTaskStuck", task="late"}', value: 1}
+
   - name: a failure counts until a later success
     interval: 5m
     input_series:

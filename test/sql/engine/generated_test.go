@@ -42,6 +42,15 @@ func TestPlansOnAllNodesAgreeWithNaiveOnes(t *testing.T) {
 	}
 }
 
+func TestViewsAgreeWithTheirQueries(t *testing.T) {
+	for _, onAllNodes := range []bool{false, true} {
+		_, db := serve(t, func(c *gateway.Config) { c.DistributeAll = onAllNodes })
+		judgeGenerated(t, *firstSeed, func(seed uint64) ([]sqlgen.Finding, error) {
+			return sqlgen.CompareThroughViews(t.Context(), db, seed, *statements)
+		}, sqlgen.Different)
+	}
+}
+
 func TestAnswersAgreeWithMySQL(t *testing.T) {
 	reference := startMySQL(t)
 	compare := func(t *testing.T, subject *sql.DB) {
@@ -89,13 +98,19 @@ func failsWrongly(f sqlgen.Finding) bool {
 
 // compareGenerated fails on the wrong outcomes, and logs the other differences.
 func compareGenerated(t *testing.T, subject, reference *sql.DB, first uint64, wrong ...sqlgen.Outcome) {
+	judgeGenerated(t, first, func(seed uint64) ([]sqlgen.Finding, error) {
+		return sqlgen.Compare(t.Context(), subject, reference, seed, *statements)
+	}, wrong...)
+}
+
+func judgeGenerated(t *testing.T, first uint64, compare func(seed uint64) ([]sqlgen.Finding, error), wrong ...sqlgen.Outcome) {
 	var mu sync.Mutex
 	counts := map[sqlgen.Outcome]int{}
 	var all errgroup.Group
 	all.SetLimit(8)
 	for seed := first; seed < first+*cases; seed++ {
 		all.Go(func() error {
-			findings, err := sqlgen.Compare(t.Context(), subject, reference, seed, *statements)
+			findings, err := compare(seed)
 			mu.Lock()
 			defer mu.Unlock()
 			for n, f := range findings {

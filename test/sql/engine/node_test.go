@@ -1,4 +1,3 @@
-// Package engine_test checks a gateway that runs in the test's own process, on a real meta and store.
 package engine_test
 
 import (

@@ -136,6 +136,16 @@ function showJobs(jobs, now) {
   byId("phases").replaceChildren(...[...phases].map((phase) => element("span", { class: "key", "data-phase": phase }, phase)));
 }
 
+function showTasks(tasks) {
+  const color = (task) => (task.state === "paused" ? "cancelled" : task.state === "running" && task.error ? "degraded" : task.state);
+  byId("standing").hidden = tasks.length === 0;
+  byId("tasks").replaceChildren(...tasks.map((task) => element("tr", {},
+    element("td", {}, element("b", {}, task.name), quiet(task.kind)),
+    element("td", {}, key(color(task), task.state), quiet(task.node ?? "")),
+    element("td", {}, element("div", { class: "error" }, task.error ?? "")),
+    element("td", { class: "number" }, duration(task.lag_seconds)))));
+}
+
 function showVerdict(state, text, restart) {
   byId("verdict").dataset.state = state;
   byId("verdict").textContent = text;
@@ -143,7 +153,7 @@ function showVerdict(state, text, restart) {
   document.title = `${text} - Bulkhead`;
 }
 
-function show({ now, cluster, jobs, backups }) {
+function show({ now, cluster, jobs, backups, tasks }) {
   const [state, text] = cluster.healthy ? ["healthy", "Healthy"] : cluster.serving ? ["degraded", "Degraded"] : ["unavailable", "Not serving"];
   showVerdict(state, text, cluster.safe_to_restart ? "It is safe to restart one member." : `Don't restart a member now: ${cluster.unsafe}.`);
   byId("updated").textContent = `as of ${new Date(now).toLocaleTimeString()}`;
@@ -151,6 +161,7 @@ function show({ now, cluster, jobs, backups }) {
   showMembers(cluster);
   showFences(cluster.fences, now);
   showBackups(backups, now);
+  showTasks(tasks);
   showJobs(jobs ?? [], now);
 }
 

@@ -23,6 +23,14 @@ type Access struct {
 	// Locks are the named locks that its connection held. A Detached job needs them only to be submitted.
 	Locks    HeldLocks `cbor:",omitempty"`
 	Detached bool      `cbor:",omitempty"`
+	// Task is the standing task that has sent it, if one has.
+	Task Task `cbor:",omitzero" since:"7"`
+}
+
+// Task names a standing task.
+type Task struct {
+	ID         uint64
+	Kind, Name string
 }
 
 // Privilege is one of the SQL layer's, on a table, a database or the cluster.

@@ -165,3 +165,12 @@ func ReleaseLock(tx *kv.Tx, name, token string) {
 	}
 	receipts.Put(tx, token, 0)
 }
+
+// AssignLock gives a lock that nobody queues for to a holder, or to none, whoever has it.
+func AssignLock(tx *kv.Tx, name string, to LockHolder) {
+	if to == (LockHolder{}) {
+		tx.Delete(namedLockKey(name))
+	} else {
+		tx.Put(namedLockKey(name), to)
+	}
+}

@@ -29,6 +29,8 @@ type Settings struct {
 	StallLimit time.Duration
 	// OpaqueETags lists the buckets whose ETags only look like MD5 sums, between commas. A * stands for all.
 	OpaqueETags string `cbor:",omitempty" since:"7"`
+	// These spell the values with which a session's variables of the same names begin.
+	MaxExecutionTime, LongQueryTime, SafeUpdates string `cbor:",omitempty" since:"7"`
 }
 
 // The defaults of the settings that the catalog itself uses.

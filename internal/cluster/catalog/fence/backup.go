@@ -49,7 +49,7 @@ func Succeed(tx *kv.Tx, hold Hold, last Progress, now time.Time, change func(*kv
 	if err != nil || job.State == Succeeded && job.Epoch == hold.Epoch {
 		return err
 	}
-	if err = job.check(hold); err == nil && change != nil {
+	if err = cmp.Or(job.check(hold), job.checkTask(tx)); err == nil && change != nil {
 		err = change(tx)
 	}
 	if err != nil {
@@ -64,7 +64,7 @@ func Succeed(tx *kv.Tx, hold Hold, last Progress, now time.Time, change func(*kv
 // cancelled.
 func BeginCommit(tx *kv.Tx, hold Hold) error {
 	job, err := held(tx, hold)
-	if err == nil && !job.Committing {
+	if err = cmp.Or(err, job.checkTask(tx)); err == nil && !job.Committing {
 		job.Committing = true
 		tx.Put(activeKey(job.ID), job)
 	}

@@ -10,6 +10,7 @@ import (
 )
 
 // The blobs of a job. The plan and the checkpoint go when the job ends, the bad rows when it is forgotten or they are dropped.
+// Those of an import stay longer: see rejects.go.
 const (
 	PlanBlob       = "plan"
 	CheckpointBlob = "checkpoint"
@@ -40,10 +41,14 @@ func (b Blob) chunkKey(d Upload, i int) string { return b.chunksOf(d) + kv.Numbe
 
 // PutChunk writes an upload's chunks, which must come in order. The last replaces the blob's value.
 func (b Blob) PutChunk(tx *kv.Tx, epoch uint64, d Upload, i int, chunk []byte) error {
-	if _, err := held(tx, Hold{Job: b.Job, Epoch: epoch}); err != nil {
+	job, err := held(tx, Hold{Job: b.Job, Epoch: epoch})
+	if err != nil {
 		return err
 	}
 	if i == d.Chunks-1 {
+		if b.Name == BadRowsBlob {
+			noteRejects(tx, job)
+		}
 		var old Upload
 		if tx.Get(b.headKey(), &old) {
 			if old == d {
@@ -114,7 +119,9 @@ func SurplusBadRows(sizes map[string]int, budget int) []uint64 {
 // DropBadRows deletes a settled job's bad rows, and leaves a note so that nobody takes it to have had none.
 func DropBadRows(tx *kv.Tx, job uint64) {
 	b := Blob{job, BadRowsBlob}
-	if !tx.Get(historyKey(job), nil) || tx.Get(b.droppedKey(), nil) {
+	var kept Rejects
+	tx.Get(rejectsKey(job), &kept)
+	if kept.State == "" && !tx.Get(historyKey(job), nil) || tx.Get(b.droppedKey(), nil) {
 		return
 	}
 	for _, entry := range tx.Scan(b.prefix()) {

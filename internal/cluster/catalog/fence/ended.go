@@ -1,6 +1,8 @@
 package fence
 
 import (
+	"cmp"
+
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
@@ -10,7 +12,7 @@ import (
 // A job's Finished is taken before the write that publishes it, and that write gets its Moment afterwards. So the
 // write leaves an entry in the log of the past, by which the time of its Moment can be found.
 
-// End names the end of a job that has changed a table. Finished is in Unix microseconds.
+// End names the end of a job that has changed a table. The members of a tick have its end. Finished is in Unix microseconds.
 type End struct {
 	Table    schema.TableID
 	Job      uint64
@@ -19,7 +21,7 @@ type End struct {
 
 // End reports whether the job has one.
 func (j Job) End() (End, bool) {
-	return End{j.Table, j.ID, j.Finished.UnixMicro()}, j.State == Succeeded
+	return End{j.Table, cmp.Or(j.Group, j.ID), j.Finished.UnixMicro()}, j.State == Succeeded
 }
 
 func (e End) key() string {

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -195,7 +196,7 @@ func Publish(tx *kv.Tx, hold Hold, p Publication, now time.Time) error {
 	if err != nil || job.State == Succeeded && job.Epoch == hold.Epoch {
 		return err
 	}
-	if err := job.check(hold); err != nil {
+	if err := cmp.Or(job.check(hold), job.checkTask(tx)); err != nil {
 		return err
 	}
 	switch {
@@ -273,7 +274,8 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication, now time.Time) error {
 	if job.Kind == Tick {
 		err = job.publishMembers(tx, table, p, now)
 	} else {
-		err = recordLoad(tx, job, table, p)
+		recordLoad(tx, job, table, p)
+		err = logLoad(tx, *job, p)
 	}
 	if err != nil {
 		return err
@@ -286,12 +288,14 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication, now time.Time) error {
 }
 
 // recordLoad notes what the table must remember of the job whose rows it gets.
-func recordLoad(tx *kv.Tx, job *Job, table *schema.Table, p Publication) error {
+func recordLoad(tx *kv.Tx, job *Job, table *schema.Table, p Publication) {
 	p.Provenance.addTo(table, job)
 	skips.Put(tx, table, job.Ticket, p.Skipped)
+	if job.Amends {
+		table.LastAmend = max(table.LastAmend, job.Ticket)
+	}
 	undoLineage(tx, table, p.Undoes)
 	tables.RaiseIDs(tx, job.Table, p.MaxID)
-	return logLoad(tx, *job, p)
 }
 
 // Abort ends a job as Failed, frees its table or its place in the queue, and drops the indexes that it was
@@ -355,6 +359,7 @@ func finish(tx *kv.Tx, job Job, state JobState, cause *fault.Error, now time.Tim
 // recordOutcome keeps what outlasts the history.
 func recordOutcome(tx *kv.Tx, job Job) {
 	logEnd(tx, job)
+	leaveReceipt(tx, job)
 	if job.labelled() && job.State == Succeeded {
 		tx.Put(tableLabels(tx, job.Table)+job.Label, job.summary())
 	}

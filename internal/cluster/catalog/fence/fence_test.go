@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -278,10 +279,10 @@ func TestDropDatabaseWaitsForEveryTable(t *testing.T) {
 	w := newWorld(t)
 	hold := w.submit(Import)
 	w.claim(hold)
-	require.NotNil(t, w.migrate("drop", DropDatabase("db")))
+	require.NotNil(t, w.migrate("drop", DropDatabase("db", time.Time{})))
 	late := w.create("late")
 	require.NoError(t, w.abort(hold))
-	require.Nil(t, w.migrate("drop", DropDatabase("db")))
+	require.Nil(t, w.migrate("drop", DropDatabase("db", time.Time{})))
 	require.Empty(t, w.view().Databases())
 	require.True(t, w.oldestIsNow().Dead(late, schema.PrimaryID))
 }

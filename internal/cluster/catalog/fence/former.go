@@ -28,7 +28,7 @@ func checkUpgraded() error {
 }
 
 // CheckCurrent is the error with which a job of 0.7 ends once it has reached a later release, and nil for any other.
-func (j Job) CheckCurrent() error {
+func (j *Job) CheckCurrent() error {
 	if j.Ticket == 0 {
 		return fault.New(fault.Unavailable, "job %d was aborted by an upgrade, and has changed nothing: try again after `bulkhead upgrade finish`", j.ID)
 	}

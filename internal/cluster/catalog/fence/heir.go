@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
@@ -45,7 +46,7 @@ func (j Job) bequeath(tx *kv.Tx, now time.Time) uint64 {
 	heir, cursor := j, *j.Build
 	cursor.Step = Step{}
 	heir.ID, heir.Epoch, heir.Created, heir.Build = nextJobID(tx), j.Epoch+1, now, &cursor
-	heir.Paused, heir.Dormant = true, true
+	heir.Paused, heir.Dormant, heir.Access.Task = true, true, access.Task{} // whoever resumes it is no standing task
 	heir.Former, heir.SlowCoordinators, heir.Deaths, heir.Timeline = nil, 0, 0, nil
 	heir.Progress = Progress{Phase: j.Progress.Phase, Fraction: j.Progress.Fraction, Rows: cursor.Rows}
 	Blob{j.ID, PlanBlob}.copyTo(tx, Blob{heir.ID, PlanBlob})

@@ -257,6 +257,7 @@ func Jobs(tx *kv.Tx) []Job {
 func archive(tx *kv.Tx, job Job) {
 	tx.UseReserve()
 	job.Spec, job.Access, job.Former, job.Confirms, job.Staged = nil, access.Access{}, nil, nil, nil
+	job.Receipt = Receipt{}
 	tx.Delete(activeKey(job.ID))
 	tx.Put(historyKey(job.ID), job)
 }
@@ -311,5 +312,7 @@ func Forget(tx *kv.Tx, job Job) {
 	if job.Group == 0 { // or that is its tick's, which may not be linked yet
 		tx.Delete(publishedKey(job.StagedVersion()))
 	}
-	tx.DeletePrefix(Blob{job.ID, BadRowsBlob}.prefix())
+	if !keepRejects(tx, job) {
+		tx.DeletePrefix(Blob{job.ID, BadRowsBlob}.prefix())
+	}
 }

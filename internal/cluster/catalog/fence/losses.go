@@ -35,6 +35,10 @@ func AcceptLoss(tx *kv.Tx, shards []int, told placement.Positions, lost map[sche
 		l.Shards[shard] = placement.Acceptance{At: mvcc.At(tx.Revision()+1, 0), Reached: reached[shard], ConfIndex: place.ConfIndex}
 	}
 	failForLoss(tx, func(Job) bool { return true }, now)
+	pauseTasks(tx, now)
+	for _, t := range tables.Temporaries(tx) { // nobody could check what is left of them
+		tables.DropTemporary(tx, t.Database)
+	}
 	for _, t := range tables.List(tx) {
 		if jobs, affected := lost[t.ID]; affected {
 			l.Tables[t.ID] = l.Tables[t.ID].Accept(&t, jobs, now)
@@ -53,6 +57,7 @@ func AcceptDispute(tx *kv.Tx, table schema.TableID, shards []int, jobs evidence.
 	l := evidence.ReadLosses(tx)
 	l.Tables[table] = l.Tables[table].Accept(t, jobs, now)
 	failForLoss(tx, func(job Job) bool { return job.Table == table }, now)
+	pauseTasks(tx, now)
 	past.Cut(tx)
 	for _, shard := range shards {
 		delete(l.Tables[table].Disputes, shard)

@@ -1,6 +1,8 @@
 package fence
 
 import (
+	"time"
+
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
@@ -63,10 +65,11 @@ func DropTables(names []order.Name, absent func(order.Name) error) Migration {
 	}}
 }
 
-// DropDatabase drops a database with the tables that it has at its turn.
-func DropDatabase(database string) Migration {
+// DropDatabase drops a database with the tables and standing tasks that it has at its turn.
+func DropDatabase(database string, now time.Time) Migration {
 	name := order.Name{Database: database}
 	return Migration{what: "DROP DATABASE", role: order.Drop, names: []order.Name{name}, apply: func(tx *kv.Tx) error {
+		dropTasksIn(tx, database, now)
 		return tables.DropDatabase(tx, database)
 	}}
 }

@@ -69,6 +69,8 @@ func (j Job) role() order.Role {
 		return order.Replace
 	case j.Kind == Delete || j.Kind == Update || j.Kind == Undo:
 		return order.Remove
+	case j.Amends:
+		return order.Amend
 	case j.Corrects:
 		return order.Correct
 	}

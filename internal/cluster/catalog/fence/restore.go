@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/cluster/catalog/tables"
+	"bulkhead/internal/cluster/catalog/tasks"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/data/schema"
 )
@@ -96,6 +97,7 @@ type Restored struct {
 	// Databases are created unless they exist.
 	Databases []tables.Database
 	Tables    []order.Name
+	Views     []schema.View
 	// ByNameplate is for tables whose NamingSize is over MaxNaming. It needs cluster version 6.
 	ByNameplate bool
 	// LostAt is when each had last lost rows before its backup, or zero.
@@ -105,6 +107,7 @@ type Restored struct {
 	Settings *access.Settings
 	// Replicas, unless 0, is set if the cluster has that many nodes.
 	Replicas int
+	Tasks    []tasks.Saved
 	Permit   access.Permit
 }
 
@@ -137,7 +140,15 @@ func NameRestored(tx *kv.Tx, restore uint64, r Restored) error {
 			lostAt[staged.ID] = at
 		}
 	}
+	for _, v := range r.Views {
+		if err := tables.CreateView(tx, v); err != nil {
+			return err
+		}
+	}
 	tables.InheritLosses(tx, lostAt)
+	if err := tasks.Restore(tx, r.Tasks); err != nil {
+		return err
+	}
 	if r.Settings != nil {
 		access.PutSettings(tx, *r.Settings)
 	}

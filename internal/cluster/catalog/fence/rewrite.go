@@ -303,7 +303,7 @@ func SwapRewritten(tx *kv.Tx, hold Hold, swap RewriteSwap) error {
 
 	// Its history of loaded files is a copy of the old one's, which these fields complete.
 	hidden.LastImport, hidden.LastImportKeys, hidden.EarlierImports = old.LastImport, old.LastImportKeys, old.EarlierImports
-	hidden.Lineage, hidden.LastSkip = old.Lineage.Rewriting(old.ID, hidden.LastLoad), old.LastSkip
+	hidden.Lineage, hidden.LastSkip, hidden.LastAmend = old.Lineage.Rewriting(old.ID, hidden.LastLoad), old.LastSkip, old.LastAmend
 	if r.Backfill {
 		hidden.Lineage.SameKeysSince = cmp.Or(old.Lineage.SameKeysSince, old.ID)
 		r.logBackfill(tx, job)
@@ -315,6 +315,7 @@ func SwapRewritten(tx *kv.Tx, hold Hold, swap RewriteSwap) error {
 	Leave(tx, string(swap.Turn))
 	tables.StartIDs(tx, hidden.ID, swap.NextID)
 	tables.CarryLoss(tx, old.ID, hidden.ID)
+	past.FollowRewrite(tx, old.ID, hidden.ID)
 	return tables.TakeName(tx, tables.NextGeneration(tx, hidden, named))
 }
 

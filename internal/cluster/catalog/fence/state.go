@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/past"
+	"bulkhead/internal/cluster/catalog/tasks"
 	"bulkhead/internal/cluster/catalog/topology"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -30,6 +31,9 @@ type State struct {
 	Users         access.Users
 	SafePoints    past.SafePoints
 	Metas         topology.Roster
+	// Tasks are the standing ones, by id, and TasksRevision is when they last changed.
+	Tasks         []*tasks.Task
+	TasksRevision int64
 
 	// stored has the entries of Jobs and Queue, by key, and claimed those of the Jobs that are.
 	stored  []kv.Entry
@@ -49,7 +53,7 @@ func (s *State) Apply(d kv.Delta) (*State, error) {
 	next := *s
 	next.Revision = d.Revision
 	if d.Full {
-		next.Map.Revision, next.FenceRevision = d.Revision, d.Revision
+		next.Map.Revision, next.FenceRevision, next.TasksRevision = d.Revision, d.Revision, d.Revision
 	}
 	for _, entry := range d.Entries {
 		if err := next.apply(entry); err != nil {
@@ -71,6 +75,8 @@ func (s *State) apply(entry kv.Entry) error {
 		return s.applyShard(name, entry)
 	case IsNews(entry.Key):
 		return s.applyFence(prefix, name, entry)
+	case prefix == tasks.Prefix:
+		return s.applyTask(name, entry)
 	case entry.Key == topology.ScaleKey:
 		s.ownMap().Scale = placement.Scale{}
 		return kv.Decode(entry, &s.Map.Scale)

@@ -148,6 +148,7 @@ func (j Job) memberJob(tx *kv.Tx, m Member) (Job, error) {
 
 func (j Job) heldMember(tx *kv.Tx, hold Hold) (Job, error) {
 	job, err := held(tx, hold)
+	err = cmp.Or(err, job.checkTask(tx))
 	if err != nil {
 		return job, err
 	} else if !job.SharesTable() {
@@ -167,7 +168,7 @@ func (j Job) checkFellow(member Job) error {
 
 // MayJoinTick reports whether the job brings files into one table, and changes no stored row but those with their keys.
 func (j Job) MayJoinTick() bool {
-	return j.Kind == Import && j.Parent == 0 && !j.Replaces && !j.copies() && !j.IsJoint() && j.Draft == 0
+	return j.Kind == Import && j.Parent == 0 && !j.Replaces && !j.Amends && !j.copies() && !j.IsJoint() && j.Draft == 0
 }
 
 // OnlyAddsFiles reports whether the job neither copies a table nor changes a stored row.
@@ -273,6 +274,7 @@ func AbortTicks(tx *kv.Tx, table schema.TableID, loader placement.NodeID, now ti
 
 // publishMembers is part of a tick's publication, which stores the table afterwards.
 func (j Job) publishMembers(tx *kv.Tx, table *schema.Table, p Publication, now time.Time) error {
+	var placed []PastLoad
 	for _, m := range p.Members {
 		member, err := j.memberJob(tx, m)
 		if err != nil { // which must not pass for the end of the tick's own hold
@@ -282,15 +284,17 @@ func (j Job) publishMembers(tx *kv.Tx, table *schema.Table, p Publication, now t
 			return fault.New(fault.Internal, "tick %d has no place for job %d", j.ID, member.ID)
 		}
 		member.StagedAs, member.Version, member.Group = j.StagedAs, j.Version, j.ID
-		if err := recordLoad(tx, &member, table, m.Publication); err != nil {
+		if recordLoad(tx, &member, table, m.Publication); m.Record != nil {
+			placed = append(placed, pastLoadOf(member, m.Publication))
+			recordMember(tx, member, m, now)
+			continue
+		}
+		if err := logLoad(tx, member, m.Publication); err != nil {
 			return err
 		}
-		if m.Record == nil {
-			succeed(tx, member, m.Publication, now)
-		} else {
-			recordMember(tx, member, m, now)
-		}
+		succeed(tx, member, m.Publication, now)
 	}
+	logPlaces(tx, placed)
 	p.Provenance.addTo(table, &j)
 	return nil
 }

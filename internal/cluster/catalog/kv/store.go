@@ -69,6 +69,8 @@ type Commit struct {
 	Writes []Write
 	// Snapshot is the revision that the writes were decided at, or 0. A store may turn down one that is old.
 	Snapshot int64
+	// Unhurried lets a store hold it for up to a second, and make it together with others.
+	Unhurried bool `cbor:",omitempty"`
 }
 
 // Committed is the answer to a Commit.

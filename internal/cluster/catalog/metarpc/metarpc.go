@@ -161,6 +161,8 @@ type Poll struct {
 	Brief bool
 	// NewsAfter is how long a change of the jobs or the queue alone is no reason to answer.
 	NewsAfter time.Duration `cbor:",omitempty"`
+	// Rested is how long the node has chosen to wait since its last answer, which is no lag.
+	Rested time.Duration `cbor:",omitempty"`
 	// SlowLink says that the node has measured its link to be far slower than its peers'.
 	SlowLink bool `cbor:",omitempty"`
 	// CatchingUp says that some of its replicas are far behind.

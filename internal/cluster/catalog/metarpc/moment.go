@@ -2,6 +2,7 @@ package metarpc
 
 import (
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/data/mvcc"
 )
 
@@ -19,3 +20,9 @@ type Moment struct {
 	// The times after UnknownAfter and before UnknownUntil were lost with an elected meta.
 	UnknownAfter, UnknownUntil int64 `cbor:",omitempty"`
 }
+
+// LatestMoment returns the present time, with the timestamp that AS OF will find for it. Metas know it from cluster version 7 on.
+var LatestMoment = Method[struct{}, past.Moment]{"meta.latest-moment"}
+
+// FirstSeeing is past.FirstSeeing for the timestamp of a table's change, from a time on. Metas know it from cluster version 7 on.
+var FirstSeeing = Method[past.Moment, int64]{"meta.first-seeing"}

@@ -32,16 +32,36 @@ const Starved = "is starved of processor time"
 
 // Ask returns the status of the meta at each address. One that doesn't answer is not Live.
 func Ask(ctx context.Context, client *wire.Client, addrs []string) []Status {
+	return ask(ctx, client, addrs, false)
+}
+
+// AskThoseAround is Ask that waits for no meta which has long been silent. It is for a caller that keeps asking.
+func AskThoseAround(ctx context.Context, client *wire.Client, addrs []string) []Status {
+	return ask(ctx, client, addrs, true)
+}
+
+func ask(ctx context.Context, client *wire.Client, addrs []string, hurried bool) []Status {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	all := make([]Status, len(addrs))
 	var calls sync.WaitGroup
 	for i, addr := range addrs {
 		calls.Go(func() {
+			ctx, giveUp := context.WithCancel(ctx)
+			defer giveUp()
+			if hurried {
+				go func() {
+					if !client.Liveness(addr).Around(ctx) {
+						giveUp()
+					}
+				}()
+			}
 			status, err := Describe.Call(ctx, client, addr, struct{}{})
 			status.Addr, status.Live = addr, err == nil
 			if errors.Is(err, context.DeadlineExceeded) {
 				status.Silence = "no reply within " + describeTimeout.String()
+			} else if errors.Is(err, context.Canceled) {
+				status.Silence = "no sign of life"
 			} else if err != nil {
 				status.Silence, status.Refused = err.Error(), errors.Is(err, syscall.ECONNREFUSED)
 			}

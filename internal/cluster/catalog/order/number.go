@@ -1,5 +1,3 @@
-// Package order says in which order the work on a table is done: who has a ticket, who waits for whom, and who has a
-// seat. It does no I/O and stores nothing. Package fence keeps the tickets, and asks it.
 package order
 
 import "bulkhead/internal/data/mvcc"

@@ -13,7 +13,7 @@ import (
 
 var (
 	t1, t2 = Name{"db", "t"}, Name{"db", "u"}
-	loads  = []Role{Append, Correct, Remove, Replace}
+	loads  = []Role{Append, Correct, Amend, Remove, Replace}
 )
 
 func ticket(role Role, stage Stage) Ticket { return Ticket{Role: role, Stage: stage} }
@@ -38,7 +38,7 @@ func lastWaits(tickets ...Ticket) bool {
 }
 
 func TestWhichLoadsWaitForWhich(t *testing.T) {
-	awaited := map[Role][]Role{Remove: {Correct, Remove, Replace}, Replace: loads}
+	awaited := map[Role][]Role{Amend: loads[1:], Remove: loads[1:], Replace: loads}
 	for _, later := range loads {
 		for _, earlier := range loads {
 			for _, stage := range []Stage{Listing, Planning, Waiting, Claimed} {

@@ -65,6 +65,8 @@ const (
 	Append Role = "append"
 	// Correct also replaces or skips the stored rows that have its keys.
 	Correct Role = "correct"
+	// Amend changes some columns of the stored rows that have its keys. It waits as an UPDATE does, and is waited for as a correction.
+	Amend Role = "amend"
 	// Remove is a DELETE, an UPDATE or an UNDO.
 	Remove Role = "remove"
 	// Replace is an import with replace_where.
@@ -84,7 +86,7 @@ const (
 )
 
 // IsLoad reports whether the role shares its table.
-func (r Role) IsLoad() bool { return r == Append || r == Correct || r.IsRemoval() }
+func (r Role) IsLoad() bool { return r == Append || r == Correct || r == Amend || r.IsRemoval() }
 
 // IsRemoval reports whether the role picks stored rows by something other than its input's keys.
 func (r Role) IsRemoval() bool { return r == Remove || r == Replace }

@@ -108,6 +108,8 @@ func (q Queue) waits(t, other *Ticket) bool {
 		return earlier && t.Role.Follows(other.Role)
 	case t.Role == Replace && other.Backfill && earlier: // which may move rows out of its condition
 		return true
+	case t.Role == Amend && other.Backfill && earlier: // which would apply its SET to the new values
+		return true
 	case other.Stage == Claimed:
 		return true
 	case other.Stage == Reserved:
@@ -120,13 +122,13 @@ func (q Queue) waits(t, other *Ticket) bool {
 // wasPassedBy reports whether a correction, or a group that may have one, has claimed before the ticket asked for its turn.
 // It may not have seen the ticket's condition, and could then publish rows that the ticket's job has already read.
 func (t *Ticket) wasPassedBy(load *Ticket) bool {
-	return t.Passed && (load.Role == Correct || load.Batch) && load.Stage == Claimed && (t.Stage != Waiting || load.Entered <= t.Entered)
+	return t.Passed && (load.Role == Correct || load.Role == Amend || load.Batch) && load.Stage == Claimed && (t.Stage != Waiting || load.Entered <= t.Entered)
 }
 
 // Follows says which earlier loads a load waits for, whatever their keys are. It needs no others to end first, since
 // none of them touches a later import's rows.
 func (r Role) Follows(earlier Role) bool {
-	return r == Replace || r == Remove && earlier != Append
+	return r == Replace || r == Amend && earlier != Append || r == Remove && earlier != Append
 }
 
 // passes reports whether a load goes before a migration or a step that has yet to begin.

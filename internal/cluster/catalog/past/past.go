@@ -1,5 +1,3 @@
-// Package past says how far back the tables can be read, and as what: it maps times to timestamps, holds snapshots by
-// pins and the bases of backups, and raises the safe points. It reads and writes only the store that it is given.
 package past
 
 import (

@@ -38,8 +38,7 @@ func (p Pin) abandoned(members *placement.Map, jobs []JobVersion) bool {
 	case p.Job != 0:
 		return !slices.ContainsFunc(jobs, p.isSourceOf)
 	}
-	node := members.Nodes[p.Lease.Node]
-	return p.Lease.LapsedFor(node) && (node.Incarnation != p.Lease.Incarnation || node.Away || node.GivenUp)
+	return p.Lease.IsOver(members.Nodes[p.Lease.Node])
 }
 
 func (p Pin) isSourceOf(job JobVersion) bool {

@@ -105,6 +105,16 @@ func Logged(tx *kv.Tx, id schema.TableID, revision int64) Earlier {
 	return Earlier{t, entry.Revision}
 }
 
+// GenerationsEnded lists in order the revisions, after a given one, at which a table was altered, renamed or removed.
+func GenerationsEnded(tx *kv.Tx, id schema.TableID, since int64) (revisions []int64) {
+	for _, entry := range tx.PeekKeys(definitionPrefix + kv.Number(id) + "/") {
+		if entry.Revision > since {
+			revisions = append(revisions, entry.Revision)
+		}
+	}
+	return revisions
+}
+
 // OfEntry returns the table that an entry of the log is about.
 func OfEntry(tx *kv.Tx, entry kv.Entry) schema.TableID {
 	id, err := kv.ParseNumber(strings.Split(entry.Key, "/")[2])

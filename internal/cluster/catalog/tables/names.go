@@ -12,8 +12,10 @@ import (
 // CheckVisible refuses the name of a table that a rewrite or a restore is filling. Only that job's own parts may use it.
 func CheckVisible(names ...order.Name) error {
 	for _, name := range names {
-		if strings.HasSuffix(name.Database, " ") { // as no real database's name does
+		if strings.HasSuffix(name.Database, " ") && !schema.IsTemporary(name.Database) { // as no real database's name does
 			return NoSuchDatabase(name.Database)
+		} else if schema.IsInternal(name.Table) {
+			return NoSuchTable(name)
 		}
 	}
 	return nil

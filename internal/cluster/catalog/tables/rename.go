@@ -75,6 +75,9 @@ func (v *View) Swaps(moves []Move, dropped []*schema.Table, copied Copied) (swap
 		if table, found := moved[fullName(name)]; found {
 			return table
 		}
+		if _, isView := v.FindView(name); isView { // it takes and frees names as a table does, and is no copy
+			return &schema.Table{}
+		}
 		table, _ := v.Table(name.Database, name.Table)
 		return table
 	}
@@ -87,7 +90,7 @@ func (v *View) Swaps(moves []Move, dropped []*schema.Table, copied Copied) (swap
 		moved[fullName(move.To)] = table
 	}
 	for _, move := range moves {
-		if table := holder(move.To); table != nil && !order.NameOf(table).Overlaps(move.To) {
+		if table := holder(move.To); table != nil && table.ID != 0 && !order.NameOf(table).Overlaps(move.To) {
 			swaps = slices.Concat(swaps, v.swapsOf(table, move.To, dropped), formerSwaps(table, move.To, copied))
 		}
 	}
@@ -140,6 +143,12 @@ func (s Swap) MarkReplaced(tx *kv.Tx) {
 // Rename makes the moves in order, and stops at the first that is refused.
 func Rename(tx *kv.Tx, moves []Move) error {
 	for _, move := range moves {
+		if IsView(tx, move.From) {
+			if err := renameView(tx, move); err != nil {
+				return err
+			}
+			continue
+		}
 		old, err := Named(tx, move.From)
 		if err != nil {
 			return err

@@ -96,7 +96,7 @@ func FirstGeneration(t *schema.Table, id schema.TableID) *schema.Table {
 	t = t.Clone()
 	t.ID, t.Generation, t.LastLoad, t.Removing = id, 1, 0, nil
 	t.Overtaken, t.LastImport, t.LastImportKeys, t.EarlierImports = "", 0, schema.KeySpan{}, nil
-	t.FrozenBy, t.Lineage, t.Closing, t.LastSkip = "", schema.Lineage{}, nil, 0
+	t.FrozenBy, t.Lineage, t.Closing, t.LastSkip, t.LastAmend = "", schema.Lineage{}, nil, 0, 0
 	return t
 }
 
@@ -128,7 +128,7 @@ func NextGeneration(tx *kv.Tx, old, next *schema.Table) *schema.Table {
 	next = next.WithShards(old.Shards)
 	next.ID, next.Generation, next.LastLoad, next.Removing = old.ID, old.Generation+1, old.LastLoad, old.Removing
 	next.LastImport, next.LastImportKeys, next.EarlierImports = old.LastImport, old.LastImportKeys, old.EarlierImports
-	next.Overtaken, next.LastSkip = old.Overtaken, old.LastSkip
+	next.Overtaken, next.LastSkip, next.LastAmend = old.Overtaken, old.LastSkip, old.LastAmend
 	next.FrozenBy, next.Lineage, next.Closing = old.FrozenBy, old.Lineage, old.Closing
 	Put(tx, next)
 	return next
@@ -136,23 +136,21 @@ func NextGeneration(tx *kv.Tx, old, next *schema.Table) *schema.Table {
 
 // TakeName gives a table the name in its record. It is Exists if that is taken, and NotFound without the database.
 func TakeName(tx *kv.Tx, t *schema.Table) error {
-	if !tx.Get(databaseKey(t.Database), nil) {
-		return NoSuchDatabase(t.Database)
-	}
-	if tx.Get(nameKey(order.NameOf(t)), nil) {
-		return fault.New(fault.Exists, "table '%s' already exists", t.Name).WithCode(codeTableExists)
+	if err := checkFree(tx, order.NameOf(t)); err != nil {
+		return err
 	}
 	tx.Put(nameKey(order.NameOf(t)), t.ID)
 	return nil
 }
 
-// DropDatabase drops a database with its tables.
+// DropDatabase drops a database with its tables and views.
 func DropDatabase(tx *kv.Tx, database string) error {
 	if !tx.Get(databaseKey(database), nil) {
 		return fault.New(fault.NotFound, "can't drop database '%s'; database doesn't exist", database).WithCode(codeCannotDrop)
 	}
 	tx.Delete(databaseKey(database))
 	StampSchema(tx)
+	dropViewsIn(tx, database)
 	DropAll(tx, Resolve(tx, order.Name{Database: database}))
 	return nil
 }

@@ -34,6 +34,7 @@ type View struct {
 	byID      map[schema.TableID]*schema.Table
 	byName    map[[2]string]*schema.Table
 	lastTable schema.TableID
+	views     map[string]*schema.View // by key
 
 	nameplates map[string]order.Name // by the table's key
 }
@@ -53,6 +54,7 @@ func NextView(ctx context.Context, store kv.Store, entries []kv.Entry, known *Vi
 	v := &View{
 		databases: map[string]Database{},
 		tables:    map[string]*schema.Table{},
+		views:     map[string]*schema.View{},
 		writtenAt: map[string]int64{},
 		byID:      map[schema.TableID]*schema.Table{},
 		byName:    map[[2]string]*schema.Table{},
@@ -72,6 +74,8 @@ func NextView(ctx context.Context, store kv.Store, entries []kv.Entry, known *Vi
 			v.Losses, err = changed(entry, known.Losses)
 		case strings.HasPrefix(entry.Key, databasePrefix):
 			v.databases[entry.Key], err = changed(entry, known.databases[entry.Key])
+		case strings.HasPrefix(entry.Key, sqlViewPrefix):
+			v.views[entry.Key], err = changed(entry, known.views[entry.Key])
 		default:
 			v.writtenAt[entry.Key] = entry.Revision
 			v.tables[entry.Key], err = changed(entry, known.tables[entry.Key])
@@ -112,7 +116,7 @@ func (v *View) applyNameplates(entries []kv.Entry, known *View) (err error) {
 
 func (v *View) definesAlike(other *View) bool {
 	return v.UsersVersion == other.UsersVersion && reflect.DeepEqual(v.Losses, other.Losses) &&
-		reflect.DeepEqual(v.databases, other.databases) &&
+		reflect.DeepEqual(v.databases, other.databases) && maps.Equal(v.views, other.views) &&
 		maps.EqualFunc(v.tables, other.tables, (*schema.Table).SameButForLoads)
 }
 
@@ -175,11 +179,12 @@ func (v *View) Resolve(name order.Name) []*schema.Table {
 
 // Find is Table, with MySQL's error for a name that has none.
 func (v *View) Find(name order.Name) (*schema.Table, error) {
-	t, found := v.Table(name.Database, name.Table)
-	if !found {
-		return nil, NoSuchTable(name)
+	if t, found := v.Table(name.Database, name.Table); found {
+		return t, nil
+	} else if _, isView := v.FindView(name); isView {
+		return nil, NotTable(name)
 	}
-	return t, nil
+	return nil, NoSuchTable(name)
 }
 
 // TableByID finds a table by id.
@@ -198,8 +203,12 @@ func (v *View) SuccessorOf(id schema.TableID) (*schema.Table, bool) {
 	return nil, false
 }
 
-// Tables lists a database's tables by name.
-func (v *View) Tables(database string) (tables []*schema.Table) {
+// Tables lists a database's tables by name, without the internal ones.
+func (v *View) Tables(database string) []*schema.Table {
+	return slices.DeleteFunc(v.tablesOf(database), func(t *schema.Table) bool { return schema.IsInternal(t.Name) })
+}
+
+func (v *View) tablesOf(database string) (tables []*schema.Table) {
 	database = order.Fold(database)
 	for name, t := range v.byName {
 		if name[0] == database {
@@ -210,10 +219,10 @@ func (v *View) Tables(database string) (tables []*schema.Table) {
 	return tables
 }
 
-// AllTables lists the tables by database and name.
+// AllTables lists the tables by database and name, with the internal ones.
 func (v *View) AllTables() (tables []*schema.Table) {
 	for _, database := range v.Databases() {
-		tables = append(tables, v.Tables(database.Name)...)
+		tables = append(tables, v.tablesOf(database.Name)...)
 	}
 	return tables
 }

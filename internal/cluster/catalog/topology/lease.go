@@ -17,3 +17,8 @@ func (l Lease) Lapsed(m *placement.Map) bool { return l.LapsedFor(m.Nodes[l.Node
 func (l Lease) LapsedFor(node placement.Node) bool {
 	return l != Lease{} && (!node.Live || node.Incarnation != l.Incarnation)
 }
+
+// IsOver is LapsedFor, except for a process that is out of touch for a moment and may go on.
+func (l Lease) IsOver(node placement.Node) bool {
+	return l.LapsedFor(node) && (node.Incarnation != l.Incarnation || node.Away || node.GivenUp)
+}

@@ -66,6 +66,9 @@ func hasNearestTime(kind schema.Kind, text []byte) bool {
 // nearest returns what IGNORE stores in place of text that the column refuses: as much of it as makes sense, within the column's range.
 func (a assigner) nearest(text []byte) any {
 	t := a.table.stored.Columns[a.position].Type
+	if t.Bit {
+		return limitOf(t, false)
+	}
 	switch t.Kind {
 	case schema.Int, schema.Decimal, schema.Float, schema.Year:
 		text, _ = convert.LeadingNumeral(t.Kind, text)
@@ -95,17 +98,22 @@ func (a assigner) nearest(text []byte) any {
 	}
 }
 
-// fittingText cuts text before the first character that is invalid or does not fit.
-func fittingText(text []byte, t schema.Type) []byte {
-	end := 0
-	for count := int64(0); end < len(text) && count < t.Length; count++ {
-		r, size := utf8.DecodeRune(text[end:])
-		if r == utf8.RuneError && size == 1 || t.Large && int64(end+size) > t.Length {
+// fittingText cuts text before the first character that is invalid or does not fit, and has a ? for each that the column lacks.
+func fittingText(text []byte, t schema.Type) (fitting []byte) {
+	fitting = []byte{}
+	for count := int64(0); len(text) > 0 && count < t.Length; count++ {
+		r, size := utf8.DecodeRune(text)
+		if r == utf8.RuneError && size == 1 {
+			break
+		} else if text = text[size:]; size > schema.CharacterBytes(t.Collation) {
+			r = '?'
+		}
+		if t.Large && int64(len(fitting)+utf8.RuneLen(r)) > t.Length {
 			break
 		}
-		end += size
+		fitting = utf8.AppendRune(fitting, r)
 	}
-	return text[:end]
+	return fitting
 }
 
 // limitOf returns the least or the greatest number of a type.
@@ -120,9 +128,9 @@ func limitOf(t schema.Type, least bool) any {
 		limit.Exponent, limit.Negative = int32(-t.Scale), least
 		return limit
 	case t.Kind == schema.Float && t.Bits == 32:
-		return float32(sign * math.MaxFloat32)
+		return float32(sign * t.LargestFloat())
 	case t.Kind == schema.Float:
-		return sign * math.MaxFloat64
+		return sign * t.LargestFloat()
 	case t.Kind != schema.Int || t.Unsigned && least:
 		return zeroOf(t)
 	case t.Unsigned:

@@ -3,6 +3,7 @@ package backend
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/apd/v3"
@@ -48,6 +49,9 @@ func (a assigner) assign(ctx *sql.Context, value any) (any, error) {
 		}
 	}
 	stored, text, err := a.Assign(ctx, value)
+	if errors.Is(err, convert.ErrAtLimit) && session.Restores(ctx) {
+		err = nil
+	}
 	if fault.Is(err, fault.Unsupported) {
 		return nil, err
 	} else if err == nil && column.Type.Kind == schema.Decimal && hasMorePlaces(text, column.Type.Scale) {

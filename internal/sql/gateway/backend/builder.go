@@ -5,6 +5,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/sql/session"
 )
 
@@ -33,8 +34,8 @@ func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 			return &listedRows{n.ExpressionTuples}, nil
 		}
 
-	case *plan.ShowTableStatus, *plan.ShowCharset, *plan.ShowColumns:
-		return b.show(ctx, n, row)
+	case *plan.ShowTables, *plan.ShowTableStatus, *plan.ShowCharset, *plan.ShowColumns:
+		return b.show(session.WithoutTemporary(ctx), n, row)
 	case *plan.ShowCreateTable:
 		return showCreate(ctx, n)
 
@@ -62,7 +63,12 @@ func (b Builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 func analyzed(n *plan.AnalyzeTable) sql.RowIter {
 	var rows []sql.Row
 	for _, t := range n.Tables {
-		rows = append(rows, sql.Row{t.Name(), "analyze", "status", "OK"})
+		status := "OK"
+		if v, isView := sql.GetUnderlyingTable(t).(*View); isView {
+			refusal := tables.NotTable(tables.NameOfView(v.stored))
+			rows, status = append(rows, sql.Row{t.Name(), "analyze", "Error", refusal.Error()}), "Operation failed"
+		}
+		rows = append(rows, sql.Row{t.Name(), "analyze", "status", status})
 	}
 	return sql.RowsToRowIter(rows...)
 }

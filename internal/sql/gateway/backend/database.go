@@ -1,12 +1,14 @@
 package backend
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/session"
 )
@@ -49,10 +51,13 @@ func (d database) table(ctx *sql.Context, name string, how access) (sql.Table, b
 	}
 	stored, ok := diversionOf(ctx).created(d.Name(), name)
 	if !ok {
-		stored, ok = view.Table(d.Name(), name)
+		stored, err = session.Table(ctx, view, catalog.Name{Database: d.Name(), Table: name})
 	}
-	if !ok {
-		return nil, false, nil
+	if v, isView := view.FindView(catalog.Name{Database: d.Name(), Table: name}); isView && stored == nil && err == nil {
+		return &View{d.provider, v}, true, nil
+	}
+	if stored == nil || schema.IsInternal(name) {
+		return nil, false, err
 	}
 	t, err := newTable(ctx, d.provider, d.provider.layout(stored), how)
 	if err != nil {
@@ -69,6 +74,10 @@ func (d database) GetTableNames(ctx *sql.Context) (names []string, err error) {
 	for _, t := range view.Tables(d.Name()) {
 		names = append(names, t.Name)
 	}
+	for _, v := range view.Views(d.Name()) {
+		names = append(names, v.Name)
+	}
+	slices.Sort(names)
 	return names, nil
 }
 
@@ -86,7 +95,8 @@ func (d database) SetCollation(*sql.Context, sql.CollationID) error {
 	return fault.NotSupported("ALTER DATABASE")
 }
 
-// The engine asks for views on every lookup, for triggers on every write, and for procedures and events in SHOW. There are none.
+// The engine asks for views on every lookup, for triggers on every write, and for procedures and events in SHOW.
+// It gets views as tables, and none of the others.
 
 func (d database) AllViews(*sql.Context) ([]sql.ViewDefinition, error) { return nil, nil }
 func (d database) GetViewDefinition(*sql.Context, string) (sql.ViewDefinition, bool, error) {

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -14,6 +15,7 @@ import (
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltype"
+	"bulkhead/internal/data/sqlvalue"
 	"bulkhead/internal/sql/session"
 )
 
@@ -118,7 +120,11 @@ func (b *boundDefault) value(ctx *sql.Context, c schema.Column, zone *time.Locat
 func (t *Table) defaultText(ctx *sql.Context, ordinal int) (text string, constant bool) {
 	column, stored := t.schema.Schema[ordinal], t.stored.Columns[t.stored.Visible[ordinal]]
 	if column.Default.IsLiteral() {
-		if value, err := column.Default.Expr.Eval(ctx, nil); err == nil && value != nil {
+		if value, err := column.Default.Expr.Eval(ctx, nil); err == nil && value != nil && stored.Type.Bit {
+			return fmt.Sprintf("b'%b'", value), true
+		} else if err == nil && value != nil && stored.Type.Places > 0 {
+			return fmt.Sprintf("%.*f", stored.Type.Places, max(min(sqlvalue.DoubleOf(nil, value), stored.Type.LargestFloat()), -stored.Type.LargestFloat())), true
+		} else if err == nil && value != nil {
 			if text, err := sqlexpr.ExactText(ctx, sqltype.Field(0, stored), sql.Row{value}); err == nil {
 				return text, true
 			}

@@ -41,7 +41,11 @@ func showCreate(ctx *sql.Context, n *plan.ShowCreateTable) (sql.RowIter, error) 
 		}
 	}
 	options += fmt.Sprintf(" DEFAULT CHARSET=%s COLLATE=%s", t.Collation().CharacterSet(), t.Collation()) + commentClause("=", t.stored.Comment)
-	text := fmt.Sprintf("CREATE TABLE %s (\n  %s\n) %s", sqlexpr.QuoteName(t.Name()), strings.Join(lines, ",\n  "), options)
+	kind := "TABLE"
+	if schema.IsTemporary(t.stored.Database) {
+		kind = "TEMPORARY TABLE"
+	}
+	text := fmt.Sprintf("CREATE %s %s (\n  %s\n) %s", kind, sqlexpr.QuoteName(t.Name()), strings.Join(lines, ",\n  "), options)
 	return sql.RowsToRowIter(sql.Row{t.Name(), text}), nil
 }
 
@@ -56,7 +60,11 @@ func (t *Table) columnDefinition(ctx *sql.Context, ordinal int) string {
 	c := t.stored.Columns[t.stored.Visible[ordinal]]
 	text := sqlexpr.QuoteName(c.Name) + " " + typeText(c.Type)
 	if (c.Type.Kind == schema.Text || c.Type.Kind == schema.Enum) && c.Type.Collation != t.stored.Collation {
-		text += " COLLATE " + sqltype.Collation(c.Type.Collation).Name()
+		collation := sqltype.Collation(c.Type.Collation)
+		if collation.CharacterSet() != t.Collation().CharacterSet() {
+			text += " CHARACTER SET " + collation.CharacterSet().Name()
+		}
+		text += " COLLATE " + collation.Name()
 	}
 	if g := c.Generated; g != nil {
 		text += " GENERATED ALWAYS AS (" + shownText(g.Expression) + ") " + generatedKind(g)
@@ -69,9 +77,11 @@ func (t *Table) columnDefinition(ctx *sql.Context, ordinal int) string {
 	}
 	if c.Default != "" {
 		value, constant := t.defaultText(ctx, ordinal)
-		if constant && !utf8.ValidString(value) {
+		switch {
+		case !constant || c.Type.Bit:
+		case !utf8.ValidString(value):
 			value = fmt.Sprintf("0x%X", value)
-		} else if constant {
+		default:
 			value = sqlexpr.QuoteText(value)
 		}
 		text += " DEFAULT " + value

@@ -9,7 +9,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
+	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/sql/session"
 )
 
 // description is what MySQL tells of a column, by the names that SHOW FULL COLUMNS and information_schema give it.
@@ -54,6 +56,10 @@ func (t *Table) describe(ctx *sql.Context, name string) description {
 	switch stored.Type.Kind {
 	case schema.Time:
 		d["type"], d["datetime_precision"] = "time"+digits, stored.Type.Scale
+	case schema.Float:
+		if d["type"] = typeText(stored.Type); stored.Type.Places > 0 {
+			d["numeric_precision"], d["numeric_scale"] = stored.Type.Digits, stored.Type.Places
+		}
 	case schema.Date:
 		d["datetime_precision"] = nil
 	case schema.Text, schema.Enum:
@@ -115,13 +121,27 @@ func amendTable(t *information_schema.InformationSchemaTable, describerIn func(s
 // amending marks the context in which the engine builds a SHOW that Builder is about to amend.
 type amending struct{}
 
-// show amends SHOW TABLE STATUS, SHOW CHARACTER SET and SHOW COLUMNS.
+// show amends SHOW TABLES, SHOW TABLE STATUS, SHOW CHARACTER SET and SHOW COLUMNS.
 func (b Builder) show(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
 	var describe describer
 	if status, ok := node.(*plan.ShowTableStatus); ok {
 		describe = func(ctx *sql.Context, row sql.Row) (description, error) {
 			found, _, err := status.Database().GetTableInsensitive(ctx, row[0].(string))
+			if _, isView := found.(*View); isView {
+				return describeView(nil), nil
+			}
 			return describeSize(ctx, found).withShards(found), err
+		}
+	}
+	if list, ok := node.(*plan.ShowTables); ok {
+		describe = func(ctx *sql.Context, row sql.Row) (description, error) {
+			defined, err := session.View(ctx)
+			if err != nil {
+				return nil, err
+			} else if _, isView := defined.FindView(catalog.Name{Database: list.Database().Name(), Table: row[0].(string)}); isView {
+				return describeView("VIEW"), nil
+			}
+			return nil, nil
 		}
 	}
 	if _, ok := node.(*plan.ShowCharset); ok {
@@ -129,9 +149,9 @@ func (b Builder) show(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter
 	}
 	if columns, ok := node.(*plan.ShowColumns); ok {
 		found, _ := tableNamed(columns.Child, "")
-		t, ours := found.(*Table)
-		if !ours {
-			return nil, nil
+		t, err := describable(ctx, found)
+		if t == nil {
+			return nil, err
 		}
 		describe = func(ctx *sql.Context, row sql.Row) (description, error) {
 			return t.describe(ctx, row[0].(string)), nil
@@ -159,7 +179,10 @@ func AmendInformationSchema() {
 		amendTable(t, func(catalog sql.Catalog) describer {
 			return func(ctx *sql.Context, row sql.Row) (description, error) {
 				found, _, _ := catalog.Table(ctx, row[1].(string), row[2].(string)) // one that may not be read has no size
-				if !wantsSizes(ctx) {
+				if _, isView := found.(*View); isView {
+					const viewType = 2 // among the values of that ENUM
+					return describeView(viewType), nil
+				} else if !wantsSizes(ctx) {
 					return unknownSize().withShards(found), nil
 				}
 				return describeSize(ctx, found).withShards(found), nil
@@ -177,7 +200,7 @@ func AmendInformationSchema() {
 			}
 			return amend(ctx, listed, t.TableSchema, func(ctx *sql.Context, row sql.Row) (description, error) {
 				found, _, err := catalog.Table(ctx, row[1].(string), row[2].(string))
-				if ours, ok := found.(*Table); ok {
+				if ours, _ := describable(ctx, found); ours != nil { // a view that fails has no rows here
 					return ours.describe(ctx, row[3].(string)), nil
 				}
 				return nil, err

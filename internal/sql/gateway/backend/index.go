@@ -36,7 +36,7 @@ type index struct {
 }
 
 func (i index) ID() string                                 { return i.stored.Name }
-func (i index) Database() string                           { return i.table.stored.Database }
+func (i index) Database() string                           { return i.table.stored.ShownDatabase() }
 func (i index) Table() string                              { return i.table.Name() }
 func (i index) IsUnique() bool                             { return i.stored.Unique }
 func (i index) Comment() string                            { return i.stored.Comment }

@@ -21,6 +21,9 @@ import (
 // Where it only reads its table, as in a subquery, it does see a later row that has replaced one which the table had at
 // the line. That row would otherwise seem to be gone, and NOT EXISTS would pick rows that no order of the two picks.
 // Other tables are read as they are.
+//
+// Of a later import with on_duplicate = 'update' it sees the updated rows, but not the inserted ones. That is harmless
+// only while it judges each row by itself, so it is refused if it reads its table a second time.
 
 // ErrLaterRow ends a write that cannot go on without those rows. To try again would not help.
 var ErrLaterRow = fault.New(fault.Conflict,
@@ -34,9 +37,9 @@ type hiding struct {
 }
 
 // HideLater takes all of a DELETE's or an UPDATE's references to tables, and those of them whose rows it changes.
-func HideLater(ctx *sql.Context, all, changed []*Table) {
+func HideLater(ctx *sql.Context, all, changed []*Table) error {
 	if !session.HidesLater(ctx) {
-		return
+		return nil
 	}
 	s := session.Of(ctx)
 	for _, t := range all {
@@ -44,11 +47,16 @@ func HideLater(ctx *sql.Context, all, changed []*Table) {
 		switch {
 		case !hasTickets || t.IsPast():
 		case slices.Contains(changed, t):
+			isSecond := func(other *Table) bool { return other != t && other.stored.ID == t.stored.ID && !other.IsPast() }
+			if t.stored.LastAmend > s.Line() && slices.ContainsFunc(all, isSecond) {
+				return ErrLaterRow
+			}
 			t.hiding = hiding{line: s.Line()}
 		case slices.ContainsFunc(changed, func(target *Table) bool { return target.stored.ID == t.stored.ID }):
 			t.hiding = hiding{line: s.Line(), then: s.AtLine()}
 		}
 	}
+	return nil
 }
 
 // wantTicket marks that column, if the reference hides later rows.

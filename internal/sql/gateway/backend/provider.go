@@ -24,6 +24,8 @@ const maxLayouts = 4096
 type Provider struct {
 	// AuthorizePast refuses a table of the past that the caller may not read.
 	AuthorizePast func(*sql.Context, *schema.Table) error
+	// ViewColumns returns those that a view has now.
+	ViewColumns func(*sql.Context, *schema.View) ([]schema.Column, error)
 
 	catalog   *catalog.Catalog
 	nodes     *parallel.Service

@@ -269,6 +269,9 @@ func (t *Table) nearest(ctx *sql.Context, position int, value any, typ sql.Type)
 
 // round gives a value that a type holds, such that it holds no other between the two.
 func round(ctx *sql.Context, stored schema.Type, value any) (_ bound, ok bool) {
+	if stored.Bit { // the engine would take a negative number for its bits
+		stored = schema.Type{Kind: schema.Int, Bits: 64, Unsigned: true}
+	}
 	var order sql.Type
 	switch stored.Kind {
 	case schema.Int, schema.Decimal:

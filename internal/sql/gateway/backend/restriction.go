@@ -118,7 +118,7 @@ func (s *Scan) ofColumn(ctx *sql.Context, position int, collation string, how re
 	case schema.Int, schema.Decimal, schema.Float:
 		ok = isExact(typ) || types.IsFloat(typ) || types.IsTextOnly(typ)
 	case schema.Text, schema.Binary: // equal bytes are equal under any collation, and equal texts under its old weights
-		ok = isText && (collation == stored.Weights() || isEquality && (collation == "" || collation == stored.Collation))
+		ok = isText && (collation == stored.Weights() || isEquality && (collation == "" || collation == schema.Twin(stored.Collation)))
 	case schema.Date, schema.DateTime, schema.Timestamp:
 		ok = types.IsTime(typ) || types.IsTextOnly(typ)
 	case schema.Year:

@@ -58,8 +58,17 @@ func (t *Table) isTimestamp(position int) bool {
 	return t.stored.Columns[position].Type.Kind == schema.Timestamp
 }
 
+// Stored is the catalog's record.
+func (t *Table) Stored() *schema.Table { return t.stored }
+
 // Scale returns how many digits of a second a column was declared with.
 func (t *Table) Scale(ordinal int) int { return t.stored.Columns[t.stored.Visible[ordinal]].Type.Scale }
+
+// Places is D of a FLOAT(M,D) or DOUBLE(M,D) column, and Digits is M. They are 0 for any other.
+func (t *Table) Places(ordinal int) (digits, places int) {
+	typ := &t.stored.Columns[t.stored.Visible[ordinal]].Type
+	return typ.Digits, typ.Places
+}
 
 // These describe the table to the engine.
 

@@ -1,5 +1,3 @@
-// Package membership decides who takes part in a shard's Raft group: when a
-// restarted replica may return, and how the group moves to other nodes. It does no I/O.
 package membership
 
 import (

@@ -42,7 +42,7 @@ type stream struct {
 	written atomic.Int64
 	whole   atomic.Pointer[File] // once all is written
 	grown   chan struct{}
-	landed  atomic.Bool // the peer has synced the file
+	landed  atomic.Pointer[time.Time] // when the peer had synced the file
 }
 
 // openStream starts to send the partial file, and later gives done the result. It returns nil if the peer is not worth trying.
@@ -63,7 +63,9 @@ func (s *Store) openStream(d *partialFile, peer placement.Node, done chan<- erro
 	d.readers.Go(func() {
 		defer st.cancel()
 		err := s.upload(st, way)
-		st.landed.Store(err == nil)
+		if err == nil {
+			st.landed.Store(new(time.Now()))
+		}
 		done <- err
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/yield"
+	"bulkhead/internal/cluster/placement"
 )
 
 // Writer makes one file on any node, and streams it to the shard's replicas meanwhile.
@@ -192,7 +193,7 @@ func (w *Writer) keepOnPeers() {
 	config := w.store.config
 	for wait.Sleep(w.ctx, config.Grace/4) {
 		for _, st := range w.streams {
-			if st.landed.Load() {
+			if st.landed.Load() != nil {
 				_, _ = secureFiles.Call(w.ctx, config.Client, st.peer.Addr, secureRequest{w.shard, []File{w.file}}) // at worst it is built again
 			}
 		}
@@ -201,6 +202,17 @@ func (w *Writer) keepOnPeers() {
 
 // File names the content. It is valid after Close.
 func (w *Writer) File() File { return w.file }
+
+// FirstCopy returns the peer that was the first to have all of the file. It is valid after Durable.
+func (w *Writer) FirstCopy() (peer placement.Node, found bool) {
+	var first time.Time
+	for _, st := range w.streams {
+		if at := st.landed.Load(); at != nil && (!found || at.Before(first)) {
+			peer, first, found = st.peer, *at, true
+		}
+	}
+	return peer, found
+}
 
 // Path is where the file can be read on this node, from Close until Durable returns.
 func (w *Writer) Path() string { return w.path }

@@ -1,0 +1,24 @@
+// Package replica runs a node's share of the shards' Raft groups. It knows
+// nothing of keys: commands go to a Machine, and may carry files.
+//
+// There is no central loop. Whoever brings a group an input steps it under the
+// group's lock, and queues the outputs for the transport, the log store's one
+// writer, and the group's own apply goroutine. None of those can block the others.
+//
+// # Reads
+//
+// An idle shard sends no heartbeats. Before it answers a read, a replica asks a majority who leads, so that it never
+// answers from stale data. Each timestamp says when that is needless, and no clock plays a part:
+//
+//   - Any replica skips it if it has asked since the last commit to that table and shard, and since the last revision
+//     of the catalog. The elected meta stamps every commit, so it knows.
+//   - A leader skips it if it has asked since any shard last got a new leader, and has applied its whole log. A new
+//     leader tells the elected meta (replica/tenure.go) before it logs anything.
+//
+// # Catching up
+//
+// A node that comes back is sent only what it missed, and any rebuilding of its replicas stops. It leads no shard and
+// gets no work until it has caught up. It gets whole shards instead if it missed over 256 MiB of statements on a shard,
+// 1 GiB in all, or if keeping the rest would take half of its peers' free space. On a disk that is short of room, it
+// takes them one at a time.
+package replica
