@@ -7,7 +7,7 @@ type Version int
 
 const (
 	// Newest is the version of a cluster that this binary founds.
-	Newest Version = 7
+	Newest Version = 8
 	// Oldest is the earliest version that this binary can behave as. It opens the data of
 	// all earlier ones, but raises them to Oldest, and so cannot run beside their binaries.
 	Oldest Version = 6

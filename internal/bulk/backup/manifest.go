@@ -94,7 +94,7 @@ type Chain struct {
 	// Files counts the parts of those that are incremental.
 	Files int64
 	// Began is when the Root was taken, in Unix seconds, or else the last that 0.7.0 added.
-	Began int64 `cbor:",omitempty" since:"7"`
+	Began int64 `cbor:",omitempty" since:"8"`
 	// Checked has all of them, oldest first, unless 0.6.0 wrote the record.
 	Checked []Checked `cbor:",omitempty"`
 }

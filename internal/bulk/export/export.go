@@ -32,9 +32,9 @@ type Spec struct {
 	Compression string
 	Where       *schema.Condition `cbor:",omitempty"`
 	// Profile is as in plan.Options.
-	Profile string `cbor:",omitempty" since:"7"`
+	Profile string `cbor:",omitempty" since:"8"`
 	// Past, unless nil, is the table and the snapshot of an AS OF.
-	Past *Past `cbor:",omitempty" since:"7"`
+	Past *Past `cbor:",omitempty" since:"8"`
 	// Token is a random number in the name of each file.
 	Token uint32
 }

@@ -48,7 +48,7 @@ func (s *Service) mayNeedNoRecord(i Import, record catalog.Job, options plan.Opt
 	isPattern := func(url string) bool { return i.Sent == nil && strings.ContainsAny(url, "*?") }
 	hasListing := options.Manifest || options.SkipLoaded || options.Dialect.Kind.IsLake() || slices.ContainsFunc(i.URLs, isPattern)
 	keepsNoPlace := i.Lender.Turn != "" && !i.Lender.Queued
-	if compat.Active() < 7 { // every job is refused
+	if compat.Active() < 8 { // every job is refused
 		return false
 	}
 	return record.MayJoinTick() && !i.Access.Detached && !hasListing && !keepsNoPlace && len(i.URLs) < readAheadFrom &&

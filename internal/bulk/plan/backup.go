@@ -14,7 +14,7 @@ type RestoreSpec struct {
 	// MayCreateDatabase is unset for a table whose user may not make the database that it goes into.
 	MayCreateDatabase bool
 	// KeepsDefiners is set if there are views, and the user may name their definers.
-	KeepsDefiners bool `cbor:",omitempty" since:"7"`
+	KeepsDefiners bool `cbor:",omitempty" since:"8"`
 }
 
 // RestoreRows reads the task's Slice of the backup at a URL.

@@ -34,7 +34,7 @@ type Drafted struct {
 	Rows, Dropped  verify.Digest
 	MaxID, NeedIDs uint64
 	// BadRows counts those that were saved with it.
-	BadRows int `cbor:",omitempty" since:"7"`
+	BadRows int `cbor:",omitempty" since:"8"`
 	// Edits are as in verify.Inherited.
 	Edits verify.Edits `cbor:",omitzero" since:"7"`
 }

@@ -248,7 +248,7 @@ type Place struct {
 	Code int    `cbor:",omitempty"`
 	Text string `cbor:",omitempty"`
 	// Stored is set if the Cause may quote a stored row.
-	Stored bool `cbor:",omitempty" since:"7"`
+	Stored bool `cbor:",omitempty" since:"8"`
 }
 
 // Where names the file and the line, or the row of a Parquet or Avro file.

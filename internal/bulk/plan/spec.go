@@ -121,11 +121,11 @@ type Options struct {
 	SkipLoaded bool `cbor:",omitempty"`
 	MarkLoaded bool `cbor:",omitempty"`
 	// Profile is the one of the nodes' AWS configuration by which the job reaches its store. Backups and restores have it too.
-	Profile string `cbor:",omitempty" since:"7"`
+	Profile string `cbor:",omitempty" since:"8"`
 	// ReusedNames says that a file with a loaded one's name and other content has other rows.
 	ReusedNames bool `cbor:",omitempty" since:"7"`
 	// Once is set by a pipeline. It refuses a file that the table has had, wherever its rows are now.
-	Once bool `cbor:",omitempty" since:"7"`
+	Once bool `cbor:",omitempty" since:"8"`
 
 	OnDuplicate  OnDuplicate `cbor:",omitempty"`
 	ReplaceWhere string      `cbor:",omitempty"`

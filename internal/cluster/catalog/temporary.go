@@ -15,7 +15,7 @@ import (
 // CreateTemporary is CreateTableFrom for a table in a new schema.TemporaryDatabase. It lasts until DropTemporary, or
 // until this node's process is gone. An error leaves none.
 func (c *Catalog) CreateTemporary(ctx context.Context, t *schema.Table, firstID uint64) (*schema.Table, error) {
-	if m, _ := c.Map(); m.Version < 7 {
+	if m, _ := c.Map(); m.Version < 8 {
 		return nil, fault.NotSupported("a temporary table before the upgrade is finished")
 	}
 	record := tables.Temporary{Database: t.Database}

@@ -44,7 +44,7 @@ type Table struct {
 	// LastSkip is the highest ticket of an import that has skipped stored rows: see package skips.
 	LastSkip mvcc.Timestamp `json:"last_skip,omitempty" since:"7"`
 	// LastAmend is the highest ticket of an import with on_duplicate = 'update'. The rows that it has updated lack that ticket.
-	LastAmend mvcc.Timestamp `json:"last_amend,omitempty" since:"7"`
+	LastAmend mvcc.Timestamp `json:"last_amend,omitempty" since:"8"`
 	// RestoredAt is when a dump created the table, in nanoseconds since 1970, or 0. A dump has no such history.
 	RestoredAt int64 `json:"restored_at,omitempty"`
 	// Removing is set while a job removes the rows that meet a condition. Nobody may write such a row meanwhile.

@@ -39,10 +39,10 @@ type Type struct {
 	// Boolean marks TINYINT(1), which some clients read as true or false.
 	Boolean bool `json:"boolean,omitempty"`
 	// Bit marks BIT, which is an unsigned Int of any width up to 64.
-	Bit bool `json:"bit,omitempty" since:"7"`
+	Bit bool `json:"bit,omitempty" since:"8"`
 	// Digits and Places are M and D of FLOAT(M,D) and DOUBLE(M,D), or both 0.
-	Digits int `json:"digits,omitempty" since:"7"`
-	Places int `json:"places,omitempty" since:"7"`
+	Digits int `json:"digits,omitempty" since:"8"`
+	Places int `json:"places,omitempty" since:"8"`
 	// Precision counts a Decimal's digits. Scale counts those after the point, for times too.
 	Precision int `json:"precision,omitempty"`
 	Scale     int `json:"scale,omitempty"`

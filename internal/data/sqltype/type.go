@@ -141,8 +141,8 @@ func CollationName(id sql.CollationID) (string, error) {
 	if id == sql.Collation_Default || id == sql.Collation_Unspecified {
 		return "", nil
 	}
-	if twin := schema.Twin(id.Name()); twin != id.Name() && compat.Active() < 7 {
-		return "", fault.New(fault.Unsupported, "the character set %s needs cluster version 7: run bulkhead upgrade finish first", id.CharacterSet())
+	if twin := schema.Twin(id.Name()); twin != id.Name() && compat.Active() < 8 {
+		return "", fault.New(fault.Unsupported, "the character set %s needs cluster version 8: run bulkhead upgrade finish first", id.CharacterSet())
 	} else if !codec.HasCollation(twin) {
 		return "", fault.New(fault.Unsupported, "the collation %s is not supported: use utf8mb4_0900_bin (the default), "+
 			"utf8mb4_0900_ai_ci, utf8mb4_bin, utf8mb4_general_ci or utf8mb4_unicode_ci", id.Name())

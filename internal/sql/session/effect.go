@@ -19,7 +19,7 @@ type Effect struct {
 // The write's start would not do: it may have waited for the very rows that it changed, and this node's clock is not the metas'.
 func (s *Session) TimeBeforeEffect(ctx context.Context) (_ time.Time, known bool) {
 	const patience = 2 * time.Second
-	if compat.Active() < 7 { // the metas may not know these calls
+	if compat.Active() < 8 { // the metas may not know these calls
 		return time.Time{}, false
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)

@@ -27,7 +27,7 @@ type Retirement struct {
 	// Fields has every index of the table.
 	Fields map[schema.IndexID]packed.RowField
 	// Reason says why those rows go. The shard keeps it with the primary index's part, and never reads it.
-	Reason []byte `cbor:",omitempty"`
+	Reason []byte `cbor:",omitempty" since:"8"`
 }
 
 // unpublished stands for the version of a load that has none yet. Every snapshot sees it.

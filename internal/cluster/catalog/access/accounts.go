@@ -24,7 +24,7 @@ type Access struct {
 	Locks    HeldLocks `cbor:",omitempty"`
 	Detached bool      `cbor:",omitempty"`
 	// Task is the standing task that has sent it, if one has.
-	Task Task `cbor:",omitzero" since:"7"`
+	Task Task `cbor:",omitzero" since:"8"`
 }
 
 // Task names a standing task.

@@ -30,7 +30,7 @@ type Settings struct {
 	// OpaqueETags lists the buckets whose ETags only look like MD5 sums, between commas. A * stands for all.
 	OpaqueETags string `cbor:",omitempty" since:"7"`
 	// These spell the values with which a session's variables of the same names begin.
-	MaxExecutionTime, LongQueryTime, SafeUpdates string `cbor:",omitempty" since:"7"`
+	MaxExecutionTime, LongQueryTime, SafeUpdates string `cbor:",omitempty" since:"8"`
 }
 
 // The defaults of the settings that the catalog itself uses.

@@ -65,7 +65,7 @@ type Job struct {
 	// Spec is what a coordinator needs to run the job. It goes when the job is settled.
 	Spec []byte
 	// Receipt, unless zero, is left by the write that publishes the job. It goes when the job is settled.
-	Receipt Receipt `cbor:",omitzero" since:"7"`
+	Receipt Receipt `cbor:",omitzero" since:"8"`
 
 	State JobState
 	// Epoch rises with every takeover. Only the current one can change the job.
@@ -106,7 +106,7 @@ type Job struct {
 	// Corrects marks a sharer that replaces or skips the stored rows which have its keys.
 	Corrects bool `cbor:",omitempty"`
 	// Amends marks one of those that keeps some of their columns.
-	Amends bool `cbor:",omitempty" since:"7"`
+	Amends bool `cbor:",omitempty" since:"8"`
 	// FreesEntries marks a backfill that may change unique values.
 	FreesEntries bool `cbor:",omitempty" since:"7"`
 	// Replaces marks an import with replace_where.
@@ -186,7 +186,7 @@ type Progress struct {
 	// Redoers counts the coordinators that have raised the Mark by redone work since Furthest last rose.
 	Redoers int `cbor:",omitempty"`
 	// Content, for a job with a Receipt, stands for the rows of its one file, if that has any.
-	Content [16]byte `cbor:",omitzero" since:"7"`
+	Content [16]byte `cbor:",omitzero" since:"8"`
 	// SlowedBy says which waits and which nodes have held the job's work up, if any have.
 	SlowedBy string `cbor:",omitempty"`
 }
@@ -275,7 +275,7 @@ type BadRow struct {
 	// Taken is set if the input's key that Cause names is also a stored row's.
 	Taken bool `cbor:",omitempty"`
 	// Text is the start of the row, as its file has it.
-	Text string `cbor:",omitempty" since:"7"`
+	Text string `cbor:",omitempty" since:"8"`
 }
 
 // Load is the job's, as the shards know it.

@@ -21,7 +21,7 @@ func rejectsKey(job uint64) string { return rejectsPrefix + kv.Number(job) }
 
 // Rejects is what is kept of an import that has bad rows.
 type Rejects struct {
-	ID                      uint64 `since:"7"`
+	ID                      uint64 `since:"8"`
 	Database, Table, Source string
 	User, Host, AccountID   string
 	Pipeline                string `cbor:",omitempty"`

@@ -40,7 +40,7 @@ type PastLoad struct {
 	// Joint is Joint.Jobs. They are undone together.
 	Joint []uint64 `cbor:",omitempty"`
 	// Under is the job whose record it is in, if that is another.
-	Under uint64 `cbor:",omitempty" since:"7"`
+	Under uint64 `cbor:",omitempty" since:"8"`
 }
 
 func (l PastLoad) key() string {
@@ -51,7 +51,7 @@ func (l PastLoad) key() string {
 // and the key has the highest. So the first key at or after a job's own is that of its record.
 type loadRecord struct {
 	PastLoad
-	Earlier []PastLoad `cbor:",omitempty" since:"7"`
+	Earlier []PastLoad `cbor:",omitempty" since:"8"`
 }
 
 func (r loadRecord) loads() []PastLoad { return append(slices.Clip(r.Earlier), r.PastLoad) }

@@ -21,8 +21,8 @@ type Moment struct {
 	UnknownAfter, UnknownUntil int64 `cbor:",omitempty"`
 }
 
-// LatestMoment returns the present time, with the timestamp that AS OF will find for it. Metas know it from cluster version 7 on.
+// LatestMoment returns the present time, with the timestamp that AS OF will find for it. Metas know it from cluster version 8 on.
 var LatestMoment = Method[struct{}, past.Moment]{"meta.latest-moment"}
 
-// FirstSeeing is past.FirstSeeing for the timestamp of a table's change, from a time on. Metas know it from cluster version 7 on.
+// FirstSeeing is past.FirstSeeing for the timestamp of a table's change, from a time on. Metas know it from cluster version 8 on.
 var FirstSeeing = Method[past.Moment, int64]{"meta.first-seeing"}

@@ -53,11 +53,11 @@ func checkFree(tx *kv.Tx, name order.Name) error {
 	return nil
 }
 
-// CreateView stores a view under a free name. A member of version 6 would take its record for a table's.
+// CreateView stores a view under a free name. An earlier release would take its record for a table's.
 func CreateView(tx *kv.Tx, v schema.View) error {
 	var version compat.Version
-	if tx.Get(topology.VersionKey, &version); version < 7 {
-		return fault.New(fault.Unsupported, "a view needs cluster version 7: run bulkhead upgrade finish first")
+	if tx.Get(topology.VersionKey, &version); version < 8 {
+		return fault.New(fault.Unsupported, "a view needs cluster version 8: run bulkhead upgrade finish first")
 	} else if err := checkFree(tx, NameOfView(&v)); err != nil {
 		return err
 	}

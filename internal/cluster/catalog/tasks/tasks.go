@@ -56,7 +56,7 @@ func nameKey(kind Kind, database, name string) string {
 // Task is the record of a standing task. It changes only with a statement or an owner, and never with the task's progress.
 type Task struct {
 	// ID is never used again. A task that is replaced keeps it.
-	ID             uint64 `since:"7"`
+	ID             uint64 `since:"8"`
 	Kind           Kind
 	Database, Name string
 	// Spec is its kind's definition. Text is what follows the name in the statement that would create it, unless the kind spells that.
