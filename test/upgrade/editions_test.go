@@ -15,7 +15,7 @@ import (
 
 func TestWhatTheLastReleaseDidNotRecordIsInDoubt(t *testing.T) {
 	t.Parallel()
-	c := &rolling{Cluster: testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Binary: testcluster.Release(t, lastRelease)}), t: t}
+	c := &rolling{Cluster: testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Binary: testcluster.Release(t, beforeOrigins)}), t: t}
 	db := c.DB(1)
 	run := func(statements ...string) (job string) {
 		t.Helper()

@@ -16,7 +16,7 @@ import (
 
 func TestTheLastReleasesRecordsOfFilesKeepCounting(t *testing.T) {
 	t.Parallel()
-	c := &rolling{Cluster: testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Binary: testcluster.Release(t, lastRelease)}), t: t}
+	c := &rolling{Cluster: testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Binary: testcluster.Release(t, beforeOrigins)}), t: t}
 	urls := map[int]string{}
 	for night := 1; night <= 3; night++ {
 		urls[night] = c.WriteFile(fmt.Sprint(night, ".csv"), fmt.Appendf(nil, "id,night\n%[1]d0,%[1]d\n%[1]d1,%[1]d\n", night))

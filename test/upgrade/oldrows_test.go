@@ -15,7 +15,7 @@ import (
 
 func TestACopyOfOldRowsMeetsTheirFileUnderAnotherName(t *testing.T) {
 	t.Parallel()
-	options := testcluster.Options{Nodes: 1, Shards: 2, Hooks: true, StagesFiles: true, Binary: testcluster.Release(t, lastRelease)}
+	options := testcluster.Options{Nodes: 1, Shards: 2, Hooks: true, StagesFiles: true, Binary: testcluster.Release(t, beforeOrigins)}
 	c := &rolling{Cluster: testcluster.Start(t, options), t: t}
 	var typed bytes.Buffer
 	require.NoError(t, parquet.Write(&typed, []struct {

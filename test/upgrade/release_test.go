@@ -10,12 +10,21 @@ import (
 	"bulkhead/test/testcluster"
 )
 
-const lastRelease = "40f03082"
+// beforeOrigins is 0.7.0, the last release whose rows do not know their loads.
+const beforeOrigins = "40f03082"
 
 // Reads and writes go on throughout. A job either ends as it would have, or fails whole with an error that says to try again.
-func TestTheLastReleaseIsUpgradedOneMemberAtATime(t *testing.T) {
+func TestTheLastReleasesAreUpgradedOneMemberAtATime(t *testing.T) {
 	t.Parallel()
-	old, this := testcluster.Release(t, lastRelease), testcluster.Binary(t)
+	for release, commit := range map[string]string{"0.7.0": beforeOrigins, "0.8.0": "6e1913a7"} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			upgradeOneMemberAtATime(t, testcluster.Release(t, commit), testcluster.Binary(t))
+		})
+	}
+}
+
+func upgradeOneMemberAtATime(t *testing.T, old, this string) {
 	c := &rolling{Cluster: testcluster.Start(t, testcluster.Options{Metas: 3, Shards: 3, Binary: old}), t: t}
 	var err error
 	c.db, err = c.Local.Target(c.Local.Nodes()...).Open()

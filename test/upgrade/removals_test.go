@@ -14,7 +14,7 @@ import (
 func TestTheLastReleasesRowsAreRemovedBesideALaterBatch(t *testing.T) {
 	t.Parallel()
 	const rows = 30_000
-	c := &rolling{Cluster: testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Binary: testcluster.Release(t, lastRelease)}), t: t}
+	c := &rolling{Cluster: testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Binary: testcluster.Release(t, beforeOrigins)}), t: t}
 	load := func(table string, firstID, count int) string {
 		text := []byte("id,night\n")
 		for id := firstID; id < firstID+count; id++ {

@@ -26,10 +26,13 @@
 //     variables, the sums of its file, an undo's count of columns, a lake's nested fields, and whether its input is an
 //     export or has a column list.
 //   - Version 7 (0.8.0): each row's origin, ticket and first key, which upgrade finish adds to every table. Jobs'
-//     tickets, the queue of those, and a condition's line. The ledger of files. Retirements. Views. The setting
+//     tickets, the queue of those, and a condition's line. The ledger of files. Retirements. The setting
 //     opaque_etag_buckets. In a plan: its origins and ticket, a lake's id, the ledger's verdict, and the new options of
-//     dialects. Imports that amend rows, and their drafts of partial rows. The databases of temporary tables.
-//     The global values of three session variables. BIT, FLOAT(M,D), and the collations of utf8mb3 and ascii.
+//     dialects.
+//   - Version 8 (0.9.0): views, standing tasks, and the databases of temporary tables. Imports that amend rows, and
+//     their drafts of partial rows. Imports' bad rows. A retirement's reason. The global values of three session
+//     variables. BIT, FLOAT(M,D), and the collations of utf8mb3 and ascii. In a plan: an object store's profile, and
+//     an export's past time.
 //
 // Version 5 adds:
 //

@@ -136,7 +136,9 @@ func (c *Coordinator) runWatched(ctx context.Context) error {
 func (c *Coordinator) run(ctx context.Context) (err error) {
 	// Planning compiles the user's expressions. A panic that ended this node would end each that took the job over.
 	defer goroutines.Recover("the job", &err)
-	if err := c.Job.CheckCurrent(); err != nil {
+	if err := c.Catalog.CheckUpgraded(ctx); errors.Is(err, fence.ErrUpgrading) {
+		return c.Job.AbortedByUpgrade()
+	} else if err != nil {
 		return err
 	}
 	return c.kinds.Resume(ctx, c)

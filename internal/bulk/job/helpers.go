@@ -24,6 +24,9 @@ const (
 )
 
 func (s *Service) enterShare(ctx context.Context, share loaded.Share) ([]loaded.Met, error) {
+	if err := s.Catalog.CheckUpgraded(ctx); err != nil {
+		return nil, err
+	}
 	return s.LedgerOf(share.Table).EnterShare(ctx, share)
 }
 

@@ -38,10 +38,20 @@ func New(runner *job.Service) *Service {
 	relayCall.Handle(runner.Server, s.relayStage)
 	linkCall.Handle(runner.Server, s.relayLink)
 	enterCall.Handle(runner.Server, s.enter)
-	loadCall.Handle(runner.Server, s.load)
+	loadCall.Handle(runner.Server, onceUpgraded(s, s.load))
 	fullCall.Handle(runner.Server, s.isFull)
-	stageCall.Handle(runner.Server, s.stage)
+	stageCall.Handle(runner.Server, onceUpgraded(s, s.stage))
 	return s
+}
+
+// onceUpgraded guards a call that an earlier release makes too, with a request that this one would misread.
+func onceUpgraded[Req, Resp any](s *Service, handle func(context.Context, Req) (Resp, error)) func(context.Context, Req) (Resp, error) {
+	return func(ctx context.Context, req Req) (resp Resp, _ error) {
+		if err := s.Catalog.CheckUpgraded(ctx); err != nil {
+			return resp, err
+		}
+		return handle(ctx, req)
+	}
 }
 
 // room is how many bytes of entries a tick takes.

@@ -70,7 +70,7 @@ type session struct {
 // inSession makes a handler that runs only while the request's job and epoch are current.
 func inSession[Req interface{ order() Order }, Resp any](w *Worker, handle func(*session, context.Context, Req) (Resp, error)) func(context.Context, Req) (Resp, error) {
 	return func(ctx context.Context, req Req) (resp Resp, err error) {
-		if err := w.Catalog.CheckUpgraded(ctx); err != nil { // the job is one of 0.7, and its coordinator then ends it
+		if err := w.Catalog.CheckUpgraded(ctx); err != nil { // the job is an earlier release's, and its coordinator then ends it
 			return resp, err
 		}
 		s := w.enter(req.order())

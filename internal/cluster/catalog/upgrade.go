@@ -72,12 +72,12 @@ func (c *Catalog) repeat(ctx context.Context, step func(*kv.Tx) (more bool, _ er
 	return err
 }
 
-// CheckUpgraded refuses work for jobs while a node of 0.7 may be their coordinator.
+// CheckUpgraded refuses work for jobs while a node of an earlier release may be their coordinator.
 func (c *Catalog) CheckUpgraded(ctx context.Context) error {
-	if compat.Active() >= 7 {
+	if compat.Active() >= fence.JobsFrom {
 		return nil
 	}
-	if err := c.hearOfVersion(ctx); err != nil || compat.Active() >= 7 {
+	if err := c.hearOfVersion(ctx); err != nil || compat.Active() >= fence.JobsFrom {
 		return err
 	}
 	return fence.ErrUpgrading

@@ -390,7 +390,7 @@ func release(tx *kv.Tx, job Job) {
 	if table.IsUnfinished() && !loading && !tx.Get(reservationKey(table.ID), nil) {
 		tables.NextGeneration(tx, table, schema.Abandon(table))
 		tx.Delete(TicketKey(drainTicket(table.ID)))
-	} else if table.IsUnfinished() && job.AdmitsLoads && job.CheckCurrent() == nil {
+	} else if table.IsUnfinished() && job.AdmitsLoads && !job.isOfFormerQueue() {
 		drain := newStep(tx, drainTicket(table.ID), job)
 		drain.Job, drain.What = 0, "removal of an unfinished index"
 		wait(tx, drain, job.Finished)

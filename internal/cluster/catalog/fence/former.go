@@ -11,28 +11,34 @@ import (
 	"bulkhead/internal/cluster/placement"
 )
 
-// Release 0.7 had another queue, under other keys. While its nodes may be running, this one takes no part in that: it
-// refuses whatever needs a ticket, and only ends their jobs and turns.
+// Earlier releases run jobs by other rules. While their nodes may be running, this one refuses jobs and schema changes,
+// and only ends theirs. Release 0.7 also had another queue, under other keys.
 
 const formerTicketPrefix = "w/ticket/"
 
 // ErrUpgrading refuses a job or a schema change.
 var ErrUpgrading error = fault.New(fault.LockWait, "jobs and schema changes cannot run during this upgrade: try again after `bulkhead upgrade finish`")
 
-// checkUpgraded refuses what needs a ticket until the upgrade is finished.
+// JobsFrom is the first cluster version under which this release runs jobs.
+const JobsFrom compat.Version = 8
+
+// checkUpgraded refuses a job or a schema change until the upgrade is finished.
 func checkUpgraded() error {
-	if compat.Active() < 7 {
+	if compat.Active() < JobsFrom {
 		return ErrUpgrading
 	}
 	return nil
 }
 
-// CheckCurrent is the error with which a job of 0.7 ends once it has reached a later release, and nil for any other.
-func (j *Job) CheckCurrent() error {
-	if j.Ticket == 0 {
-		return fault.New(fault.Unavailable, "job %d was aborted by an upgrade, and has changed nothing: try again after `bulkhead upgrade finish`", j.ID)
-	}
-	return nil
+// hasFormerQueue reports whether the cluster's tickets are still those of 0.7.
+func hasFormerQueue() bool { return compat.Active() < 7 }
+
+// isOfFormerQueue reports whether 0.7 has accepted the job.
+func (j *Job) isOfFormerQueue() bool { return j.Ticket == 0 }
+
+// AbortedByUpgrade is the error with which an earlier release's job ends once it has reached this one.
+func (j *Job) AbortedByUpgrade() error {
+	return fault.New(fault.Unavailable, "job %d was aborted by an upgrade, and has changed nothing: try again after `bulkhead upgrade finish`", j.ID)
 }
 
 // formerStatement is the part of a job's record that 0.7 had for the place of a DELETE or an UPDATE.
@@ -43,7 +49,7 @@ type formerStatement struct {
 
 // DropFormerTickets is DropTicket for the statements of 0.7 whose leases have lapsed. One may have frozen a table.
 func DropFormerTickets(tx *kv.Tx, members *placement.Map) {
-	if checkUpgraded() != nil {
+	if hasFormerQueue() {
 		dropFormerTickets(tx, func(lease topology.Lease) bool { return lease.Lapsed(members) })
 	}
 }
@@ -67,16 +73,16 @@ func dropFormerTickets(tx *kv.Tx, picks func(topology.Lease) bool) (dropped int)
 	return dropped
 }
 
-// EndFormerJobs fails a running job of 0.7 or, once there is none, drops what is left of its queue.
-// The caller repeats it until it returns false. It writes only what 0.7 can read.
+// EndFormerJobs is for a cluster from before JobsFrom. It fails a running job or, once there is none, drops what is
+// left of 0.7's queue. The caller repeats it until it returns false. It writes only what the jobs' release can read.
 func EndFormerJobs(tx *kv.Tx, now time.Time) (more bool) {
 	for _, entry := range tx.Scan(activePrefix) {
 		var listed Job
 		tx.Decode(entry, &listed)
-		if cause := listed.CheckCurrent(); cause != nil && !listed.Ended() {
+		if !listed.Ended() {
 			job, _ := activeJob(tx, listed.ID)
 			addReport(tx, &job)
-			fail(tx, job, cause, now)
+			fail(tx, job, job.AbortedByUpgrade(), now)
 			return true
 		}
 	}

@@ -30,7 +30,7 @@ func fail(tx *kv.Tx, job Job, cause error, now time.Time) {
 }
 
 func (j Job) deservesHeir(tx *kv.Tx) bool {
-	if !j.ReservesTable() || j.Build == nil || j.Build.Took < longBuild || j.Build.Step.Kind == Search || j.CheckCurrent() != nil {
+	if !j.ReservesTable() || j.Build == nil || j.Build.Took < longBuild || j.Build.Step.Kind == Search || checkUpgraded() != nil {
 		return false
 	}
 	if j.isBackfill(tx) { // an UPDATE that has failed must never take effect

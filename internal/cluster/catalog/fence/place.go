@@ -49,8 +49,8 @@ func (p Place) enter(tx *kv.Tx, ticket *order.Ticket) {
 // Join gives a write its place until Leave, and returns the number of that. It is 0 during an upgrade from 0.7, when
 // writes go on and no job can come.
 func Join(tx *kv.Tx, r Request, p Place) (mvcc.Timestamp, error) {
-	if checkUpgraded() != nil {
-		return 0, nil //nolint:nilerr // the write needs no place
+	if hasFormerQueue() {
+		return 0, nil
 	}
 	ticket, err := r.ticket(tx, "", string(p.Kind), p.Names())
 	if err != nil {
@@ -69,7 +69,7 @@ func Join(tx *kv.Tx, r Request, p Place) (mvcc.Timestamp, error) {
 
 // CheckPlace is ErrLostPlace once the ticket of a statement that has joined has lapsed.
 func CheckPlace(tx *kv.Tx, turn Turn) error {
-	if checkUpgraded() == nil && !tx.Get(TicketKey(string(turn)), nil) {
+	if !hasFormerQueue() && !tx.Get(TicketKey(string(turn)), nil) {
 		return ErrLostPlace
 	}
 	return nil

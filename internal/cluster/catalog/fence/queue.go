@@ -131,7 +131,7 @@ func (j Job) dropTickets(tx *kv.Tx) {
 	if j.AdmitsLoads {
 		tx.Delete(TicketKey(stepTicket(j.ID)))
 	}
-	if j.CheckCurrent() != nil {
+	if j.isOfFormerQueue() {
 		tx.Delete(formerTicketPrefix + jobTicket(j.ID))
 	}
 }

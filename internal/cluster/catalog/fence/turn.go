@@ -38,7 +38,7 @@ func (r Request) ticket(tx *kv.Tx, role order.Role, what string, names []order.N
 	if _, left := receipts.Find(tx, string(r.Turn)); left || r.Queued { // a receipt expires
 		return nil, ErrLostPlace
 	}
-	if err := checkUpgraded(); err != nil {
+	if err := checkUpgraded(); err != nil && role != "" { // writes, which join with no role, go on
 		return nil, err
 	}
 	ticket := &order.Ticket{ID: string(r.Turn), Number: order.Last, Names: names, Role: role, Lease: r.Lease, What: what, Since: r.Since}

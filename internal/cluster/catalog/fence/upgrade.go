@@ -9,17 +9,17 @@ import (
 	"bulkhead/internal/cluster/catalog/topology"
 )
 
-// RaiseVersion is one step of an upgrade's finish, which the caller repeats until it returns false. The jobs of 0.7 end
+// RaiseVersion is one step of an upgrade's finish, which the caller repeats until it returns false. Earlier releases' jobs end
 // first, but only once all members run the new release. metas is as in topology.NextVersion.
 func RaiseVersion(tx *kv.Tx, metas map[string]compat.Version, now time.Time) (more bool, _ error) {
 	from, to, err := topology.NextVersion(tx, metas)
 	if err != nil || from == to {
 		return false, err
 	}
+	if from < JobsFrom && EndFormerJobs(tx, now) {
+		return true, nil
+	}
 	if from < 7 {
-		if EndFormerJobs(tx, now) {
-			return true, nil
-		}
 		tables.BeginConverting(tx)
 	}
 	topology.SetVersion(tx, to)
