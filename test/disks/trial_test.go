@@ -19,6 +19,7 @@ import (
 	"bulkhead/test/faults/check"
 	"bulkhead/test/faults/history"
 	"bulkhead/test/faults/workload"
+	"bulkhead/test/margin"
 	"bulkhead/test/testcluster"
 )
 
@@ -102,7 +103,10 @@ func (c *cluster) try(test *testing.T, s scenario) (job, whole check.Recovery) {
 	t.awaitService()
 	stop()
 
-	job, _ = check.Recover(t.judge(t.round), fault) // without one, the checker has complained
+	h := t.judge(t.round)
+	took, limit := check.Nearest(h)
+	margin.Note(test, took.Seconds(), limit.Seconds(), "s")
+	job, _ = check.Recover(h, fault) // without one, the checker has complained
 	whole.Job = job.Job
 	test.Logf("the job %s after %v; whole after %v. %s", job.Job.State, job.Took, whole.Took, job.Job.Error)
 	if c.previous != nil {

@@ -22,6 +22,7 @@ import (
 	"bulkhead/test/faults/check"
 	"bulkhead/test/faults/history"
 	"bulkhead/test/faults/workload"
+	"bulkhead/test/margin"
 	"bulkhead/test/testcluster"
 )
 
@@ -90,6 +91,8 @@ func (c *cluster) try(test *testing.T, s scenario) *check.Recovery {
 	stop()
 
 	h := judge(test, t.round)
+	took, limit := check.Nearest(h)
+	margin.Note(test, took.Seconds(), limit.Seconds(), "s")
 	if c.previous != nil {
 		judge(test, c.previous)
 		require.NoError(test, c.previous.Drop(ctx))

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/deadline"
+	"bulkhead/test/margin"
 	"bulkhead/test/testcluster"
 )
 
@@ -81,7 +82,7 @@ func TestABusyClusterRecoversFromOneFaultAfterAnother(t *testing.T) {
 	require.Equal(t, sent.Load(), confirmed.Load())
 	require.NotContains(t, f.columnOf("SHOW IMPORT JOBS", "state"), "running")
 	for _, node := range survivors {
-		require.Less(t, f.PeakMemory(f.Node(node).Name), 400<<20, "node %d", node)
+		margin.Below(t, float64(f.PeakMemory(f.Node(node).Name))/(1<<20), 400, "MiB", "node %d", node)
 	}
 	f.rows = append(f.rows, fresh...)
 	f.requireLoaded()

@@ -19,5 +19,5 @@ func TestARestoresPartsWithLongRowsTakeTurns(t *testing.T) {
 	w.do("SET GLOBAL bulk_workers = 32")
 	w.do("RESTORE TABLE t AS again FROM 'file://backup'")
 	require.Equal(t, rows*5*mebibyte, w.number("SELECT SUM(LENGTH(s)) FROM again"))
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }

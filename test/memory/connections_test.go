@@ -33,8 +33,7 @@ func TestAllTheConnectionsThatANodeAllowsCanSendAtOnce(t *testing.T) {
 	}
 	require.NoError(t, clients.Wait())
 	require.Equal(t, 2*rounds*len(conns), w.number("SELECT COUNT(*) FROM t"))
-	t.Log(w.peak())
-	require.Less(t, w.peak(), float64(mebibytes))
+	w.requirePeakBelow(mebibytes)
 }
 
 func TestAFullQueueOfJobsLeavesMemoryToRunThem(t *testing.T) {
@@ -54,6 +53,6 @@ func TestAFullQueueOfJobsLeavesMemoryToRunThem(t *testing.T) {
 		_, err = w.dbs[0].ExecContext(w.ctx, batch)
 	}
 	require.ErrorContains(t, err, "unfinished jobs")
-	t.Log(w.peak(), err)
-	require.Less(t, w.peak(), float64(mebibytes-toRunThem))
+	t.Log(err)
+	w.requirePeakBelow(mebibytes - toRunThem)
 }

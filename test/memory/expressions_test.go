@@ -59,7 +59,7 @@ func TestShortStatementsThatMakeManyLongValues(t *testing.T) {
 			w.do(test.setup)
 			w.do("PREPARE p FROM 'SELECT 1 IN (" + strings.ReplaceAll(mentions, "@v", "?") + ")'")
 			_, err := w.dbs[0].ExecContext(w.ctx, strings.Replace(test.statement, "'FILE'", "'"+w.WriteFile("one.csv", []byte("id\n1\n"))+"'", 1))
-			require.Less(t, w.peak(), 256.0)
+			w.requirePeakBelow(256)
 			if test.refusal == "" {
 				require.NoError(t, err)
 			} else {

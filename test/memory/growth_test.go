@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/margin"
 	"bulkhead/test/testcluster"
 )
 
@@ -34,7 +35,7 @@ func TestWhatGrowsWithAStatementsRowsIsCounted(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, 20_000, groups)
 		}
-		require.Less(t, w.peak(), 256.0, aggregate)
+		w.requirePeakBelow(256, aggregate)
 	}
 }
 
@@ -48,7 +49,7 @@ func TestAnOrderedGroupConcatKeepsOnlyWhatItShows(t *testing.T) {
 	var got string
 	require.NoError(t, w.dbs[0].QueryRowContext(w.ctx, "SELECT GROUP_CONCAT(id ORDER BY RPAD(LPAD(id, 6, '0'), 30000, 'x') DESC) FROM t").Scan(&got))
 	require.Equal(t, strings.Join(want, ",")[:1024], got)
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }
 
 func TestOnlyTheFirstWarningsAreKept(t *testing.T) {
@@ -104,8 +105,7 @@ func TestANodeCatchesUpWithCollectionsWithinItsMemory(t *testing.T) {
 	w.Restart("node-3")
 	time.Sleep(10 * time.Second)
 	require.Equal(t, shards*rowsEach/40, w.number("SELECT SUM(n) FROM t"))
-	t.Log("peak MiB:", w.peakOf(w.Node(3)))
-	require.Less(t, w.peakOf(w.Node(3)), 256.0)
+	margin.Below(t, w.peakOf(w.Node(3)), 256, "MiB")
 }
 
 // The groups take most of the memory before the sort has its first row.
@@ -131,5 +131,5 @@ func TestAnInsertOfGroupsDoesNotWaitForItsOwnWrites(t *testing.T) {
 	const groups = " INTO summary SELECT id, COUNT(*) FROM t GROUP BY id, id + 1"
 	w.isTooLarge(w.ctx, "INSERT IGNORE"+groups) // which cannot be a job
 	w.do("INSERT" + groups)
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }

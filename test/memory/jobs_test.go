@@ -27,7 +27,7 @@ func TestJobsOnLongDefaultsStayWithinTheMemory(t *testing.T) {
 		"IMPORT INTO copied (id) FROM TABLE t WITH ignore_unknown_columns",
 	} {
 		w.do(job)
-		require.Less(t, w.peak(), 256.0, job)
+		w.requirePeakBelow(256, job)
 	}
 	require.Equal(t, rows*2/3, w.number("SELECT COUNT(*) FROM t WHERE id % 3 <> 1"))
 	require.Equal(t, rows*2/3, w.number("SELECT COUNT(*) FROM t"))
@@ -49,7 +49,7 @@ func TestTheMostBadRowsStayWithinTheMemory(t *testing.T) {
 	}
 	w.WriteFile("bad.csv", []byte("id,status\n"+strings.Repeat("1,unknown\n", 20_000_000)))
 	require.ErrorContains(t, load("bad.csv"), "one more bad row than max_bad_rows")
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 
 	csv := []byte("id,status\n")
 	for id := range most {
@@ -70,7 +70,7 @@ func TestTheMostBadRowsStayWithinTheMemory(t *testing.T) {
 	}
 	require.NoError(t, listed.Err())
 	require.Equal(t, most, n)
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }
 
 func TestLongRowsOfOverlappingNightsAreHeldOneAtATime(t *testing.T) {
@@ -80,5 +80,5 @@ func TestLongRowsOfOverlappingNightsAreHeldOneAtATime(t *testing.T) {
 		w.do("IMPORT INTO t FROM '" + w.WriteFile(fmt.Sprint(night, ".csv"), csv) + "'")
 	}
 	require.Equal(t, 32*6*mebibyte, w.number("SELECT SUM(LENGTH(s)) FROM t"))
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }

@@ -28,5 +28,5 @@ func TestAJoinOnTooManyGroupsDoesNotWaitForItsOwnTable(t *testing.T) {
 	const join = " FROM keyed a LEFT JOIN (SELECT s FROM keyed GROUP BY s) g ON a.s = g.s"
 	w.isTooLarge(ctx, "SELECT COUNT(RAND())"+join) // which keeps the join on the client's node
 	require.Equal(t, 200_000, w.number("SELECT COUNT(g.s)"+join))
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }

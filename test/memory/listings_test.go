@@ -23,5 +23,5 @@ func TestManyClientsListColumnsInTurn(t *testing.T) {
 		})
 	}
 	require.NoError(t, clients.Wait())
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/app/local"
+	"bulkhead/test/margin"
 	"bulkhead/test/testcluster"
 )
 
@@ -65,6 +66,11 @@ func (w *workload) peak() (peak float64) {
 		peak = max(peak, w.peakOf(node))
 	}
 	return peak
+}
+
+func (w *workload) requirePeakBelow(mebibytes int, message ...any) {
+	w.Helper()
+	margin.Below(w.TB, w.peak(), float64(mebibytes), "MiB", message...)
 }
 
 func (w *workload) peakOf(node *local.Member) float64 {
@@ -270,7 +276,7 @@ func TestLongRowsStayWithinMemory(t *testing.T) {
 	w.fillLong(6, 6)
 	w.read(12, 6, "SELECT n, s, u FROM t ORDER BY n")
 	require.Zero(t, w.refused.Load())
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }
 
 // One node is the coordinator, the worker and the ledger's store. Eight rows fill a file's sample.
@@ -278,7 +284,7 @@ func TestManyFilesStayWithinMemory(t *testing.T) {
 	w := startWith(t, 200, 1, 4)
 	w.importFiles(50_000, 8)
 	require.Zero(t, w.refused.Load())
-	require.Less(t, w.peak(), 200.0)
+	w.requirePeakBelow(200)
 }
 
 func TestRowsTooLongForTheNodesAreRefusedAndCanBeDeleted(t *testing.T) {
@@ -294,7 +300,7 @@ func TestRowsTooLongForTheNodesAreRefusedAndCanBeDeleted(t *testing.T) {
 	w.do("DELETE FROM t WHERE id < 2") // as a job
 	require.Equal(t, 2, w.number("SELECT ROW_COUNT()"))
 	require.Equal(t, 15*mebibyte, w.number("SELECT SUM(LENGTH(s)) FROM t"))
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }
 
 // BenchmarkPeak reports the largest node's peak, and how many clients were refused. Run it with -benchtime 1x.

@@ -46,7 +46,7 @@ func TestADumpsInsertOfShortRowsFits(t *testing.T) {
 			require.Equal(t, rows, w.number("SELECT ROW_COUNT()"))
 			require.Equal(t, rows, w.number("SELECT COUNT(*) FROM r"))
 			require.Equal(t, rows-1, w.number("SELECT MAX(id) FROM r"))
-			require.Less(t, w.peak(), float64(c.mebibytes))
+			w.requirePeakBelow(c.mebibytes)
 		})
 	}
 }
@@ -75,7 +75,7 @@ func TestTheLongestRowRestoresWithEveryByteEscaped(t *testing.T) {
 		length := mebibytes*mebibyte/40 - 100
 		w.do("INSERT INTO t VALUES (1,0,_binary '" + strings.Repeat(`\0`, length) + "',NULL)")
 		require.Equal(t, length, w.number("SELECT LENGTH(s) FROM t"))
-		require.Less(t, w.peak(), float64(mebibytes))
+		w.requirePeakBelow(mebibytes)
 	}
 }
 
@@ -84,7 +84,7 @@ func TestADumpReadsWhatLargerNodesImported(t *testing.T) {
 	w.fillLongest(3)
 	w.read(1, 3, "SELECT /*!40001 SQL_NO_CACHE */ id, s, u FROM t ORDER BY id")
 	require.Zero(t, w.refused.Load())
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }
 
 func TestALongDocumentIsDumpedAndRestored(t *testing.T) {
@@ -103,7 +103,7 @@ func TestALongDocumentIsDumpedAndRestored(t *testing.T) {
 	}
 	require.NoError(t, rows.Err())
 	require.Equal(t, 2, id)
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }
 
 func TestAnImportTakesNoRowThatWouldNotRestore(t *testing.T) {

@@ -48,7 +48,7 @@ func TestLongValuesAreCounted(t *testing.T) {
 			for i := 0; err == nil && i < len(statements); i++ {
 				_, err = w.dbs[0].ExecContext(w.ctx, statements[i])
 			}
-			require.Less(t, w.peak(), 256.0)
+			w.requirePeakBelow(256)
 			require.EqualValues(t, 1038, testcluster.ErrorCode(err), err)
 		})
 	}
@@ -115,14 +115,14 @@ func TestLongStatementsWaitBeforeTheyAreRead(t *testing.T) {
 		assert.Equal(t, len(long), length, err)
 		return err
 	})
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }
 
 func TestAStatementOfTooManyValuesIsRefusedUnparsed(t *testing.T) {
 	w := startWith(t, 256, 1, 1)
 	for _, statement := range []string{"INSERT INTO t VALUES " + listOf(300_000, "(%d,1,1,1)"), "SELECT * FROM t WHERE id IN (" + listOf(700_000, "%d") + ")"} {
 		_, err := w.dbs[0].ExecContext(w.ctx, statement)
-		require.Less(t, w.peak(), 256.0)
+		w.requirePeakBelow(256)
 		require.EqualValues(t, 1038, testcluster.ErrorCode(err), err)
 	}
 }
@@ -140,7 +140,7 @@ func TestTheNodesGroupsAreMergedAFewAtATime(t *testing.T) {
 	for range 3 {
 		require.Equal(t, groups, w.number(query))
 	}
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }
 
 func TestAQueryOfALongDocumentStaysWithinMemory(t *testing.T) {
@@ -193,7 +193,7 @@ func TestAQueryOfALongDocumentStaysWithinMemory(t *testing.T) {
 	group.Wait()
 	w.do("DELETE FROM j WHERE id = 1")
 	require.Equal(t, 2, w.number("SELECT COUNT(*) FROM j"))
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }
 
 func TestADocumentThatIsTooLongToParseStillPassesThrough(t *testing.T) {
@@ -220,7 +220,7 @@ func TestADocumentThatIsTooLongToParseStillPassesThrough(t *testing.T) {
 	}
 	w.do("UPDATE j SET v = '[1]' WHERE id = 1")
 	require.Equal(t, 1, w.number("SELECT JSON_LENGTH(v) FROM j WHERE id = 1"))
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }
 
 func TestAnUpsertOverwritesADocumentThatIsTooLongToParse(t *testing.T) {
@@ -260,7 +260,7 @@ func TestAnUpsertOverwritesADocumentThatIsTooLongToParse(t *testing.T) {
 		_, err := w.dbs[0].ExecContext(w.ctx, strings.Replace(looks, "LONG", long, 1))
 		assert.ErrorContains(t, err, "Error 1038", looks)
 	}
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }
 
 func TestADocumentThatCouldJustBeParsedPassesThroughToo(t *testing.T) {
@@ -291,7 +291,7 @@ func TestALongDocumentIsCopiedByInsertSelect(t *testing.T) {
 	}
 	_, err := w.dbs[0].ExecContext(w.ctx, "INSERT INTO k (id, s) SELECT 9, v FROM j WHERE id = 1")
 	require.ErrorContains(t, err, "1038", "to make text of it is to parse it")
-	require.Less(t, w.peak(), 256.0)
+	w.requirePeakBelow(256)
 }
 
 func TestARowWithSuchADocumentAndNoKeyCanBeWritten(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/margin"
 	"bulkhead/test/testcluster"
 )
 
@@ -26,9 +27,9 @@ func tenfold(t *testing.T, size int, prepare func(*workload), work func(w *workl
 	first := w.peak()
 	refused := work(w, 10*size)
 	t.Logf("peak MiB: %.0f, then %.0f; refused: %t", first, w.peak(), refused)
-	require.Less(t, w.peak(), float64(mebibytes))
+	w.requirePeakBelow(mebibytes)
 	if !refused {
-		require.Less(t, w.peak(), first+garbage)
+		margin.Below(t, w.peak(), first+garbage, "MiB")
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/app/console"
+	"bulkhead/test/margin"
 )
 
 // stackBytes is what the node's goroutines take once they have shrunk, which they do by half in each collection.
@@ -45,6 +46,5 @@ func TestAJobThatWaitsKeepsLittleOnItsStacks(t *testing.T) {
 		w.do(removal)
 	}
 	each := (w.stackBytes() - before) / jobs
-	t.Log(each)
-	require.Less(t, each, mostEach)
+	margin.Below(t, float64(each), mostEach, "bytes")
 }

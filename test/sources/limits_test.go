@@ -4,15 +4,13 @@ import (
 	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"regexp"
 	"runtime"
-	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/margin"
 	"bulkhead/test/testcluster"
 )
 
@@ -79,11 +77,9 @@ func requirePeaksBelow(t *testing.T, cluster *testcluster.Cluster, budget int) {
 	if runtime.GOOS != "linux" {
 		t.Skip("reads a process's peak memory from /proc")
 	}
-	for node := 1; node <= 3; node++ {
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", cluster.Node(node).PID))
-		require.NoError(t, err)
-		peak, err := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+) kB`).FindSubmatch(status)[1]))
-		require.NoError(t, err)
-		require.Less(t, peak<<10, budget, "node %d", node)
+	peak := 0
+	for _, node := range cluster.Local.Nodes() {
+		peak = max(peak, cluster.PeakMemory(node.Name))
 	}
+	margin.Below(t, float64(peak)/(1<<20), float64(budget)/(1<<20), "MiB")
 }

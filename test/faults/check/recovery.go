@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -83,9 +84,15 @@ func (c *checker) undisturbed() (took time.Duration) {
 	return took
 }
 
+func (c *checker) recoveryLimit(f history.Fault) time.Duration {
+	if f.Bearable {
+		return min(DelayAtMost+c.undisturbed(), EndWithin)
+	}
+	return EndWithin
+}
+
 // recovery times the jobs that faults hit.
 func (c *checker) recovery() {
-	undisturbed := c.undisturbed()
 	for _, f := range c.Faults {
 		if f.Job == 0 {
 			continue
@@ -97,8 +104,8 @@ func (c *checker) recovery() {
 			continue
 		case f.Bearable && !c.asWithoutFault(r.Job):
 			c.broken(JobsEnd, "job %d should have survived %s at %v, but %s: %s", f.Job, f.Kind, f.Start, r.Job.State, r.Job.Error)
-		case r.Took > EndWithin || f.Bearable && r.Took > DelayAtMost+undisturbed:
-			c.broken(JobsEnd, "job %d took %v after %s at %v; a whole import takes %v", f.Job, r.Took, f.Kind, f.Start, undisturbed)
+		case r.Took > c.recoveryLimit(f):
+			c.broken(JobsEnd, "job %d took %v after %s at %v; a whole import takes %v", f.Job, r.Took, f.Kind, f.Start, c.undisturbed())
 		}
 		ran := max(f.Start, LastRunning(c.History, f.Job))
 		if !slices.ContainsFunc(ops(c.History, history.Migrate, history.OK), func(op history.Op) bool {
@@ -129,6 +136,23 @@ func (c *checker) survival() {
 			c.broken(JobsEnd, "job %d, on another table, is %s: %s", job.ID, job.State, job.Error)
 		}
 	}
+	for _, r := range c.runs() {
+		if r.took > r.limit {
+			c.broken(JobsEnd, "job %d waited for no other from %v on, and ran for %v more", r.job, r.from, r.took)
+		}
+	}
+}
+
+// run is the time that a job took, and the time that it may take.
+type run struct {
+	job         int64
+	from        history.Time
+	took, limit time.Duration
+}
+
+// runs times the jobs that no fault was aimed at.
+func (c *checker) runs() (runs []run) {
+	all := lives(c.History)
 	for id, l := range all {
 		if slices.ContainsFunc(c.Faults, func(f history.Fault) bool { return f.Job == id }) {
 			continue // it may have been held for its fault, from which recovery times it
@@ -143,10 +167,23 @@ func (c *checker) survival() {
 		if len(c.majoritiesLost(from, l.ran)) > 0 {
 			limit = EndWithin
 		}
-		if took := l.ran.Sub(from); took > limit {
-			c.broken(JobsEnd, "job %d waited for no other from %v on, and ran for %v more", id, from, took)
+		runs = append(runs, run{id, from, l.ran.Sub(from), limit})
+	}
+	return runs
+}
+
+// Nearest returns the time of the job that came nearest to its limit, and that limit.
+func Nearest(h *history.History) (took, limit time.Duration) {
+	c := &checker{History: h}
+	runs := append(c.runs(), run{limit: EndWithin})
+	for _, f := range h.Faults {
+		if r, recovered := Recover(h, f); recovered {
+			runs = append(runs, run{f.Job, f.Start, r.Took, c.recoveryLimit(f)})
 		}
 	}
+	share := func(r run) float64 { return r.took.Seconds() / r.limit.Seconds() }
+	nearest := slices.MaxFunc(runs, func(a, b run) int { return cmp.Compare(share(a), share(b)) })
+	return nearest.took, nearest.limit
 }
 
 // unlistedAt returns the latest time at which a job surely did not exist.
