@@ -37,13 +37,11 @@ type housekeeper struct {
 	// ticks is the stored clock, and began is its Elapsed time at the start of this term. The first round reads them.
 	ticks past.Clock
 	began time.Duration
-	// labelsTrimmedAt is an Elapsed time.
-	labelsTrimmedAt time.Duration
 	// pastTrimmedAt is the Elapsed time at which this term last trimmed the log of the past, or 0.
 	pastTrimmedAt time.Duration
-	// rejectsTrimmedAt is the like for imports' bad rows.
-	rejectsTrimmedAt time.Duration
-	wasShort         bool
+	// rejectsTrimmedAt and labelsTrimmedAt are the like for imports' bad rows and labels.
+	rejectsTrimmedAt, labelsTrimmedAt time.Duration
+	wasShort                          bool
 }
 
 func (h *housekeeper) elapsed() time.Duration { return h.began + h.clock.now() }
@@ -240,7 +238,7 @@ func (h *housekeeper) trimRejects(now time.Duration) error {
 }
 
 func (h *housekeeper) trimLabels(now time.Duration) error {
-	if now/trimLabelsEvery == h.labelsTrimmedAt/trimLabelsEvery {
+	if h.labelsTrimmedAt != 0 && now < h.labelsTrimmedAt+trimLabelsEvery {
 		return nil
 	}
 	h.labelsTrimmedAt = now
@@ -248,8 +246,20 @@ func (h *housekeeper) trimLabels(now time.Duration) error {
 	if err != nil {
 		return err
 	}
-	return inBatches(h.term, marks, func(tx *kv.Tx, mark kv.Entry) error {
+	err = inBatches(h.term, marks, func(tx *kv.Tx, mark kv.Entry) error {
 		fence.ArchiveMark(tx, mark)
+		return nil
+	})
+	return errors.Join(err, h.repairLabelIndex())
+}
+
+func (h *housekeeper) repairLabelIndex() error {
+	repairs, err := result(h.term, fence.LabelIndexRepairs)
+	if err != nil {
+		return err
+	}
+	return inBatches(h.term, repairs, func(tx *kv.Tx, repair fence.LabelIndexRepair) error {
+		repair.Apply(tx)
 		return nil
 	})
 }

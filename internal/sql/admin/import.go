@@ -170,7 +170,7 @@ func (a *Admin) awaitAll(
 	call *statement.Call, submitted []catalog.Job, cancels func() bool,
 ) (all []catalog.Job, failure error) {
 	for _, job := range submitted {
-		if job.State == catalog.Succeeded && !job.Attached && job.Group != 0 { // its loader has confirmed it
+		if job.State == catalog.Succeeded && (job.Attached || job.Group != 0) { // its submission or its loader has confirmed it
 			all = append(all, job)
 			continue
 		}

@@ -86,9 +86,11 @@ func Attach(tx *kv.Tx, job Job) (_ Job, attached bool, err error) {
 	case !job.repeats(earlier):
 		return Job{}, false, fault.New(fault.BadInput, "label '%s' belongs to job %d, which has another source or other options", job.Label, earlier.ID)
 	}
-	job, err = FindJob(tx, earlier.ID)
-	job.Attached = true
-	return job, true, err
+	if fuller, err := FindJob(tx, earlier.ID); err == nil {
+		earlier = fuller
+	}
+	earlier.Attached = true
+	return earlier, true, nil
 }
 
 func (j Job) labelled() bool { return j.Label != "" && j.Kind == Import }
@@ -215,10 +217,8 @@ func FindJob(tx *kv.Tx, id uint64) (Job, error) {
 	if tx.Get(historyKey(id), &job) {
 		return job, nil
 	}
-	for _, labelled := range kv.List[Job](tx, labelPrefix) {
-		if labelled.ID == id {
-			return labelled, nil
-		}
+	if job, found := labelledJob(tx, id); found {
+		return job, nil
 	}
 	return Job{}, fault.New(fault.NotFound, "there is no job %d", id)
 }
@@ -309,6 +309,7 @@ func WithoutLatest(tx *kv.Tx, jobs []Job) []Job {
 // Forget drops a settled job from the history. Its label and its listing stay with the table.
 func Forget(tx *kv.Tx, job Job) {
 	tx.Delete(historyKey(job.ID))
+	indexLabel(tx, job)
 	if job.Group == 0 { // or that is its tick's, which may not be linked yet
 		tx.Delete(publishedKey(job.StagedVersion()))
 	}

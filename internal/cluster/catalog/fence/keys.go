@@ -20,14 +20,15 @@ const (
 
 // The other keys are read when they are needed.
 const (
-	lastJobKey     = "last-job"
-	historyPrefix  = "job/"
-	progressPrefix = "progress/"
-	stallPrefix    = "stall/"
-	labelPrefix    = "label/"
-	listingPrefix  = "listing/"
-	lentPrefix     = "lent/"
-	archivePrefix  = "archive/"
+	lastJobKey       = "last-job"
+	historyPrefix    = "job/"
+	progressPrefix   = "progress/"
+	stallPrefix      = "stall/"
+	labelPrefix      = "label/"
+	labelIndexPrefix = "label-of/"
+	listingPrefix    = "listing/"
+	lentPrefix       = "lent/"
+	archivePrefix    = "archive/"
 )
 
 func claimKey(id schema.TableID) string { return "claim/" + kv.Number(id) }
