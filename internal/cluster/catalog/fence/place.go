@@ -86,7 +86,7 @@ func (j *Job) borrowPlace(tx *kv.Tx, ticket *order.Ticket) error {
 	case found:
 		tx.Delete(TicketKey(lent.ID))
 		j.Ticket, ticket.Number, ticket.Since = lent.Number, lent.Number, lent.Since
-		ticket.Passed = j.Removes != nil && lent.Removes != nil && lent.Removes.PicksNoRow()
+		ticket.Passed = lent.Removes != nil && lent.Removes.PicksNoRow()
 	case r.Queued:
 		return ErrLostPlace
 	default:
