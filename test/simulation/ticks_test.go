@@ -107,7 +107,7 @@ func (a *actor) loadGroup() {
 	}
 	var opened fence.Claimed
 	sharer := members[0].job
-	request := fence.TickRequest{Token: a.token(), Name: sharer.Name(), Table: sharer.Table, Sharer: sharer.Hold()}
+	request := fence.TickRequest{Token: a.token(), Table: sharer.Table, Sharer: sharer.Hold()}
 	revision, err := a.update("open a group", func(tx *kv.Tx) (err error) {
 		opened, err = fence.OpenTick(tx, request, clock)
 		return err

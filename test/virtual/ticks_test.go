@@ -64,7 +64,10 @@ type outcome = func() (sqlclient.Job, error)
 
 // send gives a statement a moment's start.
 func (k *ticking) send(node int, statement string) outcome {
-	db := k.Nodes[node%len(k.Nodes)].DB("d")
+	return k.sendOn(k.Nodes[node%len(k.Nodes)].DB("d"), statement)
+}
+
+func (k *ticking) sendOn(db *sql.DB, statement string) outcome {
 	wait := sync.OnceValues(func() (sqlclient.Job, error) {
 		jobs, err := sqlclient.Jobs(k.Context(), db, statement)
 		return append(jobs, sqlclient.Job{})[0], err

@@ -80,6 +80,9 @@ func (c *importing) list(ctx context.Context, recipe *plan.Recipe, found func(so
 	if err == nil {
 		err = c.checkReplacement(ctx, objects)
 	}
+	if err == nil && c.Job.ID == 0 { // a batch with no record saves no plan
+		c.Spec.Sent = objects
+	}
 	return objects, err
 }
 

@@ -79,7 +79,7 @@ func (c *importing) apply(ctx context.Context, batch *loader.Input) (published b
 		}
 		c.Log.Info("applying to another loader", "answered", err == nil)
 		if err != nil {
-			_, _ = c.Catalog.LeaveLoader(ctx, batch.Table, node.ID, "") // or its ticks end with its lease
+			_, _ = c.Catalog.LeaveLoader(ctx, batch.Table, node.ID, batch.Member) // or its ticks end with its lease
 		}
 		if !c.InOutage() {
 			failed = append(failed, node.ID)

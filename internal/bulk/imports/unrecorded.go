@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/admission"
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/loader"
@@ -75,7 +76,7 @@ func (s *Service) tryUnrecorded(ctx context.Context, i Import, record *catalog.J
 	if i.Lender.Turn == "" {
 		record.Sent = cmp.Or(record.Sent, order.NumberAt(now))
 	}
-	batch, release, err := s.readUnrecorded(ctx, i, *record, *spec, first)
+	batch, release, err := s.readUnrecorded(ctx, i, *record, spec, first)
 	switch spec.StagesAlone = errors.Is(err, errUnsuited); {
 	case errors.Is(err, admission.ErrOverloaded):
 		return nil, err
@@ -115,7 +116,7 @@ func (s *Service) watchReading(ctx context.Context, table schema.TableID, batch 
 }
 
 func (s *Service) readUnrecorded(
-	ctx context.Context, i Import, record catalog.Job, spec plan.Spec, first *txn.Txn,
+	ctx context.Context, i Import, record catalog.Job, spec *plan.Spec, first *txn.Txn,
 ) (batch *loader.Input, release func(), err error) {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
@@ -126,12 +127,13 @@ func (s *Service) readUnrecorded(
 			err = cmp.Or(context.Cause(ctx), err)
 		}
 	}()
-	if record, err = s.Complete(job.OnTable(record, i.Table), spec); err != nil {
+	if record, err = s.Complete(job.OnTable(record, i.Table), *spec); err != nil {
 		return batch, nil, err
 	}
 	record.Spec, record.Created = nil, time.Now()
 	c := &importing{Pipeline: stage.New(s.Unrecorded(record)), service: s}
-	c.Spec = spec
+	c.Spec = *spec
+	defer func() { spec.Sent = c.Spec.Sent }() // a job reads the files that were listed
 	c.Progress.Enter(job.PhasePlan)
 	p, err := c.planAt(ctx, i.Table, first.ReadAt())
 	if err != nil {
@@ -187,7 +189,8 @@ func (s *Service) handOver(ctx context.Context, batch *loader.Input) (loader.Ans
 
 // withdraw fences a loader that has not answered.
 func (s *Service) withdraw(ctx context.Context, batch *loader.Input, node placement.NodeID) (loader.Answer, error) {
-	id, err := s.Catalog.LeaveLoader(ctx, batch.Table, node, batch.Member.Token)
+	testhook.Wait(ctx, "before-withdraw")
+	id, err := s.Catalog.LeaveLoader(ctx, batch.Table, node, batch.Member)
 	if id == 0 || err != nil {
 		return loader.Answer{Outcome: loader.Failed}, err
 	}

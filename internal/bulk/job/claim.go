@@ -31,7 +31,7 @@ func (c *Coordinator) Claim(ctx context.Context, p *plan.Plan, replan func(*sche
 		if err != nil {
 			return err
 		}
-		claim := catalog.Claim{Table: p.Table.ID, Generation: p.Generation, Removes: p.Removes, Permit: access.Granted(c.Permit), Wait: c.LockWait()}
+		claim := catalog.Claim{Table: p.Table.ID, Generation: p.Generation, Removes: p.Removes, Permit: c.PermitFor(c.Job.Access), Wait: c.LockWait()}
 		claim.Bytes, claim.Throttled = p.Bytes, c.isThrottled(p)
 		if c.Spec.Serializable { // transactions must keep off the later rows too, since its publication can only wait for loads
 			claim.Removes = new(*p.Removes)
@@ -94,11 +94,18 @@ func (c *Coordinator) SavePlan(ctx context.Context, p *plan.Plan) error {
 }
 
 // Permit refuses the job if its user lacks one of its privileges among these accounts.
-func (c *Coordinator) Permit(users catalog.Users) error {
-	if len(c.Job.Access.Privileges) == 0 {
+func (c *Coordinator) Permit(users catalog.Users) error { return c.recheck(c.Job.Access, users) }
+
+// PermitFor is that of a claim.
+func (s *Service) PermitFor(needs catalog.Access) access.Permit {
+	return access.Granted(func(users catalog.Users) error { return s.recheck(needs, users) })
+}
+
+func (s *Service) recheck(needs catalog.Access, users catalog.Users) error {
+	if len(needs.Privileges) == 0 {
 		return nil
 	}
-	return c.Recheck(c.Job.Access, users)
+	return s.Recheck(needs, users)
 }
 
 // ClaimForStatement is steps 1 and 2 for a job that lists no files, and so can plan anew for any table.

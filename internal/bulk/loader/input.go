@@ -88,7 +88,7 @@ func (s *Service) sendOnce(ctx context.Context, in *Input, to placement.Node) (A
 		defer s.depot.offer(entries)()
 		s.depositAll(ctx, entries, relays)
 	}
-	in.Member.Token = rand.Text()
+	in.Member.Token, in.Member.Since = rand.Text(), entries.Read.At.Revision()
 	b := in.batch()
 	if !isEnclosed {
 		b.Routed.Parts = nil

@@ -25,7 +25,6 @@ const (
 type line struct {
 	*Service
 	table schema.TableID
-	name  catalog.Name
 	room  int64
 
 	// These belong to that goroutine.
@@ -52,7 +51,7 @@ type line struct {
 
 func (s *Service) newLine(first *member) *line {
 	return &line{
-		Service: s, table: first.Table, name: first.Name, room: s.room(first.Shards), pace: paceFor(first.Shards),
+		Service: s, table: first.Table, room: s.room(first.Shards), pace: paceFor(first.Shards),
 		arrived: make(chan struct{}, 1), ended: make(chan *tick, mostTicks),
 	}
 }

@@ -88,6 +88,9 @@ func (s *Service) load(ctx context.Context, b batch) (Answer, error) {
 	if r := &b.Routed; len(r.Sizes) != b.Shards || r.Parts != nil && len(r.Parts) != b.Shards {
 		return Answer{}, errMalformed
 	}
+	if record := b.Member.Record; record != nil {
+		b.Member.Permit = s.PermitFor(record.Access)
+	}
 	r := s.join(b)
 	defer r.callers.Add(-1)
 	select {

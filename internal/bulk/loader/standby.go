@@ -20,7 +20,7 @@ const linkLimit = 10 * time.Second
 
 // request asks for a tick that could take some batches.
 func (l *line) request(members []*member) fence.TickRequest {
-	r := fence.TickRequest{Token: rand.Text(), Name: l.name, Table: l.table, Coordinator: l.Node}
+	r := fence.TickRequest{Token: rand.Text(), Table: l.table, Coordinator: l.Node}
 	for _, m := range members {
 		r.Corrects = r.Corrects || m.Corrects
 		if m.isJob() {

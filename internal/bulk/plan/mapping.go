@@ -35,12 +35,23 @@ func mapColumns(t *schema.Table, names []string) ([]int, error) {
 func (s *Spec) NoteOrder(t *schema.Table) {
 	if len(s.Columns) == 0 && s.Options.Dialect.NoHeader {
 		s.Order = namesOf(t, t.Writable())
-	} else if len(s.Columns) == 0 && s.Options.Dialect.IgnoreUnknownColumns {
-		s.FoundIn, s.Found = t.FirstID(), make([]string, len(t.Columns))
-		for _, position := range t.Writable() {
-			s.Found[position] = t.Columns[position].Name
+	}
+	s.noteColumns(t)
+}
+
+func (s *Spec) noteColumns(t *schema.Table) {
+	s.FoundIn, s.Found = t.FirstID(), make([]string, len(t.Columns))
+	filled, _ := mapColumns(t, s.Columns) // NewRecipe reports a mistake
+	for _, position := range t.Visible {
+		if name := t.Columns[position].Name; slices.Contains(filled, position) || s.computesWith(name) {
+			s.Found[position] = name
 		}
 	}
+}
+
+// computesWith reports whether SET or WHERE names a column.
+func (s *Spec) computesWith(column string) bool {
+	return s.Transform.Assigns(column) || len(s.Transform.Readers(column)) > 0
 }
 
 func columnChanged(name string, t *schema.Table) error {
@@ -53,11 +64,17 @@ func (s *Spec) checkOrder(t *schema.Table) error {
 	if now := namesOf(t, t.Writable()); len(now) < len(s.Order) || !slices.EqualFunc(s.Order, now[:len(s.Order)], strings.EqualFold) {
 		return fault.New(fault.BadInput, "the columns of table %s changed their order or names after an import with no header was submitted: list the columns in the files' order", t.Name)
 	}
+	return s.checkColumns(t)
+}
+
+// checkColumns fails if one that the import fills or reads has been renamed or dropped. Columns keep their positions.
+func (s *Spec) checkColumns(t *schema.Table) error {
+	byHeader := len(s.Columns) == 0 && !s.Options.Dialect.NoHeader // which says for itself what it fills
 	for position, was := range s.Found {
 		if s.FoundIn != t.FirstID() || was == "" {
 			continue
 		}
-		if t.Columns[position].Name != was {
+		if is := t.Columns[position]; is.Name != was || is.Dropped && (!byHeader || s.computesWith(was)) {
 			return columnChanged(was, t)
 		}
 	}
@@ -75,16 +92,15 @@ func namesOf(t *schema.Table, positions []int) []string {
 // Replan carries an import, with its listing, over to the table that has its name now. The statement is read afresh.
 // It fails if the input would mean something else in a later generation of the same table, rewritten or not.
 func (p *Plan) Replan(spec Spec, current *schema.Table) error {
+	isSame := current.FirstID() == p.Table.FirstID()
+	if isSame && (spec.Found == nil || spec.FoundIn != p.Table.FirstID()) { // it has taken the name since the statement
+		spec.noteColumns(p.Table)
+	}
 	if err := spec.checkOrder(current); err != nil { // before any error that asks for a retry
 		return err
 	}
-	if current.FirstID() == p.Table.FirstID() {
-		if err := p.checkNames(spec, current); err != nil {
-			return err
-		}
-		if len(spec.Columns) == 0 && spec.Options.Dialect.NoHeader { // its files lack the columns that were added since
-			spec.Columns = namesOf(current, p.Columns)
-		}
+	if isSame && len(spec.Columns) == 0 && spec.Options.Dialect.NoHeader {
+		spec.Columns = namesOf(current, p.Columns) // its files lack the columns that were added since
 	}
 	fresh, err := NewRecipe(spec, current, p.Now)
 	if err != nil {
@@ -96,22 +112,6 @@ func (p *Plan) Replan(spec Spec, current *schema.Table) error {
 		_, err = sqltype.NewMatcher(current, *p.Removes)
 	}
 	return err
-}
-
-// checkNames fails if a column that the import fills or reads has been renamed or dropped. Columns keep their positions.
-func (p *Plan) checkNames(spec Spec, current *schema.Table) error {
-	byHeader := len(spec.Columns) == 0 && !spec.Options.Dialect.NoHeader // which says for itself what it fills
-	for _, position := range p.Table.Visible {
-		was, is := p.Table.Columns[position], current.Columns[position]
-		named := p.Transform.Assigns(was.Name) || len(p.Transform.Readers(was.Name)) > 0
-		if !named && !slices.Contains(p.Columns, position) {
-			continue
-		}
-		if is.Name != was.Name || is.Dropped && (named || !byHeader) {
-			return columnChanged(was.Name, current)
-		}
-	}
-	return nil
 }
 
 // Repeats says what becomes of rows that are imported twice.

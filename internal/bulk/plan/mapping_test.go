@@ -50,6 +50,20 @@ func TestReplanKeepsTheMeaningOfTheInput(t *testing.T) {
 	}
 }
 
+func TestAStatementKeepsItsColumnsWithoutAPlan(t *testing.T) {
+	added := schema.Clause{Op: schema.AddColumn, Column: &schema.Column{Name: "b", Type: number, Nullable: true}}
+	changed := table(t, schema.Clause{Op: schema.RenameColumn, Name: "b", NewName: "former"}, added)
+	for _, c := range []struct {
+		columns []string
+		ok      bool
+	}{{nil, false}, {[]string{"id", "a", "b"}, false}, {[]string{"id", "a"}, true}} {
+		spec := Spec{Columns: c.columns}
+		spec.NoteOrder(table(t))
+		_, err := NewRecipe(spec, changed, time.Time{})
+		require.Equal(t, c.ok, err == nil, "%v: %v", c.columns, err)
+	}
+}
+
 func TestReplanOfAFileWithNoHeaderNeedsTheSameOrder(t *testing.T) {
 	added := &schema.Column{Name: "c", Type: number, Nullable: true}
 	for _, c := range []struct {

@@ -56,7 +56,7 @@ type Spec struct {
 	URL string
 	// URLs is set if the statement has several. URL then only describes them.
 	URLs []string `cbor:",omitempty"`
-	// Sent has the files of those URLs if the client has sent them, so that there is nothing to list.
+	// Sent has the files of those URLs if the client has sent them, or a batch has listed them before it became a job.
 	Sent []source.Object `cbor:",omitempty"`
 	// Original sums the file of a LOAD DATA as its client has it. Originals and OriginalHead did so under 0.7.0.
 	Original     *content.Sum    `cbor:",omitempty" since:"7"`
@@ -73,8 +73,8 @@ type Spec struct {
 	Transform *convert.Transform `cbor:",omitempty"`
 	// Order has the table's columns as the statement found them, if only their order says what a field is.
 	Order []string `cbor:",omitempty"`
-	// Found has their names by position in the table FoundIn, if a field would be ignored once its column was renamed.
-	// A job that is taken over during its listing has no plan that could tell.
+	// Found has the names of those that it fills or reads, by position in the table FoundIn. No plan could tell of
+	// a rename, since a batch that becomes a job has none, nor has a job that is taken over during its listing.
 	Found   []string       `cbor:",omitempty" since:"6"`
 	FoundIn schema.TableID `cbor:",omitempty" since:"6"`
 

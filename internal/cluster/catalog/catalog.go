@@ -222,16 +222,13 @@ func commitTo(ctx context.Context, store kv.Store, transition func(*kv.Tx) error
 		lost++
 		pauseAfterLosses(ctx, lost)
 		if first != 0 && first < receipts.Horizon(tx) {
-			return errForgotten
+			return receipts.ErrForgotten
 		}
 		err := transition(tx)
 		first = cmp.Or(first, tx.Revision())
 		return err
 	})
 }
-
-// errForgotten is for a process that was paused between a write and its reply.
-var errForgotten = fault.New(fault.Unavailable, "this node stood still for so long that the catalog has forgotten what became of its write")
 
 // decide makes a write that a user's statement asked for. Cancelling ctx, as KILL does, does not interrupt it,
 // since the write could land all the same. If the metas don't answer, or not by ctx's deadline, it is fault.Undecided.

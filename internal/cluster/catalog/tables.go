@@ -104,7 +104,7 @@ func (c *Catalog) Migrate(ctx context.Context, m fence.Migration, permit access.
 		return confirm()
 	}
 	if forgotten {
-		return fault.Undecided(errForgotten)
+		return fault.Undecided(receipts.ErrForgotten)
 	}
 	return err
 }

@@ -98,17 +98,17 @@ func (c *Catalog) CloseTick(ctx context.Context, unused Hold, linked []uint64) e
 	return c.updateRehearsed(ctx, func(tx *kv.Tx) error { return fence.CloseTick(tx, unused, linked, time.Now()) })
 }
 
-// LeaveLoader is fence.AbortTicks, and fence.Withdraw for a batch that has a token.
+// LeaveLoader is fence.AbortTicks, and fence.Withdraw for a batch that has no record.
 // After an error that batch may have been published, or may yet be.
-func (c *Catalog) LeaveLoader(ctx context.Context, table schema.TableID, loader placement.NodeID, token string) (job uint64, _ error) {
-	leave := func(tx *kv.Tx) (job uint64, _ error) {
-		if token != "" {
-			job = fence.Withdraw(tx, token)
+func (c *Catalog) LeaveLoader(ctx context.Context, table schema.TableID, loader placement.NodeID, batch fence.Member) (job uint64, _ error) {
+	leave := func(tx *kv.Tx) (job uint64, err error) {
+		if batch.Record != nil {
+			job, err = fence.Withdraw(tx, batch)
 		}
-		if job == 0 {
+		if job == 0 && err == nil {
 			fence.AbortTicks(tx, table, loader, time.Now())
 		}
-		return job, nil
+		return job, err
 	}
 	err := c.decide(ctx, func(ctx context.Context) (err error) {
 		job, err = rehearsedResult(ctx, c, leave)

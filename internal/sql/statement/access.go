@@ -1,7 +1,9 @@
 package statement
 
 import (
+	"bytes"
 	"context"
+	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -50,7 +52,7 @@ func (c *Call) UnderLocks() context.Context {
 // Recheck requires a statement's privileges again, of the accounts as the catalog stores them.
 // The fence calls it when the statement's turn comes, on any node. It does no I/O.
 func Recheck(access catalog.Access, users catalog.Users) error {
-	accounts, err := account.Load(users.Data)
+	accounts, err := loadAccounts(users.Data)
 	if err != nil {
 		return err
 	}
@@ -61,4 +63,23 @@ func Recheck(access catalog.Access, users catalog.Users) error {
 		}
 	}
 	return nil
+}
+
+type loadedAccounts struct {
+	record []byte
+	set    *account.Set
+}
+
+// lastAccounts spares a tick the decoding of all accounts for each of its batches.
+var lastAccounts atomic.Pointer[loadedAccounts]
+
+func loadAccounts(record []byte) (*account.Set, error) {
+	if last := lastAccounts.Load(); last != nil && bytes.Equal(last.record, record) {
+		return last.set, nil
+	}
+	set, err := account.Load(record)
+	if err == nil {
+		lastAccounts.Store(&loadedAccounts{record, set})
+	}
+	return set, err
 }

@@ -88,20 +88,11 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 	if waiting, err := job.awaitTurn(tx, ticket, claim, now); waiting.Blocker != nil {
 		return waiting, err
 	}
-	if err := claim.Permit.Check(tx); err != nil {
-		return Claimed{}, err
-	}
-	table, err := tables.Named(tx, job.Name())
+	table, isStale, err := job.judgeClaim(tx, claim)
 	if err != nil {
 		return Claimed{}, err
 	}
-	if err := checkJob(tx, job, table); err != nil {
-		return Claimed{}, err
-	}
-	if earlier, found := loadedUnderLabel(tx, job, table.ID); found {
-		return Claimed{}, fault.New(fault.BadInput, "another table has taken the name %s, and job %d has already loaded label '%s' into it", job.Name(), earlier.ID, job.Label)
-	}
-	if table.ID != claim.Table || table.Generation != claim.Generation {
+	if isStale {
 		wait(tx, ticket, now)
 		if job.Refused != table.Generation {
 			job.Refused, job.Generation = table.Generation, table.Generation
@@ -124,6 +115,24 @@ func ClaimTable(tx *kv.Tx, hold Hold, claim Claim, now time.Time) (Claimed, erro
 	job.takeTable(tx, ticket, table)
 	tx.Put(activeKey(job.ID), job)
 	return Claimed{Job: job, Table: table}, nil
+}
+
+// judgeClaim decides a claim whose turn has come, and returns the table that has the job's name. A batch with no record
+// makes no claim, so the write that publishes it asks this instead.
+func (j Job) judgeClaim(tx *kv.Tx, claim Claim) (table *schema.Table, isStale bool, err error) {
+	if err := claim.Permit.Check(tx); err != nil {
+		return nil, false, err
+	}
+	if table, err = tables.Named(tx, j.Name()); err != nil {
+		return nil, false, err
+	}
+	if err := checkJob(tx, j, table); err != nil {
+		return nil, false, err
+	}
+	if earlier, found := loadedUnderLabel(tx, j, table.ID); found {
+		return nil, false, fault.New(fault.BadInput, "another table has taken the name %s, and job %d has already loaded label '%s' into it", j.Name(), earlier.ID, j.Label)
+	}
+	return table, table.ID != claim.Table || table.Generation != claim.Generation, nil
 }
 
 // awaitTurn has a Blocker until the job may claim its table.

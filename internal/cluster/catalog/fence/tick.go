@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/receipts"
@@ -31,6 +32,10 @@ type Member struct {
 	Record *Job `cbor:",omitempty" since:"7"`
 	// Token names it for Withdraw.
 	Token string `cbor:",omitempty" since:"7"`
+	// Since is a revision from before the Token was made.
+	Since int64 `cbor:",omitempty" since:"8"`
+	// Permit is as in the Claim that it would have made. Its loader sets it.
+	Permit access.Permit `cbor:"-"`
 	// Place is its ticket, if its upload has taken one.
 	Place Turn `cbor:",omitempty" since:"7"`
 }
@@ -39,7 +44,6 @@ type Member struct {
 type TickRequest struct {
 	// Token is the same in a repeat.
 	Token       string
-	Name        order.Name
 	Table       schema.TableID
 	Coordinator placement.NodeID
 	// Corrects and Places are as in its Job.
@@ -50,15 +54,15 @@ type TickRequest struct {
 }
 
 // OpenTick records a tick that shares its table, or returns what keeps batches from that. It never joins the queue.
-// As in ClaimTable, its version is the revision of the commit. It is SchemaChanged if another table has the name.
+// As in ClaimTable, its version is the revision of the commit. It is SchemaChanged if the table has no name any more.
 func OpenTick(tx *kv.Tx, r TickRequest, now time.Time) (Claimed, error) {
 	if id, repeat := receipts.Find(tx, r.Token); repeat {
 		tick, err := FindJob(tx, id)
 		return Claimed{Job: tick}, err
 	}
-	table, err := tables.Named(tx, r.Name)
-	if err != nil || table.ID != r.Table {
-		return Claimed{}, fault.New(fault.SchemaChanged, "the table of some batches no longer has the name %s", r.Name)
+	table, found := tables.Get(tx, r.Table)
+	if !found || !slices.Contains(tables.Resolve(tx, order.NameOf(table)), table.ID) {
+		return Claimed{}, fault.New(fault.SchemaChanged, "the table of some batches is gone")
 	}
 	tick := Job{
 		Kind: Tick, State: Running, Epoch: 1, Created: now, Claimed: true, Shared: true, Corrects: r.Corrects, Places: r.Places,
@@ -128,12 +132,8 @@ func (j Job) memberJob(tx *kv.Tx, m Member) (Job, error) {
 	}
 	job := *m.Record
 	job.Claimed, job.Shared, job.Epoch, job.Ticket = true, true, 0, job.Sent
-	job.Database, job.TableName = j.Database, j.TableName
-	if _, ended := receipts.Find(tx, m.Token); ended {
-		return job, fault.New(fault.Fenced, "the batch has ended")
-	}
-	if _, taken := sameLabel(tx, job, j.Table); taken {
-		return job, fault.New(fault.Exists, "a job has the batch's label")
+	if _, ended, err := receipts.Recall(tx, m.Token, m.Since); ended || err != nil {
+		return job, fault.New(fault.Fenced, "the batch has ended, or may have")
 	}
 	if m.Place != "" {
 		place, found := getTicket(tx, string(m.Place))
@@ -142,9 +142,20 @@ func (j Job) memberJob(tx *kv.Tx, m Member) (Job, error) {
 		}
 		job.Ticket, job.Sent = place.Number, 0
 	}
-	return job, cmp.Or(j.checkFellow(job), job.Access.Locks.Check(tx),
-		job.checkNotOvertaken(tx, j.Ticket), job.checkTableNotTaken(tx, j.Table, j.Ticket))
+	table, isStale, err := job.judgeClaim(tx, Claim{Table: job.Table, Generation: job.Generation, Permit: m.Permit.Under(job.Access.Locks)})
+	if err != nil {
+		return job, err
+	} else if isStale {
+		return job, errOtherTable
+	}
+	if _, taken := sameLabel(tx, job, table.ID); taken { // it would have attached
+		return job, fault.New(fault.Exists, "a job has the batch's label")
+	}
+	job.Database, job.TableName = table.Database, table.Name
+	return job, cmp.Or(j.checkFellow(job), job.checkNotOvertaken(tx, j.Ticket), job.checkTableNotTaken(tx, j.Table, j.Ticket))
 }
+
+var errOtherTable = fault.New(fault.SchemaChanged, "a batch was read for another table than it would now get")
 
 func (j Job) heldMember(tx *kv.Tx, hold Hold) (Job, error) {
 	job, err := held(tx, hold)
@@ -159,7 +170,7 @@ func (j Job) heldMember(tx *kv.Tx, hold Hold) (Job, error) {
 
 func (j Job) checkFellow(member Job) error {
 	if member.Table != j.Table || member.Generation != j.Generation {
-		return fault.New(fault.SchemaChanged, "a batch was read for another table than its tick has")
+		return errOtherTable
 	} else if !member.MayJoinTick() {
 		return fault.New(fault.Conflict, "job %d cannot be loaded in a tick", member.ID)
 	}
@@ -255,12 +266,13 @@ func settleAll(tx *kv.Tx, jobs []uint64) error {
 }
 
 // Withdraw keeps every tick from publishing a batch that has no record. If one already has, it returns the batch's job.
-func Withdraw(tx *kv.Tx, token string) (job uint64) {
-	job, ended := receipts.Find(tx, token)
-	if !ended {
-		receipts.Put(tx, token, 0)
+// After receipts.ErrForgotten none will, but one may have.
+func Withdraw(tx *kv.Tx, m Member) (job uint64, _ error) {
+	job, ended, err := receipts.Recall(tx, m.Token, m.Since)
+	if !ended && err == nil {
+		receipts.Put(tx, m.Token, 0)
 	}
-	return job
+	return job, err
 }
 
 // AbortTicks ends those of a table that a loader has, whose batches are about to go to another. They would be its rivals.

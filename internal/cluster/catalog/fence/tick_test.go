@@ -10,13 +10,14 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/data/mvcc"
 )
 
 var sealed = Publication{Provenance: Provenance{Sealed: true}}
 
 func (w *world) tickRequest(sharer Hold) TickRequest {
-	return TickRequest{Token: w.token(), Name: theName, Table: w.id, Coordinator: 1, Places: 2, Sharer: sharer}
+	return TickRequest{Token: w.token(), Table: w.id, Coordinator: 1, Places: 2, Sharer: sharer}
 }
 
 func (w *world) openTick(sharer Hold) (opened Claimed) {
@@ -33,9 +34,9 @@ func (w *world) openTick(sharer Hold) (opened Claimed) {
 
 // unrecorded returns a batch that is sent now.
 func (w *world) unrecorded(tick Job, place uint64, label string) Member {
-	record := Job{ID: tick.ID + place, Kind: Import, Table: w.id, Generation: w.table().Generation, Label: label}
+	record := Job{ID: tick.ID + place, Kind: Import, Database: theName.Database, TableName: theName.Table, Table: w.id, Generation: w.table().Generation, Label: label}
 	record.Sent = order.NumberAt(w.present() + mvcc.Timestamp(place))
-	return Member{Record: &record, Token: w.token(), Publication: sealed}
+	return Member{Record: &record, Token: w.token(), Since: w.present().Revision(), Publication: sealed}
 }
 
 func (w *world) turnOver(tick Job, linked []uint64, members ...Member) (done TurnedOver, err error) {
@@ -57,6 +58,39 @@ func (w *world) board(tick Job, m Member) Admission {
 		require.NoError(w, err)
 		return b.Admissions[0]
 	})
+}
+
+func (w *world) withdraw(m Member) (job uint64, err error) {
+	err = w.apply(func(tx *kv.Tx) (err error) {
+		job, err = Withdraw(tx, m)
+		return err
+	})
+	return job, err
+}
+
+func (w *world) expireReceipts() {
+	before := w.state().Revision + 1
+	w.must(func(tx *kv.Tx) error {
+		for _, key := range receipts.Old(tx, before) {
+			receipts.Drop(tx, key, before)
+		}
+		return nil
+	})
+}
+
+func TestAWithdrawalCannotTellOnceTheReceiptHasExpired(t *testing.T) {
+	w := newWorld(t)
+	tick := w.openTick(Hold{}).Job
+	m := w.unrecorded(tick, 1, "")
+	_, err := w.turnOver(tick, nil, m)
+	require.NoError(t, err)
+	job, err := w.withdraw(m)
+	require.NoError(t, err)
+	require.Equal(t, m.Record.ID, job)
+
+	w.expireReceipts()
+	_, err = w.withdraw(m)
+	require.ErrorIs(t, err, receipts.ErrForgotten)
 }
 
 func TestOneWritePublishesATickRecordsItsMembersOpensTheNextAndSettlesTheLast(t *testing.T) {
@@ -93,7 +127,25 @@ func TestATickCannotPublishAMemberThatItHasLost(t *testing.T) {
 		},
 		"withdrawn": func(w *world, tick Job) Member {
 			m := w.unrecorded(tick, 1, "")
-			w.must(func(tx *kv.Tx) error { Withdraw(tx, m.Token); return nil })
+			_, err := w.withdraw(m)
+			require.NoError(w, err)
+			return m
+		},
+		"whose withdrawal the catalog has forgotten": func(w *world, tick Job) Member {
+			m := w.unrecorded(tick, 1, "")
+			_, err := w.withdraw(m)
+			require.NoError(w, err)
+			w.expireReceipts()
+			return m
+		},
+		"that was sent for another name": func(w *world, tick Job) Member {
+			m := w.unrecorded(tick, 1, "")
+			m.Record.TableName = "another"
+			return m
+		},
+		"whose user has lost a privilege": func(w *world, tick Job) Member {
+			m := w.unrecorded(tick, 1, "")
+			m.Permit = func(*kv.Tx) error { return fault.New(fault.Denied, "revoked") }
 			return m
 		},
 		"whose label a job has taken": func(w *world, tick Job) Member {
