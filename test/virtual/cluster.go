@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -118,6 +119,10 @@ func (m *Member) DB(database string) *sql.DB { return m.DBAs("root", m.cluster.p
 
 // DBAs is DB for any user.
 func (m *Member) DBAs(user, password, database string) *sql.DB {
+	return sql.OpenDB(m.connector(user, password, database))
+}
+
+func (m *Member) connector(user, password, database string) driver.Connector {
 	config := mysql.NewConfig()
 	config.User, config.Passwd, config.Addr, config.DBName = user, password, m.addr(sqlPort), database
 	config.TLSConfig, config.Logger = "skip-verify", new(mysql.NopLogger)
@@ -126,7 +131,7 @@ func (m *Member) DBAs(user, password, database string) *sql.DB {
 	}
 	connector, err := mysql.NewConnector(config)
 	assert.NoError(m.cluster.t, err)
-	return sql.OpenDB(connector)
+	return connector
 }
 
 // WriteFile makes a file that file://name reads.

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/data/sqltext"
 )
 
 var errInterrupted = errors.New("interrupted, but the statement may still take effect. " +
@@ -31,10 +32,14 @@ func sqlCommand() *cobra.Command {
 		defer session.Close()
 		for i, statement := range statements {
 			var result sqlclient.Result
+			ctx := c.Context()
+			if sqltext.MayOverwrite(statement) {
+				ctx = sqlclient.OnlyOnce(ctx)
+			}
 			if showsWarnings.MatchString(statement) || i+1 < len(statements) && readsDiagnostics.MatchString(statements[i+1]) {
-				result, err = sqlclient.Query(c.Context(), session, statement)
+				result, err = sqlclient.Query(ctx, session, statement)
 			} else {
-				result, err = sqlclient.QueryWithWarnings(c.Context(), session, statement)
+				result, err = sqlclient.QueryWithWarnings(ctx, session, statement)
 			}
 			if err != nil && c.Context().Err() != nil {
 				return errInterrupted

@@ -13,7 +13,7 @@ import (
 	"bulkhead/internal/base/wait"
 )
 
-const erSpecificAccessDenied = 1227
+const erParse, erSpecificAccessDenied = 1064, 1227
 
 var kindOfCode = map[uint16]fault.Kind{
 	1021: fault.NoSpace,
@@ -46,9 +46,18 @@ func Classify(err error) error {
 	return err
 }
 
-// untilAdmitted sends a statement again while its node is overloaded, for up to outageLimit. That is safe for any
-// statement, since one that is refused has not begun.
+type onlyOnceKey struct{}
+
+// OnlyOnce is for a statement that must not be sent again after a refusal, since it would then have a later place.
+func OnlyOnce(ctx context.Context) context.Context {
+	return context.WithValue(ctx, onlyOnceKey{}, true)
+}
+
+// untilAdmitted sends a statement again while its node is overloaded, for up to outageLimit. One that is refused has not begun.
 func untilAdmitted(ctx context.Context, send func() error) error {
+	if ctx.Value(onlyOnceKey{}) != nil {
+		return Classify(send())
+	}
 	began := time.Now()
 	isRefused := func(err error) bool { return fault.Has(err, fault.Overloaded) && time.Since(began) < outageLimit }
 	return wait.Backoff{First: 100 * time.Millisecond, Longest: 2 * time.Second}.Retry(ctx, isRefused, func() error { return Classify(send()) })

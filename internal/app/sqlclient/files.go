@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/imports"
+	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/data/sqlexpr"
 )
 
@@ -47,7 +48,7 @@ func submitWithFiles(ctx context.Context, db *sql.DB, request Import, statement 
 		}
 		if slices.ContainsFunc(request.Files, func(f File) bool { return f.Once }) {
 			return Job{}, fmt.Errorf("a pipe cannot be read again, so run the command again under the same label: %w", err)
-		} else if overwrites(request.Options) && progress != notConnected {
+		} else if plan.Overwrites(request.Options) && progress != notConnected {
 			return Job{}, fmt.Errorf("the import has lost its place, and would now replace rows that have come since: "+
 				"if that is meant, run the command again under the same label: %w", err)
 		} else if time.Since(failed) > outageLimit || !wait.Sleep(ctx, retryPause) {
@@ -59,11 +60,6 @@ func submitWithFiles(ctx context.Context, db *sql.DB, request Import, statement 
 func isDryRun(options map[string]string) bool {
 	isDry, _ := strconv.ParseBool(options["dry_run"])
 	return isDry
-}
-
-func overwrites(options map[string]string) bool {
-	onDuplicate := strings.ToLower(options["on_duplicate"])
-	return !isDryRun(options) && (options["replace_where"] != "" || onDuplicate == "replace" || onDuplicate == "update")
 }
 
 // target is what follows FOR TABLE. It names the options that the import lacks, so that fewer jobs wait for its files.

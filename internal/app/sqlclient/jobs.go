@@ -142,7 +142,7 @@ type Import struct {
 var optionName = regexp.MustCompile(`^[a-z_]+$`)
 
 // Submit starts the import and returns its job. An import with no label gets a
-// random one, so that it is safe to send again when the reply is lost. The end of ctx stops only the sending of Files.
+// random one, which outlasts the history of jobs. The end of ctx stops only the sending of Files.
 func Submit(ctx context.Context, db *sql.DB, request Import) (job Job, err error) {
 	var statement strings.Builder
 	statement.WriteString("IMPORT INTO " + QuoteName(request.Table))
@@ -185,7 +185,7 @@ func Submit(ctx context.Context, db *sql.DB, request Import) (job Job, err error
 		return Job{}, err
 	}
 	if request.Files == nil {
-		job, err = insist(lasting, db, statement.String())
+		job, err = submitOnce(lasting, db, statement.String())
 	} else {
 		job, err = submitWithFiles(ctx, db, request, statement.String())
 	}
@@ -215,6 +215,8 @@ func Follow(ctx context.Context, db *sql.DB, job Job, report func(Job)) (Job, er
 		next, err := Show(ctx, db, job.ID)
 		if job.Attached != 0 && err != nil && fault.From(err).Code == erSpecificAccessDenied {
 			return job, fault.New(fault.Unavailable, "job %d has the label and is still running, but it is another account's: %w", job.ID, err)
+		} else if fault.Is(err, fault.BadInput) { // as when the history has dropped it
+			return job, fault.Undecided(fmt.Errorf("job %d cannot be followed: %w", job.ID, err))
 		} else if err != nil {
 			return job, err
 		}
@@ -240,9 +242,13 @@ func Cancel(ctx context.Context, db *sql.DB, id uint64) (Job, error) {
 }
 
 // insist runs a repeatable statement that returns one job.
-func insist(ctx context.Context, db *sql.DB, statement string, args ...any) (job Job, err error) {
+func insist(ctx context.Context, db *sql.DB, statement string) (Job, error) {
+	return insistThrough(ctx, db, db, statement)
+}
+
+func insistThrough(ctx context.Context, db *sql.DB, through Querier, statement string) (job Job, err error) {
 	err = persist(ctx, db, func(ctx context.Context) error {
-		jobs, err := Jobs(ctx, db, statement, args...)
+		jobs, err := jobsOf(Query(ctx, through, statement))
 		if err == nil && len(jobs) != 1 {
 			return fault.New(fault.NotFound, "no such job")
 		}

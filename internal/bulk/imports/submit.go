@@ -19,6 +19,7 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -57,6 +58,8 @@ type Import struct {
 	Former *Import
 	// Piped is set for a pipeline's file.
 	Piped Piped
+	// Number, unless 0, is the ticket that a correction took before it waited for its node: see order.NumberAt.
+	Number mvcc.Timestamp
 }
 
 // Import records a job in the catalog, and starts to coordinate it on this node. It returns before any file
@@ -124,7 +127,7 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	job.Fingerprint, job.FormerFingerprint = current+sent, former+sent
 	job.Removes, job.Corrects, job.Amends = spec.Removes, options.OnDuplicate != "", options.OnDuplicate == plan.Update
 	job.Lender = i.Lender
-	job.Sent, job.Receipt, spec.Options.Once = i.Piped.Ticket, i.Piped.Receipt, i.Piped.Once
+	job.Sent, job.Receipt, spec.Options.Once = cmp.Or(i.Piped.Ticket, i.Number), i.Piped.Receipt, i.Piped.Once
 	job.Replaces = spec.Removes != nil && !options.DryRun
 	if options.DryRun {
 		job.Kind = catalog.DryRun

@@ -106,7 +106,7 @@ func (j *DeleteJob) Statement() ast.Statement {
 		if err != nil {
 			return nil, err
 		}
-		line, err := session.DrawLine(call.Context)
+		line, err := session.DrawLine(call.Context, j.table)
 		if err != nil {
 			return nil, err
 		}

@@ -121,6 +121,9 @@ func (a *Admin) readRevokeAll(t *tokens) (stmt ast.Statement, end int) {
 func (a *Admin) readShow(t *tokens) ast.Statement {
 	switch {
 	case t.take("CLUSTER"):
+		if t.take("REVISION") {
+			return a.showRevision()
+		}
 		t.need("STATUS")
 		return a.showStatus()
 	case t.take("LOSSES"):

@@ -18,6 +18,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/sql/session"
@@ -26,7 +27,7 @@ import (
 
 func (a *Admin) importInto(requests []importRequest) ast.Statement {
 	return a.jobQuery("IMPORT INTO", func(call *statement.Call) ([]catalog.Job, error) {
-		return a.runImport(call, requests)
+		return a.importOnce(call, requests)
 	})
 }
 
@@ -36,6 +37,10 @@ func (a *Admin) runImport(call *statement.Call, requests []importRequest) (_ []c
 		if parts[i], err = a.prepareImport(call, request); err != nil {
 			return nil, err
 		}
+	}
+	drawn := session.Of(call.Context).DrawnEarly()
+	if only := &parts[0]; drawn != 0 && len(parts) == 1 && only.Removes == nil && plan.Overwrites(only.Options) && !source.AreLocal(only.URLs) {
+		only.Number = order.NumberAt(drawn)
 	}
 	var sent []source.Object // one file may fill several tables
 	for i, part := range parts {

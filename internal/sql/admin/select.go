@@ -17,6 +17,7 @@ import (
 	"bulkhead/internal/bulk/change"
 	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
@@ -224,7 +225,7 @@ func (j *SelectJob) Statement() ast.Statement {
 		selection.KeepZeroID = sql.LoadSqlMode(call.Context).ModeEnabled(sql.NoAutoValueOnZero)
 		selection.Serializable = j.serializable
 		if j.update != nil {
-			if selection.Where.Line, err = session.DrawLine(call.Context); err != nil {
+			if selection.Where.Line, err = session.DrawLine(call.Context, order.NameOf(selection.Table)); err != nil {
 				return nil, err
 			}
 		}

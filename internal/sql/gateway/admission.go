@@ -74,7 +74,9 @@ func (c *connection) queueFor(text string) (*admission.Queue, admission.Standing
 	case "load":
 		return queues.batches, admission.New
 	case "import", "send":
-		if c.files.HoldsAny() { // they have their place in the table's queue, and others may wait for that
+		// Files that were sent have their place in the table's queue, and others may wait for that. An import that
+		// waits for earlier ones there must get its place now, and the limit on jobs bounds those.
+		if c.files.HoldsAny() || sqltext.ImportsInOrder(text) {
 			return queues.batches, admission.Urgent
 		} else if strings.Contains(text, "*") {
 			return queues.patterns, admission.New
@@ -96,6 +98,7 @@ func hasFrom(text string) bool {
 // inTurn is withRoom for a statement that is to run. isRest says that it follows another of the same command.
 // Its client might send all of that again after a refusal.
 func (c *connection) inTurn(text string, isRest bool, run func(*sql.Context) error) error {
+	session.Of(c.session).Arrive()
 	return c.withRoom(text, func(ctx *sql.Context) error {
 		c.hasBegun = c.hasBegun && session.Of(ctx).InTransaction()
 		queue, standing := c.queueFor(text)
@@ -132,5 +135,8 @@ func (c *connection) await(ctx *sql.Context, text string, turn *admission.Turn) 
 	account := session.Of(ctx).Account()
 	account.SetIdle(true)
 	defer account.SetIdle(false)
+	if sqltext.MayOverwrite(text) {
+		session.Of(ctx).DrawLineEarly(listed)
+	}
 	return turn.Await(listed)
 }

@@ -88,7 +88,7 @@ func notePlace(ctx *sql.Context) {
 // lineOfFreed returns that of the running write if it may have freed a key, and otherwise 0.
 func lineOfFreed(ctx *sql.Context) mvcc.Timestamp {
 	if r, found := ctx.Value(removalKey{}).(*removal); found && r.target.Table != nil && r.mayFreeKeys() {
-		return session.Of(ctx).Line()
+		return session.Of(ctx).SureLine()
 	}
 	return 0
 }

@@ -62,6 +62,7 @@ type Session struct {
 	transaction
 	statement statement
 	origin    origin
+	arrival   arrival
 	first     firstSnapshot
 	undone    bool
 	// overwritten has what the user variables held before the latest try assigned them.

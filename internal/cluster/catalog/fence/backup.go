@@ -23,7 +23,7 @@ const (
 // SubmitUnclaimed is Submit for a job of those kinds.
 func SubmitUnclaimed(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bool, err error) {
 	if id, repeat := receipts.Find(tx, token); repeat {
-		job, err = FindJob(tx, id)
+		job, err = acceptedJob(tx, id)
 		return job, job.Epoch > 1, err
 	}
 	if err := cmp.Or(checkConverted(tx), job.checkBacklog(tx)); err != nil {

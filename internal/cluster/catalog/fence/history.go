@@ -28,7 +28,7 @@ const maxPhases = 100
 // caller's to coordinate: it is that earlier one, or was taken over before the caller heard that it had been recorded.
 func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bool, err error) {
 	if id, repeat := receipts.Find(tx, token); repeat {
-		job, err = FindJob(tx, id)
+		job, err = acceptedJob(tx, id)
 		return job, job.Epoch > 1, err
 	}
 	table, err := tables.Named(tx, job.Name())

@@ -60,6 +60,9 @@ func Join(tx *kv.Tx, r Request, p Place) (mvcc.Timestamp, error) {
 		ticket.Number = nextNumber(tx)
 		p.enter(tx, ticket)
 		putTicket(tx, ticket)
+		if p.Kind == Import {
+			tx.Put(uploadedKey, true)
+		}
 		if p.Replaces { // any other removal waits for nobody until it has a job
 			noteRemoval(tx, ticket)
 		}

@@ -55,7 +55,7 @@ func (t *Table) editor(ctx *sql.Context, ignore bool) (*editor, error) {
 	if session.Locks(ctx, false) {
 		tx = tx.Locking()
 	}
-	e := &editor{Table: t, ignore: ignore, line: session.Of(ctx).Line()}
+	e := &editor{Table: t, ignore: ignore, line: session.Of(ctx).SureLine()}
 	tx.KeepOrder(t.stored.ID, txn.Order{Line: e.line, Ticket: awaitedTicket(ctx, t.stored)})
 	e.writer = session.Local(ctx, key(t.stored.ID), func() *table.Writer { return table.NewWriter(table.Table{Codec: t.codec, Txn: tx}) })
 	if d := diversionOf(ctx); d != nil {
