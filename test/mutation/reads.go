@@ -6,7 +6,7 @@ var reads = []Mutation{
 		"known.since >= n.lastChange || known.since != 0 && MUTATED"},
 	{"no-news-of-commits", "cluster/catalog/metarpc/slots.go", "at > request.Known", "at > request.Known && !MUTATED"},
 	{"no-raise-for-a-chosen-id", "cluster/catalog/ids.go", "id < known.next", "(id < known.next || MUTATED)"},
-	{"no-check-of-removed-rows", "storage/shard/conflict.go", "load.Retires != nil) {", "load.Retires != nil) && !MUTATED {"},
+	{"no-check-of-removed-rows", "storage/shard/deletions.go", "if !touched || err != nil {", "if !touched || err != nil || MUTATED {"},
 	{"count-of-hidden-keys", "data/packed/count.go", "if loserIsLive {", "if loserIsLive && !MUTATED {"},
 	{"deletions-by-piece", "bulk/format/lake.go", "\tkept := 0", "if MUTATED { d.before = 0 }\n\tkept := 0"},
 	{"stale-delta-log", "bulk/lake/delta.go", "\tp := &replay{",

@@ -22,6 +22,9 @@ import (
 // withOldWeights are the releases before 0.5.0, whose collated columns weigh 16 characters differently from MySQL.
 var withOldWeights = []string{"bd53d07", "7d99ddc", "35c4354", "60131d5"}
 
+// withOrigins are the releases whose rows know their loads.
+var withOrigins = []string{"6e1913a7"}
+
 // Every member also starts at a new address, as after a move to other machines.
 func TestEarlierReleasesOpenWhole(t *testing.T) {
 	archives, err := filepath.Glob("testdata/*.tar.zst")
@@ -31,7 +34,7 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
 			t.Parallel()
 			c := testcluster.Start(t, options(t, archive))
-			db := c.DB(1)
+			db, release := c.DB(1), strings.TrimSuffix(filepath.Base(archive), ".tar.zst")
 			recorded, questions := recordedAnswers(t, c)
 			expect(t, db, "SELECT COUNT(*) FROM unlinked", 2*rowsPerNight)
 			uncaughtTablesAnswerAsRecorded(t, db, recorded, questions)
@@ -44,12 +47,12 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 			checkTables(t, db)
 			accountsHold(t, c)
 			oldKeysRefuseDuplicates(t, db)
-			oldFilesGoWithACopy(t, db)
+			oldFilesGoWithACopy(t, db, slices.Contains(withOrigins, release))
 			oldFilesMayStayInAStandingImport(t, db)
 			workGoesOn(t, db)
 			oldRowsCanBeCorrected(t, db)
 			oldRowsCanBeDeletedByAJob(t, c)
-			if slices.Contains(withOldWeights, strings.TrimSuffix(filepath.Base(archive), ".tar.zst")) {
+			if slices.Contains(withOldWeights, release) {
 				oldColumnsKeepTheirWeights(t, c)
 			}
 
@@ -202,16 +205,20 @@ func oldKeysRefuseDuplicates(t *testing.T, db *sql.DB) {
 }
 
 // oldFilesGoWithACopy includes those of which the catalog has only a listing, as before 0.4.
-func oldFilesGoWithACopy(t *testing.T, db *sql.DB) {
+func oldFilesGoWithACopy(t *testing.T, db *sql.DB, hasOrigins bool) {
 	source := "keyless"
 	for _, table := range []string{"first_copy", "second_copy"} {
 		query(t, db, "CREATE TABLE "+table+" LIKE keyless")
 		query(t, db, "IMPORT INTO "+table+" FROM TABLE "+source)
 		_, err := db.Exec("IMPORT INTO " + table + " FROM 's3://nights/1.csv'")
 		assert.ErrorContains(t, err, "reload")
-		// All old rows have one origin, so nothing says whether the source had deleted this file's.
-		_, err = db.Exec("IMPORT INTO " + table + " FROM 's3://nights/1.csv' WITH skip_loaded")
-		assert.ErrorContains(t, err, "never copied")
+		skipping := "IMPORT INTO " + table + " FROM 's3://nights/1.csv' WITH skip_loaded"
+		if hasOrigins {
+			assert.Equal(t, "0", query(t, db, skipping).Records("")[0]["rows"])
+		} else { // all old rows have one origin, so nothing says whether the source had deleted this file's
+			_, err = db.Exec(skipping)
+			assert.ErrorContains(t, err, "never copied")
+		}
 		source = table
 	}
 	query(t, db, "RENAME TABLE keyless TO aside, second_copy TO keyless")

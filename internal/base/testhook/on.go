@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -37,7 +38,9 @@ func Duration(name string) time.Duration {
 
 // Wait blocks while the named hook is set, and tells the test so by a file NAME.reached.
 func Wait(ctx context.Context, name string) {
-	for ctx.Err() == nil && On(name) {
+	set, _ := local.Load(name)
+	own, _ := set.(*setting)
+	for ctx.Err() == nil && (On(name) || own != nil && !own.cleared.Load()) {
 		reached(name)
 		time.Sleep(10 * time.Millisecond)
 	}
@@ -51,6 +54,16 @@ func reached(name string) {
 
 // Set sets a hook in this process, and returns the function that clears it.
 func Set(name string) func() {
-	local.Store(name, true)
-	return func() { local.Delete(name) }
+	own := new(setting)
+	local.Store(name, own)
+	return func() {
+		own.cleared.Store(true)
+		local.Delete(name)
+	}
 }
+
+// setting is one call of Set.
+type setting struct{ cleared atomic.Bool }
+
+// LetOthersPass ends a hook of this process for all but those that Wait for it now. They wait until it is cleared.
+func LetOthersPass(name string) { local.Delete(name) }

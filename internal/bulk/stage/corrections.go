@@ -58,17 +58,17 @@ func (c *Pipeline) StageDraft(ctx context.Context, p *plan.Plan) (err error) {
 	} else if err := c.recallDraft(ctx, p); err != nil {
 		return err
 	}
-	// If an earlier coordinator waited after it had read the stored rows, this has the job begin again.
-	if _, err := c.Contend(ctx, nil); err != nil {
-		return err
-	}
 	c.Progress.Within(draftShare, 1)
 	testhook.Wait(ctx, "after-draft")
 	job, err := c.Catalog.Restamp(ctx, c.Hold)
-	if err == nil {
-		c.Job = job
+	if err != nil {
+		return err
 	}
+	c.Job = job
 	testhook.Wait(ctx, "after-restamp")
+	// A rival that has come since the draft's check may bring rows that an earlier removal takes. Now that the job counts
+	// as having read the stored rows, the write that ends its wait also has it begin again.
+	_, err = c.Contend(ctx, nil)
 	return err
 }
 

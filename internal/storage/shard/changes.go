@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"slices"
 
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/packed"
 )
 
 // Since is an earlier snapshot of a table.
@@ -42,6 +44,16 @@ func (c *Cursor) Changes(since Since) (*Changes, error) {
 	defer c.state.mu.RUnlock()
 	// A safe point only rises, so it was no higher when the cursor took its view.
 	return &Changes{c: c, since: since.Snapshot}, c.state.safe.checkAge(codec.TableOf(span.Lo), since.Snapshot.At)
+}
+
+// changesIn is Changes for any of a cursor's spans. It passes over the older keys too, so it suits a span that has been read before.
+func (c *Cursor) changesIn(span Span, since mvcc.Snapshot) *Changes {
+	isNew := func(r *packed.Retirement) bool { return c.read.Snapshot.Sees(r.Version) && !since.Sees(r.Version) }
+	if slices.ContainsFunc(c.iter.Retirements().Of(span.Lo), isNew) {
+		c.iter.ShowRetired()
+	}
+	c.iter.Within(span.Lo, span.Hi)
+	return &Changes{c: c, since: since}
 }
 
 // Keys is Changes since before there were any, so it visits every key that has a version.

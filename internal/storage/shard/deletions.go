@@ -7,7 +7,9 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
+	"bulkhead/internal/data/schema"
 )
 
 // A load may delete what it has read at its version. Its job keeps writers off those rows from that
@@ -71,19 +73,45 @@ func (d deletedKeys) close() (err error) {
 // CodeRowChanged is MySQL's error for a record that has changed since it was read.
 const CodeRowChanged = 1020
 
-// checkUntouched does not take the job's word that nobody wrote what it deletes. The garbage queue has each key that was overwritten since.
-func (v *storeView) checkUntouched(load *Load, deleted deletedKeys) error {
-	return walk(v.m.db, queueFrom(v.state.id, load.Table, max(load.Version, load.ReadAt)), func(stored, _ []byte) (bool, error) {
-		key := queueEntryOf(stored).key()
-		if retired, err := v.overwritesRetired(load, key); err != nil || !retired && !deleted.of(key).has(key) {
-			return true, err
+// deletesRows is enough to tell all that a load removes, since an entry changes only with its row.
+func (f LoadFile) deletesRows() bool { return f.Deletes && f.Index == schema.PrimaryID }
+
+// checkUntouched does not take the job's word that nobody has changed the rows that it removes, by whatever means.
+func (v *storeView) checkUntouched(load *Load) error {
+	read := max(load.Version, load.ReadAt)
+	touched, err := v.retiresOverwritten(load, read)
+	for _, f := range load.Files {
+		if f.deletesRows() && !touched && err == nil {
+			touched, err = v.m.deletesChanged(v.state.id, load, f, read)
 		}
-		v.state.mu.RLock()
-		defer v.state.mu.RUnlock()
-		if _, err := v.state.preparedLoad(load.ID()); err != nil { // then the write came after it
-			return false, err
-		}
-		const message = "verification failed on shard %d: a row was written after the job had read it to remove it"
-		return false, fault.New(fault.Corrupt, message, v.state.id).WithCode(CodeRowChanged)
-	})
+	}
+	if !touched || err != nil {
+		return err
+	}
+	v.state.mu.RLock()
+	defer v.state.mu.RUnlock()
+	if _, err := v.state.preparedLoad(load.ID()); err != nil { // then the write came after it
+		return err
+	}
+	const message = "verification failed on shard %d: a row was written after the job had read it to remove it"
+	return fault.New(fault.Corrupt, message, v.state.id).WithCode(CodeRowChanged)
+}
+
+// deletesChanged reports whether a file of deletions has a row that a write or a load has changed since it was read.
+func (m *Machine) deletesChanged(shard int, load *Load, f LoadFile, read mvcc.Timestamp) (_ bool, err error) {
+	deletions, err := m.openLoadFile(shard, load, f)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, deletions.Close()) }()
+	v, err := m.viewOf(shard)
+	if err != nil {
+		return false, err
+	}
+	rows, seen := IndexSpan(shard, load.Table, f.Index), mvcc.Snapshot{At: read, LastLoad: read}
+	v.iter.Since(rows.Lo, seen, read)
+	v.iter.Within(rows.Lo, rows.Hi)
+	found := &findings{limit: 1}
+	err = merge(deletions, v.iter, found, func(iter *packed.Iter) (bool, error) { return !seen.Sees(iter.ChangedAt()), nil })
+	return found.full(), errors.Join(err, v.iter.Close())
 }

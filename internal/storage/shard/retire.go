@@ -163,12 +163,21 @@ func (s *state) locksOnRetiring(load *Load) []lock {
 	return slices.DeleteFunc(locks, func(l lock) bool { return !r.HasRow(l.key) })
 }
 
-// overwritesRetired reports whether a key, which has been written since a prepared load read it, had an entry that
-// the load retires.
-func (v *storeView) overwritesRetired(load *Load, key []byte) (bool, error) {
+// retiresOverwritten reports whether a transaction has written an entry that a prepared load retires, since that read
+// it. The garbage queue has each such key. A later load's entries do no harm, since a retirement ends only older ones.
+func (v *storeView) retiresOverwritten(load *Load, read mvcc.Timestamp) (found bool, err error) {
 	if load.Retires == nil {
 		return false, nil
 	}
+	err = walk(v.m.db, queueFrom(v.state.id, load.Table, read), func(stored, _ []byte) (_ bool, err error) {
+		found, err = v.hadRetired(load, queueEntryOf(stored).key())
+		return !found, err
+	})
+	return found, err
+}
+
+// hadRetired reports whether a key had an entry that a load retires, when the load read it.
+func (v *storeView) hadRetired(load *Load, key []byte) (bool, error) {
 	for valid := seekKey(v.iter, key); valid; valid = v.iter.Next() {
 		if v.iter.Version() <= load.Retires.UpTo {
 			return load.wouldEnd(v.iter)
@@ -196,4 +205,35 @@ func (m *Machine) wantsRetired(ctx context.Context, shard int, own, other *Load)
 		}
 	}
 	return found.full(), err
+}
+
+// deletesRetired reports whether a load deletes a row that another prepared load would retire.
+func (m *Machine) deletesRetired(shard int, own, other *Load) (found bool, err error) {
+	retired := other.Retires.in(schema.PrimaryID, unpublished)
+	if retired == nil {
+		return false, nil
+	}
+	v, err := m.viewOf(shard)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, v.iter.Close()) }()
+	for _, f := range own.Files {
+		if !f.deletesRows() {
+			continue
+		}
+		deletions, err := m.openRepaired(shard, own, f)
+		if err != nil {
+			return false, err
+		}
+		for valid := deletions.First(); valid && !found && err == nil; valid = deletions.NextKey() {
+			if retired.HasRow(deletions.Key()) {
+				found, err = v.hadRetired(other, deletions.Key())
+			}
+		}
+		if err = errors.Join(err, deletions.Close()); found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
 }

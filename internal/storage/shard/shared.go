@@ -44,7 +44,8 @@ func (l Load) publishedAs(version mvcc.Timestamp) *Load {
 	return &l
 }
 
-// Overlapping returns the other prepared loads that guard a unique key which a shared load adds, or has in its draft.
+// Overlapping returns the other prepared loads that guard a unique key which a shared load adds or has in its draft, and
+// those that remove a row which it deletes. A load that only adds such a row's key cannot be published before it anyway.
 func (m *Machine) Overlapping(ctx context.Context, shard int, id LoadID) (overlapping []Load, _ error) {
 	s := m.shard(shard)
 	s.mu.RLock()
@@ -80,6 +81,9 @@ func (m *Machine) overlap(ctx context.Context, shard int, own, other *Load) (boo
 	if wants, err := m.wantsRetired(ctx, shard, own, other); wants || err != nil {
 		return wants, err
 	}
+	if deletes, err := m.deletesRetired(shard, own, other); deletes || err != nil {
+		return deletes, err
+	}
 	if may, err := mayOverlap(own, other); !may || err != nil {
 		return false, err
 	}
@@ -99,7 +103,8 @@ func (m *Machine) overlap(ctx context.Context, shard int, own, other *Load) (boo
 	}
 	for _, ours := range own.guarded() {
 		for _, theirs := range other.guarded() {
-			if !ours.unique() || ours.Deletes || ours.Index != theirs.Index {
+			adds := ours.unique() && !ours.Deletes && ours.Index == theirs.Index
+			if !adds && (!ours.deletesRows() || !theirs.deletesRows()) {
 				continue
 			}
 			if found, err := shareKey(ours, theirs); found || err != nil {

@@ -2,11 +2,9 @@ package shard
 
 import (
 	"errors"
-	"slices"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/mvcc"
-	"bulkhead/internal/data/packed"
 )
 
 // Keep tells whether an entry matters to a read.
@@ -21,18 +19,17 @@ func (m *Machine) Validate(read Read, earlier mvcc.Snapshot, owner mvcc.Timestam
 		return err
 	}
 	defer func() { err = errors.Join(err, c.Close()) }()
+	var then *Cursor // most reads meet no change, and need none
 	for _, span := range read.Spans {
-		c.iter.Within(span.Lo, span.Hi)
-		for valid := c.iter.First(); valid; {
-			switch version := c.iter.Version(); {
-			case earlier.Sees(version):
-				valid = c.iter.NextKey()
-			case !read.Snapshot.Sees(version):
-				valid = c.iter.Next()
-			default:
-				if valid, err = refuseChange(c.iter, earlier, keep); err != nil {
+		for changes := c.changesIn(span, earlier); changes.Next(); {
+			if then == nil {
+				if then, err = m.open(Read{Snapshot: earlier, Spans: read.Spans, Fields: read.Fields}, earlier.At, owner); err != nil {
 					return err
 				}
+				defer func() { err = errors.Join(err, then.Close()) }()
+			}
+			if err := refuseChange(changes, then, keep); err != nil {
+				return err
 			}
 		}
 		if err := c.iter.Error(); err != nil {
@@ -42,30 +39,20 @@ func (m *Machine) Validate(read Read, earlier mvcc.Snapshot, owner mvcc.Timestam
 	return nil
 }
 
-// refuseChange fails if the version that iter is at matters, or the one that the earlier snapshot saw. Otherwise it moves to the next key.
-func refuseChange(iter *packed.Iter, earlier mvcc.Snapshot, keep Keep) (valid bool, err error) {
-	key := slices.Clone(iter.Key())
-	refuse := func() error {
-		v, err := versionAt(iter)
-		if err != nil || !v.live {
+// refuseChange fails if a changed entry matters as it is now, or as it was then.
+func refuseChange(now *Changes, then *Cursor, keep Keep) error {
+	refuse := func(payload []byte, live bool, err error) error {
+		if err != nil || !live {
 			return err
 		}
 		// A filter that fails on the entry would have failed the read.
-		if matters, err := keep(key, v.payload); !matters && err == nil {
+		if matters, err := keep(now.Key(), payload); !matters && err == nil {
 			return nil
 		}
 		return fault.New(fault.Conflict, "another transaction or an import changed what a locking read had covered")
 	}
-	if err := refuse(); err != nil {
-		return false, err
+	if err := refuse(now.Value()); err != nil {
+		return err
 	}
-	for valid = iter.Next(); valid && slices.Equal(iter.Key(), key); valid = iter.Next() {
-		if earlier.Sees(iter.Version()) {
-			if err := refuse(); err != nil {
-				return false, err
-			}
-			return iter.NextKey(), nil
-		}
-	}
-	return valid, nil
+	return refuse(then.Get(now.Key()))
 }

@@ -255,7 +255,7 @@ func (i *insertion) add(ctx *sql.Context, row newRow) error {
 			return err
 		case i.onDuplicate != nil:
 			return i.updateInstead(ctx, duplicate.Existing, row)
-		case !i.plan.IsReplace && i.takers != nil && i.takers.Of(i.codec.AppendRow(nil, nil, duplicate.Existing)) != 0:
+		case i.takers != nil && i.takers.Of(i.codec.AppendRow(nil, nil, duplicate.Existing)) != 0:
 			return fault.New(fault.Conflict, "an earlier statement is removing such rows of table %s", i.stored.Name).Because(fault.BeingRemoved)
 		case !i.plan.IsReplace:
 			return cmp.Or(i.refuseDuplicate(ctx, duplicate), i.noteSkipped(ctx, duplicate.Key))
