@@ -114,8 +114,8 @@ func (v *storeView) collisions(ctx context.Context, load *Load, found *findings)
 	}
 	deleted, err := openDeletions(deletions)
 	defer func() { err = errors.Join(err, deleted.close()) }()
-	if err == nil {
-		err = v.checkUntouched(load)
+	if err == nil && (len(deleted) > 0 || load.Retires != nil) {
+		err = v.checkUntouched(load, deleted)
 	}
 	load.Retires.applyTo(v.iter, shard, load.Table)
 	// Older indexes come first, or an unfinished one could use up the limit and hide what decides the load's fate.

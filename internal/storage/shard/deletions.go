@@ -77,9 +77,16 @@ const CodeRowChanged = 1020
 func (f LoadFile) deletesRows() bool { return f.Deletes && f.Index == schema.PrimaryID }
 
 // checkUntouched does not take the job's word that nobody has changed the rows that it removes, by whatever means.
-func (v *storeView) checkUntouched(load *Load) error {
-	read := max(load.Version, load.ReadAt)
-	touched, err := v.retiresOverwritten(load, read)
+// The garbage queue has each key that a transaction has overwritten. Other loads leave nothing there, and matter only
+// to deletions, since a retirement ends no entry that its job has not seen.
+func (v *storeView) checkUntouched(load *Load, deleted deletedKeys) error {
+	read, touched := max(load.Version, load.ReadAt), false
+	err := walk(v.m.db, queueFrom(v.state.id, load.Table, read), func(stored, _ []byte) (_ bool, err error) {
+		key := queueEntryOf(stored).key()
+		touched, err = v.hadRetired(load, key)
+		touched = touched || deleted.of(key).has(key)
+		return !touched, err
+	})
 	for _, f := range load.Files {
 		if f.deletesRows() && !touched && err == nil {
 			touched, err = v.m.deletesChanged(v.state.id, load, f, read)

@@ -163,21 +163,11 @@ func (s *state) locksOnRetiring(load *Load) []lock {
 	return slices.DeleteFunc(locks, func(l lock) bool { return !r.HasRow(l.key) })
 }
 
-// retiresOverwritten reports whether a transaction has written an entry that a prepared load retires, since that read
-// it. The garbage queue has each such key. A later load's entries do no harm, since a retirement ends only older ones.
-func (v *storeView) retiresOverwritten(load *Load, read mvcc.Timestamp) (found bool, err error) {
+// hadRetired reports whether a key had an entry that a load retires, when the load read it.
+func (v *storeView) hadRetired(load *Load, key []byte) (bool, error) {
 	if load.Retires == nil {
 		return false, nil
 	}
-	err = walk(v.m.db, queueFrom(v.state.id, load.Table, read), func(stored, _ []byte) (_ bool, err error) {
-		found, err = v.hadRetired(load, queueEntryOf(stored).key())
-		return !found, err
-	})
-	return found, err
-}
-
-// hadRetired reports whether a key had an entry that a load retires, when the load read it.
-func (v *storeView) hadRetired(load *Load, key []byte) (bool, error) {
 	for valid := seekKey(v.iter, key); valid; valid = v.iter.Next() {
 		if v.iter.Version() <= load.Retires.UpTo {
 			return load.wouldEnd(v.iter)

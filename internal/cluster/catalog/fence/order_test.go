@@ -227,6 +227,21 @@ func TestAWaitingDeleteIsKnownToLaterImportsAndPassesItsPlaceToItsJob(t *testing
 	require.True(t, w.step(load).Claimed)
 }
 
+// A job from a query has no condition of its own.
+func TestAJobWaitsForTheCorrectionsThatHavePassedItsPlace(t *testing.T) {
+	w := newWorld(t)
+	w.must(func(tx *kv.Tx) error {
+		_, err := Join(tx, Request{Turn: "update"}, Place{Kind: Update, Name: theName, Removes: schema.NoRow()})
+		return err
+	})
+	load := w.arrive(correction)
+	require.True(t, load.Claimed)
+	update := w.arrive(Job{Kind: Update, Database: "db", TableName: "t", Lender: Request{Turn: "update", Queued: true}})
+	require.False(t, update.Claimed)
+	w.step(load)
+	require.True(t, w.step(update).Claimed)
+}
+
 func TestADeleteWhoseTicketHasLapsedGoesNoFurther(t *testing.T) {
 	w := newWorld(t)
 	join := joinAsDelete(nil)
