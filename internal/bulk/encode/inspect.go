@@ -4,15 +4,18 @@ import (
 	"context"
 	"errors"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/codec"
 )
 
 // Inspect reads a file only to learn what it holds, and calls pace with the bytes that it has got through.
-// The table may have changed since it loaded that file, so one that it could no longer take is known by its stored bytes.
+// The table may have changed since it loaded that file, so one that it could no longer take is sought by its stored bytes.
+// mark_loaded may record those only of a plain file that is broken further down, since no import would know it by more.
 func Inspect(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, o source.Object, pace func(bytes int) error) (content.File, error) {
 	sources = sources.Under(recipe.Options.Profile)
 	dialect, target := recipe.Options.Dialect, recipe.Target()
@@ -27,7 +30,10 @@ func Inspect(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, 
 	sink := &inspecting{ctx: ctx, reader: format.NewReader(sources, dialect, target), pace: pace}
 	_, err = sink.reader.Read(ctx, pieces, sink)
 	var file content.File
-	if _, isUnreadable := errors.AsType[*format.Error](err); isUnreadable {
+	failure, isUnreadable := errors.AsType[*format.Error](err)
+	if isUnreadable && recipe.Options.MarkLoaded && (failure.Line <= 1 || format.MayBePacked(o.URL)) {
+		return file, fault.New(fault.BadInput, "mark_loaded cannot read %s: %s. Give it the columns and options that the file was loaded with", o.URL, failure.Cause)
+	} else if isUnreadable {
 		opener := sources.NewOpener()
 		defer opener.Close()
 		file.Rows, file.FromFolders = 1, content.AllFolders
@@ -37,6 +43,27 @@ func Inspect(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, 
 	file = sink.reader.Contents().Joined()
 	file.Rows += sink.badRows
 	return file, err
+}
+
+// Keeps reports whether an import would take any row of a file, or fail on one. It calls step as it goes.
+func Keeps(ctx context.Context, sources *source.Sources, recipe plan.Recipe, o source.Object, step func()) (bool, error) {
+	dialect := recipe.Options.Dialect
+	pieces, err := format.Cut(o, dialect, format.Weight(o, dialect))
+	if err != nil {
+		return false, err
+	}
+	errKept := errors.New("a row is kept")
+	task := plan.Task{Pieces: pieces, Files: make([]uint32, len(pieces))}
+	result, err := Read(ctx, sources, &recipe, codec.New(recipe.Table), plan.Assignment{Task: task, FirstID: 1}, func(rows Rows) error {
+		if step(); rows.Batch != nil && rows.Len > 0 {
+			return errKept
+		}
+		return nil
+	})
+	if errors.Is(err, errKept) {
+		return true, nil
+	}
+	return result.Failure != nil, err
 }
 
 // inspecting is the format.Sink that keeps nothing.

@@ -1,32 +1,81 @@
 package imports
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"bulkhead/internal/base/admission"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
-	"bulkhead/internal/bulk/content"
-	"bulkhead/internal/bulk/encode"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
-// checkAttach keeps the label of a job that has succeeded from vouching for rows that the table never got, or has lost by an undo.
-func (s *Service) checkAttach(ctx context.Context, statement Import, earlier catalog.Job) error {
-	if earlier.State != catalog.Succeeded {
-		return nil
+// errLabelFreed is for an import that would remove or overwrite rows. Submitted again, it would pass those that were sent meanwhile.
+var errLabelFreed = fault.New(fault.Conflict, "an earlier statement has freed the label while this one waited for it: try again").WithCode(1213)
+
+// checkAttach keeps a label from vouching for rows that the table never got, or loses to a statement that was sent earlier.
+// It reports false if the job has ceased to hold the label.
+func (s *Service) checkAttach(ctx context.Context, statement Import, earlier catalog.Job) (holds bool, _ error) {
+	attachment := fence.Attachment{Name: order.NameOf(statement.Table), Earlier: earlier, Turn: statement.Lender.Turn}
+	if holds, err := s.Catalog.ConfirmAttachment(ctx, attachment, statement.LockWait); !holds || err != nil {
+		return false, err
 	}
+	earlier, planned, err := s.awaitInput(ctx, statement, earlier)
+	if err != nil || earlier.State != catalog.Succeeded && planned == nil {
+		return true, err
+	}
+	return true, s.checkInput(ctx, statement, earlier, planned)
+}
+
+// awaitInput waits until it can be told what a running job takes. It returns that job's plan, or the job once it has
+// ended, or neither if it is sure to take all that the statement would.
+func (s *Service) awaitInput(ctx context.Context, statement Import, earlier catalog.Job) (_ catalog.Job, _ *plan.Plan, err error) {
+	if earlier.Ended() || source.AreLocal(statement.URLs) || statement.From != nil && !earlier.Claimed {
+		return earlier, nil, nil
+	}
+	if statement.From != nil {
+		read := cmp.Or(earlier.Draft, earlier.Version)
+		if changed, err := s.ChangedSince(ctx, statement.From.ID, mvcc.Snapshot{At: read, LastLoad: read}); !changed || err != nil {
+			return earlier, nil, err
+		}
+		admission.StepAside(ctx)
+		earlier, err = s.Catalog.Await(ctx, earlier.ID)
+		return earlier, nil, err
+	}
+	for pauses := (wait.Backoff{First: 10 * time.Millisecond, Longest: time.Second}); ; {
+		stored, err := s.Catalog.Plan(ctx, earlier.ID)
+		if err == nil {
+			earlier, err = s.Catalog.Job(ctx, earlier.ID)
+		}
+		if err != nil || earlier.Ended() {
+			return earlier, nil, err
+		} else if stored != nil {
+			planned, err := plan.Decode(stored)
+			return earlier, planned, err
+		}
+		if admission.StepAside(ctx); !pauses.Sleep(ctx) {
+			return earlier, nil, context.Cause(ctx)
+		}
+	}
+}
+
+// checkInput takes a job that has succeeded, or a running one with its plan.
+func (s *Service) checkInput(ctx context.Context, statement Import, earlier catalog.Job, planned *plan.Plan) error {
 	testhook.Wait(ctx, "before-checking-label")
 	// No claim keeps a rewrite from putting another table in the place of this one or its source, with its labels and its history.
 	for {
-		verdict := s.checkAttachIn(ctx, s.LedgerOf(statement.Table.ID), statement, earlier)
+		verdict := s.checkInputIn(ctx, s.LedgerOf(statement.Table.ID), statement, earlier, planned)
 		if verdict == nil {
 			return nil
 		}
@@ -52,7 +101,7 @@ func heirOf(view *catalog.View, t *schema.Table) *schema.Table {
 	return t
 }
 
-func (s *Service) checkAttachIn(ctx context.Context, ledger loaded.Ledger, statement Import, earlier catalog.Job) error {
+func (s *Service) checkInputIn(ctx context.Context, ledger loaded.Ledger, statement Import, earlier catalog.Job, planned *plan.Plan) error {
 	state, err := ledger.Open(ctx)
 	if err != nil {
 		return err
@@ -63,52 +112,76 @@ func (s *Service) checkAttachIn(ctx context.Context, ledger loaded.Ledger, state
 	if statement.From != nil {
 		return ledger.CheckCopyAttach(ctx, earlier, statement.From, s.pickerFor(statement))
 	}
-	listed, err := s.filesAtHand(ctx, statement)
-	if err != nil || len(listed) == 0 {
+	files, err := s.filesAtHand(ctx, statement)
+	if err != nil || len(files.listed) == 0 {
 		return err
 	}
-	// A file that was moved here later may have an old time too.
-	sent := time.Unix(0, 0)
-	if couldBeAllOf(earlier.Progress, listed) {
-		sent = earlier.Created
+	labelled := loaded.Labelled{Job: earlier, State: state, Sent: time.Unix(0, 0)}
+	if couldBeAllOf(earlier.Progress, files.listed) { // a file that was moved here later may have an old time too
+		labelled.Sent = earlier.Created
 	}
-	listed = slices.DeleteFunc(listed, func(o source.Object) bool { return o.Size == 0 })
-	files, err := ledger.NeverLoaded(ctx, state, earlier.ID, sent, listed)
+	if labelled.Filters, err = files.filters(); err != nil {
+		return err
+	}
+	type version struct {
+		url, version string
+		size         int64
+	}
+	isPlanned := map[version]bool{}
+	if planned != nil {
+		for _, o := range planned.Objects() {
+			isPlanned[version{o.URL, o.Version, o.Size}] = true
+		}
+	}
+	files.listed = slices.DeleteFunc(files.listed, func(o source.Object) bool { return o.Size == 0 })
+	sought := slices.DeleteFunc(slices.Clone(files.listed), func(o source.Object) bool { return isPlanned[version{o.URL, o.Version, o.Size}] })
+	never, err := ledger.NeverLoaded(ctx, labelled, sought)
 	if err != nil {
 		return err
 	}
+	return files.checkHad(ctx, ledger, labelled, never)
+}
+
+// checkHad is for files that their names and versions do not show to be loaded. Each may only have been touched or renamed.
+func (h *atHand) checkHad(ctx context.Context, ledger loaded.Ledger, labelled loaded.Labelled, files []source.Object) error {
+	earlier := labelled.Job
 	var renamed []loaded.Read
-	for _, file := range files { // each may only have been touched
-		read, err := s.readAtHand(ctx, statement, state, file)
+	for _, file := range files {
+		if mayGiveRows, err := h.mayGiveRows(ctx, file); err != nil {
+			return err
+		} else if !mayGiveRows {
+			continue
+		}
+		read, err := h.read(ctx, file, labelled.State.Former)
 		if err != nil {
 			return err
 		}
-		byName, byJob, err := ledger.HasHad(ctx, state, earlier, read)
+		byName, byJob, err := ledger.HasHad(ctx, labelled, read)
 		switch {
 		case err != nil:
 			return err
 		case byName || read.Rows == 0:
 		// If there are more files than before, it may be a twin that came late.
-		case !byJob || int64(len(listed)) > earlier.Progress.Files+earlier.Progress.SkippedFiles:
+		case !byJob || int64(len(h.listed)) > earlier.Progress.Files+earlier.Progress.SkippedFiles:
 			return notUnderLabel(earlier, file.URL)
 		default:
 			renamed = append(renamed, read)
 		}
 	}
-	return s.checkRenamed(ctx, statement, earlier, renamed, listed)
+	return h.checkRenamed(ctx, earlier, renamed)
 }
 
 // checkRenamed refuses a file that is known by its content alone, if another of the listed files has that too.
 // The ledger does not say how often the job has read it.
-func (s *Service) checkRenamed(ctx context.Context, statement Import, earlier catalog.Job, renamed []loaded.Read, listed []source.Object) error {
+func (h *atHand) checkRenamed(ctx context.Context, earlier catalog.Job, renamed []loaded.Read) error {
 	sizes, identities, urls := map[int64]bool{}, map[string]loaded.Digest{}, map[loaded.Digest]string{}
 	for _, read := range renamed {
 		sizes[read.Object.Size], identities[read.Object.URL], urls[read.Identity()] = true, read.Identity(), read.Object.URL
 	}
-	for _, file := range listed {
+	for _, file := range h.listed {
 		identity, known := identities[file.URL]
 		if !known && sizes[file.Size] {
-			read, err := s.readAtHand(ctx, statement, loaded.State{}, file)
+			read, err := h.read(ctx, file, false)
 			if err != nil {
 				return err
 			}
@@ -131,34 +204,6 @@ func (i Import) recipe() (plan.Spec, plan.Recipe, error) {
 	return spec, recipe, err
 }
 
-// readAtHand is inspect for a statement that has no job, and so no workers.
-func (s *Service) readAtHand(ctx context.Context, statement Import, state loaded.State, file source.Object) (none loaded.Read, _ error) {
-	spec, recipe, err := statement.recipe()
-	if err == nil {
-		err = recipe.FitExport([]source.Object{file})
-	}
-	if err == nil && state.Former {
-		file, err = s.withSum(ctx, file)
-	}
-	if err != nil {
-		return none, err
-	}
-	found, err := job.AskSourceForStatement(ctx, file.URL, func(ctx context.Context, step func(func())) (content.File, error) {
-		return encode.Inspect(ctx, s.Sources, &recipe, file, func(int) error {
-			step(func() {})
-			return nil
-		})
-	})
-	if err != nil {
-		return none, err
-	}
-	reads, err := recipe.Reads(slices.Values([]plan.FileContent{{Object: file, File: found}}), spec.Original)
-	if err != nil {
-		return none, err
-	}
-	return slices.Collect(reads)[0], nil
-}
-
 func notUnderLabel(earlier catalog.Job, url string) error {
 	return fault.New(fault.BadInput, "job %d loaded label '%s', but the table has not had %s as it is now: "+
 		"load that under another label, with replace_where if it is a correction or skip_loaded if it came late",
@@ -172,52 +217,6 @@ func couldBeAllOf(p catalog.Progress, files []source.Object) bool {
 		size += file.Size
 	}
 	return int64(len(files)) == p.Files+p.SkippedFiles && (size == p.Bytes || p.SkippedFiles > 0)
-}
-
-// filesAtHand lists a statement's files on the server. Loaded files are often cleared away, so none need be left.
-func (s *Service) filesAtHand(ctx context.Context, statement Import) (files []source.Object, _ error) {
-	_, spec, err := statement.job()
-	if err != nil || source.AreLocal(statement.URLs) {
-		return nil, err
-	}
-	seen := map[string]bool{}
-	for _, pattern := range spec.Patterns() {
-		matched, err := job.AskSourceForStatement(ctx, pattern, func(ctx context.Context, step func(func())) ([]source.Object, error) {
-			found := func(source.Batch) { step(func() {}) }
-			if spec.Options.Dialect.Kind.IsLake() {
-				table, err := s.readLake(ctx, plan.Options{Dialect: spec.Options.Dialect, Profile: spec.Options.Profile}, pattern, found)
-				return table.Files, err
-			} else if spec.Options.Manifest {
-				return s.Sources.Under(spec.Options.Profile).ListManifests(ctx, []string{pattern}, found)
-			}
-			return s.Sources.Under(spec.Options.Profile).ListAll(ctx, []string{pattern}, found)
-		})
-		if err != nil && !fault.Is(err, fault.FilesMissing) {
-			return nil, err
-		}
-		for _, file := range matched {
-			if !seen[file.URL] {
-				files, seen[file.URL] = append(files, file), true
-			}
-		}
-	}
-	return files, nil
-}
-
-// withSum is withSums for a statement that has no job, and so no workers.
-func (s *Service) withSum(ctx context.Context, file source.Object) (source.Object, error) {
-	return job.AskSourceForStatement(ctx, file.URL, func(ctx context.Context, step func(func())) (source.Object, error) {
-		summed, opener := file, s.Sources.NewOpener()
-		defer opener.Close()
-		for start := int64(0); file.NeedsSum() && start < file.Size; start += source.SumBlock {
-			hash, err := opener.Hash(ctx, source.Block{Object: file, Start: start}, func(int) error { return ctx.Err() })
-			if err != nil {
-				return file, err
-			}
-			step(func() { summed.Sum += hash })
-		}
-		return summed, nil
-	})
 }
 
 // attachToFormer is for sent files under a label of 0.6, which does not stand for their bytes. The history has those.
@@ -247,7 +246,8 @@ func (s *Service) attachToFormer(ctx context.Context, parts []Import) (jobs []ca
 		if err != nil {
 			return nil, false
 		}
-		if never, err := ledger.NeverLoaded(ctx, state, earlier.ID, earlier.Created, parts[i].Sent); err != nil || len(never) > 0 {
+		labelled := loaded.Labelled{Job: earlier, State: state, Sent: earlier.Created}
+		if never, err := ledger.NeverLoaded(ctx, labelled, parts[i].Sent); err != nil || len(never) > 0 {
 			return nil, false
 		}
 		jobs[i] = earlier

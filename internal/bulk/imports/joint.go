@@ -18,18 +18,42 @@ import (
 
 // ImportAll is Import for a statement with any number of ALSO INTO. All its parts have the same label and dry_run.
 func (s *Service) ImportAll(ctx context.Context, parts []Import) ([]catalog.Job, error) {
-	jobs, err := s.submitAll(ctx, parts)
-	if fault.Is(err, fault.BadInput) && slices.ContainsFunc(parts, func(part Import) bool { return part.Sent != nil }) {
-		if earlier, attached := s.attachToFormer(ctx, parts); attached {
-			jobs, err = earlier, nil
+	for {
+		jobs, err := s.submitAll(ctx, parts)
+		if fault.Is(err, fault.BadInput) && slices.ContainsFunc(parts, func(part Import) bool { return part.Sent != nil }) {
+			if earlier, attached := s.attachToFormer(ctx, parts); attached {
+				jobs, err = earlier, nil
+			}
+		}
+		holds := true
+		for i := 0; i < len(jobs) && holds && err == nil; i++ {
+			if jobs[i].Attached {
+				holds, err = s.checkAttach(ctx, parts[i], jobs[i])
+			}
+		}
+		if holds || err != nil {
+			return jobs, err
+		}
+		if parts, err = s.withFreedLabel(ctx, parts); err != nil {
+			return nil, err
 		}
 	}
-	for i := 0; i < len(jobs) && err == nil; i++ {
-		if jobs[i].Attached {
-			err = s.checkAttach(ctx, parts[i], jobs[i])
-		}
+}
+
+// withFreedLabel returns the statement to submit once the job that it had attached to has lost its label.
+func (s *Service) withFreedLabel(ctx context.Context, parts []Import) ([]Import, error) {
+	_, view, err := s.Catalog.Now(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return jobs, err
+	parts = slices.Clone(parts)
+	for i, part := range parts {
+		if part.Removes != nil || part.Options["on_duplicate"] != "" {
+			return nil, errLabelFreed
+		}
+		parts[i].Table, parts[i].From = heirOf(view, part.Table), heirOf(view, part.From)
+	}
+	return parts, nil
 }
 
 func (s *Service) submitAll(ctx context.Context, parts []Import) ([]catalog.Job, error) {

@@ -102,7 +102,7 @@ func (s *Service) KeysOf(ctx context.Context, statement Import, file source.Obje
 
 // ContentOf reads a file, and returns what its job's Progress would have.
 func (s *Service) ContentOf(ctx context.Context, statement Import, file source.Object) (loaded.Digest, error) {
-	read, err := s.readAtHand(ctx, statement, loaded.State{}, file)
+	read, err := s.readAtHand(ctx, statement, file, false)
 	return read.Identity(), err
 }
 
@@ -139,7 +139,7 @@ func (s *Service) LoadedAsItIs(ctx context.Context, statement Import, file sourc
 	if suspects, err := ledger.MayBeLoaded(ctx, listed.Files); len(suspects) == 0 || err != nil {
 		return nil, err
 	}
-	read, err := s.readAtHand(ctx, statement, listed.State, file)
+	read, err := s.readAtHand(ctx, statement, file, listed.State.Former)
 	if err != nil {
 		return nil, err
 	}

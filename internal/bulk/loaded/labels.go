@@ -91,41 +91,80 @@ func (l Ledger) Attachable(ctx context.Context, at mvcc.Timestamp, jobs []catalo
 	return slices.DeleteFunc(slices.Clone(jobs), func(job catalog.Job) bool { return state.CheckAttach(job) != nil }), err
 }
 
-// NeverLoaded returns the files of which no load under their names and versions counts. Where the ledger has a Gap, a file
-// that has not been written since a job was sent is the one that it read.
-func (l Ledger) NeverLoaded(ctx context.Context, state State, job uint64, sent time.Time, files []source.Object) (never []source.Object, _ error) {
+// Labelled is a statement whose label has led to an earlier job.
+type Labelled struct {
+	Job catalog.Job
+	// State and Filters are as in an Attempt.
+	State   State
+	Filters []uint64
+	// Sent, beside a Gap, is a time by which any file that the statement lists is one that the job has read.
+	Sent time.Time
+}
+
+// vouches reports whether the table has had the rows that the statement would take of a mark's file. Beside the job's own
+// files, those are the ones that skip_loaded would leave out.
+func (in Labelled) vouches(m mark) bool { return in.isOwn(m) || m.Holding.covers(in.Filters) }
+
+func (in Labelled) isOwn(m mark) bool {
+	return !m.Holding.Undone && (m.By.Job == in.Job.ID || m.Holding.Since.Job == in.Job.ID)
+}
+
+// NeverLoaded returns the files for which no load under their names and versions vouches.
+func (l Ledger) NeverLoaded(ctx context.Context, in Labelled, files []source.Object) (never []source.Object, _ error) {
 	marks, err := l.lookUp(ctx, len(files)+1, func(i int) []Digest {
 		if i == len(files) {
-			return []Digest{byListingOf(job)}
+			return []Digest{byListingOf(in.Job.ID)}
 		}
-		digests := state.byName(files[i], "")
+		digests := in.State.byName(files[i], "")
 		for _, d := range slices.Clone(digests) {
-			if state.Former {
+			if in.State.Former {
 				digests = append(digests, byFruitlessRead(d))
 			}
 		}
 		return digests
 	})
-	if len(marks[len(files)]) > 0 {
+	if err != nil || len(marks[len(files)]) > 0 {
 		return nil, err
 	}
+	anyCrowded := false
 	for i, file := range files {
-		if len(standing(marks[i])) == 0 && (file.Modified == 0 || file.Modified > min(state.UnknownUntil, sent.UnixNano())) {
-			never = append(never, file)
+		isInGap := file.Modified != 0 && file.Modified <= min(in.State.UnknownUntil, in.Sent.UnixNano())
+		if !isInGap && !slices.ContainsFunc(marks[i], in.vouches) {
+			never, anyCrowded = append(never, file), anyCrowded || len(marks[i]) >= maxMarks
 		}
 	}
-	return never, err
+	if !anyCrowded {
+		return never, nil
+	}
+	own, err := l.versionsLoadedBy(ctx, in.Job.ID)
+	return slices.DeleteFunc(never, func(o source.Object) bool { return own[byVersion(o)] }), err
 }
 
-// HasHad reports whether the table has had a file's content under its name, and whether a job has read it under any, or may have skipped it.
-func (l Ledger) HasHad(ctx context.Context, state State, job catalog.Job, read Read) (byName, byJob bool, _ error) {
+// versionsLoadedBy is for files that so many jobs have read, as in a lake, that the marks of the first have been joined.
+func (l Ledger) versionsLoadedBy(ctx context.Context, job uint64) (map[Digest]bool, error) {
+	versions, origins := map[Digest]bool{}, l.Catalog.Origins().Import(job).WithFiles()
+	return versions, l.view(ctx, func(r *reader) error {
+		in := r.spreadRangeOf(kindLoad, bigEndian(uint64(origins.First)))
+		in.Spans[0].Hi = append([]byte{kindLoad}, bigEndian(uint64(origins.Last+1))...)
+		return scan(ctx, r, in, func(_ []byte, stored storedLoad) error {
+			for _, file := range stored.Load.Files {
+				versions[file.Version] = file.Version != Digest{}
+			}
+			return nil
+		})
+	})
+}
+
+// HasHad reports whether a load of a file's content under its name vouches for it, and whether the job has read it under
+// any, or may have skipped it.
+func (l Ledger) HasHad(ctx context.Context, in Labelled, read Read) (byName, byJob bool, _ error) {
 	file := read.file()
-	digests := [][]Digest{slices.Concat(file.namedContent(), formerByBytes(read.Object, read.FolderValues)), state.byName(read.Object, "")}
+	digests := [][]Digest{slices.Concat(file.namedContent(), formerByBytes(read.Object, read.FolderValues)), in.State.byName(read.Object, "")}
 	marks, err := l.lookUp(ctx, len(digests), func(i int) []Digest { return digests[i] })
-	byName = len(standing(marks[1])) > 0
-	for _, m := range standing(marks[0]) {
-		byName = byName || m.Name == file.nameHash()
-		byJob = byJob || m.By.Job == job.ID || m.Holding.Since.Job == job.ID || job.Progress.SkippedFiles > 0 && m.Holding.covers(nil)
+	byName = slices.ContainsFunc(marks[1], in.vouches)
+	for _, m := range marks[0] {
+		byName = byName || m.Name == file.nameHash() && in.vouches(m)
+		byJob = byJob || in.isOwn(m) || in.Job.Progress.SkippedFiles > 0 && in.vouches(m)
 	}
 	return byName, byJob, err
 }

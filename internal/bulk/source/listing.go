@@ -44,6 +44,8 @@ func (s *Sources) List(ctx context.Context, pattern string, found func(Batch)) (
 	switch err := s.list(ctx, pattern, l); {
 	case err != nil:
 		return nil, err
+	case len(l.objects) == 0 && s.atHand:
+		return nil, nil
 	case len(l.objects) == 0 && len(l.seen) > 0:
 		return nil, fault.New(fault.FilesMissing, "no file matches %s, except %d that wildcards pass over because a name in their path begins with _ or a dot", pattern, len(l.seen))
 	case len(l.objects) == 0:
@@ -51,12 +53,21 @@ func (s *Sources) List(ctx context.Context, pattern string, found func(Batch)) (
 	}
 	slices.SortFunc(l.objects, func(a, b Object) int { return strings.Compare(a.URL, b.URL) })
 	if strings.ContainsAny(pattern, "*?") {
-		if err := s.refuseStrayFiles(ctx, pattern, l); err != nil {
+		if err := s.refuseStrayFiles(ctx, pattern, l); err != nil && !s.excuses(err) {
 			return nil, err
 		}
 	}
 	return l.objects, nil
 }
+
+// AtHand returns sources whose patterns and manifests give the files that are there, however many others are missing.
+func (s *Sources) AtHand() *Sources {
+	lenient := *s
+	lenient.atHand = true
+	return &lenient
+}
+
+func (s *Sources) excuses(err error) bool { return s.atHand && fault.Is(err, fault.FilesMissing) }
 
 // refuseStrayFiles fails if a wildcard has matched a file that its writer does not count as data.
 func (s *Sources) refuseStrayFiles(ctx context.Context, pattern string, l *listing) error {
@@ -91,6 +102,8 @@ func (s *Sources) list(ctx context.Context, pattern string, found *listing) erro
 type listing struct {
 	isData func(name string) bool
 	found  func(Batch)
+	// atHand is as in its Sources.
+	atHand bool
 	// tables has the tableFormat of each folder that is known to be a table's, and markers the Object of each commit marker, by URL.
 	tables, markers sync.Map
 	// unlisted has the tableFormat of each log, by its URL, of which the store would not say whether it is there.
@@ -115,7 +128,7 @@ type listing struct {
 var errTooManyObjects = fault.New(fault.BadInput, "more than %d files match: import them in several jobs", MaxObjects)
 
 func (s *Sources) newListing(found func(Batch)) *listing {
-	return &listing{isData: s.isData, found: found, seen: map[string]bool{}, room: s.memory}
+	return &listing{isData: s.isData, found: found, atHand: s.atHand, seen: map[string]bool{}, room: s.memory}
 }
 
 func (l *listing) has(url string) bool {

@@ -82,16 +82,19 @@ func (s *Sources) find(ctx context.Context, entries []entry, found func(Batch)) 
 	for i, o := range l.objects {
 		places[o.URL] = i
 	}
-	objects := make([]Object, len(entries))
-	for i, e := range entries {
+	objects := make([]Object, 0, len(entries))
+	for _, e := range entries {
 		place, exists := places[e.URL]
-		if !exists {
+		if !exists && s.atHand {
+			continue
+		} else if !exists {
 			return nil, e.missing()
 		}
-		objects[i] = l.objects[place]
-		if want := e.Meta.ContentLength; want != nil && *want != objects[i].Size {
-			return nil, fault.New(fault.BadInput, "%s has %d bytes, but %s gives it %d", e.URL, objects[i].Size, e.manifest, *want)
+		o := l.objects[place]
+		if want := e.Meta.ContentLength; want != nil && *want != o.Size {
+			return nil, fault.New(fault.BadInput, "%s has %d bytes, but %s gives it %d", e.URL, o.Size, e.manifest, *want)
 		}
+		objects = append(objects, o)
 	}
 	return objects, nil
 }
@@ -107,7 +110,7 @@ func (s *Sources) readManifests(ctx context.Context, manifests []Object, progres
 				manifest.URL, humanize.IBytes(uint64(most)))
 		}
 		own, err := s.readManifest(ctx, manifest)
-		if err != nil {
+		if err != nil && !s.excuses(err) {
 			return nil, err
 		}
 		for _, e := range own {

@@ -77,6 +77,9 @@ func (s *objectStore) lookUpRun(ctx context.Context, run []entry, found *listing
 	}
 	rest = slices.DeleteFunc(run, func(e entry) bool { return found.has(e.URL) })
 	if err == nil && exhaustive && len(rest) > 0 {
+		if found.atHand {
+			return nil, nil
+		}
 		err = rest[0].missing()
 	}
 	return rest, err

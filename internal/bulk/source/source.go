@@ -81,6 +81,9 @@ type Sources struct {
 	shared *sharedMemory
 	memory int64
 
+	// atHand is set by AtHand.
+	atHand bool
+
 	network network.Network
 	// profile chooses among the connected stores, which all that Under gives share.
 	profile    string

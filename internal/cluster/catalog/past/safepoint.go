@@ -132,7 +132,8 @@ func Advance(tx *kv.Tx, limits Limits, members *placement.Map, jobs []JobVersion
 	wanted := SafePoints{Floor: limits.Floor, Default: limits.Tables, Held: map[schema.TableID]mvcc.Timestamp{}}
 	pins := livePins(tx, limits.Floor, members, jobs)
 	for _, job := range jobs {
-		wanted.Floor = min(wanted.Floor, job.Version-1)
+		// A backup takes all that lies below the Floor for settled, and a job has entered its files under its draft.
+		wanted.Floor = min(wanted.Floor, job.Version-1, cmp.Or(job.Draft, job.Version)-1)
 		// A load that cannot be linked is given up once the safe point has passed the drop of its table.
 		if !job.Ended || !tables.IsDropped(tx, job.Table) {
 			wanted.hold(job.Version-1, job.Table)

@@ -55,3 +55,12 @@ func TestNoSafePointFallsOrPassesAPin(t *testing.T) {
 		before = after
 	}
 }
+
+func TestTheFloorStaysBelowAJobsDraft(t *testing.T) {
+	_, err := kv.Update(t.Context(), new(kv.Memory), func(tx *kv.Tx) error {
+		floor := Advance(tx, Limits{Floor: 100, Tables: 100}, new(placement.Map), []JobVersion{{ID: 1, Table: 1, Draft: 20, Version: 50}})
+		require.Less(t, floor, mvcc.Timestamp(20))
+		return nil
+	})
+	require.NoError(t, err)
+}
