@@ -174,6 +174,7 @@ func (g *group) tickFollower() {
 	}
 	g.campaignIfEager()
 	g.standIfCalled()
+	g.deposeIfSlow()
 
 	// A leader that is cut off from the catalog cannot see that it should hand over.
 	layout := g.host.layout.Load()

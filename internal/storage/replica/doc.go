@@ -15,6 +15,11 @@
 //   - A leader skips it if it has asked since any shard last got a new leader, and has applied its whole log. A new
 //     leader tells the elected meta (replica/tenure.go) before it logs anything.
 //
+// # Slow nodes
+//
+// A leader whose node the metas call slow hands over. If it has not after a second, its prompt followers elect another.
+// The node is sent files only if a majority needs it, and is the last to be asked for one.
+//
 // # Catching up
 //
 // A node that comes back is sent only what it missed, and any rebuilding of its replicas stops. It leads no shard and

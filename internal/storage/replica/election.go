@@ -72,6 +72,38 @@ func (h *Host) unreachable(node placement.NodeID) {
 	}
 }
 
+// hasSlowLeader reports whether the metas call the leader slow, while most voters are prompt and could do without it.
+func (g *group) hasSlowLeader() bool {
+	nodes := g.host.layout.Load().Nodes
+	return g.leader != 0 && !g.leads() && nodes[g.leader.Node()].Slow &&
+		g.log.Config.Majority(func(id membership.ID) bool { return nodes[id.Node()].Prompt() })
+}
+
+// deposeIfSlow stands against a slow leader that has had time to hand over. The verdict and the hand-over must both
+// cross its link, and from there no follower may seem to keep up. A pre-vote that fails changes nothing.
+func (g *group) deposeIfSlow() {
+	layout := g.host.layout.Load()
+	if !g.hasSlowLeader() || !g.fit() || !layout.Nodes[g.host.config.Node].Prompt() || !slices.Contains(g.log.Config.Voters, g.verdict.ID) {
+		g.slowlyLedFor = 0
+		return
+	}
+	patience := idleTicks
+	if !g.successor(layout, g.leader) { // or the two would split the vote
+		patience += idleTicks / 2
+	}
+	if g.slowlyLedFor++; g.slowlyLedFor >= patience {
+		g.slowlyLedFor = 0
+		g.forgetLeader()
+		g.campaignEagerly()
+	}
+}
+
+// forgetLeader lets this replica vote again, until it next hears from a leader.
+func (g *group) forgetLeader() {
+	_ = g.raft.ForgetLeader() // a local message, which cannot fail
+	g.advance()
+}
+
 // noteCandidacy allows more time after each election that has failed, or a voter that is always a timeout late would never
 // count. It spreads the timeouts wider too. Raft's own spread is lost in the time that a slow disk takes, so that two
 // replicas could split the vote again and again.

@@ -65,6 +65,7 @@ type group struct {
 	eagerUntil   int // it campaigns on every tick until then
 	// candidacies counts its own since it last had a leader, and rest is the ticks that it adds to the next timeout.
 	candidacies, rest int
+	slowlyLedFor      int // how long it has waited for a slow leader to hand over
 	handOverAt        int // the earliest next transfer of the leadership
 	called            call
 
@@ -263,6 +264,9 @@ func (g *group) admit(e envelope) bool {
 	switch m := e.message; m.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
 		g.wakeAll()
+		if g.hasSlowLeader() && m.GetTerm() > g.log.Term {
+			g.forgetLeader()
+		}
 		return g.mayElect(candidateEnd(m))
 	case pb.MsgTimeoutNow:
 		return g.trusted

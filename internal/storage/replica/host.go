@@ -171,7 +171,7 @@ func Open(config Config) (*Host, error) {
 	h.files, err = staging.Open(h.ctx, staging.Config{
 		Node: config.Node, Dir: filesDir(config.Dir), Memory: config.Memory, Grace: h.ticks(graceTicks),
 		Holds:   func(shard int) bool { return h.group(shard) != nil },
-		Addr:    func(id placement.NodeID) string { return h.layout.Load().Nodes[id].Addr },
+		Peer:    func(id placement.NodeID) placement.Node { return h.layout.Load().Nodes[id] },
 		Reserve: h.reserve, Peers: h.peers, Slow: h.link.Slow, Server: config.Server, Client: config.Client,
 	})
 	if err == nil {

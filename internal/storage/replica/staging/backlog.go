@@ -44,24 +44,28 @@ func (s *Store) sending(_ context.Context, req sendingRequest) (bool, error) {
 	return false, nil
 }
 
+// isSlow gives the metas' verdict on a node.
+func (s *Store) isSlow(id placement.NodeID) bool { return s.config.Peer(id).Slow }
+
 func (s *Store) heardFrom(sender placement.NodeID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.senders[sender] = time.Now()
 }
 
-// expects reports whether a node whose bytes are arriving has the file among them.
+// expects reports whether a node whose bytes are arriving has the file among them. Another's copy comes sooner than a slow one's.
 func (s *Store) expects(ctx context.Context, k key) bool {
 	s.mu.Lock()
 	maps.DeleteFunc(s.senders, func(_ placement.NodeID, at time.Time) bool { return time.Since(at) > silentAfter })
 	senders := slices.Collect(maps.Keys(s.senders))
 	s.mu.Unlock()
+	senders = slices.DeleteFunc(senders, s.isSlow)
 	ctx, cancel := context.WithTimeout(ctx, silentAfter)
 	defer cancel()
 	answers := make(chan bool, len(senders))
 	for _, id := range senders {
 		go func() {
-			yes, _ := isSending.Call(ctx, s.config.Client, s.config.Addr(id), sendingRequest{k, s.config.Node}) // no answer is a no
+			yes, _ := isSending.Call(ctx, s.config.Client, s.config.Peer(id).Addr, sendingRequest{k, s.config.Node}) // no answer is a no
 			answers <- yes
 		}()
 	}

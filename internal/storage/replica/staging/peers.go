@@ -103,6 +103,9 @@ func (s *Store) fetch(ctx context.Context, k key, damage error) error {
 		switch {
 		case err == nil, fault.Is(err, fault.NoSpace), IsLocal(err), ctx.Err() != nil:
 			return err
+		case errors.Is(err, errTurnedSlow):
+			peers = s.config.Peers(k.Shard)
+			continue
 		case fault.Is(err, fault.Unavailable):
 			kind = fault.Unavailable
 		}
@@ -136,8 +139,28 @@ type LostError struct {
 func (e *LostError) Error() string { return e.err.Error() }
 func (e *LostError) Unwrap() error { return e.err }
 
-// askNextAfter keeps a peer that is cut off from this node alone from delaying every file.
-const askNextAfter = 200 * time.Millisecond
+const (
+	// askNextAfter keeps a peer that is cut off from this node alone from delaying every file.
+	askNextAfter = 200 * time.Millisecond
+	// askSlowAfter is longer, since a slow peer may well answer before a busy one, and then take minutes over the bytes.
+	askSlowAfter = 3 * time.Second
+)
+
+var errTurnedSlow = errors.New("the peer has turned slow")
+
+// whilePrompt is a peer's copy, which is cut short once the metas call that slow.
+type whilePrompt struct {
+	io.ReadCloser
+	store *Store
+	from  placement.NodeID
+}
+
+func (r whilePrompt) Read(p []byte) (int, error) {
+	if r.store.isSlow(r.from) {
+		return 0, errTurnedSlow
+	}
+	return r.ReadCloser.Read(p)
+}
 
 // fetchFromFirst asks one more peer for as long as none has answered, and tries the
 // first that does. The others are dropped at once, so that the file is sent only once.
@@ -165,6 +188,10 @@ func (s *Store) fetchFromFirst(ctx context.Context, peers []placement.Node, k ke
 				}
 			}()
 		}
+		patience := askNextAfter
+		if next := len(drops); next < len(peers) && peers[next].Slow && !peers[next-1].Slow {
+			patience = askSlowAfter
+		}
 		select {
 		case first := <-answers:
 			if first.err != nil {
@@ -173,8 +200,11 @@ func (s *Store) fetchFromFirst(ctx context.Context, peers []placement.Node, k ke
 			for _, drop := range slices.Delete(drops, first.peer, first.peer+1) {
 				drop()
 			}
+			if source := peers[first.peer]; !source.Slow && len(peers) > 1 {
+				first.body = whilePrompt{first.body, s, source.ID}
+			}
 			return first.peer, s.takeCopy(first.body, k)
-		case <-time.After(askNextAfter):
+		case <-time.After(patience):
 		case <-ctx.Done():
 			return 0, ctx.Err()
 		}

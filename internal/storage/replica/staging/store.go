@@ -66,11 +66,12 @@ type Config struct {
 	Memory int64 // the replicas' budget, of which incoming files take an eighth
 	// Grace is how long a file that nothing refers to is kept after its last use.
 	Grace time.Duration
-	// Peers lists a shard's other members, the live ones first.
+	// Peers lists a shard's other members, the prompt ones first.
 	Peers func(shard int) []placement.Node
 	// Holds reports whether this node has a replica of a shard.
 	Holds func(shard int) bool
-	Addr  func(placement.NodeID) string
+	// Peer returns a node as the map has it now.
+	Peer func(placement.NodeID) placement.Node
 	// Reserve, if set, says what a shard's large files leave free.
 	Reserve func(shard int) headroom.Reserve
 	// Slow reports that the node's link is slow. Files then come one at a time, so that calls still get through.

@@ -90,15 +90,20 @@ func (w *Writer) open() (err error) {
 	}
 	peers := w.store.config.Peers(w.shard)
 	w.replicas, w.copies = len(peers), make(chan error, len(peers)+1)
+	here := 0
 	if w.holds {
-		w.replicas++
+		here = 1
 	}
+	w.replicas += here
 	for _, peer := range peers {
-		if st := w.store.openStream(w.partial, peer, w.copies); st != nil {
-			w.streams = append(w.streams, st)
-		} else {
-			w.copies <- fault.New(fault.Unavailable, "%s takes no staged files at present", peer.Name)
+		// Streams would fill a slow node's link ahead of its calls. It fetches the file later, unless a majority needs it.
+		if spared := peer.Slow && here+len(w.streams) > w.replicas/2; !spared {
+			if st := w.store.openStream(w.partial, peer, w.copies); st != nil {
+				w.streams = append(w.streams, st)
+				continue
+			}
 		}
+		w.copies <- fault.New(fault.Unavailable, "%s takes no staged files at present", peer.Name)
 	}
 	return nil
 }

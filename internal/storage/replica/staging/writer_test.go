@@ -2,6 +2,7 @@ package staging
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -30,27 +31,34 @@ const (
 type node struct {
 	*Store
 	delay atomic.Int64 // before each read of a stream
+	// calledSlow is the metas' verdict.
+	calledSlow atomic.Bool
+	addr       atomic.Pointer[string]
+	tls        *tls.Config
 }
 
 func openNodes(t *testing.T) (nodes [4]*node) {
 	config := wiretest.TLS(t)
 	client := wire.NewClient(config)
 	t.Cleanup(client.Close)
-	var all [4]placement.Node
+	peer := func(id placement.NodeID) placement.Node {
+		return placement.Node{ID: id, Addr: *nodes[id].addr.Load(), Live: true, Slow: nodes[id].calledSlow.Load()}
+	}
 	for i := range nodes {
-		server, addr := wiretest.Serve(t, config)
-		n, id := new(node), placement.NodeID(i)
-		nodes[i], all[i] = n, placement.Node{ID: id, Addr: addr, Live: true}
+		n, id := &node{tls: config}, placement.NodeID(i)
+		nodes[i] = n
 		var err error
 		n.Store, err = Open(t.Context(), Config{
-			Node: id, Dir: t.TempDir(), Memory: 200 << 20, Grace: grace, Server: server, Client: client,
+			Node: id, Dir: t.TempDir(), Memory: 200 << 20, Grace: grace, Server: n.newServer(t), Client: client,
 			Holds: func(int) bool { return id != outsider },
-			Addr:  func(id placement.NodeID) string { return all[id].Addr },
+			Peer:  peer,
 			Slow:  func() bool { time.Sleep(time.Duration(n.delay.Load())); return false },
 			Peers: func(int) (peers []placement.Node) {
-				for _, peer := range all[1:] {
-					if peer.ID != id {
-						peers = append(peers, peer)
+				for _, slow := range []bool{false, true} {
+					for _, other := range []placement.NodeID{1, 2, 3} {
+						if n := peer(other); n.ID != id && n.Slow == slow {
+							peers = append(peers, n)
+						}
 					}
 				}
 				return peers
@@ -59,6 +67,13 @@ func openNodes(t *testing.T) (nodes [4]*node) {
 		require.NoError(t, err)
 	}
 	return nodes
+}
+
+// newServer moves the node to an address that serves nothing yet.
+func (n *node) newServer(t *testing.T) *wire.Server {
+	server, addr := wiretest.Serve(t, n.tls)
+	n.addr.Store(&addr)
+	return server
 }
 
 func (n *node) stage(ctx context.Context, t *testing.T, size int) (*Writer, []byte) {

@@ -22,16 +22,16 @@ const ProbeCall = wire.Method[[]int, struct{}]("shard.probe")
 const slow = 250 * time.Millisecond
 
 // watched makes a call to a node, and gives it up with fault.Unavailable as soon as the
-// node is silent and another replica can do better. Silence alone is no reason,
-// since a crowded node is silent too, and the call would only come back to it.
+// node is silent or slow, and another replica can do better. Neither alone is a reason,
+// since a crowded node is so too, and the call would only come back to it.
 func (c *Client) watched(ctx context.Context, m *placement.Map, node placement.NodeID, shard int, call func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	errLeft := make(chan error, 1)
 	watch := time.AfterFunc(slow, func() {
 		for pauses := (wait.Backoff{First: slow, Longest: 8 * slow}); ctx.Err() == nil; pauses.Sleep(ctx) {
-			if c.silent(ctx, m.Nodes[node].Addr) && c.avoidable(ctx, m, node, shard) {
-				errLeft <- fault.New(fault.Unavailable, "node %s is silent, and shard %d answers elsewhere", m.Nodes[node].Name, shard)
+			if c.doubted(ctx, node) && c.avoidable(ctx, m, node, shard) {
+				errLeft <- fault.New(fault.Unavailable, "node %s is silent or slow, and shard %d answers elsewhere", m.Nodes[node].Name, shard)
 				cancel()
 			}
 		}
@@ -44,13 +44,15 @@ func (c *Client) watched(ctx context.Context, m *placement.Map, node placement.N
 	return err
 }
 
-// silent is a first doubt, long before package liveness gives its verdict.
-func (c *Client) silent(ctx context.Context, addr string) bool {
-	peer := c.wire.Liveness(addr)
-	return peer.Overdue() || !peer.Answers(ctx, slow) && ctx.Err() == nil
+// doubted reports whether a node is silent, long before package liveness gives its verdict, or whether the metas call
+// it slow by now. A slow link is never silent, and may take minutes over one call.
+func (c *Client) doubted(ctx context.Context, id placement.NodeID) bool {
+	m, _ := c.directory.Map()
+	peer := c.wire.Liveness(m.Nodes[id].Addr)
+	return m.Nodes[id].Slow || peer.Overdue() || !peer.Answers(ctx, slow) && ctx.Err() == nil
 }
 
-// avoidable reports whether the shard has left a silent node, or only the link to that is cut.
+// avoidable reports whether the shard has left a doubted node, or only the link to that is cut.
 // It is cut if the node confirms its lead to a follower at once, and then still answers no ping.
 // All the calls that wait for the node and shard share one inquiry.
 func (c *Client) avoidable(ctx context.Context, m *placement.Map, node placement.NodeID, shard int) bool {

@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -90,4 +91,35 @@ func TestFollowerThatAnswersAProposalKeepsTheDetour(t *testing.T) {
 	_, err := c.Propose(t.Context(), Proposal{})
 	require.NoError(t, err)
 	require.Contains(t, c.group(m, []int{0}, nil), placement.NodeID(3))
+}
+
+// changingMap is a directory whose verdicts a test can change.
+type changingMap struct{ atomic.Pointer[placement.Map] }
+
+func (d *changingMap) Map() (*placement.Map, <-chan struct{}) { return d.Load(), nil }
+
+func TestCallLeavesANodeThatIsCalledSlowOnceAnotherLeads(t *testing.T) {
+	var asked atomic.Int32
+	c, m, heal := silentFirst(t, func() placement.NodeID {
+		if asked.Add(1) > 1 {
+			return 3
+		}
+		return 1
+	})
+	heal() // it answers every ping
+	directory, later := new(changingMap), &placement.Map{Nodes: maps.Clone(m.Nodes), Shards: m.Shards}
+	later.Nodes[1] = placement.Node{ID: 1, Addr: m.Nodes[1].Addr, Live: true, Slow: true}
+	directory.Store(m)
+	c.directory = directory
+
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	require.NoError(t, c.OnShards(ctx, []int{0}, func(ctx context.Context, addr string, _ []int) error {
+		if addr == m.Nodes[1].Addr {
+			directory.Store(later)
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}))
+	require.Contains(t, c.group(later, []int{0}, nil), placement.NodeID(3))
 }
