@@ -25,7 +25,7 @@ var housekeeping = []string{
 	"bulk/job.Run", "bulk/stage.Build", "bulk/job.coordinate", "bulk/migrate.linkCommitted", "bulk/stage.RunTasks",
 	"bulk/job.watchPulse", "bulk/job.watchDelays", "bulk/job.watchShards", "bulk/loaded.watch", "bulk/worker.Run", "bulk/worker.drop", "sql/admin.follow",
 	"storage/store.GetHere", "storage/store.Open", "storage/store.place", "storage/store.resolveLingering", "storage/store.startRewriting",
-	"storage/store/remote.findLeader", "storage/store/remote.recheck", "bulk/imports.apply", "bulk/imports.awaitTurnAlone", "bulk/imports.readUnrecorded",
+	"storage/store/remote.findLeader", "storage/store/remote.recheck",
 	"bulk/job.HelpersAmong", "bulk/loader.close", "bulk/loader.link", "bulk/schedule.letProceed", "bulk/schedule.tellWithdrawn",
 	"storage/store.askInTurn",
 	// These only fetch bytes.

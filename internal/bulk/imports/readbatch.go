@@ -26,38 +26,36 @@ var errUnsuited = errors.New("no tick takes such a batch")
 func (s *Service) fitsTick(p *plan.Plan) bool {
 	_, hasProvenance := p.Table.Provenance()
 	isPlain := !p.Options.MarkLoaded && !p.Merges() && !p.Options.Dialect.Kind.IsLake() && (!p.NeedsDraft() || !codec.New(p.Table).HasOldKey())
-	return hasProvenance && isPlain && 0 < p.Files && p.Files <= loaded.MostEntrantFiles && weightOf(p) <= s.loader.LargestBatch(p.Table.Shards)
+	largest := s.loader.LargestBatch(p.Table.Shards)
+	if perSecond := s.Catalog.Settings().RateLimit; perSecond > 0 { // a job has that of every node, and can be seen meanwhile
+		largest = min(largest, perSecond)
+	}
+	return hasProvenance && isPlain && 0 < p.Files && p.Files <= loaded.MostEntrantFiles && weightOf(p) <= largest
 }
 
 func weightOf(p *plan.Plan) int64 {
 	return (&plan.Cutter{Dialect: p.Options.Dialect}).Weigh(p.Objects())
 }
 
-const readerBytes = 1 << 20
-
-// memoryFor allows for a batch's rows, for their entries, for the copy of those in a call, and for a reader's buffers.
-func (s *Service) memoryFor(p *plan.Plan) int64 {
-	return min(4*weightOf(p)+readerBytes, s.Memory/batchMemoryShare)
-}
-
-func (s *Service) tryRoomFor(p *plan.Plan) (release func(), ok bool) {
-	bytes := s.memoryFor(p)
-	return func() { s.batches.Release(bytes) }, s.batches.TryAcquire(bytes)
-}
-
 // readBatch runs all of a plan's tasks on this node. It is errUnsuited for a bad row, and for whatever else takes more than a tick does.
-// The batch comes with its Member, Ticket and Patience.
+// The batch comes with its Member, Ticket, Patience and Memory.
 func (c *importing) readBatch(ctx context.Context, p *plan.Plan, guard *reloadGuard, batch *loader.Input) error {
 	c.Progress.Enter(job.PhaseEncode)
-	testhook.Wait(ctx, "before-input")
 	r := batchReader{importing: c, plan: p, table: codec.New(p.Table), results: plan.NewResults(p.Tasks), rows: make([]loader.Rows, len(p.Tasks))}
-	totals, err := r.readAll(c.Store.Gate().Ahead(ctx))
+	totals, err := fromSource(ctx, c, func(ctx context.Context) (plan.Totals, error) {
+		testhook.Wait(ctx, "before-input")
+		return r.readAll(c.Store.Gate().Ahead(ctx))
+	})
 	if err != nil {
 		return err
 	}
 	batch.Name, batch.Table, batch.Generation, batch.Shards, batch.Corrects = c.Name, p.Table.ID, p.Generation, p.Table.Shards, c.Job.Corrects
 	if batch.Shape, batch.Rows, batch.Digest = loader.ShapeOf(p.Table), r.rows[0], totals.Rows; len(r.rows) > 1 {
 		batch.Rows = slices.Concat(r.rows...)
+	}
+	const readAndWritten = 2
+	if err := c.Worker.PaceBatch(ctx, readAndWritten*len(batch.Rows), c.Progress.Beat); err != nil {
+		return err
 	}
 	if p.NeedsDraft() {
 		batch.OnDuplicate = p.Options.OnDuplicate
@@ -82,6 +80,7 @@ func (c *importing) readBatch(ctx context.Context, p *plan.Plan, guard *reloadGu
 		progress.BytesDone, progress.SkippedLines, progress.FilteredRows = p.Bytes, totals.SkippedLines, totals.Filtered
 	})
 	c.Progress.Enter(job.PhaseBuild)
+	batch.Memory.ReleaseReader()
 	batch.Member.Publication = c.Completed(catalog.Publication{MaxID: totals.MaxID})
 	return nil
 }

@@ -25,20 +25,20 @@ type Service struct {
 	// Vouch is set before the node serves. It refuses a content that a job's pipeline has loaded, into whatever table.
 	Vouch  func(context.Context, catalog.Job, Contents) error
 	loader *loader.Service
-	// batches counts the bytes of those that this node has read for a loader.
+	// These have the batches that this node reads for a loader.
+	unrecorded, recorded *loader.Memory
+	// batches counts the buffers of the files that are read for their keys.
 	batches *semaphore.Weighted
-	// alone has a token for each that the loaders have failed, and that stages its own rows.
-	alone chan struct{}
 }
 
-const batchMemoryShare = 4
+const readerBytes, batchMemoryShare = 1 << 20, 16
 
 // New registers the node's loader on its server.
 func New(runner *job.Service) *Service {
-	return &Service{
-		Service: runner, loader: loader.New(runner), batches: semaphore.NewWeighted(runner.Memory / batchMemoryShare),
-		alone: make(chan struct{}, aloneAtOnce),
-	}
+	const unrecordedShare, recordedShare = 4, 8
+	l := loader.New(runner)
+	return &Service{Service: runner, loader: l, unrecorded: l.NewMemory(unrecordedShare), recorded: l.NewMemory(recordedShare),
+		batches: semaphore.NewWeighted(runner.Memory / batchMemoryShare)}
 }
 
 // importing is an import or a dry run under one coordinator.

@@ -3,11 +3,13 @@ package loader
 import (
 	"time"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -43,10 +45,17 @@ type batch struct {
 	Routed routed
 	// Age counts from its statement, and RoutedAge from Routed.Read.
 	Age, RoutedAge time.Duration
-	// WasExpected is set if the loader has said that it has room, so that no work is wasted on one that it turns away.
+	// WasExpected is set if a loader has said that it has room, so that no work is wasted on one that it turns away.
 	WasExpected bool
+	// Insists is set if its gateway knows of the loader's successor, and cannot use that.
+	Insists bool `cbor:",omitempty"`
 	// WasOutdated is set once a writer has changed a row between its lookup and its staging.
 	WasOutdated bool
+}
+
+// isLateAfter takes the time since it was handed over.
+func (b *batch) isLateAfter(waited time.Duration) bool {
+	return !b.isJob() && b.Age+waited >= LongestWait
 }
 
 // routed is all that a gateway makes of a batch's rows. It holds for as long as the stored rows that have their keys do.
@@ -57,6 +66,8 @@ type routed struct {
 	Parts []part `cbor:",omitempty"`
 	Sizes []uint32
 	Size  int64
+	// Cost is its load on a tick, in bytes. It counts the entries of every index, and the stored rows that must be checked.
+	Cost int64
 	// Sample has the lowest hashes of its unique keys. A false match only costs a batch its tick.
 	Sample []uint64
 	// Ticket is that of the rows.
@@ -96,10 +107,12 @@ const (
 	Alone
 	// Queue is for one that must wait its turn as a job, and may then come back.
 	Queue
-	// Failed is for one whose ticks keep failing, through no fault of its own.
-	Failed
-	// Full is for one that the loader has no room for.
-	Full
+	// unlucky is for one whose ticks keep failing, through no fault of its own.
+	unlucky
+	// full is for one that the loader has no room for, or that is late.
+	full
+	// moved is for one whose table has a faster loader.
+	moved
 	// stale has the gateway route it again, and outdated also says that this has cost a tick.
 	stale
 	outdated
@@ -111,4 +124,7 @@ type Answer struct {
 	Job     *catalog.Job
 	// HadStoredKey says that it has cost a tick so.
 	HadStoredKey bool `cbor:",omitempty"`
+	// Successor comes with moved, and Failure may with unlucky.
+	Successor placement.NodeID `cbor:",omitempty"`
+	Failure   *fault.Error     `cbor:",omitempty"`
 }

@@ -2,7 +2,6 @@ package loader
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"log/slog"
 	"maps"
@@ -11,19 +10,15 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"bulkhead/internal/base/admission"
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/verify"
-	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/txn"
 )
-
-// mostRoutings ends the tries of a batch whose keys many others want too. As a job it has its turn for them.
-const mostRoutings = 64
 
 // Input is a batch on its gateway, once its files have been read.
 type Input struct {
@@ -40,6 +35,8 @@ type Input struct {
 	SentAt time.Time
 	// First, if set, has the snapshot of that time, which may spare the first Route a new one.
 	First *txn.Txn
+	// Memory has been reserved for its rows.
+	Memory *Reservation
 
 	// The last Route has set routing, or its failure.
 	routing     *routing
@@ -56,46 +53,6 @@ func ShapeOf(t *schema.Table) uint64 {
 	return xxh3.Hash(encoded)
 }
 
-// Send routes a batch and hands it to a loader, as often as that finds it out of date.
-// After an error it may have been published under its Member's Token, or may yet be.
-func (s *Service) Send(ctx context.Context, in *Input, to placement.Node) (Answer, error) {
-	for {
-		if in.routing == nil && in.failure == nil {
-			s.Route(ctx, in)
-		}
-		if failure := in.failure; failure != nil {
-			in.failure = nil
-			return Answer{Outcome: in.outcomeOf(ctx, failure)}, nil
-		}
-		answer, err := s.sendOnce(ctx, in, to)
-		if answer.HadStoredKey {
-			s.repeaters.note(in.Table)
-		}
-		if err != nil || answer.Outcome != stale && answer.Outcome != outdated {
-			return answer, err
-		}
-		in.routing, in.wasOutdated = nil, in.wasOutdated || answer.Outcome == outdated
-		if in.routings++; in.routings >= mostRoutings {
-			return Answer{Outcome: Alone}, nil
-		}
-	}
-}
-
-func (s *Service) sendOnce(ctx context.Context, in *Input, to placement.Node) (Answer, error) {
-	entries, relays := &in.routing.routed, s.relaysOf(in.Table, in.Shards, to.ID)
-	isEnclosed := len(relays) == 1 || entries.Size <= enclosedBytes*int64(len(relays)) && !testhook.On("always-relay")
-	if !isEnclosed {
-		defer s.depot.offer(entries)()
-		s.depositAll(ctx, entries, relays)
-	}
-	in.Member.Token, in.Member.Since = rand.Text(), entries.Read.At.Revision()
-	b := in.batch()
-	if !isEnclosed {
-		b.Routed.Parts = nil
-	}
-	return loadCall.Call(ctx, s.Client, to.Addr, b)
-}
-
 func (in *Input) batch() batch {
 	r := in.routing
 	b := batch{Header: in.Header, Routed: r.routed, Age: time.Since(in.SentAt), RoutedAge: time.Since(r.began), WasOutdated: in.wasOutdated}
@@ -110,18 +67,30 @@ func (in *Input) batch() batch {
 	return b
 }
 
-// outcomeOf is for a batch that could not be routed.
-func (in *Input) outcomeOf(ctx context.Context, err error) Outcome {
+// Bound gives a context the batch's deadline, if it has one.
+func (in *Input) Bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	if in.isJob() {
+		return context.WithCancel(ctx)
+	}
+	return context.WithDeadlineCause(ctx, in.SentAt.Add(LongestWait), admission.ErrOverloaded)
+}
+
+func (in *Input) isLate() bool { return !in.isJob() && time.Since(in.SentAt) >= LongestWait }
+
+// answerTo is for a batch that could not be routed.
+func (in *Input) answerTo(err error) Answer {
 	switch {
 	case errors.Is(err, errAlone):
-		return Alone
+		return Answer{Outcome: Alone}
 	case fault.Is(err, fault.SchemaChanged):
-		return in.outcomeOfRefusal()
-	case ctx.Err() != nil || isPassing(err):
-		return Failed
+		return Answer{Outcome: in.outcomeOfRefusal()}
+	case errors.Is(err, errInterrupted):
+		return Answer{Outcome: unlucky}
+	case isPassing(err):
+		return unluckyFor(err)
 	}
 	slog.Warn("a batch cannot be routed", "cause", fault.From(err).Kind) // the message may quote the user's data
-	return Alone
+	return Answer{Outcome: Alone}
 }
 
 func (h *Header) isJob() bool { return h.Member.Hold.Job != 0 }
@@ -157,8 +126,10 @@ func (s *Service) IsFull(ctx context.Context, table schema.TableID, in *Input) b
 	const perNode, longest = 10 * time.Millisecond, time.Second
 	layout, _ := s.Catalog.Map()
 	remembered := min(time.Duration(len(layout.Nodes))*perNode, longest)
-	isFull, err := fullCall.Call(ctx, s.Client, s.NodeFor(table, nil).Addr, table)
-	if in.wasExpected.Store(!isFull && err == nil); isFull {
+	isFull, err := fullCall.Call(ctx, s.Client, s.nodeFor(table, nil).Addr, table)
+	if err == nil && !isFull {
+		in.wasExpected.Store(true)
+	} else if isFull {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.fullUntil[table] = time.Now().Add(remembered)

@@ -41,6 +41,10 @@ type line struct {
 	// tookBefore is that of the last which had ended when that one began.
 	lastTook, tookBefore time.Duration
 	busySince            time.Time
+	// cut is changed only by the line's goroutine, which so may read it at any time.
+	cut cut
+	// usualLoad is that of a recent batch.
+	usualLoad float64
 	// coming is about how many batches have been told that there is room, and are still being read or routed.
 	coming  int
 	waiting []*member
@@ -51,28 +55,16 @@ type line struct {
 
 func (s *Service) newLine(first *member) *line {
 	return &line{
-		Service: s, table: first.Table, room: s.room(first.Shards), pace: paceFor(first.Shards),
+		Service: s, table: first.Table, room: s.room(first.Shards), pace: paceFor(first.Shards), cut: cut{load: firstLoad},
 		arrived: make(chan struct{}, 1), ended: make(chan *tick, mostTicks),
 	}
-}
-
-func sizeOf(members []*member) (bytes int64) {
-	for _, m := range members {
-		bytes += m.size()
-	}
-	return bytes
-}
-
-// fill is how many ticks some batches take.
-func (l *line) fill(members []*member) float64 {
-	return max(float64(sizeOf(members))/float64(l.room), float64(len(members))/mostMembers)
 }
 
 // isFull goes by the wait that a batch could expect, so that a burst which soon clears is taken whole. Slow ticks mean
 // that some nodes are overloaded, and each batch adds to that from its lookup on. So the slower they are, the fewer wait.
 // Only two in a row count. One alone has waited for an outage, and the next will clear its backlog.
 func (l *line) isFull() bool {
-	const fewTicks, longestWait, memoryShare = 2, 3 * time.Second, 8
+	const fewTicks, shortWait = 2, 3 * time.Second
 	const fewBatches, allWaits = 64, 3 * mostMembers * time.Second
 	took := l.tookBefore
 	if !l.busySince.IsZero() {
@@ -82,12 +74,22 @@ func (l *line) isFull() bool {
 	if batches := len(l.waiting) + l.coming; batches >= fewBatches && time.Duration(batches)*took > allWaits {
 		return true
 	}
-	ticks := l.fill(l.waiting)
-	if ticks < fewTicks {
-		return false
+	load := l.load(l.waiting) + float64(l.coming)*l.usualLoad
+	expected := time.Duration(load / l.cut.load * float64(took))
+	if load < fewTicks {
+		return expected > LongestWait/2
 	}
-	expected := max(time.Duration(ticks*float64(took)), time.Since(l.waiting[0].arrivedAt))
-	return expected > longestWait || sizeOf(l.waiting) > l.Memory/memoryShare
+	return expected > shortWait || len(l.waiting) > 0 && time.Since(l.waiting[0].arrivedAt) > shortWait
+}
+
+// review is for a loader whose tick is slow.
+func (l *line) review() {
+	_, _ = goroutines.Try("a race of loaders", func() (any, error) {
+		if l.handOverIfSlow(l.table) {
+			wait.Nudge(l.arrived)
+		}
+		return nil, nil //nolint:nilnil // only a panic counts
+	})
 }
 
 func (l *line) serve(ctx context.Context) {
@@ -111,7 +113,7 @@ func (l *line) awaitTurn(ctx context.Context) bool {
 		var due <-chan time.Time
 		switch {
 		case len(ready) > 0 && l.underWay < mostTicks:
-			pause := l.pace.pauseFor(ready, l.underWay > 0, isInTheWay || l.fill(ready) >= 1)
+			pause := l.pace.pauseFor(ready, l.underWay > 0, isInTheWay || l.load(ready) >= l.cut.load)
 			if pause <= 0 {
 				return true
 			}
@@ -143,30 +145,35 @@ func (l *line) ready() []*member {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.waiting = slices.DeleteFunc(l.waiting, func(m *member) bool {
-		if m.callers.Load() == 0 {
-			m.sendAway(Failed)
+		switch {
+		case m.callers.Load() == 0, m.Routed.Parts == nil && l.Client.Liveness(m.Routed.Gateway).Silent(): // which would fail the tick
+			m.sendAway(unlucky)
+		case m.isLateAfter(time.Since(m.arrivedAt)):
+			m.sendAway(full)
+		case m.behind == nil:
+			m.followSuccessor(l.Service)
 		}
 		return m.isAnswered
 	})
 	return slices.DeleteFunc(slices.Clone(l.waiting), func(m *member) bool { return m.behind != nil })
 }
 
-// start takes the earliest batch, and as many more as fit.
+// start takes the earliest batches that fit. Those that are jobs get in first, since a migration waits for their claims.
 func (l *line) start(ctx context.Context) {
 	ready := l.ready()
-	slices.SortStableFunc(ready, func(a, b *member) int { return cmp.Compare(a.Routed.Ticket, b.Routed.Ticket) })
-	n := 0
-	for room := l.room; n < min(len(ready), mostMembers) && (n == 0 || ready[n].size() <= room); n++ {
-		room -= ready[n].size()
-	}
-	claimed, members := l.claim(ready[:n])
+	byTicket := func(a, b *member) int { return cmp.Compare(a.Routed.Ticket, b.Routed.Ticket) }
+	slices.SortStableFunc(ready, byTicket)
+	jobs := slices.DeleteFunc(slices.Clone(ready), func(m *member) bool { return !m.isJob() })
+	chosen := l.fitting(append(jobs, slices.DeleteFunc(slices.Clone(ready), (*member).isJob)...))
+	slices.SortStableFunc(chosen, byTicket)
+	claimed, members := l.claim(chosen)
 	if len(members) == 0 {
 		claimed.endedAt = time.Now()
 		return
 	}
 	l.pace.begin(members, l.underWay > 0)
 	t := &tick{line: l, began: time.Now(), tookBefore: l.pace.took, claims: claimed, boarded: members, members: members, others: len(ready) - 1, next: l.forecast()}
-	t.job = l.takeStandby(ctx, members)
+	t.load, t.job = l.load(members), l.takeStandby(ctx, members)
 	l.changeWaiting(func(waiting []*member) []*member {
 		if l.underWay == 0 {
 			l.busySince = t.began
@@ -201,6 +208,12 @@ func (l *line) finish(t *tick) {
 		if t.staged != nil {
 			l.lastTook, l.tookBefore = l.pace.took, t.tookBefore
 		}
+		if t.hasTimedOut {
+			l.cut.noteTimeout(t.load)
+		} else if t.isPublished || t.staged != nil && l.pace.took > leastAim { // a quick failure shows no speed
+			l.cut.note(t.load, l.pace.took, l.tickLimit())
+		}
+		l.usualLoad = t.load / float64(len(t.boarded))
 		l.busySince = time.Time{}
 		if l.underWay > 0 {
 			l.busySince = time.Now() // the other has waited for the same so far
@@ -227,7 +240,7 @@ func (l *line) close(ctx context.Context, failure error) bool {
 		return false
 	}
 	for _, m := range l.waiting {
-		m.sendAway(Failed)
+		m.sendAway(unlucky)
 	}
 	delete(l.lines, l.table)
 	go func() {

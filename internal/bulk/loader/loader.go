@@ -3,22 +3,21 @@ package loader
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/worker"
-	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
 
 // Service is one node's loader, and its part in the ticks of any.
 type Service struct {
 	*job.Service
-	tables    codecs
-	depot     depot
-	repeaters repeaters
+	tables      codecs
+	depot       depot
+	repeaters   repeaters
+	successions successions
 
 	mu    sync.Mutex
 	lines map[schema.TableID]*line
@@ -32,6 +31,7 @@ type Service struct {
 func New(runner *job.Service) *Service {
 	s := &Service{Service: runner, lines: map[schema.TableID]*line{}, replies: map[string]*reply{}, fullUntil: map[schema.TableID]time.Time{}}
 	s.repeaters.at = map[schema.TableID][2]time.Time{}
+	s.successions.known = map[post]succession{}
 	s.depot.parcels, s.depot.sending = map[string]parcel{}, map[string]*routed{}
 	depositCall.Handle(runner.Server, s.takeDeposit)
 	fetchCall.Handle(runner.Server, s.serveFetch)
@@ -39,6 +39,8 @@ func New(runner *job.Service) *Service {
 	linkCall.Handle(runner.Server, s.relayLink)
 	enterCall.Handle(runner.Server, s.enter)
 	loadCall.Handle(runner.Server, onceUpgraded(s, s.load))
+	raceCall.Handle(runner.Server, s.race)
+	succeedCall.Handle(runner.Server, s.succeed)
 	fullCall.Handle(runner.Server, s.isFull)
 	stageCall.Handle(runner.Server, onceUpgraded(s, s.stage))
 	return s
@@ -54,34 +56,19 @@ func onceUpgraded[Req, Resp any](s *Service, handle func(context.Context, Req) (
 	}
 }
 
-// room is how many bytes of entries a tick takes.
+// roomShare is the part of a node's memory that the largest tick may cost.
+const roomShare = 16
+
+// room is the Cost of the largest tick.
 func (s *Service) room(shards int) int64 {
-	const memoryShare, perShard = 16, 256 << 10
-	return min(max(worker.InlineLimit(shards), perShard*int64(shards)), s.Memory/memoryShare)
+	const perShard = 512 << 10
+	return min(max(worker.InlineLimit(shards), perShard*int64(shards)), s.Memory/roomShare)
 }
 
 // LargestBatch bounds an input that gains by a tick. A larger one costs by its rows, which all nodes can share.
 func (s *Service) LargestBatch(shards int) int64 {
 	const perShard = 96 << 10
 	return min(perShard*int64(shards), s.room(shards), job.BatchBytes)
-}
-
-// NodeFor returns a table's loader, but none that the caller has tried. Those at work come first, and in the same order
-// for all callers, so that a table soon has only one again.
-func (s *Service) NodeFor(table schema.TableID, tried []placement.NodeID) placement.Node {
-	layout, _ := s.Catalog.Map()
-	ticking := s.Catalog.TickingNodes(table)
-	chosen, highest := layout.Nodes[s.Node], uint64(0)
-	for id, node := range layout.Nodes {
-		rank := rankOf(id, uint64(table)) >> 1
-		if slices.Contains(ticking, id) {
-			rank |= 1 << 63
-		}
-		if rank > highest && node.Prompt() && !slices.Contains(tried, id) {
-			chosen, highest = node, rank
-		}
-	}
-	return chosen
 }
 
 func (s *Service) load(ctx context.Context, b batch) (Answer, error) {
@@ -103,7 +90,7 @@ func (s *Service) load(ctx context.Context, b batch) (Answer, error) {
 
 // join counts the caller among those of its reply. Seats bound the batches that are jobs, so none of those is turned away.
 func (s *Service) join(b batch) *reply {
-	const remembered, mostMemory = time.Minute, 4
+	const remembered = time.Minute
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	token := b.Member.Token
@@ -119,6 +106,9 @@ func (s *Service) join(b batch) *reply {
 		defer s.mu.Unlock()
 		delete(s.replies, token)
 	})
+	if m.followSuccessor(s) {
+		return m.reply
+	}
 	l := s.lines[m.Table]
 	if l == nil {
 		l = s.newLine(m)
@@ -127,8 +117,8 @@ func (s *Service) join(b batch) *reply {
 	}
 	if m.isJob() {
 		slog.Info("waiting for a tick", "job", m.Member.Hold.Job)
-	} else if !b.WasExpected && l.isFull() || sizeOf(l.waiting) > s.Memory/mostMemory {
-		m.sendAway(Full)
+	} else if !b.WasExpected && l.isFull() || len(l.waiting) > int(s.Memory/(4*enclosedBytes)) {
+		m.sendAway(full)
 		return m.reply
 	}
 	l.add(m)

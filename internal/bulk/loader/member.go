@@ -1,7 +1,6 @@
 package loader
 
 import (
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -10,7 +9,7 @@ import (
 )
 
 const (
-	// After mostFailures of its ticks, or after one if it has waited for longestTrying, a batch goes back to its gateway.
+	// After mostFailures of its ticks, or once they have taken longestTrying, a batch goes back to its gateway.
 	// That may know a better loader.
 	mostFailures, longestTrying = 3, 5 * time.Second
 	// A batch that a migration holds up for shownAfter becomes a job, so that it can be seen and cancelled. That costs
@@ -22,8 +21,10 @@ const (
 type member struct {
 	batch
 	*reply
-	failures          int
 	arrivedAt, heldAt time.Time
+	// failures counts its ticks that have failed, and wasted is their time.
+	failures int
+	wasted   time.Duration
 	// isUrgent is set if it has missed a tick, and so should wait for no more company.
 	isUrgent bool
 	// behind is a tick that has one of its keys, until that has ended.
@@ -41,8 +42,6 @@ type reply struct {
 
 func (m *member) sentAt() time.Time   { return m.arrivedAt.Add(-m.Age) }
 func (m *member) routedAt() time.Time { return m.arrivedAt.Add(-m.RoutedAge) }
-
-func (m *member) size() int64 { return m.Routed.Size }
 
 func (m *member) end(answer Answer, doubt error) {
 	if !m.isAnswered {
@@ -64,18 +63,26 @@ func (m *member) holdUp(others int) {
 	}
 }
 
-// fail notes that its tick has failed.
-func (m *member) fail(cause error) {
-	m.failures++
+// followSuccessor reports whether it has been sent on to a faster loader.
+func (m *member) followSuccessor(s *Service) bool {
+	successor := s.successions.of(m.Table, s.Node)
+	if successor == 0 || m.Insists {
+		return false
+	}
+	m.end(Answer{Outcome: moved, Successor: successor}, nil)
+	return true
+}
+
+// fail notes that its tick has failed after some time.
+func (m *member) fail(cause error, took time.Duration) {
+	m.failures, m.wasted = m.failures+1, m.wasted+took
 	switch {
 	case fault.Is(cause, fault.SchemaChanged):
 		m.sendAway(Queue)
-	case errors.Is(cause, errTooSlow) && !m.isJob(): // another loader would be no quicker
-		m.sendAway(Full)
 	case !isPassing(cause):
 		m.sendAway(Alone)
-	case m.failures >= mostFailures || time.Since(m.arrivedAt) > longestTrying:
-		m.sendAway(Failed)
+	case m.failures >= mostFailures || m.wasted > longestTrying:
+		m.end(unluckyFor(cause), nil)
 	}
 }
 

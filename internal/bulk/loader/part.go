@@ -52,8 +52,10 @@ func newParts(shards, rowBytes int) []part {
 	return parts
 }
 
-func (p *part) add(f file, keyLen int, entry []byte) {
+func (p *part) add(f file, keyLen int, entry []byte) (bytes int) {
+	before := len(*p)
 	*p = append(appendNumbers(*p, uint64(f), uint64(keyLen), uint64(len(entry)-keyLen)), entry...)
+	return len(*p) - before
 }
 
 func appendNumbers(to []byte, a, b, c uint64) []byte {

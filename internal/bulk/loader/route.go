@@ -22,7 +22,10 @@ import (
 	"bulkhead/internal/storage/txn"
 )
 
-var errAlone = errors.New("the batch must stage its own rows")
+var (
+	errAlone       = errors.New("the batch must stage its own rows")
+	errInterrupted = errors.New("the batch has run out of time, or its job has ended")
+)
 
 // router does all of a batch's work on rows that comes before its shards'. It runs on the batch's gateway.
 type router struct {
@@ -33,6 +36,8 @@ type router struct {
 	rows  []row
 	settlement
 	out routing
+	// held is the bytes of its entries and of the stored rows that it has met.
+	held int64
 
 	// added has the hashes of the unique keys that it adds, and others of those that it deletes or guards.
 	added, others []uint64
@@ -55,15 +60,33 @@ type routing struct {
 	skipped           skips.Keys
 }
 
-// Route may come before Send, while the Files and the Member's Publication are still being filled in.
+// Route may come before Deliver, while the Files and the Member's Publication are still being filled in.
 func (s *Service) Route(ctx context.Context, in *Input) {
-	r := &router{Service: s, in: in, out: routing{began: time.Now()}}
-	if in.failure = r.route(s.Store.Gate().Ahead(ctx)); in.failure == nil {
-		r.out.replaced, r.out.leftOut, r.out.skipped = len(r.replaced), len(r.isLeftOut), r.skippedKeys
-		layout, _ := s.Catalog.Map()
-		r.out.ID, r.out.Gateway = rand.Text(), layout.Nodes[s.Node].Addr
-		in.routing = new(r.out)
+	ctx, cancel := in.Bound(ctx)
+	defer cancel()
+	in.failure = s.route(ctx, in)
+	if errors.Is(in.failure, errNeedsRoom) {
+		if in.failure = in.Memory.takeExcess(ctx, s.room(in.Shards)); in.failure == nil {
+			in.failure = s.route(ctx, in)
+		}
 	}
+	if in.failure == nil {
+		in.Memory.keepExcess(in.routing.Size - in.allowance())
+	} else if in.Memory.keepExcess(0); ctx.Err() != nil {
+		in.failure = errInterrupted
+	}
+}
+
+func (s *Service) route(ctx context.Context, in *Input) error {
+	r := &router{Service: s, in: in, out: routing{began: time.Now()}}
+	if err := r.route(s.Store.Gate().Ahead(ctx)); err != nil {
+		return err
+	}
+	r.out.replaced, r.out.leftOut, r.out.skipped = len(r.replaced), len(r.isLeftOut), r.skippedKeys
+	layout, _ := s.Catalog.Map()
+	r.out.ID, r.out.Gateway = rand.Text(), layout.Nodes[s.Node].Addr
+	in.routing = new(r.out)
+	return nil
 }
 
 func (r *router) route(ctx context.Context) (err error) {
@@ -228,13 +251,14 @@ func (r *router) place(rows *columns.Batch, op operation, ofRows []operation) er
 			return errAlone
 		}
 		index, f := r.codec.Schema.Indexes[position], fileOf(op, position)
+		bytes := 0
 		for i, shard := range shards {
 			if position == 0 && ofRows != nil {
 				f = fileOf(ofRows[i], 0)
 			}
 			key := columns.AppendEntry(r.scratch[:0], entries.Key(), i)
 			r.scratch = columns.AppendEntry(key, entries.Payload(), i)
-			r.out.Parts[shard].add(f, len(key), r.scratch)
+			bytes += r.out.Parts[shard].add(f, len(key), r.scratch)
 			if position == 0 || index.Unique {
 				*hashes = append(*hashes, hashOf(index.ID, key))
 				if op == adds {
@@ -242,7 +266,7 @@ func (r *router) place(rows *columns.Batch, op operation, ofRows []operation) er
 				}
 			}
 		}
-		return nil
+		return r.spend(bytes, len(shards))
 	})
 }
 

@@ -27,20 +27,10 @@ type settlement struct {
 	skippedKeys       skips.Keys
 }
 
-// lookUp reads the stored rows that have the keys of some. Nothing guards those yet, so the shards look again.
-func (r *router) lookUp(ctx context.Context, rows []row) (keys [][]byte, stored []txn.Item, err error) {
-	for _, sought := range rows {
-		key := make([]byte, 0, codec.PrefixLen+len(sought.key))
-		keys = append(keys, append(codec.AppendPrefix(key, int(r.codec.ShardFor(sought.key)), r.in.Table, schema.PrimaryID), sought.key...))
-	}
-	stored, err = r.tx.BatchGet(ctx, keys)
-	return keys, stored, err
-}
-
 // checkSample is for a batch with no on_duplicate. One that will fail on a stored row costs the others a second tick,
 // unless that is found now. It mostly overlaps an earlier one at an end, or is the same throughout.
 func (r *router) checkSample(ctx context.Context) error {
-	_, stored, err := r.lookUp(ctx, []row{r.rows[0], r.rows[len(r.rows)/2], r.rows[len(r.rows)-1]})
+	stored, err := r.tx.BatchGet(ctx, r.keysOf([]row{r.rows[0], r.rows[len(r.rows)/2], r.rows[len(r.rows)-1]}))
 	if slices.ContainsFunc(stored, isFound) {
 		return errAlone
 	}
@@ -63,7 +53,8 @@ func (r *router) settle(ctx context.Context) error {
 		r.isLeftOut, r.heirs = repeats(r.rows, replaces), map[int][]codec.Value{}
 		return nil
 	})
-	keys, items, err := r.lookUp(ctx, r.rows)
+	keys := r.keysOf(r.rows)
+	items, err := r.lookUp(ctx, keys)
 	if err := cmp.Or(err, asking.Wait()); err != nil || !slices.ContainsFunc(items, isFound) {
 		return err
 	}

@@ -36,19 +36,18 @@ type tick struct {
 	claims *claims
 	// boarded are all its members, in the order in which they were sent, and members those that are still aboard.
 	boarded, members []*member
+	// load is that of all its members.
+	load float64
 	// others is how many batches were waiting beside each.
 	others int
 	// staged are the shards that may have prepared something, by their relays.
 	staged []relay
 
 	// next, unless nil, asks for the standby.
-	next        *fence.TickRequest
-	standby     catalog.Job
-	isPublished bool
+	next                     *fence.TickRequest
+	standby                  catalog.Job
+	isPublished, hasTimedOut bool
 }
-
-// longestTick outlasts the loss of a zone, and an overload, in which to begin again would only add to it.
-const longestTick = 30 * time.Second
 
 var (
 	errSpoiled   = fault.New(fault.Conflict, "a batch has left its tick")
@@ -58,8 +57,9 @@ var (
 
 // serve answers some of the members. The others must wait for a later tick.
 func (t *tick) serve(life context.Context) {
-	ctx, cancel := context.WithTimeoutCause(t.Store.Gate().Ahead(life), min(longestTick, t.StallLimit()/2), errTooSlow)
+	ctx, cancel := context.WithTimeoutCause(t.Store.Gate().Ahead(life), t.tickLimit(), errTooSlow)
 	defer cancel()
+	defer time.AfterFunc(overlapAfter, t.review).Stop()
 	steps := new(timeline.Timeline)
 	ctx = steps.Attach(ctx)
 	timeline.Watch(ctx)
@@ -68,7 +68,9 @@ func (t *tick) serve(life context.Context) {
 		m.isUrgent = false
 	}
 	if _, err := goroutines.Try("a tick", func() (any, error) { return nil, t.run(ctx) }); err != nil {
-		t.fail(cmp.Or(context.Cause(ctx), err))
+		err = cmp.Or(context.Cause(ctx), err)
+		t.hasTimedOut = errors.Is(err, errTooSlow)
+		t.fail(err)
 		t.abort(life, err)
 	}
 }
@@ -87,10 +89,15 @@ func (t *tick) open(ctx context.Context) (err error) {
 	return err
 }
 
+// fail keeps the members of a tick that was too large for its time, since the next is smaller. It cannot be if it had only one.
 func (t *tick) fail(cause error) {
+	wasTooLarge := t.hasTimedOut && t.load > lightLoad
 	for _, m := range t.members {
-		if m.isUrgent = true; !errors.Is(cause, errSpoiled) {
-			m.fail(cause)
+		switch m.isUrgent = true; {
+		case wasTooLarge && len(t.boarded) == 1:
+			m.sendAway(Alone)
+		case !wasTooLarge && !errors.Is(cause, errSpoiled):
+			m.fail(cause, time.Since(t.began))
 		}
 	}
 }
@@ -303,7 +310,11 @@ func (t *tick) publish(ctx context.Context, a *assembly) (err error) {
 // abort waits a little for the shards to drop the tick, or each would ask the metas about it when the next has its keys.
 func (t *tick) abort(ctx context.Context, cause error) {
 	const patience = time.Second
-	slog.Info("a tick has failed", "job", t.job.ID, "cause", fault.From(cause).Kind) // the message may quote the user's data
+	kind := string(fault.From(cause).Kind) // the message may quote the user's data
+	if t.hasTimedOut {
+		kind = "timeout"
+	}
+	slog.Info("a tick has failed", "job", t.job.ID, "cause", kind, "members", len(t.members), "took_ms", time.Since(t.began).Milliseconds())
 	if t.staged == nil {
 		t.closeUnused(ctx, t.job)
 		return

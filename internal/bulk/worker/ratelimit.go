@@ -106,6 +106,11 @@ func (w *Worker) shareFor(recipe *plan.Recipe) *share {
 	return w.limit.newShare(jobTurn)
 }
 
+// PaceBatch holds a batch that this node reads for a tick to its rate limit. All of those have the turns of one job.
+func (w *Worker) PaceBatch(ctx context.Context, bytes int, moved func()) error {
+	return w.batches.admit(ctx, bytes, moved)
+}
+
 // pace counts bytes as progress of the job, and holds them to the node's rate limit.
 func (s *session) pace(ctx context.Context, bytes int) error { return s.paceBy(ctx, s.share, bytes) }
 

@@ -51,6 +51,7 @@ type Worker struct {
 	checking  *semaphore.Weighted // shards
 	limit     *rateLimit
 	unclaimed *share
+	batches   *share
 	link      *slowlink.Monitor
 	pulses    pulses
 
@@ -76,7 +77,7 @@ func New(config Config) (*Worker, error) {
 		sessions: map[sessionKey]*session{},
 	}
 	w.precedence = newPrecedence(w.pulses.demand)
-	w.unclaimed = w.limit.newShare(unclaimedTurn)
+	w.unclaimed, w.batches = w.limit.newShare(unclaimedTurn), w.limit.newShare(jobTurn)
 	desk := worklist.NewDesk(w.Server)
 	Encode.Handle(desk, w.runTask)
 	Build.Handle(desk, w.buildAndStage)

@@ -72,6 +72,13 @@ func (c *Catalog) UnfinishedImports(table schema.TableID) (count int) {
 	return count
 }
 
+// BatchesAhead counts the batches with earlier tickets that share a job's table, as far as this node knows. It is 0 for a
+// job that is no batch. The channel is closed once that may have changed.
+func (c *Catalog) BatchesAhead(hold Hold) (ahead int, changed <-chan struct{}) {
+	state, changed := c.mirror.watch(c.mirror.fence)
+	return state.Queue.BatchesAhead(hold.Ticket()), changed
+}
+
 // PublishTick is fence.PublishTick. After fault.Undecided the tick may have been published.
 func (c *Catalog) PublishTick(ctx context.Context, hold Hold, t fence.Turnover) (done fence.TurnedOver, _ error) {
 	revision, err := c.insisting(ctx, func(tx *kv.Tx) (err error) {

@@ -114,6 +114,20 @@ func (q Queue) Pacemaker(id string) (_ string, found bool) {
 	return "", false
 }
 
+// BatchesAhead counts the earlier batches that have seats beside the ticket with an ID, if that is a batch's.
+func (q Queue) BatchesAhead(id string) (ahead int) {
+	own := slices.IndexFunc(q, func(t *Ticket) bool { return t.ID == id })
+	if own < 0 || !q[own].Batch {
+		return 0
+	}
+	for _, other := range q {
+		if other.Stage == Claimed && Compare(other, q[own]) < 0 && q[own].sitsWith(other) {
+			ahead++
+		}
+	}
+	return ahead
+}
+
 // SeatsAreTaken reports whether a batch that came now would find none.
 func (q Queue) SeatsAreTaken(name Name, shards int) bool {
 	next := &Ticket{Number: Last, Names: []Name{name}, Role: Append, Batch: true, Shards: shards}
