@@ -143,8 +143,11 @@ func TestATimeThatIsNoLongerKeptNamesTheEarliest(t *testing.T) {
 
 func TestThePastGoesFirstWhenADiskIsShort(t *testing.T) {
 	c := withHooks(t)
+	c.do("CREATE TABLE t (n INT)", "INSERT INTO t WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 200) SELECT n FROM s", "DROP TABLE t")
 	c.Hook("disk-full", "node-2")
-	require.Eventually(t, func() bool { return strings.Contains(c.Log("meta-1"), "short of room") }, patience, 50*time.Millisecond)
+	require.Eventually(t, func() bool {
+		return strings.Contains(strings.Join(c.lines("SHOW CLUSTER STATUS"), " "), "the oldest past has been given up")
+	}, patience, 50*time.Millisecond)
 }
 
 func TestATimeWithAnOffsetIsTheSameInEveryZone(t *testing.T) {

@@ -185,7 +185,7 @@ func TestBackupsOfEveryFormatStillRestore(t *testing.T) {
 		require.NoError(t, os.CopyFS(*record, os.DirFS(filepath.Join(c.Local.FileRoot, "recorded"))))
 	}
 	require.NoError(t, os.CopyFS(filepath.Join(c.Local.FileRoot, c.database+"-formats"), os.DirFS("testdata")))
-	for _, format := range []string{"format1", "format2", "format3"} {
+	for _, format := range []string{"format1", "format2", "format3", "format4"} {
 		c.do("RESTORE TABLE recorded.t AS " + format + " FROM 'file://$db-formats/" + format + "'")
 		require.Equal(t, c.rowsOf("t"), c.rowsOf(format))
 		// Two tables that come from one backup have the same rows, whatever their hidden keys are now.

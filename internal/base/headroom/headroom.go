@@ -24,7 +24,7 @@ const lookEvery = 100 * time.Millisecond
 // Reserve is the space that a kind of writer leaves free: so many bytes, or a share of a small disk.
 type Reserve struct{ bytes, oneIn uint64 }
 
-// ForHistory is the room below which old versions and dropped tables are given up, well before any writer stops.
+// ForHistory is the room below which old versions and dropped tables may be given up, well before any writer stops.
 func ForHistory() Reserve { return Reserve{2 << 30, 5} }
 
 // ForFiles is the largest reserve of a writer, so that rows can still be written when an import no longer fits.
@@ -55,10 +55,25 @@ func (r Reserve) Room(dir string) (free, usable uint64, err error) {
 		return 0, 0, err
 	}
 	free, size := disk.Bavail*uint64(disk.Bsize), disk.Blocks*uint64(disk.Bsize)
-	if (r == ForFiles() || r == ForHistory()) && testhook.On("disk-full") {
+	if r == ForFiles() && testhook.On("disk-full") {
 		return free, 0, nil
 	}
 	return free, free - min(free, r.bytes, size/r.oneIn), nil
+}
+
+// Shortfall returns the bytes that dir's disk has free, and how many more the reserve wants.
+func (r Reserve) Shortfall(dir string) (free, lacking uint64, err error) {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(dir, &disk); err != nil {
+		return 0, 0, err
+	}
+	free, reserve := disk.Bavail*uint64(disk.Bsize), min(r.bytes, disk.Blocks*uint64(disk.Bsize)/r.oneIn)
+	if testhook.On("disk-short") {
+		free = reserve / 2
+	} else if testhook.On("disk-full") {
+		free = 0
+	}
+	return free, reserve - min(free, reserve), nil
 }
 
 // Negligible is a fiftieth of dir's disk, which is too little to be worth a great cost to free. It is 0 if unknown.

@@ -3,8 +3,8 @@
 //
 // # Versions
 //
-// This is format 3. The rows of format 2 had no provenance, and format 1 had only full backups. test/backup/testdata
-// has a backup of each format, which every release must restore.
+// This is format 4. Format 3 had no views or standing tasks, and fewer types. The rows of format 2 had no provenance,
+// and format 1 had only full backups. test/backup/testdata has a backup of each format, which every release must restore.
 //
 // Each attempt gives its files new names, so a backup's folder may have some that nothing refers to. The key ids/ID is
 // created only if absent. On a store that ignores If-None-Match, two backups may share an id, but their random tokens

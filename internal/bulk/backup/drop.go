@@ -1,12 +1,17 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"bulkhead/internal/bulk/source"
 )
+
+// droppingFolder has the manifests of the backups whose files are being removed, so that the next drop can finish that.
+const droppingFolder = "dropping/"
 
 // Drop removes the backups that were taken before a time and that no other needs, and returns them, oldest first.
 // Unless dropLast is set it keeps the newest of each scope, since backups may have stopped while their expiry goes on.
@@ -18,23 +23,7 @@ func Drop(ctx context.Context, place source.Place, before time.Time, dropLast bo
 	if err != nil {
 		return nil, err
 	}
-	old := slices.IndexFunc(manifests, func(m Manifest) bool { return !m.TakenAt.Before(before) })
-	if old < 0 {
-		old = len(manifests)
-	}
-	last := map[string]int{}
-	for i, m := range manifests {
-		last[m.Scope] = i
-	}
-	var expired, remaining []Manifest
-	for i, m := range manifests {
-		if i < old && (dropLast || i != last[m.Scope]) {
-			expired = append(expired, m)
-		} else {
-			remaining = append(remaining, m)
-		}
-	}
-	_, dropped, err := splitNeeded(ctx, place, expired, remaining)
+	dropped, err := choose(ctx, place, manifests, before, dropLast)
 	if err == nil && len(dropped) > 0 && decide != nil {
 		err = decide()
 	}
@@ -43,37 +32,82 @@ func Drop(ctx context.Context, place source.Place, before time.Time, dropLast bo
 	}
 	// Newest first, every backup that is left at any moment is whole.
 	for _, m := range slices.Backward(dropped) {
+		if err := m.putIn(ctx, place, droppingFolder); err != nil {
+			return nil, err
+		}
 		if err := place.Remove(ctx, m.listed.name); err != nil {
 			return nil, err
 		}
 	}
-	if dropped, err = spareNeeded(ctx, place, dropped); err != nil {
+	return finishDrops(ctx, place)
+}
+
+// choose returns those to drop. It makes sure of each backup that it spares as the last, since its job may have failed.
+func choose(ctx context.Context, place source.Place, manifests []Manifest, before time.Time, dropLast bool) ([]Manifest, error) {
+	hasLast := map[string]bool{}
+	var expired, remaining []Manifest
+	for i, m := range slices.Backward(manifests) {
+		if m.TakenAt.Before(before) && (dropLast || hasLast[m.Scope]) {
+			expired = append(expired, m)
+			continue
+		}
+		remaining = append(remaining, m)
+		mayExpire := func(earlier Manifest) bool { return earlier.Scope == m.Scope && earlier.TakenAt.Before(before) }
+		if dropLast || hasLast[m.Scope] || !slices.ContainsFunc(manifests[:i], mayExpire) {
+			continue
+		}
+		stays, err := m.listed.keep(ctx, place)
+		if err != nil {
+			return nil, err
+		}
+		hasLast[m.Scope] = stays
+	}
+	slices.Reverse(expired)
+	_, dropped, err := splitNeeded(ctx, place, expired, remaining)
+	return dropped, err
+}
+
+// finishDrops removes the files of the backups that have lost their manifests to this drop or an interrupted one, and
+// returns them. It puts back those that a backup needs which has ended meanwhile.
+func finishDrops(ctx context.Context, place source.Place) ([]Manifest, error) {
+	names, err := listManifestsIn(ctx, place, droppingFolder)
+	if err != nil || len(names) == 0 {
 		return nil, err
+	}
+	removed, err := readManifests(ctx, place, names, listed.readIfWhole)
+	if err != nil {
+		return nil, err
+	}
+	remaining, err := List(ctx, place)
+	if err != nil {
+		return nil, err
+	}
+	removed = slices.DeleteFunc(removed, func(m Manifest) bool {
+		return m.listed.token == "" || slices.ContainsFunc(remaining, func(r Manifest) bool { return r.listed.token == m.listed.token })
+	})
+	needed, dropped, err := splitNeeded(ctx, place, removed, remaining)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range needed {
+		note := m.listed.name
+		m.listed.name = strings.TrimPrefix(note, droppingFolder)
+		if err := m.put(ctx, place); err != nil {
+			return nil, err
+		}
+		if err := place.Remove(ctx, note); err != nil {
+			return nil, err
+		}
 	}
 	for _, m := range dropped {
 		if err := Discard(ctx, place, m.listed.token); err != nil {
 			return dropped, err
 		}
-	}
-	return dropped, nil
-}
-
-// spareNeeded puts back the manifests that a backup needs which has ended meanwhile, and returns the others.
-func spareNeeded(ctx context.Context, place source.Place, removed []Manifest) ([]Manifest, error) {
-	remaining, err := List(ctx, place)
-	if err != nil {
-		return nil, err
-	}
-	needed, others, err := splitNeeded(ctx, place, removed, remaining)
-	if err != nil {
-		return nil, err
-	}
-	for _, m := range needed {
-		if err := m.put(ctx, place); err != nil {
-			return nil, err
+		if err := cmp.Or(place.Remove(ctx, m.listed.token.keptMark()), place.Remove(ctx, m.listed.name)); err != nil {
+			return dropped, err
 		}
 	}
-	return others, nil
+	return dropped, nil
 }
 
 // splitNeeded keeps the order of the candidates.

@@ -16,7 +16,7 @@ import (
 )
 
 // Format is the newest that this release reads, and the one that it writes.
-const Format = 3
+const Format = 4
 
 // The kinds of backup. A full one needs no other. An incremental one needs its base, and all that the base needs.
 const Full, Incremental = "full", "incremental"

@@ -35,12 +35,16 @@ type listed struct {
 }
 
 // listManifests is in the order of their ids.
-func listManifests(ctx context.Context, place source.Place) (manifests []listed, _ error) {
-	names, err := place.List(ctx, "")
+func listManifests(ctx context.Context, place source.Place) ([]listed, error) {
+	return listManifestsIn(ctx, place, "")
+}
+
+func listManifestsIn(ctx context.Context, place source.Place, folder string) (manifests []listed, _ error) {
+	names, err := place.List(ctx, folder)
 	for _, name := range names {
 		if match := manifestName.FindStringSubmatch(name); match != nil {
 			id, _ := strconv.ParseUint(match[1], 10, 64) // 18 digits fit
-			manifests = append(manifests, listed{name, id, Token(match[2])})
+			manifests = append(manifests, listed{folder + name, id, Token(match[2])})
 		}
 	}
 	slices.SortFunc(manifests, func(a, b listed) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.name, b.name)) })

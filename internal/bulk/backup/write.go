@@ -149,17 +149,14 @@ func (w *Writer) manifest(id uint64) listed {
 	return listed{fmt.Sprintf(manifestForm, id, w.token), id, w.token}
 }
 
-// Withdraw takes back a Commit whose job has not succeeded. The files stay, since the manifest may yet arrive late.
-func (w *Writer) Withdraw(ctx context.Context, id uint64) error {
-	return w.place.Remove(ctx, w.manifest(id).name)
-}
+func (m Manifest) put(ctx context.Context, place source.Place) error { return m.putIn(ctx, place, "") }
 
-func (m Manifest) put(ctx context.Context, place source.Place) error {
+func (m Manifest) putIn(ctx context.Context, place source.Place, folder string) error {
 	text, err := json.MarshalIndent(m, "", "  ")
 	if err != nil {
 		return err
 	}
-	return place.Put(ctx, m.listed.name, source.Content(text))
+	return place.Put(ctx, folder+m.listed.name, source.Content(text))
 }
 
 // confirmBase takes a new manifest back if its base has been dropped. Drop does the same in the other order, so of

@@ -108,16 +108,23 @@ func (c *Catalog) EarliestTime(ctx context.Context) (time.Time, error) {
 	return result(ctx, c, func(tx *kv.Tx) (time.Time, error) { return past.EarliestTime(tx, time.Now()), nil })
 }
 
-// NoteShortDisk has the old versions and dropped tables collected that no transaction or job needs.
-func (c *Catalog) NoteShortDisk(ctx context.Context) error {
-	var seen int64
+// NoteShortage has the past given up until a timestamp, as far as no transaction or job needs it.
+func (c *Catalog) NoteShortage(ctx context.Context, until mvcc.Timestamp) error {
+	shortage := past.Shortage{Until: until, Node: c.member.Load().Name, Noted: time.Now()}
 	return c.update(ctx, func(tx *kv.Tx) error {
-		if last := past.LastShortDisk(tx); seen == 0 {
-			seen = max(last, 1)
-		}
-		past.NoteShortDisk(tx, seen)
+		past.NoteShortage(tx, shortage)
 		return nil
 	})
+}
+
+// LastShortage is past.LastShortage.
+func (c *Catalog) LastShortage(ctx context.Context) (past.Shortage, error) {
+	return result(ctx, c, func(tx *kv.Tx) (past.Shortage, error) { return past.LastShortage(tx), nil })
+}
+
+// IndexesDroppedAt is past.DroppedAt.
+func (c *Catalog) IndexesDroppedAt(ctx context.Context, indexes []past.Index) (map[past.Index]mvcc.Timestamp, error) {
+	return result(ctx, c, func(tx *kv.Tx) (map[past.Index]mvcc.Timestamp, error) { return past.DroppedAt(tx, indexes), nil })
 }
 
 // PastLoad is fence.FindLoad.

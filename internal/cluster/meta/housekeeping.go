@@ -25,8 +25,8 @@ const (
 	// historyAge is how long etcd keeps old revisions for transitions under way, which otherwise start again.
 	historyAge   = time.Minute
 	collectEvery = 20 * time.Second
-	// shortFor is how long the past stays short after a disk was. That leaves time to drop a table.
-	shortFor = 10 * time.Minute
+	// leastBaseLife holds even while room is short, since full backups every five minutes would not help.
+	leastBaseLife = 10 * time.Minute
 	// baseLife lets a daily backup fail once and still be incremental. It is also what one last backup costs the disks.
 	baseLife = 50 * time.Hour
 )
@@ -41,7 +41,7 @@ type housekeeper struct {
 	pastTrimmedAt time.Duration
 	// rejectsTrimmedAt and labelsTrimmedAt are the like for imports' bad rows and labels.
 	rejectsTrimmedAt, labelsTrimmedAt time.Duration
-	wasShort                          bool
+	wasFull                           bool
 }
 
 func (h *housekeeper) elapsed() time.Duration { return h.began + h.clock.now() }
@@ -52,19 +52,23 @@ func (h *housekeeper) collectGarbage(state *fence.State) error {
 	if n := len(h.ticks); n > 0 && h.elapsed() < h.ticks[n-1].Elapsed+interval {
 		return nil
 	}
-	if err := h.tick(interval, max(reach, receiptAge, shortFor)); err != nil {
+	if err := h.tick(interval, max(reach, receiptAge)); err != nil {
 		return err
 	}
 	now := h.elapsed()
 	ago := func(age time.Duration) int64 { return h.ticks.RevisionAt(now - age) }
-	short, err := h.giveUpBases(ago(shortFor))
+	limits := past.Limits{Floor: mvcc.At(ago(lag), 0)}
+	givenUp, err := result(h.term, func(tx *kv.Tx) mvcc.Timestamp { return past.LastShortage(tx).Until })
 	if err != nil {
 		return err
 	}
-	if short {
-		reach = lag
+	if h.isCatalogFull() {
+		reach, givenUp = lag, limits.Floor
 	}
-	limits := past.Limits{Floor: mvcc.At(ago(lag), 0), Tables: mvcc.At(ago(reach), 0)}
+	limits.Tables = max(mvcc.At(ago(reach), 0), min(givenUp, limits.Floor))
+	if err := h.giveUpBases(givenUp); err != nil {
+		return err
+	}
 	floor, err := result(h.term, func(tx *kv.Tx) mvcc.Timestamp { return fence.AdvanceSafePoint(tx, limits, state.Map) })
 	if err != nil {
 		return err
@@ -98,24 +102,25 @@ func (h *housekeeper) trimSkips(floor mvcc.Timestamp) error {
 	})
 }
 
-// giveUpBases lets go of the backups that no other will follow. It reports whether room is short, on a node since a
-// revision or in the catalog, and then lets go of all but the latest minutes'.
-func (h *housekeeper) giveUpBases(since int64) (short bool, _ error) {
+// isCatalogFull reports whether the catalog needs the room that the log of the past takes.
+func (h *housekeeper) isCatalogFull() bool {
 	full := h.etcd.Backend().SizeInUse() > quota()/2
-	short, err := result(h.term, func(tx *kv.Tx) bool {
-		short := full || past.LastShortDisk(tx) > since
-		life := baseLife
-		if short {
-			life = shortFor // full backups every five minutes would not help
-		}
-		past.ExpireBases(tx, time.Now().Add(-life))
-		return short
-	})
-	if short && !h.wasShort {
-		slog.Warn("a disk or the catalog is short of room, so old versions and dropped tables are given up")
+	if full && !h.wasFull {
+		slog.Warn("the catalog is short of room, so old versions and dropped tables are given up")
 	}
-	h.wasShort = short
-	return short, err
+	h.wasFull = full
+	return full
+}
+
+// giveUpBases lets go of the backups that no other will follow, and of those that keep a past which is given up.
+func (h *housekeeper) giveUpBases(givenUp mvcc.Timestamp) error {
+	return h.update(func(tx *kv.Tx) error {
+		past.ExpireBases(tx, func(base past.Base) bool {
+			age := time.Since(base.TakenAt)
+			return age > baseLife || age > leastBaseLife && base.At < givenUp
+		})
+		return nil
+	})
 }
 
 // trimPast reads the whole log of the past, so it waits until a share of that can go.

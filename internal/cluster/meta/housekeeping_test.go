@@ -10,6 +10,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/past"
+	"bulkhead/internal/data/mvcc"
 )
 
 func TestThePastReachesBackADayUnlessADiskIsShort(t *testing.T) {
@@ -30,12 +31,13 @@ func TestThePastReachesBackADayUnlessADiskIsShort(t *testing.T) {
 	require.Greater(t, safePointAfter(12*time.Hour), first)
 
 	second := write(t, store, []byte{2}, "key")
+	until := second + 1
 	require.Less(t, safePointAfter(time.Hour), second)
 	require.NoError(t, h.update(func(tx *kv.Tx) error {
-		past.NoteShortDisk(tx, 0)
+		past.NoteShortage(tx, past.Shortage{Until: mvcc.At(until, 0)})
 		return nil
 	}))
-	require.Greater(t, safePointAfter(time.Minute), second)
+	require.Equal(t, until, safePointAfter(time.Minute))
 }
 
 func TestElectionsDoNotRestartTheRetention(t *testing.T) {

@@ -63,6 +63,14 @@ func (r *Retirement) MayEnd(run *Run) bool {
 	return !run.Deletes() && run.Oldest() <= r.UpTo && r.Ranks.Overlaps(r.Field.boundsIn(run))
 }
 
+// ShareOf guesses how much of a run it ends, from 0 to 1.
+func (r *Retirement) ShareOf(run *Run) float64 {
+	if !r.MayEnd(run) {
+		return 0
+	}
+	return r.Ranks.ShareOf(r.Field.boundsIn(run))
+}
+
 // EndsAll reports whether a run's head proves that it ends all of its entries.
 func (r *Retirement) EndsAll(run *Run) bool {
 	return !run.Deletes() && run.Version() <= r.UpTo && r.Ranks.Covers(r.Field.boundsIn(run))
@@ -137,9 +145,7 @@ func (it *Iter) Retires(run *Run) bool { return anyMayEnd(it.retirementsOf(run.P
 // RetiredShare guesses how much of a run is retired for it, from 0 to 1.
 func (it *Iter) RetiredShare(run *Run) (share float64) {
 	for _, r := range it.retirementsOf(run.Prefix()) {
-		if r.MayEnd(run) {
-			share += r.Ranks.ShareOf(r.Field.boundsIn(run))
-		}
+		share += r.ShareOf(run)
 	}
 	return min(share, 1)
 }

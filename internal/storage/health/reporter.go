@@ -15,6 +15,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/damage"
 	"bulkhead/internal/storage/replica"
@@ -68,6 +69,9 @@ func New(config Config) *Reporter {
 	greet.Handle(config.Server, func(context.Context, struct{}) (placement.NodeID, error) { return config.Node, nil })
 	return r
 }
+
+// shortageShownFor is how long a report tells of a past that was given up.
+const shortageShownFor = 10 * time.Minute
 
 // unreached tries the links that this node's shards need, since an idle shard notices no cut.
 func (r *Reporter) unreached(ctx context.Context) (nodes []placement.NodeID) {
@@ -138,11 +142,12 @@ func caughtUp(layout *placement.Map, self Answer) error {
 func (r *Reporter) Survey(ctx context.Context) (*Report, error) {
 	layout, _ := r.config.Catalog.Map()
 	var (
-		asking sync.WaitGroup
-		metas  []catalog.MetaStatus
-		fences []Fence
-		blind  error
-		view   *catalog.View
+		asking   sync.WaitGroup
+		metas    []catalog.MetaStatus
+		fences   []Fence
+		blind    error
+		view     *catalog.View
+		shortage past.Shortage
 	)
 	asking.Go(func() { metas, _ = r.config.Catalog.Metas(ctx) }) // if none answers, fences fails too
 	asking.Go(func() { fences, blind = r.fences(ctx) })
@@ -150,6 +155,7 @@ func (r *Reporter) Survey(ctx context.Context) (*Report, error) {
 		brief, cancel := context.WithTimeout(ctx, answerLimit)
 		defer cancel()
 		_, view, _ = r.config.Catalog.Now(brief) // if this fails, fences does too
+		shortage, _ = r.config.Catalog.LastShortage(brief)
 	})
 	answers := wire.Survey(ctx, r.config.Client, ask, layout.Addrs(func(n placement.Node) bool { return !n.GivenUp }), struct{}{})
 	maps.DeleteFunc(answers, func(id placement.NodeID, answer Answer) bool { return answer.Node != id })
@@ -158,6 +164,10 @@ func (r *Reporter) Survey(ctx context.Context) (*Report, error) {
 	report := Assess(layout, metas, answers)
 	if view != nil {
 		report.assessTables(view)
+	}
+	if time.Since(shortage.Noted) < shortageShownFor {
+		report.Healthy, report.Problems = false, append(report.Problems, "the disk of "+title("node", shortage.Node)+
+			" is short of room, so the oldest past has been given up: UNDO, UNDROP and AS OF reach less far")
 	}
 	if blind != nil || view == nil {
 		report.Unsafe = "the catalog does not answer, so no statement can run"

@@ -15,8 +15,8 @@ type collector struct {
 	seen past.SafePoints
 	// done has the shards that were found clean at those safe points.
 	done map[int]bool
-	// notedShort is when the catalog was last told that the disk is short.
-	notedShort time.Time
+	// measuredPast is when the disk was last found short.
+	measuredPast time.Time
 }
 
 func (s *collector) refresh(ctx context.Context) (err error) {

@@ -33,18 +33,6 @@ func (s *Store) unlessFull(ctx context.Context, id int, propose func(context.Con
 	return err
 }
 
-// noteShortEvery is well within the time for which the elected meta heeds one note.
-const noteShortEvery = time.Minute
-
-// giveUpHistory tells the catalog if this node's disk is short of room.
-func (s *collector) giveUpHistory(ctx context.Context) error {
-	if time.Since(s.notedShort) < noteShortEvery || !fault.Is(headroom.ForHistory().Check(s.dir), fault.NoSpace) {
-		return nil
-	}
-	s.notedShort = time.Now()
-	return s.catalog.NoteShortDisk(ctx)
-}
-
 // expectDrops tells a Host that is short of room which replicas hold an index that nobody can read any more.
 func (s *collector) expectDrops(ctx context.Context) error {
 	if headroom.ForFiles().Check(s.dir) == nil && !s.host.Full() {

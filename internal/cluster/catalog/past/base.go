@@ -48,10 +48,10 @@ func FindBase(tx *kv.Tx, place string, scope order.Name) (base Base) {
 	return base
 }
 
-// ExpireBases deletes those that were taken before a time.
-func ExpireBases(tx *kv.Tx, before time.Time) {
+// ExpireBases deletes those that have expired.
+func ExpireBases(tx *kv.Tx, hasExpired func(Base) bool) {
 	for _, base := range kv.List[Base](tx, basePrefix) {
-		if base.TakenAt.Before(before) {
+		if hasExpired(base) {
 			tx.Delete(baseKey(base.Place, base.Scope))
 		}
 	}

@@ -84,17 +84,3 @@ func TableNamedAt(tx *kv.Tx, name order.Name, at mvcc.Timestamp) (*schema.Table,
 	}
 	return nil, nil
 }
-
-// shortKey is written whenever a disk is short of room.
-const shortKey = "past-short"
-
-// NoteShortDisk has the elected meta give up the past, as far as the Floor, for a while. It does nothing if
-// that has been asked for since a revision that the caller has seen.
-func NoteShortDisk(tx *kv.Tx, seen int64) {
-	if tx.WrittenAt(shortKey) <= seen {
-		tx.Put(shortKey, true)
-	}
-}
-
-// LastShortDisk returns the revision of the last NoteShortDisk, or 0.
-func LastShortDisk(tx *kv.Tx) int64 { return tx.WrittenAt(shortKey) }

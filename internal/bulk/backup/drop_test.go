@@ -1,0 +1,94 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/bulk/backup"
+	"bulkhead/internal/bulk/source"
+)
+
+// watched calls a function before each change to a store, which may fail it.
+type watched struct {
+	source.Place
+	before func(name string) error
+}
+
+func (w watched) Put(ctx context.Context, name string, content *io.SectionReader) error {
+	if err := w.before(name); err != nil {
+		return err
+	}
+	return w.Place.Put(ctx, name, content)
+}
+
+func (w watched) Remove(ctx context.Context, name string) error {
+	if err := w.before(name); err != nil {
+		return err
+	}
+	return w.Place.Remove(ctx, name)
+}
+
+func commitAt(t *testing.T, place source.Place, id uint64) *backup.Writer {
+	w := writerAt(t, place, backup.NewToken())
+	_, err := w.Commit(t.Context(), id, backup.Contents{TakenAt: time.Unix(int64(id), 0)})
+	require.NoError(t, err)
+	return w
+}
+
+func TestADropBesideAFailedBackupLeavesOne(t *testing.T) {
+	for _, isDropFirst := range []bool{true, false} {
+		for step, wasMet := 0, true; wasMet; step++ {
+			place, _ := localPlace(t)
+			commitAt(t, place, 1)
+			token := backup.NewToken()
+			_, err := writerAt(t, place, token).Commit(t.Context(), 2, backup.Contents{TakenAt: time.Unix(2, 0)})
+			require.NoError(t, err)
+			outer := func(place source.Place) error { return writerAt(t, place, token).Withdraw(t.Context(), 2) }
+			inner := func(place source.Place) error {
+				_, err := backup.Drop(t.Context(), place, time.Now(), false, nil)
+				return err
+			}
+			if isDropFirst {
+				outer, inner = inner, outer
+			}
+			changes := 0
+			require.NoError(t, outer(watched{place, func(string) error {
+				if changes++; changes == step+1 {
+					return inner(place)
+				}
+				return nil
+			}}))
+			wasMet = changes > step
+			left, err := backup.List(t.Context(), place)
+			require.NoError(t, err)
+			require.NotEmpty(t, left, "step %d", step)
+		}
+	}
+}
+
+func TestTheNextDropFinishesOneThatWasInterrupted(t *testing.T) {
+	place, root := localPlace(t)
+	commitAt(t, place, 1)
+	commitAt(t, place, 2)
+	crash := errors.New("crash")
+	_, err := backup.Drop(t.Context(), watched{place, func(name string) error {
+		if strings.HasPrefix(name, "data/") {
+			return crash
+		}
+		return nil
+	}}, time.Now(), true, nil)
+	require.ErrorIs(t, err, crash)
+	dropped, err := backup.Drop(t.Context(), place, time.Now(), true, nil)
+	require.NoError(t, err)
+	require.Len(t, dropped, 2)
+	left, err := filepath.Glob(root + "/*/*")
+	require.NoError(t, err)
+	require.Empty(t, left)
+}

@@ -1,0 +1,54 @@
+package backup
+
+import (
+	"context"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/source"
+)
+
+// A job that fails takes its manifest back, and a drop may be relying on that manifest as the last backup. The two may
+// be in different clusters, and not every store can decide between two writes. So each leaves a mark and then looks for
+// the other's, and at least one of them gives way.
+
+const marksFolder = "marks/"
+
+func (t Token) keptMark() string      { return marksFolder + string(t) + ".kept" }
+func (t Token) withdrawnMark() string { return marksFolder + string(t) + ".withdrawn" }
+
+func exists(ctx context.Context, place source.Place, name string) (bool, error) {
+	_, err := readSmall(ctx, place, name)
+	if fault.Is(err, fault.NotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// keep reports whether a backup is there to stay, whatever becomes of its job.
+func (l listed) keep(ctx context.Context, place source.Place) (bool, error) {
+	if err := place.Put(ctx, l.token.keptMark(), source.Content([]byte(l.name))); err != nil {
+		return false, err
+	}
+	// Its job removes the manifest before its own mark, so they are read in the other order.
+	if withdrawn, err := exists(ctx, place, l.token.withdrawnMark()); withdrawn || err != nil {
+		return false, err
+	}
+	return exists(ctx, place, l.name)
+}
+
+// Withdraw takes back a Commit whose job has not succeeded, unless earlier backups have been dropped for its sake.
+// The files stay, since the manifest may yet arrive late.
+func (w *Writer) Withdraw(ctx context.Context, id uint64) error {
+	manifest := w.manifest(id).name
+	if err := w.place.Put(ctx, w.token.withdrawnMark(), source.Content([]byte(manifest))); err != nil {
+		return err
+	}
+	kept, err := exists(ctx, w.place, w.token.keptMark())
+	if err == nil && !kept {
+		err = w.place.Remove(ctx, manifest)
+	}
+	if err != nil {
+		return err
+	}
+	return w.place.Remove(ctx, w.token.withdrawnMark())
+}
