@@ -81,6 +81,7 @@ func TestWhatTheGuardsOfAStatementStop(t *testing.T) {
 			return f.lines("SELECT note FROM t")
 		}},
 		{"no-refusal-of-passed-corrections", "always-group", "1213 [later]", "0 [new]", func(f *fixture) any {
+			defer f.Hook("no-wait-for-unrecorded-batches").Release() // as if the batch's node were silent
 			batch := strings.Replace(f.importing("on_duplicate = 'replace'", night(1, 1, 2, "new")), "*.csv", "0000.csv", 1)
 			held := f.Hook("before-group")
 			done := f.begin(batch)

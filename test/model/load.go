@@ -75,7 +75,6 @@ func importOf(loads ...load) *step {
 			s.refusals = append(s.refusals, refusedIf(`\blabel\b`, func(m moment) bool { return m.now[l.table].knows(l.label) != never }))
 		}
 	}
-	s.refusals = append(s.refusals, refusedIf(`removes rows of the table was accepted before`, func(moment) bool { return s.mayHaveNoRecord() }))
 	if len(loads) == 1 {
 		s.place.keys, s.place.onDuplicate = mapped(loads[0].batch.rows, idOf), loads[0].onDuplicate
 	}

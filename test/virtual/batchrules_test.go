@@ -26,17 +26,14 @@ func TestABatchGoesByItsOwnNameBesideThoseOfItsFormerTable(t *testing.T) {
 		release := testhook.Set("before-contend")
 		first := k.send(0, k.batch("1,a,1", "replace_where = 'n = 1'"))
 		swap := k.send(1, "RENAME TABLE t TO old, fresh TO t")
-		letRead := testhook.Set("before-input")
-		later := k.send(2, k.batch("2,b,2", ""))
+		later := k.send(2, k.slowBatch("2,b,2", "", 2*time.Second))
 		release()
 		k.succeeds(first)
 		_, _ = swap() // whose answer is no job
 		letTick := testhook.Set("before-group")
 		k.WriteFile("old/rows.csv", "id,code,n\n3,c,3\n")
-		k.Delay(k.Nodes[2], k.Meta, moment) // so that the other begins the table's line
-		other := k.send(0, "IMPORT INTO old FROM 's3://files/old/rows.csv'")
-		letRead()
-		time.Sleep(10 * moment)
+		other := k.send(0, "IMPORT INTO old FROM 's3://files/old/rows.csv'") // which begins the table's line
+		time.Sleep(2 * time.Second)
 		letTick()
 		k.succeeds(later)
 		k.succeeds(other)

@@ -4,11 +4,15 @@ package virtual
 
 import (
 	"fmt"
+	"io"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/app/sqlclient"
 	"bulkhead/internal/base/testhook"
 )
 
@@ -18,18 +22,67 @@ func (k *ticking) slowBatch(rows, options string, stall time.Duration) string {
 	return statement
 }
 
-// The longer stall outlasts the batch's patience, so it asks for a job.
-func TestABatchIsRefusedOnceALaterReplaceWhereHasPassedIt(t *testing.T) {
-	for _, stall := range []time.Duration{5 * moment, 5 * time.Second} {
-		t.Run(stall.String(), func(t *testing.T) {
-			withTicks(t, func(k *ticking) {
-				earlier := k.send(1, k.slowBatch("1,a,5 2,b,5 3,c,6", "", stall))
-				k.succeeds(k.send(2, k.batch("11,x,5 12,y,5", "replace_where = 'n = 5'")))
-				k.fails(earlier, "1213")
-				require.Equal(k, "11,x,5 12,y,5", k.rows())
-			})
-		})
+// followers are statements that must wait for a batch with some options, and the rows that the two then leave.
+var followers = []struct{ options, later, want string }{
+	{"", "replace_where = 'n = 5'", "3,c,6 11,x,5"},
+	{replacing, "on_duplicate = 'update'", "1,a,5 3,c,6 11,x,5"},
+	{replacing, "DELETE FROM t WHERE n = 5", "3,c,6"},
+}
+
+func (k *ticking) follow(later string) outcome {
+	if !strings.HasPrefix(later, "DELETE") {
+		return k.send(2, k.batch("11,x,5", later))
 	}
+	testhook.Set("delete-as-job")
+	execute(k.T, k.db, "CREATE TABLE other LIKE t") // a line takes in only the batches of earlier revisions
+	done := make(chan error, 1)
+	go func() {
+		_, err := k.Nodes[2].DB("d").Exec(later)
+		done <- err
+	}()
+	time.Sleep(moment)
+	return func() (sqlclient.Job, error) { return sqlclient.Job{}, <-done }
+}
+
+// The longer stall outlasts the batch's patience, so it asks for a job.
+func TestALaterRemovalWaitsForABatchThatHasNoRecord(t *testing.T) {
+	for _, f := range followers {
+		for _, stall := range []time.Duration{5 * moment, 5 * time.Second} {
+			t.Run(fmt.Sprint(f.later, " ", stall), func(t *testing.T) {
+				withTicks(t, func(k *ticking) {
+					earlier := k.send(1, k.slowBatch("1,a,5 3,c,6 11,y,5", f.options, stall))
+					later := k.follow(f.later)
+					k.succeeds(earlier)
+					k.succeeds(later)
+					require.Equal(k, f.want, k.rows())
+				})
+			})
+		}
+	}
+}
+
+func TestABatchOutlastsManyRemovalsFromAnotherTable(t *testing.T) {
+	withTicks(t, func(k *ticking) {
+		testhook.Set("delete-as-job")
+		execute(k.T, k.db, "CREATE TABLE other LIKE t")
+		batch := k.send(1, k.slowBatch("1,a,1", "", 3*time.Second))
+		for range 40 {
+			execute(k.T, k.db, "DELETE FROM other WHERE n = 1")
+		}
+		k.succeeds(batch)
+	})
+}
+
+func TestABatchOutlastsAnUploadThatRemovesNothing(t *testing.T) {
+	withTicks(t, func(k *ticking) {
+		batch := k.send(1, k.slowBatch("1,a,1", "", 5*moment))
+		mysql.RegisterReaderHandler("sent", func() io.Reader { return strings.NewReader("id,code,n\n2,b,2\n") })
+		k.db.SetMaxOpenConns(1)
+		defer k.db.SetMaxOpenConns(0)
+		execute(k.T, k.db, "SEND LOCAL INFILE 'Reader::sent' AS 'sent.csv' FOR TABLE t", "IMPORT INTO t FROM 'local://sent.csv'")
+		k.succeeds(batch)
+		require.Equal(k, "1,a,1 2,b,2", k.rows())
+	})
 }
 
 func TestReplaceWhereWaitsForAnEarlierBatchThatHasBecomeAJob(t *testing.T) {

@@ -76,7 +76,7 @@ func (q *Queue) Enter(standing Standing) (*Turn, error) {
 	defer q.mu.Unlock()
 	now := time.Now()
 	if standing == Urgent || q.running < q.config.Turns && len(q.line) == 0 {
-		t := &Turn{queue: q, users: 1}
+		t := &Turn{queue: q, users: 1, standing: standing}
 		q.begin(t, now)
 		return t, nil
 	}

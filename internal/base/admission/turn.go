@@ -100,6 +100,26 @@ func (t *Turn) With(ctx context.Context) context.Context {
 	return context.WithValue(ctx, turnKey{}, t)
 }
 
+// MarkBegun is for work that has done what a refusal would not take back, such as a commit.
+func MarkBegun(ctx context.Context) {
+	if t, ok := ctx.Value(turnKey{}).(*Turn); ok {
+		t.queue.mu.Lock()
+		defer t.queue.mu.Unlock()
+		t.standing = max(t.standing, Begun)
+	}
+}
+
+// MayRefuse reports whether work that has had its turn may still be given ErrOverloaded.
+func MayRefuse(ctx context.Context) bool {
+	t, ok := ctx.Value(turnKey{}).(*Turn)
+	if !ok {
+		return true
+	}
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
+	return t.standing == New
+}
+
 // Prolong has ctx's turn, if it has one, count until done is called. It is for what goes on after the client's answer.
 func Prolong(ctx context.Context) (done func()) {
 	t, ok := ctx.Value(turnKey{}).(*Turn)

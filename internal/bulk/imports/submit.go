@@ -60,6 +60,9 @@ type Import struct {
 	Piped Piped
 	// Number, unless 0, is the ticket that a correction took before it waited for its node: see order.NumberAt.
 	Number mvcc.Timestamp
+
+	// pending is set while removals must ask this node about it.
+	pending *job.Pending
 }
 
 // Import records a job in the catalog, and starts to coordinate it on this node. It returns before any file
@@ -87,8 +90,13 @@ func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, er
 }
 
 func (s *Service) submit(ctx context.Context, statement Import, record catalog.Job, spec plan.Spec) (catalog.Job, error) {
-	if s.mayNeedNoRecord(statement, record, spec.Options) {
-		switch published, err := s.tryUnrecorded(ctx, statement, &record, &spec); {
+	mayNeedNoRecord := s.mayNeedNoRecord(statement, record, spec.Options)
+	if record.Sent != 0 || mayNeedNoRecord && statement.Lender.Turn == "" { // the queue does not have its place
+		statement.pending = s.Announce(job.OnTable(record, statement.Table))
+		defer statement.pending.End()
+	}
+	if mayNeedNoRecord {
+		switch published, err := s.insistOnUnrecorded(ctx, statement, &record, &spec); {
 		case err != nil:
 			return catalog.Job{}, err
 		case published != nil:

@@ -23,7 +23,7 @@ import (
 	"bulkhead/internal/storage/txn"
 )
 
-// A batch needs no record until a tick publishes it. Until then nobody else knows of it, and it ends with its gateway.
+// A batch needs no record until a tick publishes it. Until then only its gateway knows of it, and it ends with that.
 // It becomes a job, which keeps the ticket of its rows, only for a reason of its own: a bad row, a rival, its size, a
 // migration or a slow source. A job costs many times as much, and on a busy cluster batches are late together.
 // So one that anything else delays waits until its deadline, and is then refused.
@@ -54,7 +54,7 @@ func (s *Service) mayNeedNoRecord(i Import, record catalog.Job, options plan.Opt
 
 // tryUnrecorded returns the batch's job if a tick has published it. Otherwise it readies the record and the spec for Submit.
 func (s *Service) tryUnrecorded(ctx context.Context, i Import, record *catalog.Job, spec *plan.Spec) (published *catalog.Job, _ error) {
-	if s.loader.WasFull(i.Table.ID) {
+	if s.isFull(i.Table) {
 		return nil, admission.ErrOverloaded
 	}
 	// An import outlives its connection.
@@ -71,6 +71,7 @@ func (s *Service) tryUnrecorded(ctx context.Context, i Import, record *catalog.J
 	}
 	if i.Lender.Turn == "" {
 		record.Sent = cmp.Or(record.Sent, order.NumberAt(now))
+		i.pending.Number(record.Sent)
 	}
 	batch, err := s.readUnrecorded(ctx, i, *record, spec, first)
 	switch spec.StagesAlone = errors.Is(err, errUnsuited); {

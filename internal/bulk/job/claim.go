@@ -23,6 +23,9 @@ func (c *Coordinator) Claim(ctx context.Context, p *plan.Plan, replan func(*sche
 	testhook.Wait(ctx, "before-claim")
 	c.Progress.Enter(PhaseClaim)
 	defer timeline.Begin(ctx, "claim")()
+	if err := c.awaitUnrecorded(ctx); err != nil {
+		return err
+	}
 	for !c.Job.Claimed {
 		if !p.WritesRows() && p.Table.ID != c.Job.Table && !c.Spec.Change.OnlyIndexes() {
 			return fault.New(fault.SchemaChanged, "another table has taken the name %s, so the statement must be read again", c.Job.Name())

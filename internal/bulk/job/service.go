@@ -56,6 +56,8 @@ type Service struct {
 	submitting sync.RWMutex
 	mu         sync.Mutex
 	driving    map[uint64]bool
+
+	pendings pendings
 }
 
 // New registers the node's worker on its server.
@@ -65,6 +67,8 @@ func New(config Config, kinds Resumer) (*Service, error) {
 	s.Life, s.stop = context.WithCancel(context.Background())
 	s.lookout = newLookout()
 	enterShare.Handle(config.Server, s.enterShare)
+	s.pendings.all = map[*Pending]bool{}
+	hasEarlierCall.Handle(config.Server, s.pendings.hasEarlier)
 	s.adopting, s.adopted, s.unlinking = make(chan struct{}, adoptionsAtOnce), make(chan struct{}, 1), make(chan struct{}, unlinksAtOnce)
 	return s, err
 }

@@ -60,8 +60,9 @@
 //   - A batch is refused as overloaded before it is read if it would wait 3 s behind two full ticks, or if the waiting
 //     batches times the seconds of each of two ticks in a row pass 768. So is one that would become a job while its
 //     table has 128, or 32 if it is only late.
-//   - The catalog remembers the latest removals, TRUNCATEs, DROPs and RENAMEs. A batch with no record is refused if one
-//     that should have waited for it has come since it was sent. Otherwise its job takes its place as of then.
+//   - A batch with no record is published only if its own claim would succeed in that write (fence/tick.go). A later
+//     removal asks the gateways, and waits for it (job/unrecorded.go). It is refused once a TRUNCATE, DROP or RENAME has
+//     passed it, or a removal that got no answer. Its job keeps its place, its files and its columns.
 //   - A gateway that loses its loader first withdraws the batch, by a write that aborts that loader's ticks, and that
 //     no publication of the batch can follow. It also tells the gateway if one came first.
 package loader

@@ -40,6 +40,8 @@ var ErrOnlyIfTooLarge = fault.NotSupported("a job that skips rows with generated
 type Load struct {
 	*LoadData
 	received *source.Object
+	// lostFile is why the upload failed, if it has.
+	lostFile error
 	original content.Sum
 	// ticket is from TakePlace.
 	ticket mvcc.Timestamp
@@ -57,6 +59,9 @@ func (l *Load) Close() {
 	}
 }
 
+// LostFile returns why the upload failed, or nil. That ends the statement: a pipe that is asked for again is empty.
+func (l *Load) LostFile() error { return l.lostFile }
+
 // IsLarge reports whether the file may well be too large for a transaction.
 func (l *Load) IsLarge() bool { return l.received != nil && l.received.Size > txn.UsualSize/16 }
 
@@ -73,7 +78,9 @@ func (l *Load) name() string {
 }
 
 func (l *Load) receive(call *statement.Call, t *schema.Table) (source.Object, error) {
-	if l.received == nil {
+	if l.lostFile != nil { // of a kind that nobody retries
+		return source.Object{}, fault.New(fault.BadInput, "the upload of %s has failed: %v", l.file, l.lostFile)
+	} else if l.received == nil {
 		fields, syntax := cmp.Or(len(l.request.columns), len(t.Writable())), l.syntax
 		syntax.KeepsReturns = syntax.KeepsReturns || l.endsInBytes(t)
 		stop, lost := clientOf(call).watch(PlaceOf(call))
@@ -81,11 +88,11 @@ func (l *Load) receive(call *statement.Call, t *schema.Table) (source.Object, er
 		file, err := clientOf(call).receive(call, l.file, l.name(), upload.ForWrite, func(out io.Writer, in io.Reader) error {
 			return syntax.Respell(out, io.TeeReader(in, &l.original), fields)
 		})
-		if err != nil {
-			return file, err
+		if err == nil {
+			l.received, err = &file, lost()
 		}
-		l.received = &file
-		return file, lost()
+		l.lostFile = err
+		return file, err
 	}
 	return *l.received, nil
 }
@@ -128,6 +135,11 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 		return none, err
 	}
 	place, _ := placeFor(prepared)
+	if !place.Replaces { // which no loader takes
+		if err := l.admin.Bulk.Imports.CheckRoom(call, prepared.Table); err != nil {
+			return none, err
+		}
+	}
 	if err := PlaceOf(call).takeForUpload(call, place); err != nil {
 		return none, err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"bulkhead/internal/base/admission"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/upload"
@@ -78,6 +79,7 @@ func (c *Client) receive(call *statement.Call, theirs, ours string, use upload.U
 	if len(ours) > longestSentName {
 		return source.Object{}, fault.New(fault.BadInput, "the file's name is longer than %d bytes", longestSentName)
 	}
+	admission.MarkBegun(call) // a pipe can be read only once
 	return c.admin.Uploads.Receive(call, ours, use, func(out io.Writer) error {
 		return c.read(call.Context, theirs, func(in io.Reader) error { return pass(out, heard{c, in}) })
 	})

@@ -159,13 +159,13 @@ func (g *Gateway) load(ctx *sql.Context, stmt Statement, target *admin.LoadData)
 		return patiently()
 	}
 	heading, rows, err := g.runAsJob(session.WaitingFor(ctx, bulk.TriedWait), stmt, load.AsJob(true))
-	if !wasTurnedAway(ctx, err) {
+	if !wasTurnedAway(ctx, err) || load.LostFile() != nil {
 		return heading, rows, err
 	}
 	if _, _, err := g.runAsJob(ctx, stmt, load.TakePlace()); err != nil {
 		return nil, nil, err
 	}
-	return g.afterTriedJob(ctx, asInserts, err, neverGiveUp, load.IsLarge, patiently)
+	return g.afterTriedJob(ctx, asInserts, err, func(error) error { return load.LostFile() }, load.IsLarge, patiently)
 }
 
 // wasTurnedAway reports whether a job has surely changed nothing, for a cause that a transaction does not have.

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"bulkhead/internal/base/admission"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/storage/txn"
 )
@@ -129,6 +130,7 @@ func commitImplicitly(ctx *sql.Context) error {
 	if !s.InTransaction() {
 		return nil
 	}
+	admission.MarkBegun(ctx)
 	err := Commit(ctx)
 	s.statement.committed, s.undone = err == nil, err != nil
 	if err == nil || Conflicts(err) || errors.Is(err, txn.ErrUnknown) {

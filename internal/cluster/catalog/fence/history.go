@@ -53,7 +53,7 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 	if err := cmp.Or(job.checkTableNotTaken(tx, table.ID, order.Last), err); err != nil {
 		return Job{}, false, err
 	}
-	if err := cmp.Or(checkConverted(tx), job.checkBacklog(tx), job.checkNotOvertaken(tx, order.Last)); err != nil {
+	if err := cmp.Or(checkConverted(tx), job.checkBacklog(tx), job.checkNotOvertaken(tx)); err != nil {
 		return Job{}, false, err
 	}
 	job.ID, job.Ticket = nextJobID(tx), cmp.Or(job.Sent, job.Ticket)

@@ -1,111 +1,131 @@
 package fence
 
 import (
+	"fmt"
 	"slices"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
-// A removal waits for some earlier loads, but cannot know of a batch that has no record. So the catalog remembers the
-// latest removals, and such a batch is refused if one of them has passed it. So it is with TRUNCATE, DROP and RENAME.
+// The queue lacks a batch that has no record. A removal asks the nodes for those and waits for them, but cannot wait for
+// ever for a node that is silent. So it leaves a receipt when it begins, and a batch that it has passed is refused.
+// TRUNCATE, DROP and RENAME ask nobody. The catalog remembers the latest of them, to the same end.
 
-const recentRemovalsKey, recentDropsKey = "recent-removals", "recent-drops"
-
-// recentAmendsKey is apart, since there may be many of those, and a batch that only adds rows need not care.
-const recentAmendsKey = "recent-amends"
+const recentDropsKey = "recent-drops"
 
 // ErrOvertaken ends a batch with nothing changed. Sent again, it is a later import.
-var ErrOvertaken = fault.New(fault.Conflict, "a later statement that changes or removes rows of the table was accepted before this import, "+
-	"which has changed nothing: send it again if it is still wanted")
+var ErrOvertaken = fault.New(fault.Conflict, "a later statement that changes or removes rows of the table has gone ahead while this import's node was "+
+	"out of touch. The import has changed nothing: send it again if it is still wanted")
 
 // ErrTableTaken is ErrOvertaken for a batch whose rows would reach another table than it was sent to.
 var ErrTableTaken = fault.New(fault.Conflict, "a later TRUNCATE, DROP or RENAME of the table was accepted before this import, "+
 	"which has changed nothing: send it again if it is still wanted")
 
-type recentTickets struct {
-	Tickets []order.Ticket
-	// Forgotten is the highest number that is no longer among them.
-	Forgotten mvcc.Timestamp
+// begunToken names the receipt that has the highest number of those that have begun on a table in a role.
+func begunToken(name order.Name, role order.Role) string {
+	return fmt.Sprintf("begun %s %q %q", role, order.Fold(name.Database), order.Fold(name.Table))
 }
 
-// noteRemoval is for a ticket that will ask for its turn. It does nothing unless that waits for earlier batches.
-func noteRemoval(tx *kv.Tx, ticket *order.Ticket) {
-	if ticket.Role.IsRemoval() {
-		remember(tx, recentRemovalsKey, ticket)
-	} else if ticket.Role == order.Amend {
-		remember(tx, recentAmendsKey, ticket)
+// noteBegun is part of the write that gives a ticket its turn.
+func noteBegun(tx *kv.Tx, ticket *order.Ticket) {
+	if !ticket.Role.FollowsBatches() {
+		return
+	}
+	for _, name := range ticket.Names {
+		token := begunToken(name, ticket.Role)
+		highest, _ := receipts.Find(tx, token)
+		receipts.Put(tx, token, max(highest, uint64(ticket.Number)))
 	}
 }
 
-// noteDrop is for a statement's first call for its turn. One that never waits needs a number for this alone.
-func noteDrop(tx *kv.Tx, ticket *order.Ticket) {
-	if ticket.Role == order.Drop && ticket.Number == order.Last {
-		ticket.Number = nextNumber(tx)
-		remember(tx, recentDropsKey, ticket)
-	}
-}
-
-func remember(tx *kv.Tx, key string, ticket *order.Ticket) {
-	const kept = 32
-	var recent recentTickets
-	if tx.Get(key, &recent); len(recent.Tickets) >= kept {
-		recent.Forgotten, recent.Tickets = max(recent.Forgotten, recent.Tickets[0].Number), recent.Tickets[1:]
-	}
-	recent.Tickets = append(recent.Tickets, order.Ticket{Number: ticket.Number, Names: ticket.Names, Role: ticket.Role})
-	tx.Put(key, recent)
-}
-
-// inItsWay narrows them to the unfinished ones for a pipeline's file. That is always still wanted, and keeps its
-// ticket however often it is sent, so that it never overwrites a later file's rows.
-func (j Job) inItsWay(tx *kv.Tx, recent recentTickets, counts func(order.Role) bool) (unfinished recentTickets) {
-	if j.Receipt.Key == "" {
-		return recent
-	}
-	for _, ticket := range peekQueue(tx) {
-		if counts(ticket.Role) {
-			unfinished.Tickets = append(unfinished.Tickets, *ticket)
-		}
-	}
-	return unfinished
-}
-
-// checkNotOvertaken is for a batch that has had no place in the queue since it was Sent. Removals from a number on will wait for it.
-func (j Job) checkNotOvertaken(tx *kv.Tx, awaitedFrom mvcc.Timestamp) error {
+// checkNotOvertaken is for a batch that has had no place in the queue since it was Sent.
+func (j Job) checkNotOvertaken(tx *kv.Tx) error {
 	if j.Sent == 0 {
 		return nil
 	}
-	var recent, amends recentTickets
-	if tx.Get(recentRemovalsKey, &recent); j.Corrects {
-		tx.Get(recentAmendsKey, &amends)
-		recent = recentTickets{slices.Concat(recent.Tickets, amends.Tickets), max(recent.Forgotten, amends.Forgotten)}
+	isPassed := j.Sent.Revision() < receipts.Horizon(tx) // or it may be
+	for _, role := range order.FollowersOfBatches {
+		if role.Follows(j.TicketRole()) {
+			highest, _ := receipts.Find(tx, begunToken(j.Name(), role))
+			isPassed = isPassed || j.Sent < mvcc.Timestamp(highest)
+		}
 	}
-	recent = j.inItsWay(tx, recent, func(role order.Role) bool { return role.Follows(order.Correct) })
-	hasPassed := func(removal order.Ticket) bool {
-		return j.Sent < removal.Number && removal.Number < awaitedFrom && removal.Role.Follows(j.role()) && j.Name().Overlaps(removal.Names...)
+	if j.isPiped() { // whose commit still depends on those receipts
+		isPassed = slices.ContainsFunc(j.followers(tx), (*order.Ticket).HasBegun)
 	}
-	if recent.Forgotten > j.Sent || slices.ContainsFunc(recent.Tickets, hasPassed) {
+	if isPassed {
 		return ErrOvertaken
 	}
 	return nil
 }
 
+// isPiped reports whether the job brings a pipeline's file. That is always still wanted, and keeps its ticket however
+// often it is sent, so that it never overwrites a later file's rows. Only unfinished work is in its way.
+func (j Job) isPiped() bool { return j.Receipt.Key != "" }
+
+// followers returns the tickets that were issued after a batch was Sent, and that must follow it.
+func (j Job) followers(tx *kv.Tx) (later []*order.Ticket) {
+	for _, ticket := range peekQueue(tx) {
+		if j.Sent < ticket.Number && ticket.Role.Follows(j.TicketRole()) && j.Name().Overlaps(ticket.Names...) {
+			later = append(later, ticket)
+		}
+	}
+	return later
+}
+
+// alertFollowers is part of the write that makes a batch a job. It fails the claims under way that must now wait for it.
+func (j Job) alertFollowers(tx *kv.Tx) {
+	if j.Sent != 0 && len(j.followers(tx)) > 0 {
+		tx.Put(grantedKey, true)
+	}
+}
+
+type recentDrops struct {
+	Tickets []order.Ticket
+	// Forgotten is the highest number that is no longer among them.
+	Forgotten mvcc.Timestamp
+}
+
+// noteDrop is for a statement's first call for its turn. One that never waits needs a number for this alone.
+func noteDrop(tx *kv.Tx, ticket *order.Ticket) {
+	const kept = 32
+	if ticket.Role != order.Drop || ticket.Number != order.Last {
+		return
+	}
+	ticket.Number = nextNumber(tx)
+	var recent recentDrops
+	if tx.Get(recentDropsKey, &recent); len(recent.Tickets) >= kept {
+		recent.Forgotten, recent.Tickets = max(recent.Forgotten, recent.Tickets[0].Number), recent.Tickets[1:]
+	}
+	recent.Tickets = append(recent.Tickets, order.Ticket{Number: ticket.Number, Names: ticket.Names, Role: ticket.Role})
+	tx.Put(recentDropsKey, recent)
+}
+
 // checkTableNotTaken is checkNotOvertaken for TRUNCATE, DROP and RENAME. The table is the one that has the batch's name now.
+// Those from a number on will wait for it.
 func (j Job) checkTableNotTaken(tx *kv.Tx, table schema.TableID, awaitedFrom mvcc.Timestamp) error {
 	if j.Sent == 0 {
 		return nil
 	}
-	var recent recentTickets
-	tx.Get(recentDropsKey, &recent)
-	recent = j.inItsWay(tx, recent, func(role order.Role) bool { return role == order.Drop })
+	var recent recentDrops
+	if tx.Get(recentDropsKey, &recent); j.isPiped() {
+		recent = recentDrops{}
+		for _, ticket := range peekQueue(tx) {
+			if ticket.Role == order.Drop {
+				recent.Tickets = append(recent.Tickets, *ticket)
+			}
+		}
+	}
 	hasPassed := func(drop order.Ticket) bool {
 		return j.Sent < drop.Number && drop.Number < awaitedFrom && j.Name().Overlaps(drop.Names...)
 	}
 	// A script that empties many other tables must not fail the batch.
-	if (recent.Forgotten > j.Sent || j.Receipt.Key != "") && table != j.Table || slices.ContainsFunc(recent.Tickets, hasPassed) {
+	if (recent.Forgotten > j.Sent || j.isPiped()) && table != j.Table || slices.ContainsFunc(recent.Tickets, hasPassed) {
 		return ErrTableTaken
 	}
 	return nil

@@ -63,9 +63,6 @@ func Join(tx *kv.Tx, r Request, p Place) (mvcc.Timestamp, error) {
 		if p.Kind == Import {
 			tx.Put(uploadedKey, true)
 		}
-		if p.Replaces { // any other removal waits for nobody until it has a job
-			noteRemoval(tx, ticket)
-		}
 	}
 	return ticket.Number, nil
 }
@@ -93,6 +90,9 @@ func (j *Job) borrowPlace(tx *kv.Tx, ticket *order.Ticket) error {
 	case r.Queued:
 		return ErrLostPlace
 	default:
+		if _, left := receipts.Find(tx, string(r.Turn)); left { // that receipt may not last as long as the job
+			return nil
+		}
 		place := Place{Kind: j.Kind, Corrects: j.Corrects, Removes: j.Removes}
 		lent = &order.Ticket{ID: string(r.Turn), Number: j.Ticket, Names: ticket.Names, Lease: r.Lease, What: ticket.What, Since: r.Since}
 		place.enter(tx, lent)
@@ -111,9 +111,6 @@ func (j Job) returnPlace(tx *kv.Tx) {
 	defer tx.Delete(lentPrefix + ticket.Lender)
 	var lent order.Ticket
 	if j.State == Succeeded || !tx.Get(lentPrefix+ticket.Lender, &lent) {
-		return
-	}
-	if _, left := receipts.Find(tx, lent.ID); left { // before the job was accepted
 		return
 	}
 	if ticket.Backfill { // which later removals have been free to pass

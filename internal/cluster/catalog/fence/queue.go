@@ -18,7 +18,7 @@ import (
 // Tickets are issued one write at a time, so a snapshot that has one has all the earlier ones that are left. A commit
 // therefore need not depend on the queue. It depends only on the keys that are written when another gets the table.
 
-// grantedKey is written with each turn that is given before, or without, a claim of a table's id.
+// grantedKey is written with each turn that is given before, or without, a claim of a table's id. Every claim depends on it.
 const grantedKey = "turn-granted"
 
 func jobTicket(job uint64) string { return "job-" + kv.Number(job) }
@@ -57,6 +57,12 @@ func nextNumber(tx *kv.Tx) mvcc.Timestamp {
 	stored, last := takenIDs(tx)
 	tx.Put(lastJobKey, last)
 	return order.Number(tx.Revision(), uint32(last-stored))
+}
+
+// TicketRole is role, also for a job that has yet to be submitted.
+func (j Job) TicketRole() order.Role {
+	j.Shared = j.sharesTables()
+	return j.role()
 }
 
 func (j Job) role() order.Role {
@@ -119,7 +125,7 @@ func (j *Job) issueTicket(tx *kv.Tx, table *schema.Table) error {
 	}
 	if j.Kind != DryRun {
 		putTicket(tx, ticket)
-		noteRemoval(tx, ticket)
+		j.alertFollowers(tx)
 	}
 	return nil
 }
@@ -194,6 +200,7 @@ func grant(tx *kv.Tx, ticket *order.Ticket) {
 	}
 	ticket.Enter(order.Claimed, tx.Revision())
 	putTicket(tx, ticket)
+	noteBegun(tx, ticket)
 	tx.Put(grantedKey, true)
 }
 

@@ -100,6 +100,7 @@ func (j *Job) takeTable(tx *kv.Tx, ticket *order.Ticket, table *schema.Table) {
 		ticket.Stage = order.Reserved
 	}
 	putTicket(tx, ticket)
+	noteBegun(tx, ticket)
 }
 
 // lock names the job as a holder of its table, until unlock.

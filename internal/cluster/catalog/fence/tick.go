@@ -152,7 +152,7 @@ func (j Job) memberJob(tx *kv.Tx, m Member) (Job, error) {
 		return job, fault.New(fault.Exists, "a job has the batch's label")
 	}
 	job.Database, job.TableName = table.Database, table.Name
-	return job, cmp.Or(j.checkFellow(job), job.checkNotOvertaken(tx, j.Ticket), job.checkTableNotTaken(tx, j.Table, j.Ticket))
+	return job, cmp.Or(j.checkFellow(job), job.checkNotOvertaken(tx), job.checkTableNotTaken(tx, j.Table, j.Ticket))
 }
 
 var errOtherTable = fault.New(fault.SchemaChanged, "a batch was read for another table than it would now get")

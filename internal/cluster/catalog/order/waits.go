@@ -131,6 +131,12 @@ func (r Role) Follows(earlier Role) bool {
 	return r == Replace || r == Amend && earlier != Append || r == Remove && earlier != Append
 }
 
+// FollowersOfBatches are the roles that follow some batch.
+var FollowersOfBatches = []Role{Replace, Remove, Amend}
+
+// FollowsBatches reports whether the role is among those.
+func (r Role) FollowsBatches() bool { return slices.Contains(FollowersOfBatches, r) }
+
 // passes reports whether a load goes before a migration or a step that has yet to begin.
 func (q Queue) passes(load, waiter *Ticket) bool {
 	switch {
