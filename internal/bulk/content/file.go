@@ -13,8 +13,12 @@ type File struct {
 	// Expanded sums a compressed file's text, or an Avro file's schema and records. It is empty for other files.
 	Expanded Sum
 	// Rows counts those that were read, whether or not they were stored.
-	Rows   int64
-	Sample Sample
+	Rows int64
+	// Sample goes by the fields that the table takes. OwnEnds goes by all of a text's, so that no migration changes it.
+	// It has no Least, and is empty if it would be no different.
+	Sample, OwnEnds Sample
+	// Repeat is the complement of the least hash in Sample that two rows have had, and so 0 for none.
+	Repeat uint32
 	// FromFolders has a bit for each of the target's columns that some row took from a folder's name: see FolderBit.
 	FromFolders uint64
 	// Head is the hash of its first HeadBytes, by which earlier releases knew it. It is 0 unless those were read in order, or the file is local.
@@ -35,8 +39,26 @@ func (f *File) Append(next File) {
 	f.Stored.Append(next.Stored)
 	f.Expanded.Append(next.Expanded)
 	f.Rows += next.Rows
-	f.Sample.Append(next.Sample)
+	f.Repeat = max(f.Repeat, next.Repeat, ^f.Sample.Append(next.Sample))
+	f.OwnEnds.Append(next.OwnEnds)
 	f.FromFolders, f.Head = f.FromFolders|next.FromFolders, cmp.Or(f.Head, next.Head)
+}
+
+// AddRows gives Sample the hashes of the next rows.
+func (f *File) AddRows(rows []uint32) { f.Repeat = max(f.Repeat, ^f.Sample.Add(rows)) }
+
+// AddOwnRows is AddRows for OwnEnds.
+func (f *File) AddOwnRows(rows []uint32) { f.OwnEnds.addEnds(rows, rows) }
+
+// Core is a digest of the least rows, which a file keeps in any order. It needs a sample of all rows, and reports false
+// if another file could have it by chance: if these rows recur, as among a few kinds of row, or are the least of many millions.
+func (f File) Core() (digest [16]byte, known bool) {
+	const crowded = 1 << 10
+	if len(f.Sample.Least) < coreRows {
+		return digest, false
+	}
+	core := f.Sample.Least[:coreRows]
+	return digestOfRows(core), crowded <= core[coreRows-1] && core[coreRows-1] < ^f.Repeat
 }
 
 // Digest is the same for a text whether it is compressed or not, and for Avro whatever its codec and its random marker.

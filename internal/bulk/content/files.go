@@ -13,13 +13,17 @@ type Files []byte
 func (l *Files) Add(f File) {
 	b := binary.LittleEndian.AppendUint64(f.Expanded.pack(f.Stored.pack(*l)), f.Head)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(f.Rows)), f.FromFolders)
-	b = append(b, byte(len(f.Sample.First)), byte(len(f.Sample.Last)), byte(len(f.Sample.Least)))
-	for _, rows := range [][]uint32{f.Sample.First, f.Sample.Last, f.Sample.Least} {
+	*l = f.OwnEnds.pack(f.Sample.pack(binary.AppendUvarint(b, uint64(f.Repeat))))
+}
+
+func (s Sample) pack(b []byte) []byte {
+	b = append(b, byte(len(s.First)), byte(len(s.Last)), byte(len(s.Least)))
+	for _, rows := range [][]uint32{s.First, s.Last, s.Least} {
 		for _, row := range rows {
 			b = binary.LittleEndian.AppendUint32(b, row)
 		}
 	}
-	*l = b
+	return b
 }
 
 func (s Sum) pack(b []byte) []byte {
@@ -33,7 +37,8 @@ func (s Sum) pack(b []byte) []byte {
 func (l Files) All(yield func(int, File) bool) {
 	for i := 0; len(l) > 0; i++ {
 		f := File{Stored: l.takeSum(), Expanded: l.takeSum(), Head: binary.LittleEndian.Uint64(l.take(8))}
-		f.Rows, f.FromFolders, f.Sample = int64(l.takeNumber()), l.takeNumber(), l.takeSample()
+		f.Rows, f.FromFolders, f.Repeat = int64(l.takeNumber()), l.takeNumber(), uint32(l.takeNumber())
+		f.Sample, f.OwnEnds = l.takeSample(), l.takeSample()
 		if !yield(i, f) {
 			return
 		}
@@ -68,7 +73,11 @@ func (l *Files) takeSample() Sample {
 		rows[i] = binary.LittleEndian.Uint32(l.take(4))
 	}
 	first, last := counts[0], counts[0]+counts[1]
-	return Sample{First: slices.Clip(rows[:first]), Last: slices.Clip(rows[first:last]), Least: rows[last:]}
+	s := Sample{First: slices.Clip(rows[:first]), Last: slices.Clip(rows[first:last])}
+	if counts[2] > 0 {
+		s.Least = rows[last:]
+	}
+	return s
 }
 
 // Joined takes them for the pieces of one file.

@@ -136,6 +136,8 @@ type grid struct {
 	// slots has the target's position of each column, or a negative one.
 	slots     []int
 	delimiter byte
+	// factors are for sampleOwnEnds, if the text is delimited.
+	factors []uint64
 }
 
 // start begins an empty batch of records in w.
@@ -203,6 +205,7 @@ func (r *Reader) flush() error {
 		return nil
 	}
 	text := slices.Grow(g.text, columns.Slack)[:len(g.text)+columns.Slack]
+	r.sampleOwnEnds(text, n)
 	r.startBatch()
 	for i, slot := range g.slots {
 		if slot < 0 {

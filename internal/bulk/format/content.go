@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"strconv"
 
 	"github.com/zeebo/xxh3"
 
@@ -88,7 +89,50 @@ func (r *Reader) sampleRows(first, end int) {
 			}
 		}
 	}
-	r.content.Sample.Add(hashes[:end-first])
+	r.content.AddRows(hashes[:end-first])
+}
+
+// sampleOwnEnds is sample for the grid's rows as the file has them, whichever of their fields the table takes.
+func (r *Reader) sampleOwnEnds(text []byte, rows int) {
+	isJSON := r.texts.objects[0] != nil
+	if !isJSON && len(r.grid.factors) == 0 {
+		return
+	}
+	head := min(int(max(content.EndRows-r.content.Rows, 0)), rows)
+	for _, end := range [][2]int{{0, head}, {max(head, rows-content.EndRows), rows}} {
+		var hashes [content.EndRows]uint32
+		for row := end[0]; row < end[1]; row++ {
+			if isJSON {
+				hashes[row-end[0]] = uint32(xxh3.Hash(r.texts.objects[row]))
+				continue
+			}
+			for i, factor := range r.grid.factors {
+				if cell := r.grid.cells[i][row]; HasText(cell) {
+					hashes[row-end[0]] += uint32(xxh3.Hash(cell.In(text)) * factor >> 32)
+				}
+			}
+		}
+		r.content.AddOwnRows(hashes[:end[1]-end[0]])
+	}
+}
+
+// ownFactors tells a delimited file's fields apart by its header, as factorsOf would, or else by their places.
+// It returns none if the table takes them all by those names.
+func (r *Reader) ownFactors(l *layout) (factors []uint64) {
+	if !r.dialect.NoHeader && !slices.Contains(l.slots, dropped) {
+		return nil
+	}
+	for i, slot := range l.slots {
+		switch {
+		case slot == unnamed:
+			factors = append(factors, 0)
+		case r.dialect.NoHeader:
+			factors = append(factors, factorOf(strconv.Itoa(i)))
+		default:
+			factors = append(factors, factorOf(l.name(i)))
+		}
+	}
+	return factors
 }
 
 // cellHasher is the memory in which a column's cells are hashed many at a time.
@@ -114,7 +158,9 @@ func (h *cellHasher) add(rows []uint32, text []byte, cells []columns.Cell, facto
 func factorsOf(target Target) []uint64 {
 	factors := make([]uint64, len(target.Columns))
 	for slot, column := range target.Columns {
-		factors[slot] = xxh3.HashString(foldName(column.Name)) | 1
+		factors[slot] = factorOf(column.Name)
 	}
 	return factors
 }
+
+func factorOf(name string) uint64 { return xxh3.HashString(foldName(name)) | 1 }

@@ -15,6 +15,7 @@ import (
 // readDelimited sends the sink the records that start before end.
 func (r *Reader) readDelimited(ctx context.Context, l *layout, end int64) error {
 	w, s, cutter := &r.window, &r.split, newCutter(l.syntax)
+	r.grid.factors = r.ownFactors(l)
 	var last byte // of the records so far
 	for {
 		data := w.data

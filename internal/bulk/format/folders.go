@@ -59,7 +59,8 @@ func unescapeFolder(name string) string {
 }
 
 // ValuesTaken is FolderValues for the columns that a file's rows have really taken from there: see content.File.
-func (t Target) ValuesTaken(fileURL string, fromFolders uint64) string {
+// With asStored, hub=07 and hub=7 give an integer column one value.
+func (t Target) ValuesTaken(fileURL string, fromFolders uint64, asStored bool) string {
 	if fromFolders == 0 {
 		return ""
 	}
@@ -70,5 +71,5 @@ func (t Target) ValuesTaken(fileURL string, fromFolders uint64) string {
 			t.Columns = append(t.Columns, column)
 		}
 	}
-	return t.FolderValues(fileURL)
+	return t.spellFolders(fileURL, asStored)
 }

@@ -2,10 +2,12 @@ package format
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/schema"
 )
 
 // IsTyped reports whether a file's values have types of their own, and are not only text.
@@ -21,7 +23,12 @@ func (d Dialect) KindOf(o source.Object) Kind {
 }
 
 // FolderValues spells the values that a file's folders give to the target's columns. Tables store its hash.
-func (t Target) FolderValues(fileURL string) string {
+func (t Target) FolderValues(fileURL string) string { return t.spellFolders(fileURL, false) }
+
+var paddedInteger = regexp.MustCompile(`^(?:\+|(-))?0*(\d+)$`)
+
+// spellFolders with asStored gives the folders of one integer one spelling.
+func (t Target) spellFolders(fileURL string, asStored bool) string {
 	if !strings.Contains(fileURL, "=") {
 		return ""
 	}
@@ -31,6 +38,9 @@ func (t Target) FolderValues(fileURL string) string {
 	m.startFile(fileURL)
 	var values []string
 	for slot, field := range m.lacking {
+		if asStored && t.Columns[slot].Kind == schema.Int {
+			field.Text = paddedInteger.ReplaceAll(field.Text, []byte("$1$2"))
+		}
 		if !field.Absent {
 			values = append(values, fmt.Sprintf("%s=%q", foldName(t.Columns[slot].Name), field.Text))
 		}

@@ -44,6 +44,8 @@ type Files struct {
 	Rows map[schema.Origin]int64
 	// Reading is that of the rows with the job's origin, and FileReading that of those with their file's.
 	Reading, FileReading uint64
+	// FormerReading is as in a Load.
+	FormerReading uint64
 	// Exported is set if they are the parts of an EXPORT.
 	Exported bool
 	// Listing is as in Listed.
@@ -109,7 +111,9 @@ func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (Verdict, e
 	}
 	err := j.enter(ctx, func(add func(stamp, Load) error) error {
 		return in.eachLoad(a, func(load Load) (err error) {
-			twins.add(load)
+			if twins.add(load); load.Holding.Reading != 0 && in.FormerReading != in.Reading {
+				load.FormerReading = in.FormerReading
+			}
 			loads := []Load{load}
 			if a.Declares {
 				loads, err = l.sparingKnown(ctx, loads)

@@ -20,11 +20,15 @@ import (
 type Read struct {
 	Object source.Object
 	content.File
-	// FolderValues spells those that its rows get from its folders.
+	// SamplesAll is set if any of its rows could get into the Sample.
+	SamplesAll bool
+	// FolderValues spells those that its rows store, of its folders. Set stands for the statement's SET, or is 0.
 	FolderValues string
-	// Set stands for the statement's SET, or is 0.
-	Set uint64
-	// SetValues spell its constants as FolderValues would, had folders given them.
+	Set          uint64
+	// FormerValues and FormerSet are as releases up to 0.8 had them, with more of the statement and its session.
+	FormerValues string
+	FormerSet    uint64
+	// SetValues spell SET's constants as FormerValues would, had folders given them.
 	SetValues []string
 	// Original, for a file that was stored in another spelling, sums the bytes that its client sent.
 	Original *content.Sum
@@ -83,17 +87,39 @@ func (r Read) file() File {
 	if r.FolderValues != "" {
 		f.Bare, f.Folders = byContent(held, ""), foldersOf(r.FolderValues)
 	}
+	if r.FormerValues != r.FolderValues && r.FolderValues != "" {
+		f.Same = append(f.Same, byContent(held, r.FormerValues))
+	}
 	if partition := partitionOf(r.Object); partition != "" {
 		f.Same = append(f.Same, byContent(held, partition))
 	}
 	if r.Original != nil && r.Original.Digest() != held {
 		f.Same = append(f.Same, byContent(r.Original.Digest(), ""))
 	}
-	// Snapshots of a slowly changing table begin alike. They are other rows if a folder or SET tells them apart.
 	if first, known := r.Sample.Beginning(); known {
-		f.Beginning = digestOf("beginning "+string(first[:])+r.FolderValues, int64(r.Set))
+		f.Beginning = byRows(first, r.FormerValues, r.FormerSet)
+	}
+	addTrait := func(rows Digest, known bool) {
+		if d := byRows(rows, r.FolderValues, r.Set); known && d != f.Beginning && !slices.Contains(f.Traits, d) {
+			f.Traits = append(f.Traits, d)
+		}
+	}
+	addTrait(r.Sample.Beginning())
+	if len(r.OwnEnds.First) == 0 {
+		addTrait(r.Sample.Ending())
+	} else {
+		addTrait(r.OwnEnds.Beginning())
+		addTrait(r.OwnEnds.Ending())
+	}
+	if r.SamplesAll {
+		addTrait(r.Core())
 	}
 	return f
+}
+
+// byRows takes a digest of some rows. Snapshots of a slowly changing table have many in common, and are other rows if a folder or SET tells them apart.
+func byRows(rows Digest, values string, set uint64) Digest {
+	return digestOf("beginning "+string(rows[:])+values, int64(set))
 }
 
 // lakeFile stands for a table in a lake, whichever files have its rows by now. Its id outlasts a move, and may be missing.

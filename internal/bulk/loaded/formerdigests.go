@@ -73,7 +73,7 @@ func formerByBytes(o source.Object, values string) []Digest {
 // formerDigests are kept whether or not the table has any such marks, since it may be a stage for one that has.
 func (r Read) formerDigests() []Digest {
 	o := r.Object
-	digests := formerByBytes(o, r.FolderValues)
+	digests := formerByBytes(o, r.FormerValues)
 	for _, values := range r.SetValues {
 		digests = append(digests, formerByBytes(o, values)...)
 	}
@@ -85,7 +85,7 @@ func (r Read) formerDigests() []Digest {
 		if summed && o.NeedsSum() && o.IsSummed() {
 			continue
 		}
-		for _, values := range append(slices.Compact([]string{r.FolderValues, ""}), r.SetValues...) {
+		for _, values := range append(slices.Compact([]string{r.FormerValues, ""}), r.SetValues...) {
 			digests = append(digests, namelessDigest(fmt.Sprintf("head %x %t %s", r.Head, summed, values), o.Size))
 		}
 	}

@@ -159,7 +159,7 @@ func (l Ledger) versionsLoadedBy(ctx context.Context, job uint64) (map[Digest]bo
 // any, or may have skipped it.
 func (l Ledger) HasHad(ctx context.Context, in Labelled, read Read) (byName, byJob bool, _ error) {
 	file := read.file()
-	digests := [][]Digest{slices.Concat(file.namedContent(), formerByBytes(read.Object, read.FolderValues)), in.State.byName(read.Object, "")}
+	digests := [][]Digest{slices.Concat(file.namedContent(), formerByBytes(read.Object, read.FormerValues)), in.State.byName(read.Object, "")}
 	marks, err := l.lookUp(ctx, len(digests), func(i int) []Digest { return digests[i] })
 	byName = slices.ContainsFunc(marks[1], in.vouches)
 	for _, m := range marks[0] {

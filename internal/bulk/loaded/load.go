@@ -23,6 +23,16 @@ type Load struct {
 	OneFile bool `cbor:"4,keyasint,omitempty"`
 	// Former is set if an earlier release made the digests.
 	Former bool `cbor:"5,keyasint,omitempty"`
+	// FormerReading, unless 0, is what releases up to 0.8 had for the Holding's Reading.
+	FormerReading uint64 `cbor:"6,keyasint,omitempty" since:"8"`
+}
+
+// restate gives a mark of one of the Load's files the Load's Reading, if it has the former one.
+func (load Load) restate(m mark) mark {
+	if load.FormerReading != 0 && m.Holding.Reading == load.FormerReading {
+		m.Holding.Reading = load.Holding.Reading
+	}
+	return m
 }
 
 // filesInALoad bounds a record. An origin with more has several.
@@ -45,6 +55,8 @@ type File struct {
 	Name      Digest         `cbor:"5,keyasint,omitzero"`
 	Beginning Digest         `cbor:"6,keyasint,omitzero"`
 	Sample    content.Sample `cbor:"7,keyasint,omitzero"`
+	// Traits find them as Beginning does: by its last rows, by its least, and by its ends whatever the table takes of those.
+	Traits []Digest `cbor:"14,keyasint,omitempty" since:"8"`
 	// Size is that of its text, or -1 if it is compressed. For a label it counts rows.
 	Size int64 `cbor:"8,keyasint,omitempty"`
 	// URL names it in messages, and is compared with the patterns of earlier releases' jobs.
@@ -76,7 +88,8 @@ const (
 	bareContent
 	formerContent
 	sameName
-	sameBeginning
+	// sameRun is for a Beginning or one of the Traits.
+	sameRun
 	// alias is for a digest that is only marked.
 	alias
 )
@@ -116,7 +129,8 @@ func (f *File) eachProbe(load *entry, visit func(probe)) {
 	add(bareContent, true, f.Bare)
 	add(formerContent, false, f.Former...)
 	add(sameName, true, f.Name)
-	add(sameBeginning, true, f.Beginning)
+	add(sameRun, true, f.Beginning)
+	add(sameRun, true, f.Traits...)
 	add(alias, true, f.Aliases...)
 }
 

@@ -95,6 +95,6 @@ func predatesLedger(t *schema.Table, url string, gap Gap) string {
 }
 
 func listedTwice(first, second string) string {
-	return fmt.Sprintf("%s and %s are the same file, or begin with the same rows, and no key of the table would notice those a second time: "+
+	return fmt.Sprintf("%s and %s are the same file, or have the same rows in part, and no key of the table would notice those a second time: "+
 		"leave one out of the pattern, or add the option reload if its rows are wanted twice", first, second)
 }

@@ -151,10 +151,10 @@ func (l Ledger) Recognize(ctx context.Context, reads []Read, filters []uint64, r
 		return urls, nil
 	}
 	w := writer{Ledger: l, onlyMarks: true}
-	return urls, w.write(ctx, func(add func(stamp, Load) error) (err error) {
+	return urls, unlessGone(w.write(ctx, func(add func(stamp, Load) error) (err error) {
 		for i := 0; i < len(renewed) && err == nil; i++ {
 			err = add(renewed[i].By, renewed[i].Load)
 		}
 		return err
-	})
+	}))
 }

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 	"sync"
 
 	"bulkhead/internal/bulk/lineup"
+	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
 )
@@ -165,7 +165,7 @@ func (j *judge) meet(ctx context.Context, probes []probe, marks [][]mark) error 
 		j.verdict.Rivals = append(j.verdict.Rivals, slices.DeleteFunc(sharers, func(job uint64) bool { return !slices.Contains(jobs, job) })...)
 		for i, p := range probes {
 			for _, m := range r.counting(marks[i]) {
-				j.doubt(p, m)
+				j.doubt(p, p.load.restate(m))
 			}
 		}
 		return nil
@@ -197,7 +197,7 @@ func (j *judge) doubt(p probe, m mark) {
 		j.known[d.What] = true
 	}
 	// Only on_duplicate can tell skip_loaded what to do with the rows of a file that has changed.
-	isKept := !held.Undone || j.Once && p.likeness != sameName && p.likeness != sameBeginning
+	isKept := !held.Undone || j.Once && p.likeness != sameName && p.likeness != sameRun
 	if j.SkipsLoaded && isKept && (d.Cause != otherEdition && d.Cause != reusedName || !j.ResolvesDuplicates) {
 		if j.skipRefusal == nil || j.skipRefusal.What == d.What && d.Cause < j.skipRefusal.Cause {
 			j.skipRefusal = new(d)
@@ -242,7 +242,7 @@ func (j *judge) causeOf(p probe, m mark) cause {
 		return copied
 	case p.file.isLake:
 		return sameLake
-	case p.likeness == sameName || p.likeness == sameBeginning:
+	case p.likeness == sameName || p.likeness == sameRun:
 		return otherEdition
 	case m.Holding.Partial || m.Holding.Undone:
 		return incomplete
@@ -256,7 +256,7 @@ func (j *judge) causeOf(p probe, m mark) cause {
 	return otherName
 }
 
-// twinSearch looks for two files of one import that have the same rows, or begin with them. It passes over files that
+// twinSearch looks for two files of one import that have the same rows, or share a run of them. It passes over files that
 // only repeat a few rows: equal rows are meant there, and such files are alike by chance. So are an export's parts.
 // The zero twinSearch finds none.
 type twinSearch struct {
@@ -279,7 +279,7 @@ func (s *twinSearch) add(load Load) {
 	}
 	file := load.Files[0]
 	s.names = append(s.names, file.URL)
-	for _, d := range []Digest{file.identity(), file.Beginning, file.Bare} {
+	for _, d := range append([]Digest{file.identity(), file.Beginning, file.Bare}, file.Traits...) {
 		if d == (Digest{}) {
 			continue
 		}
@@ -288,7 +288,7 @@ func (s *twinSearch) add(load Load) {
 			own.folders = file.Folders.Columns
 		}
 		if s.exported {
-			d = digestOf(string(d[:])+path.Base(file.URL), 0)
+			d = digestOf(string(d[:])+source.PartName(file.URL), 0)
 		}
 		if first, found := s.seen[d]; found && s.names[first.place] != file.URL && (own.folders == 0 || own.folders != first.folders) {
 			s.refusal = listedTwice(s.names[first.place], file.URL)

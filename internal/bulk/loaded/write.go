@@ -220,6 +220,9 @@ func (w *writer) enter(ctx context.Context, r *reader, b batch, probes []probe) 
 		marks, again := changed[p.digest]
 		if !again {
 			marks = w.withoutFailed(r, stored[i], added.By)
+			for i, m := range marks {
+				marks[i] = p.load.restate(m)
+			}
 		}
 		if !slices.ContainsFunc(marks, func(m mark) bool { return m.By != added.By && r.saysAll(m, added) }) {
 			isNews[p.load] = true

@@ -1,16 +1,15 @@
 package plan
 
 import (
+	"cmp"
 	"iter"
 	"net/url"
 	"regexp"
 	"slices"
 	"strings"
 
-	"github.com/zeebo/xxh3"
-
-	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/content"
+	"bulkhead/internal/bulk/convert"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/source"
@@ -50,23 +49,56 @@ func (l *Results) Contents() iter.Seq[FileContent] {
 
 // Reads adds what else a ledger knows files by. Original is as in Spec.
 func (r *Recipe) Reads(contents iter.Seq[FileContent], original *content.Sum) (iter.Seq[loaded.Read], error) {
-	var set uint64
-	if r.Transform != nil && r.Transform.Set != nil {
-		encoded, err := wire.Marshal([]any{r.Transform.Set, r.Connection})
-		if err != nil {
-			return nil, err
-		}
-		set = xxh3.Hash(encoded)
+	set, formerSet, err := r.sets()
+	if err != nil {
+		return nil, err
 	}
-	target, constants := r.Target(), r.constantsAsFolders()
+	target, constants, stored, samplesAll := r.Target(), r.constantsAsFolders(), r.storedFields(), !r.GivesKeys(true)
 	return func(yield func(loaded.Read) bool) {
 		for file := range contents {
-			values := target.ValuesTaken(file.Object.URL, file.FromFolders)
-			if !yield(loaded.Read{Object: file.Object, File: file.File, Number: file.Number, Set: set, SetValues: constants, Original: original, FolderValues: values}) {
+			read := loaded.Read{
+				Object: file.Object, File: file.File, Number: file.Number, SamplesAll: samplesAll, Original: original,
+				FolderValues: target.ValuesTaken(file.Object.URL, file.FromFolders&stored, true), Set: set,
+				FormerValues: target.ValuesTaken(file.Object.URL, file.FromFolders, false), FormerSet: formerSet, SetValues: constants,
+			}
+			if !yield(read) {
 				return
 			}
 		}
 	}, nil
+}
+
+// sets stand for the statement's SET, or are 0: the first as tables store it now, and the other as 0.8 did.
+func (r *Recipe) sets() (current, former uint64, _ error) {
+	if r.Transform == nil || r.Transform.Set == nil {
+		return 0, 0, nil
+	}
+	set := slices.Clone(r.Transform.Set)
+	for i := range set {
+		set[i].Column = strings.ToLower(set[i].Column)
+	}
+	slices.SortStableFunc(set, func(a, b convert.Assignment) int { return strings.Compare(a.Column, b.Column) })
+	current, err := hashOf(set)
+	former, formerErr := hashOf([]any{r.Transform.Set, r.Connection})
+	return current, former, cmp.Or(err, formerErr)
+}
+
+// storedFields has the content.FolderBit of each field that goes into a stored value. One that only WHERE reads tells no rows apart.
+func (r *Recipe) storedFields() (bits uint64) {
+	var assigned []string
+	if r.Transform != nil {
+		for _, a := range r.Transform.Set {
+			assigned = append(assigned, a.Column)
+		}
+	}
+	_, reads := r.Transform.Behind(assigned...)
+	for slot, f := range r.fields() {
+		isRead := func(name string) bool { return strings.EqualFold(name, convert.InputPrefix+f.name) }
+		if r.loads(f) || slices.ContainsFunc(reads, isRead) {
+			bits |= content.FolderBit(slot)
+		}
+	}
+	return bits
 }
 
 var plainConstant = regexp.MustCompile(`^(-?[0-9.]+|'[^']*')$`)

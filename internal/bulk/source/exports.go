@@ -27,6 +27,9 @@ func IsExported(name string) bool {
 	return strings.Contains(name, "-bulkhead.") && exportedName.MatchString(name)
 }
 
+// PartName is the same for one part of any two exports.
+func PartName(url string) string { return exportedName.ReplaceAllString(path.Base(url), "") }
+
 // StepStem begins the name of each file in a changefeed's step. An attempt that was given up may leave such a file, and
 // it counts only if the step's SuccessMarker lists it.
 const StepStem = "changes-"
