@@ -71,7 +71,7 @@ func TestADeleteWhosePlaceLapsesInItsLastTryChangesNothing(t *testing.T) {
 		f.await(correction)
 		goOn()
 		time.Sleep(time.Second)
-		f.lapse("IMPORT INTO t FROM " + f.file(0, 2) + " WITH on_duplicate = 'skip', reload")
+		f.lapse("IMPORT INTO t FROM " + f.file(1, 2) + " WITH on_duplicate = 'skip', reload")
 		require.Equal(f.t, 1297, testcluster.ErrorCode(<-deletion))
 	})
 }

@@ -103,7 +103,7 @@ func (c *changing) runDelete(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkSelectionUnskipped(ctx, p.Table); err != nil {
+	if err := c.CheckUnskipped(ctx, p.Table); err != nil {
 		return err
 	}
 	l, err := c.StageAndVerify(ctx, p.Correcting())

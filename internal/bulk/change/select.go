@@ -81,7 +81,7 @@ func (c *changing) runSelection(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkSelectionUnskipped(ctx, p.Table); err != nil {
+	if err := c.CheckUnskipped(ctx, p.Table); err != nil {
 		return err
 	}
 	if err := c.ReadSourceAt(ctx, p, c.Job.Version); err != nil {

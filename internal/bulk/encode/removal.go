@@ -47,11 +47,23 @@ func SelectionBy(ctx context.Context, table *codec.Table, matcher *sqltype.Match
 
 // Fields are those of a row's payload that it reads, and those of the columns that also marks.
 func (s *Selection) Fields(also []bool) pages.Fields {
-	want := slices.Clone(s.reads)
-	for position, wanted := range also {
-		want[position] = want[position] || wanted
-	}
+	want := make([]bool, len(s.reads))
+	copy(want, also)
+	s.Want(want)
 	return s.table.Fields(0, want)
+}
+
+// Want marks the columns that it reads.
+func (s *Selection) Want(want []bool) {
+	for position, reads := range s.reads {
+		want[position] = want[position] || reads
+	}
+}
+
+// Others returns the positions of the rows that do not meet the condition, until the next call. The batch must have all that it reads.
+func (s *Selection) Others(rows *columns.Batch) ([]int, error) {
+	err := s.findOthers(rows)
+	return s.others, err
 }
 
 // Span returns the keys of a shard's rows that all matches lie among. It may be empty.

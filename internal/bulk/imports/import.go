@@ -39,6 +39,9 @@ func (c *importing) runImport(ctx context.Context) error {
 	if err := c.Claim(ctx, p, func(t *schema.Table) error { return c.replan(ctx, p, t) }); err != nil {
 		return err
 	}
+	if err := c.CheckUnskipped(ctx, p.Table); err != nil {
+		return err
+	}
 	if err := c.ReadSourceAt(ctx, p, c.Job.Version); err != nil {
 		return err
 	}

@@ -22,6 +22,8 @@ type CopyRows struct {
 	// Where picks the rows of a statement, and is nil for an import. Updates is set if that writes them back in their place.
 	Where   *schema.Condition `cbor:",omitempty"`
 	Updates bool              `cbor:",omitempty"`
+	// Spares is the replace_where of a table's copy into itself. The later rows that it leaves in place are not copied.
+	Spares *schema.Condition `cbor:",omitempty" since:"8"`
 	// Rewrites picks the rows of a rewrite's pass instead. Where then only says which of them a backfill updates.
 	Rewrites *RewritePass `cbor:",omitempty"`
 }
@@ -98,6 +100,9 @@ func (r *Recipe) ReadFrom(spec Spec, source *schema.Table, at mvcc.Timestamp) (e
 		}
 	}
 	from := CopyRows{Table: source, At: at}
+	if source.ID == r.Table.ID {
+		from.Spares = r.Removes
+	}
 	for _, f := range r.fields() {
 		position, _ := source.Column(f.name)
 		from.Columns = append(from.Columns, position)

@@ -30,6 +30,8 @@ type PutBack struct {
 	Where schema.Condition
 	// Table is as it is now, but with the names that its columns had for the condition.
 	Table *schema.Table
+	// Before is the load's table as readers had it just before that load.
+	Before mvcc.Snapshot `cbor:",omitzero" since:"8"`
 }
 
 // putBackSince takes every row for such a one if the load's condition is not known, or can no longer be judged.
@@ -38,7 +40,8 @@ func putBackSince(load fence.PastLoad, now, then *schema.Table) *PutBack {
 	if !now.MayGenerateKey() || load.Removed == 0 || load.IsUpdate() || load.Removes == nil && conditionsAreKept {
 		return nil
 	}
-	every := &PutBack{Where: schema.Condition{Expression: "true", TimeZone: "UTC"}, Table: now}
+	before := then.Snapshot(load.Before())
+	every := &PutBack{schema.EveryRow(0), now, before}
 	if load.Removes == nil || load.Removes.PicksNoRow() {
 		return every
 	}
@@ -52,7 +55,7 @@ func putBackSince(load fence.PastLoad, now, then *schema.Table) *PutBack {
 	if _, err := sqltype.NewMatcher(named, where); err != nil {
 		return every
 	}
-	return &PutBack{where, named}
+	return &PutBack{where, named, before}
 }
 
 // Undo plans the taking back of a load, given its table as it is now and as it was before that load.

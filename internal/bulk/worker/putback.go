@@ -32,7 +32,8 @@ func (c *corrector) refusePutBack(ctx context.Context, undo plan.UndoLoad) error
 	want[p.Origin] = true
 	now := c.wholeShard(ctx, c.table.Schema, c.snapshot.At, c.shard)
 	now.Fields, now.Where = selection.Fields(want), slices.Concat(selection.Constraints(), table.OriginConstraints(inserted))
-	before := c.wholeShard(ctx, &schema.Table{ID: undo.Load.Table, LastLoad: undo.Load.Before()}, undo.Load.Before(), c.shard)
+	before := c.wholeShard(ctx, &schema.Table{ID: undo.Load.Table}, undo.Load.Before(), c.shard)
+	before.Snapshot = undo.PutBack.Before
 	return c.Store.WithFinder(ctx, before, func(ctx context.Context, findBefore store.Finder) error {
 		key, was := slices.Clone(now.Lo), make([]codec.Value, len(want))
 		backfiller := table.NewBackfiller(want)

@@ -3,12 +3,14 @@ package worker
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/store"
 )
 
@@ -18,7 +20,9 @@ func (s *session) scanSource(ctx context.Context, from plan.CopyRows, shard int,
 		return s.scanUncopied(ctx, from, shard, visit)
 	}
 	table, needed := codec.New(from.Table), from.Needed()
-	if from.Where == nil {
+	if from.Spares != nil {
+		return s.scanUnspared(ctx, from, shard, visit)
+	} else if from.Where == nil {
 		return s.scanRows(ctx, table, from.At, shard, plan.KeyRange{}, needed, visit)
 	}
 	selection, err := encode.NewSelection(ctx, table, *from.Where)
@@ -46,4 +50,38 @@ func (s *session) scanSource(ctx context.Context, from plan.CopyRows, shard int,
 		return fault.AboutStored(err)
 	}
 	return confirmScan(shard, counted, judged)
+}
+
+// scanUnspared leaves out the rows that meet a condition, but are above its line.
+func (s *session) scanUnspared(ctx context.Context, from plan.CopyRows, shard int, visit func(*columns.Batch) error) error {
+	table, needed, anyLine := codec.New(from.Table), from.Needed(), *from.Spares
+	anyLine.Line = 0
+	meeting, err := encode.NewSelection(ctx, table, anyLine)
+	if err != nil {
+		return err
+	}
+	earlier, err := encode.NewSelection(ctx, table, schema.EveryRow(from.Spares.Line))
+	if err != nil {
+		return err
+	}
+	meeting.Want(needed)
+	earlier.Want(needed)
+	return s.scanRows(ctx, table, from.At, shard, plan.KeyRange{}, needed, func(rows *columns.Batch) error {
+		later, err := earlier.Others(rows)
+		if err != nil {
+			return err
+		} else if len(later) == 0 {
+			return visit(rows)
+		}
+		others, err := meeting.Others(rows)
+		if err != nil {
+			return err
+		}
+		spared := slices.DeleteFunc(later, func(i int) bool { _, found := slices.BinarySearch(others, i); return found })
+		if len(spared) == rows.Len {
+			return nil
+		}
+		rows.Remove(spared)
+		return visit(rows)
+	})
 }

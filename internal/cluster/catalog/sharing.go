@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -26,6 +27,15 @@ func (c *Catalog) RemovalsAhead(ctx context.Context, job Job) ([]order.Removal, 
 			return nil, err
 		}
 	}
+}
+
+// WaitingRemovals is that of order.Queue. It asks the metas only if this node's copy has any, or is older than the ticket.
+func (c *Catalog) WaitingRemovals(ctx context.Context, table Name, ticket mvcc.Timestamp) ([]schema.Condition, error) {
+	if state := c.mirror.state.Load(); state.Revision >= ticket.Revision()-1 && state.Queue.WaitingRemovals(table, ticket) == nil {
+		return nil, nil
+	}
+	err := c.refresh(ctx)
+	return c.mirror.state.Load().Queue.WaitingRemovals(table, ticket), err
 }
 
 // seatKeptFor is how long a batch waits for a rival before it frees its seat. Another batch is usually published by then,

@@ -10,12 +10,12 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// Skipped is skips.Between. It asks the metas only if the table, as it is given, has had such an import.
-func (c *Catalog) Skipped(ctx context.Context, t *schema.Table, line, ticket mvcc.Timestamp) (skips.Set, error) {
-	if t.LastSkip <= line || ticket <= line {
+// Skipped is skips.Since. It asks the metas only if the table, as it is given, has had such an import.
+func (c *Catalog) Skipped(ctx context.Context, t *schema.Table, line, by mvcc.Timestamp) (skips.Set, error) {
+	if t.LastSkip <= line {
 		return skips.Set{}, nil
 	}
-	return result(ctx, c, func(tx *kv.Tx) (skips.Set, error) { return skips.Between(tx, t, line, ticket) })
+	return result(ctx, c, func(tx *kv.Tx) (skips.Set, error) { return skips.Since(tx, t, line, by) })
 }
 
 // NoteSkipped is fence.NoteSkipped.

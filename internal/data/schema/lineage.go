@@ -162,11 +162,12 @@ func (l Lineage) HasCopyOf(sources ...Source) bool {
 }
 
 // Copying returns the lineage after a copy. If the table keeps rows from before, they may be rows that a source
-// has deleted or changed since an earlier copy, so the table is only as fresh as that one.
+// has deleted or changed since an earlier copy, so the table is only as fresh as the oldest of its copies.
 func (l Lineage) Copying(sources []Source, keepsRows bool) Lineage {
 	next := slices.Clone(l.Sources)
 	for _, source := range sources {
-		if keepsRows && l.HasCopyOf(source) {
+		isNoFresher := func(own Source) bool { return !own.Replaced && own.is(source) && own.Snapshot.At <= source.Snapshot.At }
+		if keepsRows && slices.ContainsFunc(l.Sources, isNoFresher) {
 			continue
 		}
 		superseded := func(s Source) bool {

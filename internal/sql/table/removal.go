@@ -26,8 +26,8 @@ func checkRemoval(t *schema.Table, before, after []codec.Value) error {
 	r, _ := removals.Get().(*removal)
 	if r == nil || r.table != t {
 		matcher, err := sqltype.NewMatcher(t, t.Removing.Condition)
-		if err != nil {
-			return err
+		if err != nil { // the table has changed since the job gave way, so it will fail at its turn
+			return errBeingRemoved(t)
 		}
 		r = &removal{t, matcher}
 	}
@@ -37,8 +37,12 @@ func checkRemoval(t *schema.Table, before, after []codec.Value) error {
 			continue
 		}
 		if matches, err := r.Matches(row); matches || err != nil { // an error would have failed the job
-			return fault.New(fault.Conflict, "job %d is removing such rows of table %s", t.Removing.Job, t.Name).Because(fault.BeingRemoved)
+			return errBeingRemoved(t)
 		}
 	}
 	return nil
+}
+
+func errBeingRemoved(t *schema.Table) error {
+	return fault.New(fault.Conflict, "job %d is removing such rows of table %s", t.Removing.Job, t.Name).Because(fault.BeingRemoved)
 }

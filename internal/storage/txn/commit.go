@@ -45,6 +45,9 @@ func (t *Txn) Commit(ctx context.Context) error {
 		_, _, err := t.stamp(ctx, nil)
 		return err
 	}
+	if err := t.checkWaitingRemovals(ctx, p); err != nil {
+		return err
+	}
 	leaveRoom, err := t.awaitRoom(ctx, p.size)
 	if err != nil {
 		return err

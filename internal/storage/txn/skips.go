@@ -17,26 +17,18 @@ import (
 
 // This file has both sides of package skips, for transactions.
 
-// Order is where a statement stands among the imports of the table that it writes.
-type Order struct {
-	Line mvcc.Timestamp
-	// Ticket, unless 0, is that of a place behind which an import waits if the statement may take a row in its way.
-	Ticket mvcc.Timestamp
-}
-
-// statementOrder is an Order, with its table and the snapshot of its writes.
+// statementOrder is where a statement stands among the imports of a table, with the snapshot of its writes.
 type statementOrder struct {
-	Order
-	table  schema.TableID
-	readAt mvcc.Timestamp
+	table        schema.TableID
+	line, readAt mvcc.Timestamp
 }
 
-// KeepOrder has Commit refuse to free a key of the table that a later import has skipped. It is for the writes of the present snapshot.
-func (t *Txn) KeepOrder(table schema.TableID, o Order) {
+// KeepOrder has Commit refuse to free a key of the table that an import above a line has skipped. It is for the writes of the present snapshot.
+func (t *Txn) KeepOrder(table schema.TableID, line mvcc.Timestamp) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	kept := statementOrder{o, table, t.readAt}
-	if o.Line != 0 && (len(t.orders) == 0 || t.orders[len(t.orders)-1] != kept) {
+	kept := statementOrder{table, line, t.readAt}
+	if line != 0 && (len(t.orders) == 0 || t.orders[len(t.orders)-1] != kept) {
 		t.orders = append(t.orders, kept)
 	}
 }
@@ -45,21 +37,21 @@ func (t *Txn) KeepOrder(table schema.TableID, o Order) {
 // gone, or has its draft refuse the locks.
 func (t *Txn) checkSkips(ctx context.Context, p *Protocol, tables Tables) error {
 	for id := range p.began {
-		table, first, ticket := tables(id), order.Last, mvcc.Timestamp(0)
+		table, first := tables(id), order.Last
 		if table == nil || table.LastSkip == 0 {
 			continue
 		}
 		lines := map[mvcc.Timestamp]mvcc.Timestamp{}
 		for _, o := range t.orders {
 			if o.table == id {
-				first, ticket = min(first, o.Line), max(ticket, cmp.Or(o.Ticket, order.Last))
-				lines[o.readAt] = min(o.Line, cmp.Or(lines[o.readAt], order.Last))
+				first = min(first, o.line)
+				lines[o.readAt] = min(o.line, cmp.Or(lines[o.readAt], order.Last))
 			}
 		}
 		if table.LastSkip <= first || !p.frees(table, func([]byte, mvcc.Timestamp) bool { return true }) {
 			continue
 		}
-		skipped, err := t.client.catalog.Skipped(ctx, table, first, ticket)
+		skipped, err := t.client.catalog.Skipped(ctx, table, first, order.Last)
 		if err != nil {
 			return err
 		}

@@ -95,6 +95,8 @@ type progress struct {
 	limit         int
 	// orders are what KeepOrder was given.
 	orders []statementOrder
+	// imported has the highest ticket that NoteImported was given for each table.
+	imported map[schema.TableID]mvcc.Timestamp
 	// passed is as in Protocol.
 	passed []passedLoad
 	// unstampedSteps and lastSteps are what BeforeStamp and BeforeDecision were given.

@@ -380,7 +380,12 @@ func (j Job) isRemovingFrom(table *schema.Table) bool {
 
 // endRemoval lets writers back to the rows that the job was removing.
 func endRemoval(tx *kv.Tx, job Job) {
-	if table, found := tables.Get(tx, job.Table); found && job.isRemovingFrom(table) {
+	table, found := tables.Get(tx, job.Table)
+	if !job.Claimed { // a rewrite may have given the table another id since the job gave way
+		named, err := tables.Named(tx, job.Name())
+		table, found = named, err == nil
+	}
+	if found && job.isRemovingFrom(table) {
 		table.Removing = nil
 		tables.Put(tx, table)
 	}

@@ -1,11 +1,13 @@
 package fence
 
 import (
+	"cmp"
 	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/data/mvcc"
 )
 
 // GiveWay is for a load that cannot succeed beside an unfinished index. That index may never be published, so it must
@@ -23,13 +25,13 @@ func GiveWay(tx *kv.Tx, hold Hold) error {
 	return nil
 }
 
-// giveUpClaim takes a job back to before its claim. It keeps its ticket, and writers may change its rows again.
+// giveUpClaim takes a job back to before its claim. It keeps its ticket, and writers still keep off its rows:
+// they have been told to wait for it, and it would undo what they wrote meanwhile.
 // Its partners go too, or they would hold tables meanwhile.
 func giveUpClaim(tx *kv.Tx, job Job) {
 	for _, waiter := range append(job.partners(tx), job) {
 		waiter.Joint = Joint{Jobs: job.Joint.Jobs}
 		if waiter.Claimed {
-			endRemoval(tx, waiter)
 			release(tx, waiter)
 			waiter.Claimed = false
 			beginAgain(tx, waiter)
@@ -52,4 +54,12 @@ func (j Job) mayWaitFor(tx *kv.Tx, blocker *order.Blocker) error {
 			"resume or cancel that job, and try again", j.ID, build.ID)
 	}
 	return nil
+}
+
+// FirstVersion is that of the job's first claim, from which a removal has held its rows.
+func (j Job) FirstVersion() mvcc.Timestamp {
+	if len(j.Abandoned) > 0 {
+		return j.Abandoned[0]
+	}
+	return cmp.Or(j.Draft, j.StagedVersion())
 }

@@ -158,7 +158,7 @@ func TestAJobKeepsItsTicketThroughATakeoverARestartAndGivingWay(t *testing.T) {
 	again := w.job(job.Hold())
 	w.mustOnce(func(tx *kv.Tx) error { return Restart(tx, again.Hold()) })
 	w.giveWay(w.job(job.Hold()))
-	require.Nil(t, w.table().Removing, "writers may change its rows again")
+	require.Equal(t, job.ID, w.table().Removing.Job, "writers still keep off its rows")
 	later := w.arrive(deletion)
 	require.NotNil(t, w.migrate("later", w.comment("later")))
 	require.NoError(t, w.publish(w.share(), Publication{}), "a batch passes all three")

@@ -83,7 +83,7 @@ type Provenance struct {
 	Keys schema.KeySpan
 	// NoChange says that the load leaves the table as it was, as when skip_loaded finds no new file.
 	NoChange bool
-	// Sources and KeepsRows describe a copy, as in schema.Lineage.Copying.
+	// Sources and KeepsRows describe a copy, as in schema.Lineage.Copying. KeepsRows is as of the job's claim.
 	Sources   []schema.Source
 	KeepsRows bool
 }
@@ -98,5 +98,6 @@ func (p Provenance) addTo(table *schema.Table, job *Job) {
 		table.Lineage.LastChange = job.Version
 	}
 	others := slices.DeleteFunc(slices.Clone(p.Sources), func(s schema.Source) bool { return s.ID == table.ID })
-	table.Lineage = table.Lineage.Copying(others, p.KeepsRows)
+	hasLoadSince := table.LastLoad > job.StagedVersion() // which may be another copy
+	table.Lineage = table.Lineage.Copying(others, p.KeepsRows || hasLoadSince)
 }

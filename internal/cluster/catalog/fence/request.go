@@ -86,7 +86,8 @@ func (s Sending) Refused(tx *kv.Tx, isFinal bool) (_ []Job, _ error) {
 func acceptedJob(tx *kv.Tx, id uint64) (Job, error) {
 	job, err := FindJob(tx, id)
 	if fault.Is(err, fault.NotFound) {
-		return job, fault.Undecided(fault.New(fault.NotFound, "job %d has ended, and is no longer in the history", id))
+		return job, fault.New(fault.NotFound, "job %d may or may not have succeeded: it has ended, and is no longer in the history", id).
+			WithCode(fault.CodeUnknownOutcome)
 	}
 	return job, err
 }

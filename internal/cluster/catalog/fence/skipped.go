@@ -38,7 +38,7 @@ func (j Job) checkEntriesUnskipped(tx *kv.Tx, t *schema.Table) error {
 	if !j.FreesEntries || t.LastSkip <= j.Removes.Line {
 		return nil
 	}
-	skipped, err := skips.Between(tx, t, j.Removes.Line, order.Last)
+	skipped, err := skips.Since(tx, t, j.Removes.Line, order.Last)
 	if err == nil && skipped.HasEntries {
 		return skips.ErrSkipped
 	}

@@ -17,10 +17,10 @@
 //     already read the rows that it changes.
 //   - A ticket has its removal's condition. An import waits for an earlier removal in the same way, if that fits a
 //     stored row which has one of its keys. With on_duplicate, it makes both checks on its draft.
-//   - Most writes never take a ticket. So an import records the keys that it has skipped (skips/skips.go), and a write
-//     with an earlier line that would free one is refused.
+//   - Most writes never take a ticket. So an import records the keys that it has skipped (skips/skips.go), and any
+//     removal with an earlier line that would free one is refused at its turn.
 //   - A job that waits for one with no claim gives up its own. So claims wait only for earlier claims, and no circle
-//     can form. A batch gives its claim up after a second in any case.
+//     can form. A batch gives its claim up after a second in any case. A removal goes on holding its rows.
 //   - Seats bound the prepared loads that a write must be checked against. Batches have their own, so longer loads
 //     never keep them out.
 //   - A snapshot lists the sharers that began before its last load and were still unpublished then, so a reader need
@@ -62,8 +62,9 @@
 //     gets 1213 instead, since it could otherwise take a row that no order of the two takes.
 //   - A replace_where also waits for a LOAD DATA that runs as a transaction, and for a DELETE or UPDATE that waits for
 //     a job.
-//   - A removal that runs beside a transaction may take one of its rows and leave another, if it has updated a later
-//     import's row and inserted a new one.
+//   - A transaction that changes a later import's row gets 1213 if it also writes a row that a queued removal would take.
+//     A small DELETE or UPDATE that has no ticket may take that row, and leave the other.
+//   - A table's copy into itself with replace_where neither removes nor copies the later rows that meet the condition.
 //   - Under SERIALIZABLE, the job of a DELETE or UPDATE gets 1213 if any import brings a row that meets its condition
 //     and that it would leave. A LOAD DATA that runs as a transaction waits for the job instead. Such an UPDATE is
 //     never a backfill.

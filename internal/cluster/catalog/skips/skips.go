@@ -1,8 +1,8 @@
 // Package skips remembers for some minutes which stored keys imports have skipped.
 //
-// An import waits for an earlier removal that may take a row in its way, but only if that has a ticket, and most writes
-// never take one. Such a write must not free a key that a later import has skipped: the import's row would be missing,
-// although both had succeeded. So the write looks here before it takes effect, and is refused.
+// An import waits for an earlier removal that may take a row in its way. But most writes never take a ticket, and a row
+// may come to meet a waiting removal's condition only afterwards. No removal may free a key that a later import has
+// skipped: the import's row would be missing, although both had succeeded. So each looks here at its turn, and is refused.
 //
 // The table's record has the highest ticket that has skipped anything. So a write looks only if a whole import has come
 // and gone since its line.
@@ -62,9 +62,9 @@ func Put(tx *kv.Tx, t *schema.Table, ticket mvcc.Timestamp, keys Keys) bool {
 	return true
 }
 
-// Between returns what the imports with tickets above a line and below another ticket have skipped.
+// Since returns what the imports with tickets above a line had skipped by some time.
 // It is ErrSkipped if that is no longer known, or if a rewrite has given the rows other keys since.
-func Between(tx *kv.Tx, t *schema.Table, line, ticket mvcc.Timestamp) (set Set, _ error) {
+func Since(tx *kv.Tx, t *schema.Table, line, by mvcc.Timestamp) (set Set, _ error) {
 	var forgotten mvcc.Timestamp
 	if tx.Get(forgottenKey, &forgotten); forgotten > line {
 		return set, ErrSkipped
@@ -75,13 +75,12 @@ func Between(tx *kv.Tx, t *schema.Table, line, ticket mvcc.Timestamp) (set Set, 
 			break
 		}
 		r := decode(tx, entry)
-		if r.Ticket >= ticket {
-			break
+		if after = r.Ticket; entry.Revision > by.Revision() {
+			continue
 		} else if r.Table != t.ID {
 			return set, ErrSkipped
 		}
 		set.add(r)
-		after = r.Ticket
 	}
 	return set, nil
 }

@@ -34,9 +34,9 @@ func TestWhatIsForgottenCountsAsSkipped(t *testing.T) {
 		_, err := kv.Update(t.Context(), store, transition)
 		return err
 	}
-	between := func(line, ticket mvcc.Timestamp) (set Set, err error) {
+	since := func(line mvcc.Timestamp) (set Set, err error) {
 		err = update(func(tx *kv.Tx) (err error) {
-			set, err = Between(tx, table, line, ticket)
+			set, err = Since(tx, table, line, order.Last)
 			return err
 		})
 		return set, err
@@ -49,9 +49,9 @@ func TestWhatIsForgottenCountsAsSkipped(t *testing.T) {
 		}
 		return nil
 	}))
-	set, err := between(1, 4)
+	set, err := since(1)
 	require.NoError(t, err)
-	require.Equal(t, map[string]mvcc.Timestamp{string(keyOf(2)): 2, string(keyOf(3)): 3}, set.Listed)
+	require.Equal(t, map[string]mvcc.Timestamp{string(keyOf(2)): 2, string(keyOf(3)): 3, string(keyOf(4)): 4}, set.Listed)
 
 	require.NoError(t, update(func(tx *kv.Tx) error {
 		for _, key := range Old(tx, 2) {
@@ -59,9 +59,9 @@ func TestWhatIsForgottenCountsAsSkipped(t *testing.T) {
 		}
 		return nil
 	}))
-	_, err = between(1, order.Last)
+	_, err = since(1)
 	require.True(t, IsRefusal(err))
-	set, err = between(2, order.Last)
+	set, err = since(2)
 	require.NoError(t, err)
 	require.Len(t, set.Listed, 2)
 }

@@ -116,14 +116,6 @@ func (t *Target) With(ctx context.Context) context.Context {
 	return context.WithValue(ctx, targetKey{}, t)
 }
 
-// awaitedTicket is that of a txn.Order.
-func awaitedTicket(ctx context.Context, t *schema.Table) mvcc.Timestamp {
-	if target, ok := ctx.Value(targetKey{}).(*Target); ok && target.Queued == order.NameOf(t) {
-		return target.Ticket
-	}
-	return 0
-}
-
 func (e *editor) countStoredRow(ctx context.Context) error {
 	if e.storedRows == 0 {
 		if target, ok := ctx.Value(targetKey{}).(*Target); ok {

@@ -14,7 +14,6 @@ import (
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/table"
-	"bulkhead/internal/storage/txn"
 )
 
 const erCheckViolated = 3819
@@ -56,7 +55,7 @@ func (t *Table) editor(ctx *sql.Context, ignore bool) (*editor, error) {
 		tx = tx.Locking()
 	}
 	e := &editor{Table: t, ignore: ignore, line: session.Of(ctx).SureLine()}
-	tx.KeepOrder(t.stored.ID, txn.Order{Line: e.line, Ticket: awaitedTicket(ctx, t.stored)})
+	tx.KeepOrder(t.stored.ID, e.line)
 	e.writer = session.Local(ctx, key(t.stored.ID), func() *table.Writer { return table.NewWriter(table.Table{Codec: t.codec, Txn: tx}) })
 	if d := diversionOf(ctx); d != nil {
 		return e, d.attach(e)
@@ -82,6 +81,9 @@ func (e *editor) change(ctx *sql.Context, before, after []codec.Value) error {
 	if before != nil {
 		if e.codec.IsLater(before, e.line) {
 			return ErrLaterRow
+		}
+		if p, hasTickets := e.stored.Provenance(); hasTickets {
+			e.writer.Txn.NoteImported(e.stored.ID, mvcc.Timestamp(before[p.Ticket].Int))
 		}
 		session.Of(ctx).NoteRow(e.codec.AppendRowKey(nil, before))
 		if err := e.countStoredRow(ctx); err != nil {

@@ -8,8 +8,11 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/parallel"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/table"
@@ -71,11 +74,17 @@ func (t *Table) hidingOnNodes() (_ parallel.Hiding, ok bool) {
 	if t.hiding.then == nil {
 		return parallel.Hiding{Line: t.hiding.line}, true
 	}
-	then, found := t.hiding.then.View().TableByID(t.stored.ID)
+	then, found := t.atLine()
 	if !found {
 		return parallel.Hiding{}, false
 	}
 	return parallel.Hiding{Line: t.hiding.line, Except: t.hiding.then.Snapshot(then)}, true
+}
+
+// atLine returns the table as it was then. It is not found if a rewrite was still filling it, under a hidden name.
+func (t *Table) atLine() (_ *schema.Table, found bool) {
+	then, found := t.hiding.then.View().TableByID(t.stored.ID)
+	return then, found && tables.CheckVisible(order.NameOf(then)) == nil
 }
 
 // open starts a read of the rows that the reference sees.
@@ -118,6 +127,9 @@ func (r *earlierRows) isLater(row []codec.Value) bool {
 
 // readAhead judges a later row together with those that follow it, since an import brings many.
 func (r *earlierRows) readAhead(ctx context.Context, row []codec.Value) (end error) {
+	if _, found := r.table.atLine(); !found {
+		return ErrLaterRow
+	}
 	var rows [][]codec.Value
 	var keys [][]byte
 	for size := 0; end == nil; {
