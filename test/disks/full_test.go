@@ -279,3 +279,37 @@ func TestReadsGoOnBelowTheReserveOfTheLog(t *testing.T) {
 		})
 	}
 }
+
+// Each would otherwise put its rows into the logs before it was refused, until those stopped and reads with them.
+func TestRefusedBatchesStayOutOfTheLogs(t *testing.T) {
+	needDisks(t)
+	c := startCluster(t)
+	c.AllowInlineLoads()
+	db := c.dbs[0]
+	_, err := db.Exec("CREATE TABLE parcels (id INT PRIMARY KEY, note TEXT)")
+	require.NoError(t, err)
+	batch := fmt.Sprintf("IMPORT INTO parcels FROM '%s'", c.WriteFile("batch.csv", []byte("id,note\n1,refused\n")))
+	c.awaitHealth(t)
+	for _, node := range nodes {
+		require.NoError(t, c.disks[node].Fill(44<<20)) // room for the log alone
+	}
+	require.Eventually(t, func() bool {
+		_, err := db.Exec("REPLACE INTO parcels VALUES (-1, NULL)")
+		return testcluster.ErrorCode(err) == 1021
+	}, time.Minute, 100*time.Millisecond)
+
+	logged := c.Hook("after-prepare")
+	for try := range 10 {
+		if try == 5 {
+			c.Hook("always-group") // as a tick from here on
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second) // a job looks for room for longer
+		_, err := db.ExecContext(ctx, batch)
+		cancel()
+		require.Equal(t, 1021, testcluster.ErrorCode(err), err)
+		require.Empty(t, logged.ReachedBy())
+	}
+	var count int
+	require.NoError(t, db.QueryRow("SELECT COUNT(*) FROM parcels WHERE id >= 0").Scan(&count))
+	require.Zero(t, count)
+}

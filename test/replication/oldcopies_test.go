@@ -321,3 +321,27 @@ func TestTwoEmptyDisksDoNotExcuseAThirdThatLagged(t *testing.T) {
 	c.inserted = lagging
 	c.verify(1)
 }
+
+// The catalog remembers only a table's last load, and that one has no row for the shard.
+func TestTheLastLoadsBeforeAPowerCutAreMissed(t *testing.T) {
+	for name, options := range map[string]string{"batches": "", "jobs": " WITH on_duplicate = 'replace'"} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, testcluster.Options{Shards: 8, Hooks: true})
+			c.exec(1, "CREATE TABLE batches (id INT PRIMARY KEY)")
+			c.Hook("before-recording-logs", threeNodes...)
+			c.Hook("before-telling-all-metas", threeNodes...)
+			putBack := c.snapshotFolders(threeNodes...)
+			const loads = 8
+			for id := range loads {
+				c.exec(1, "IMPORT INTO batches FROM '"+c.WriteFile(fmt.Sprint(id, ".csv"), fmt.Appendf(nil, "id\n%d\n", id))+"'"+options)
+			}
+			c.cutPower(threeNodes...)
+			putBack()
+			_, lost := c.countOrLoss()
+			require.Error(t, lost)
+			for id := range loads {
+				c.fails(1, fmt.Sprint("SELECT id FROM batches WHERE id = ", id), "is lost")
+			}
+		})
+	}
+}

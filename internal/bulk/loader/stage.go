@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -54,6 +55,8 @@ type stageResult struct {
 	// Unfetched is set by a relay that has staged nothing, for want of some rows.
 	Unfetched bool `cbor:",omitempty"`
 	Slowest   stageTimes
+	// Committed says where the shards have logged their parts.
+	Committed placement.Positions `cbor:",omitempty"`
 }
 
 // stageTimes says what one node's call has taken. A tick waits for the slowest.
@@ -75,6 +78,10 @@ func (r *stageResult) merge(other stageResult) {
 	if other.Slowest.Gather+other.Slowest.Call > r.Slowest.Gather+r.Slowest.Call {
 		r.Slowest = other.Slowest
 	}
+	if r.Committed == nil {
+		r.Committed = placement.Positions{}
+	}
+	r.Committed.RaiseAll(other.Committed)
 	r.Received.Merge(other.Received)
 	r.Stamped.Merge(other.Stamped)
 	r.Report.Merge(other.Report)
@@ -139,6 +146,7 @@ func (s *Service) stage(ctx context.Context, req stageRequest) (all stageResult,
 	}
 	for i := range packers {
 		all.merge(packers[i].result)
+		all.Committed.Raise(req.Shards[i], s.Store.Committed(req.Shards[i]))
 	}
 	all.Slowest = stageTimes{Pack: packed.Sub(began), Prepare: prepared.Sub(packed), Check: time.Since(prepared)}
 	return all, err

@@ -215,6 +215,9 @@ func (t *tick) stageAll(ctx context.Context, a *assembly, relays []relay) (stage
 	}
 	err := calls.Wait()
 	all.sum.Slowest.log(t.job.ID)
+	if err == nil {
+		err = t.Catalog.AnnounceLoad(all.sum.Committed)
+	}
 	return all.sum, err
 }
 

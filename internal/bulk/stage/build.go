@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wait"
@@ -87,7 +88,7 @@ func (l *Load) Build(ctx context.Context) error {
 	go l.showBuild(ctx, layout, l.Totals.Bytes)
 	err = schedule.Work[shardWork, []worker.Built]{
 		Fleet: l.Fleet, Map: l.Catalog.Map, Slots: l.buildsAtOnce, Brief: l.Order.MostlyRetires() && orders.request().IsInline(),
-		Items: todo, Place: l.placeShards, Run: orders.run, Lists: orders.lists(), Began: orders.began, Failed: l.pullFailed(layout),
+		Items: todo, Place: l.placeShards, Run: orders.run, Lists: orders.lists(), Began: orders.began, Failed: orders.failed(layout),
 		Done: l.acceptAll, Held: l.Relay.MayStage,
 	}.Do(ctx)
 	// Whatever else went wrong, a duplicate is final.
@@ -101,7 +102,10 @@ func (l *Load) Build(ctx context.Context) error {
 	if l.duplicates.inUnfinishedIndex && !l.Plan.Options.DryRun && (errors.Is(err, errDuplicate) || l.IsStaged()) {
 		return errUnfinishedIndex
 	}
-	return err
+	if err != nil || !l.IsStaged() {
+		return err
+	}
+	return l.Catalog.AnnounceLoad(l.committed)
 }
 
 // placeShards lets any node build, unless the build compares its keys with the shard as it goes.
@@ -156,6 +160,17 @@ func (o *buildOrders) requestFor(node placement.NodeID) worker.BuildRequest {
 
 func (o *buildOrders) toBuild(shard int) worker.ShardToBuild {
 	return worker.ShardToBuild{Shard: shard, Owner: o.Participants.Owners[shard], KeepsDraft: o.keepsDraft(shard)}
+}
+
+// failed ends an inline load that finds no room. It needs none but in the shards' logs, so no other node could do better.
+func (o *buildOrders) failed(began *placement.Map) func(placement.NodeID, error) error {
+	pullFailed := o.pullFailed(began)
+	return func(node placement.NodeID, err error) error {
+		if fault.Is(err, fault.NoSpace) && o.request().IsInline() {
+			return err
+		}
+		return pullFailed(node, err)
+	}
 }
 
 // failureOf notes whether a node has the manifest, going by an outcome of its builds.
@@ -229,6 +244,7 @@ var errDuplicate = errors.New("there are too many duplicates to count")
 
 func (l *Load) accept(shard int, built worker.Built) error {
 	l.staged[shard], l.checkedBy[shard] = true, built.CheckedBy
+	l.committed.Raise(shard, built.Committed)
 	if l.rechecking {
 		l.rechecked.Merge(built.Report.Have[schema.PrimaryID])
 		built = worker.Built{Taken: built.Taken, Rivals: built.Rivals, Takers: built.Takers}

@@ -32,6 +32,8 @@ type Load struct {
 	// unstaged counts the shards that the round under way has left.
 	unstaged int
 	Built    worker.Built
+	// committed says where the staged shards have logged the load.
+	committed placement.Positions
 	// rechecking is set once every shard has been staged and verified, and only their keys are checked again.
 	rechecking bool
 	// rechecked digests the rows that the latest such check has covered.
@@ -50,6 +52,7 @@ func (c *Pipeline) StartLoad(p *plan.Plan, version mvcc.Timestamp) *Load {
 	c.meter.expect(p)
 	c.WithFiles = nil
 	l := &Load{Pipeline: c, Plan: p, Order: c.OrderFor(&p.Recipe, version), Results: plan.NewResults(p.Tasks), staged: make([]bool, p.Table.Shards), lost: map[placement.NodeID]bool{}}
+	l.committed = placement.Positions{}
 	if l.Order.Shared = c.Job.Shared; p.Pass == plan.FinalPass {
 		l.Results.Input = c.drafted
 	}

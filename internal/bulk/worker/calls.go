@@ -154,6 +154,8 @@ type Built struct {
 	KeptBy placement.NodeID `cbor:",omitempty"`
 	// CheckedBy is the replica that has checked the keys, and so has the files.
 	CheckedBy placement.NodeID `cbor:",omitempty"`
+	// Committed lies at or after the load's entry in the shard's log.
+	Committed placement.Position `cbor:",omitzero"`
 
 	// unstaged, if set, are files that are yet to be staged.
 	unstaged *unstaged

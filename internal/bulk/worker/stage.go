@@ -246,7 +246,7 @@ func (s *session) checkLoad(ctx context.Context, req StageRequest, load *store.L
 	if err != nil {
 		return built, err
 	}
-	built = Built{Report: logged.Report, Repeated: logged.Repeated, Files: len(load.Files), CheckedBy: s.Node}
+	built = Built{Report: logged.Report, Repeated: logged.Repeated, Files: len(load.Files), CheckedBy: s.Node, Committed: s.Store.Committed(req.Shard)}
 	if built.Retiring, err = s.checkRetirement(ctx, req, load); err != nil {
 		return built, err
 	}

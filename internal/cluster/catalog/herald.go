@@ -90,6 +90,15 @@ func (c *Catalog) Announce() error {
 	return err
 }
 
+// AnnounceLoad is Announce for the entries that have prepared a load, and comes before its publication. The catalog's
+// own record of the load lasts only until the table's next, which may be on other shards.
+func (c *Catalog) AnnounceLoad(entries placement.Positions) error {
+	for shard, entry := range entries {
+		c.HearCommitted(shard, entry)
+	}
+	return c.Announce()
+}
+
 func (c *Catalog) tellMostMetas(news confirmed.News) error {
 	// A commit may first wait for the round before its own.
 	ctx, cancel := context.WithTimeoutCause(wire.Urgent(c.life), patience/2, errUnheard)

@@ -31,7 +31,7 @@ func (s *Store) serve(server *wire.Server) {
 	handle(s, server, remote.ProposeCall, func(ctx context.Context, p remote.Proposal) (remote.Led[shard.Result], error) {
 		defer memory.TakeTurnToPropose(proposalCopies * p.Command.ValueBytes())()
 		led, err := lead(s, p.Shard, func() (shard.Result, error) { return s.propose(ctx, p) })
-		led.Committed = s.host.LastApplied(p.Shard)
+		led.Committed = s.Committed(p.Shard)
 		return led, err
 	})
 	handle(s, server, remote.StatusCall, func(ctx context.Context, q remote.Inquiry) (remote.Led[shard.Outcome], error) {

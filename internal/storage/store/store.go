@@ -218,7 +218,7 @@ func (s *Store) enter() bool {
 
 // propose logs a command, again after each thing that blocks it has ended.
 func (s *Store) propose(ctx context.Context, p remote.Proposal) (result shard.Result, err error) {
-	if err := s.catalog.Permit(ctx, p.Command); err != nil {
+	if err := s.mayLog(ctx, p); err != nil {
 		return result, err
 	}
 	var files []replica.File
@@ -229,9 +229,6 @@ func (s *Store) propose(ctx context.Context, p remote.Proposal) (result shard.Re
 	case command.Prewrite != nil:
 		s.noteStatement(codec.IndexOf(command.Prewrite.Mutations[0].Key))
 		writer = command.Prewrite.Txn.Start
-		if err := s.host.CheckRoom(p.Shard); err != nil {
-			return result, err
-		}
 	case command.End != nil:
 		return result, s.end(ctx, p.Shard, *command.End)
 	}

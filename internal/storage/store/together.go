@@ -14,7 +14,7 @@ import (
 func (s *Store) logAll(ctx context.Context, proposals []remote.Proposal) (applied []bool, _ error) {
 	commands := make([]replica.Command, len(proposals))
 	for i, p := range proposals {
-		if err := s.catalog.Permit(ctx, p.Command); err != nil {
+		if err := s.mayLog(ctx, p); err != nil {
 			return nil, err
 		}
 		commands[i] = replica.Command{Shard: p.Shard, Data: p.Command.Encode()}
