@@ -22,7 +22,7 @@ type Met struct {
 
 // Contend has the job wait for the earlier of those that it has met, and has the later ones wait for it. It reports
 // whether the job must call Outwait and then check its keys and files again. That is also so if an earlier job has
-// found this one, or if one of the others has ended meanwhile. It may be repeated.
+// found this one, or if one of the others may have been published meanwhile. It may be repeated.
 func Contend(tx *kv.Tx, hold Hold, met Met) (again bool, _ error) {
 	if _, err := held(tx, hold); err != nil {
 		return false, err
@@ -31,7 +31,9 @@ func Contend(tx *kv.Tx, hold Hold, met Met) (again bool, _ error) {
 	for _, id := range met.Jobs {
 		switch rival, found := getTicket(tx, jobTicket(id)); {
 		case !found || id == hold.Job:
-			again = true
+			if !hasFailed(tx, id) {
+				again = true
+			}
 		case rival.Number < own.Number:
 			addRival(tx, own, rival.Number)
 		case rival.HasBegun(): // any other will stage its rows again, and find this job then
@@ -45,6 +47,12 @@ func Contend(tx *kv.Tx, hold Hold, met Met) (again bool, _ error) {
 		addRival(tx, own, number)
 	}
 	return again || len(own.Rivals) > 0, nil
+}
+
+// hasFailed is false for a job that the history has dropped.
+func hasFailed(tx *kv.Tx, id uint64) bool {
+	job, found := JobsByID(tx, []uint64{id})[id]
+	return found && job.Ended() && job.State != Succeeded
 }
 
 func addRival(tx *kv.Tx, ticket *order.Ticket, rival mvcc.Timestamp) {
