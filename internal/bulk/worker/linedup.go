@@ -30,9 +30,8 @@ type linedUp struct {
 	shard int
 	// Each list of files ascends. Removed has keys of stored rows that go. Aside has added rows as they came: see heirs.
 	added, aside, removed []packed.File
-	// removes is the job's condition, which reads the columns of reader, or nil.
+	// removes is the job's condition, or nil.
 	removes *sqltype.Matcher
-	reader  *codec.RowReader
 	// want marks the columns that are read of a stored row.
 	want []bool
 	// layout is that of the files, and fields are their provenance.
@@ -47,7 +46,6 @@ func (s *session) withLineup(ctx context.Context, of Lineup, id int, use func(*l
 		if l.removes, err = sqltype.NewMatcher(s.recipe.Table, *of.Removes); err != nil {
 			return err
 		}
-		l.reader = s.planned.NewRowReader(l.removes.Columns())
 		for _, position := range l.removes.Columns() {
 			l.want[position] = true
 		}
@@ -136,10 +134,15 @@ func (l *linedUp) stopAtMoved(ctx context.Context, origins schema.OriginSet) err
 
 // eachKept skips the runs whose bounds rule the origins out, and may skip the rows that fail some other constraints.
 // It fails unless it has seen as many rows as the store counts.
+//
+// For a replace_where it visits only the rows of later imports. Its user has said which of the others may stay.
 func (l *linedUp) eachKept(ctx context.Context, origins schema.OriginSet, also []columns.Constraint, visit func(lineup.Row) error) error {
 	var seen, counted int64
 	scan, table := l.storedScan(ctx), l.planned
 	scan.Where, scan.Recount = append(table.OriginConstraints(origins), also...), &counted
+	if l.Removes != nil {
+		scan.Where = append(scan.Where, table.LaterConstraints(l.Removes.Line)...)
+	}
 	removed := newKeyWalk(func(visit func(key []byte) error) error { return l.eachKey(l.removed, visit) })
 	backfiller, hasOld := table.NewBackfiller(l.want), origins.Has(table.Schema.OldOrigin())
 	var joiner columns.Joiner
@@ -152,10 +155,8 @@ func (l *linedUp) eachKept(ctx context.Context, origins schema.OriginSet, also [
 				ticket := mvcc.Timestamp(table.ProvenanceOf(rows).Tickets.Numbers[i])
 				if removed.has(row.Key) && (l.OnDuplicate == "" || !schema.IsLater(ticket, l.Ticket)) {
 					return nil
-				} else if l.removes != nil {
-					if goes, err := l.removes.Matches(l.reader.Read(rows, i)); goes || err != nil {
-						return err
-					}
+				} else if l.Removes != nil && !schema.IsLater(ticket, l.Removes.Line) {
+					return nil
 				}
 				return visit(row)
 			})

@@ -69,6 +69,11 @@ func (c *Table) OriginConstraints(origins schema.OriginSet) []columns.Constraint
 	return []columns.Constraint{{Field: c.provenanceAt, Interval: bounds}}
 }
 
+// LaterConstraints lets a scan skip the rows that are not above a line.
+func (c *Table) LaterConstraints(line mvcc.Timestamp) []columns.Constraint {
+	return []columns.Constraint{{Field: c.provenanceAt + 1, Interval: columns.Interval{Least: int64(line) + 1, Most: columns.Everything.Most}}}
+}
+
 // MovedConstraints lets a scan skip the rows that have their first key, since NULL has no rank.
 func (c *Table) MovedConstraints() []columns.Constraint {
 	return []columns.Constraint{{Field: c.provenanceAt + 2, Interval: columns.Everything}}
