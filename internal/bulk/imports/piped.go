@@ -76,11 +76,14 @@ func (s *Service) KeysOf(ctx context.Context, statement Import, file source.Obje
 		return nil, false
 	}
 	pieces, err := format.Cut(file, recipe.Options.Dialect, weight)
-	room := min(readerBytes, s.Memory/batchMemoryShare)
-	if err != nil || s.batches.Acquire(ctx, room) != nil {
+	if err != nil {
 		return nil, false
 	}
-	defer s.batches.Release(room)
+	reader, err := s.unrecorded.Reserve(ctx, 0)
+	if err != nil {
+		return nil, false
+	}
+	defer reader.Release()
 	whole := plan.Assignment{Task: plan.Task{Pieces: pieces, Files: make([]uint32, len(pieces))}}
 	// What stops the reading at a bad row would stop the import too.
 	result, err := job.AskSourceForStatement(ctx, file.URL, func(ctx context.Context, step func(func())) (plan.Result, error) {

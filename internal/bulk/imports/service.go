@@ -7,8 +7,6 @@ import (
 	"cmp"
 	"context"
 
-	"golang.org/x/sync/semaphore"
-
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/loaded"
@@ -27,18 +25,13 @@ type Service struct {
 	loader *loader.Service
 	// These have the batches that this node reads for a loader.
 	unrecorded, recorded *loader.Memory
-	// batches counts the buffers of the files that are read for their keys.
-	batches *semaphore.Weighted
 }
-
-const readerBytes, batchMemoryShare = 1 << 20, 16
 
 // New registers the node's loader on its server.
 func New(runner *job.Service) *Service {
 	const unrecordedShare, recordedShare = 4, 8
 	l := loader.New(runner)
-	return &Service{Service: runner, loader: l, unrecorded: l.NewMemory(unrecordedShare), recorded: l.NewMemory(recordedShare),
-		batches: semaphore.NewWeighted(runner.Memory / batchMemoryShare)}
+	return &Service{Service: runner, loader: l, unrecorded: l.NewMemory(unrecordedShare), recorded: l.NewMemory(recordedShare)}
 }
 
 // importing is an import or a dry run under one coordinator.

@@ -22,13 +22,13 @@ import (
 // piece of work, and hands the table over if it loses by far. When all are overloaded none does, and nothing moves.
 
 const (
-	raceCall = wire.Method[struct{}, struct{}]("loader.race")
+	raceCall = wire.Method[struct{}, time.Duration]("loader.race")
 	// succeedCall tells a node that a table's batches are coming.
 	succeedCall = wire.Method[schema.TableID, struct{}]("loader.succeed")
 
 	raceEvery, longestRace, racers = 10 * time.Second, 2 * time.Second, 4
 	// A loader loses if it takes over losingFactor times as long as the winner, and over leastLosing.
-	losingFactor, leastLosing = 4, 200 * time.Millisecond
+	losingFactor, leastLosing = 4, 100 * time.Millisecond
 	// A successor stands for successionKept, after which the table's first node may have recovered.
 	successionKept = 5 * time.Minute
 )
@@ -107,16 +107,16 @@ func (s *Service) nodeFor(table schema.TableID, tried []placement.NodeID) placem
 	return layout.Nodes[chosen]
 }
 
-// race takes some 20 ms of a core, which is more than a scheduler or a quota gives in one go.
-func (s *Service) race(ctx context.Context, _ struct{}) (struct{}, error) {
-	const rounds = 6000
+// race times some 20 ms of a core's work, which is more than a scheduler or a quota gives in one go.
+func (s *Service) race(ctx context.Context, _ struct{}) (time.Duration, error) {
+	const rounds = 10_000
 	layout, _ := s.Catalog.Map()
+	began, block := time.Now(), make([]byte, 64<<10)
 	testhook.Wait(ctx, "slow-loader-"+layout.Nodes[s.Node].Name)
-	block := make([]byte, 64<<10)
 	for i := 0; i < rounds && ctx.Err() == nil; i++ {
 		block[0] = byte(xxh3.Hash(block))
 	}
-	return struct{}{}, ctx.Err()
+	return time.Since(began), ctx.Err()
 }
 
 func (s *Service) succeed(_ context.Context, table schema.TableID) (struct{}, error) {
@@ -129,9 +129,7 @@ func (s *Service) handOverIfSlow(table schema.TableID) bool {
 	if !s.successions.startRace() {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(s.Life, longestRace)
-	defer cancel()
-	winner, lost := s.runRace(ctx)
+	winner, lost := s.runRace()
 	if !lost {
 		return false
 	} else if _, err := succeedCall.Call(s.Life, s.Client, winner.Addr, table); err != nil {
@@ -142,40 +140,31 @@ func (s *Service) handOverIfSlow(table schema.TableID) bool {
 	return true
 }
 
-func (s *Service) runRace(ctx context.Context) (winner placement.Node, lost bool) {
+// runRace calls no other node if this one is quick.
+func (s *Service) runRace() (winner placement.Node, lost bool) {
+	ctx, cancel := context.WithTimeout(s.Life, longestRace)
+	defer cancel()
+	own, _ := s.race(ctx, struct{}{}) // which has taken at least that long after an error
+	if own <= leastLosing {
+		return winner, false
+	}
 	layout, _ := s.Catalog.Map()
 	others := slices.DeleteFunc(slices.Collect(maps.Values(layout.Nodes)), func(n placement.Node) bool { return n.ID == s.Node || !s.isPrompt(n) })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	began, finished, here := time.Now(), make(chan placement.Node, racers), make(chan struct{})
+	ctx, cancel = context.WithTimeout(s.Life, longestRace)
+	defer cancel()
+	var first sync.Once
 	var running goroutines.Group
 	for _, node := range others[:min(len(others), racers)] {
 		running.Go(func() error {
-			_, err := raceCall.Call(ctx, s.Client, node.Addr, struct{}{})
-			if err == nil {
-				finished <- node
+			took, err := raceCall.Call(ctx, s.Client, node.Addr, struct{}{})
+			if err == nil && losingFactor*took < own {
+				first.Do(func() { winner, lost = node, true })
+				cancel()
 			}
 			return err
 		})
 	}
-	running.Go(func() error {
-		_, err := s.race(ctx, struct{}{})
-		if err == nil {
-			close(here)
-		}
-		return err
-	})
-	select {
-	case winner = <-finished:
-	case <-here:
-		return winner, false
-	case <-ctx.Done():
-		return winner, false
-	}
-	enough := max(losingFactor*time.Since(began), leastLosing)
-	select {
-	case <-here:
-		return winner, time.Since(began) > enough
-	case <-time.After(enough - time.Since(began)):
-		return winner, enough < longestRace
-	}
+	_ = running.Wait() // one that does not answer has not won
+	return winner, lost
 }

@@ -31,10 +31,13 @@ func (c *cut) note(load float64, took, limit time.Duration) {
 	}
 	aim := min(max(leastAim, 2*c.light), limit/2)
 	fits := load * min(float64(aim)/float64(max(took, 1)), mostGrowth)
-	if took <= aim {
+	switch {
+	case took <= aim:
 		c.load = min(max(c.load, fits), 1)
-	} else if load > lightLoad {
+	case load > lightLoad:
 		c.load = min(c.load, max(fits, lightLoad))
+	case c.load <= lightLoad: // or it has only waited out an outage
+		c.load = min(c.load, fits)
 	}
 }
 

@@ -3,7 +3,6 @@ package loader
 import (
 	"context"
 	"crypto/rand"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -49,8 +48,8 @@ func (s *Service) Deliver(ctx context.Context, in *Input) (Answer, error) {
 			s.successions.note(in.Table, node.ID, answer.Successor)
 		case answer.Outcome == unlucky:
 			failed, failure = append(failed, node.ID), answer.Failure
-			if in.isJob() {
-				slog.Info("applying to another loader", "job", in.Member.Hold.Job)
+			if failure != nil && failure.Kind == fault.TooOld { // the snapshot of its lookup has gone
+				in.routing = nil
 			}
 		default:
 			return answer, nil

@@ -50,9 +50,10 @@ func (r *router) lookUp(ctx context.Context, keys [][]byte) ([]txn.Item, error) 
 
 // presumedLength is about the most that a table's rows can have, or a guess if that has no useful limit.
 func presumedLength(table *schema.Table) (bytes int) {
-	const fixed, large = 16, 256 << 10
-	for _, column := range table.Columns {
-		if column.Type.Large || column.Type.Kind == schema.JSON {
+	const hidden, fixed, large = 64, 16, 256 << 10
+	bytes = hidden
+	for _, position := range table.Visible {
+		if column := table.Columns[position]; column.Type.Large || column.Type.Kind == schema.JSON {
 			bytes += large
 		} else {
 			bytes += fixed + int(column.Type.Length)

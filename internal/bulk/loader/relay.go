@@ -36,7 +36,7 @@ const (
 	// With fewer than leastRelayed nodes, the loader is the only relay.
 	leastRelayed = 16
 	// A batch with up to enclosedBytes of entries brings them to its loader, which costs less than further calls.
-	enclosedBytes = 256 << 10
+	enclosedBytes = 64 << 10
 )
 
 // relay has the shards that its group should lead.
