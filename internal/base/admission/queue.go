@@ -119,6 +119,13 @@ func (q *Queue) noteRefusal(now time.Time) {
 	q.overloadedUntil = now.Add(q.config.Patience / 2)
 }
 
+// CountRefusal is for work that has had its turn, and has then been refused by a queue further on.
+func (q *Queue) CountRefusal() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.refused++
+}
+
 // call gives the free turns to the first in line.
 func (q *Queue) call(now time.Time) {
 	for q.running < q.config.Turns && len(q.line) > 0 {

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/timeline"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -278,8 +279,10 @@ func (t *tick) heed(found blame, verdicts []loaded.Verdict) error {
 	return nil
 }
 
-// publish is step 3.
+// publish is step 3. The tick's limit does not cut it short, since all the work is done.
 func (t *tick) publish(ctx context.Context, a *assembly) (err error) {
+	ctx, cancel := wait.Until(context.WithoutCancel(ctx), t.Life.Done())
+	defer cancel()
 	defer timeline.Begin(ctx, "publish")()
 	testhook.Wait(ctx, "before-group-publish")
 	turnover := fence.Turnover{Publication: a.publication(), Linked: t.takeLinked(), Next: t.next}

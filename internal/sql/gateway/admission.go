@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/admission"
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/sql/session"
@@ -117,7 +118,10 @@ func (c *connection) inTurn(text string, isRest bool, run func(*sql.Context) err
 		}
 		c.hasBegun = true
 		ctx.Context = turn.With(ctx.Context)
-		return run(ctx)
+		if err = run(ctx); fault.Has(err, fault.Overloaded) {
+			queue.CountRefusal()
+		}
+		return err
 	})
 }
 
