@@ -7,6 +7,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/job"
+	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/stage"
 	"bulkhead/internal/cluster/catalog"
@@ -164,11 +165,10 @@ func (c *changing) takeBack(ctx context.Context, undone fence.PastLoad) error {
 	}
 	publication := catalog.Publication{Undoes: &undone}
 	// A later import may have skipped rows for those of a statement's job too.
-	if undone.Sealed || undone.Added > undone.Removed && p.Table.LastImport != 0 {
-		if err := c.LedgerOf(c.Job.Table).NoteUndo(ctx, c.Job, undone.Job, undone.Version); err != nil {
-			return err
-		}
-		publication.Provenance = fence.Provenance{Sealed: true}
+	freesFiles := undone.Sealed || undone.Added > undone.Removed && p.Table.LastImport != 0
+	noted := loaded.Undone{Job: undone.Job, Version: undone.Version, FreesFiles: freesFiles, RestoresRows: restored > 0}
+	if publication.Provenance.Sealed, err = c.LedgerOf(c.Job.Table).NoteUndo(ctx, c.Job, noted); err != nil {
+		return err
 	}
 	return c.publishWrite(ctx, l, publication)
 }

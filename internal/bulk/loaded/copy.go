@@ -72,6 +72,11 @@ func copiedInPart(filter, own uint64) uint64 {
 func (l Ledger) EnterCopy(ctx context.Context, a Attempt, in Copy) (verdict Verdict, _ error) {
 	space := l.Catalog.Origins()
 	origins, from := in.Rows.Origins, leastConcerned(in.Rows.Origins, space)
+	// A table that has its source's name already inherits with its first copy, whatever else it has by then.
+	isSource := func(s schema.Source) bool { return s.TableIdentity() == in.From.Identity() }
+	if lineage := a.Into.Lineage; slices.Contains(lineage.Predecessors, in.From.Identity()) && !slices.ContainsFunc(lineage.Sources, isSource) {
+		in.MayReplace = true
+	}
 	if in.MayReplace = in.MayReplace && !a.DryRun && in.From.ID != l.Table; in.MayReplace {
 		from = 0
 	}

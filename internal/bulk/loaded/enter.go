@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"bulkhead/internal/bulk/lineup"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/schema"
@@ -125,23 +126,30 @@ func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (Verdict, e
 		})
 	})
 	if j.verdict.Files, j.verdict.Refusal = in.Count, twins.refusal; err == nil {
+		err = j.doubtUnknown(ctx, in.withRows(a))
+	}
+	if err == nil {
+		// Rows that it adds beside any of a query would refuse it. So once it is published, the table has none.
+		a.Occupied = a.Occupied && (!j.seeksQueries || len(in.Rows) == 0)
 		err = l.noteEvent(ctx, a, Summary{})
 	}
 	if err != nil || a.Reloads {
 		return j.verdict, err
 	}
-	var withRows []source.Object
-	if a.Occupied { // which is set only beside a Gap, or records that may hide a file
-		for read := range in.Reads {
-			if read.Rows > 0 {
-				withRows = append(withRows, read.Object)
-			}
+	return j.conclude(ctx)
+}
+
+// withRows lists none unless the table's records may hide a file.
+func (in Files) withRows(a Attempt) (files []source.Object) {
+	if !a.Occupied || a.Reloads {
+		return nil
+	}
+	for read := range in.Reads {
+		if read.Rows > 0 {
+			files = append(files, read.Object)
 		}
 	}
-	if err := j.doubtUnknown(ctx, withRows); err != nil {
-		return j.verdict, err
-	}
-	return j.conclude(ctx)
+	return files
 }
 
 // sparingKnown is for mark_loaded. A file may be any older row's, unless the ledger knows whose it is, as after a rename.
@@ -184,9 +192,14 @@ func (j *judge) doubtUnknown(ctx context.Context, files []source.Object) error {
 		return nil
 	}
 	gap := j.State.Gap
-	if i := slices.IndexFunc(files, func(o source.Object) bool { return gap.hides(o.Modified) }); i >= 0 {
+	if i := slices.IndexFunc(files, func(o source.Object) bool { return gap.hides(o.Modified) }); i >= 0 && gap.QueriesSince == 0 {
 		j.verdict.Unknown = predatesLedger(j.Into, files[i].URL, gap)
 		return nil
+	} else if i >= 0 {
+		imported := schema.Origins(schema.OriginRange{First: 1, Last: schema.Inserted().First - 1})
+		relation := lineup.Relation{Added: imported, Stored: j.Catalog.Origins().QueriesSince(gap.QueriesSince)}
+		doubt := Doubt{Relation: relation, Cause: predecessors, What: predatesLedger(j.Into, files[i].URL, gap)}
+		j.verdict.Doubts, j.seeksQueries = append(j.verdict.Doubts, doubt), true
 	}
 	if !j.State.Converted {
 		return nil

@@ -165,13 +165,5 @@ func (l Ledger) Adopt(ctx context.Context, job catalog.Job, export func(add func
 
 // Continues reports whether a table's Loads still count as they did when it had an earlier definition.
 func Continues(earlier, t *schema.Table) bool {
-	replaced := func(t *schema.Table) (sources []int64) {
-		for _, s := range t.Lineage.Sources {
-			if s.Replaced {
-				sources = append(sources, s.TableIdentity())
-			}
-		}
-		return sources
-	}
-	return slices.Equal(replaced(earlier), replaced(t))
+	return slices.Equal(earlier.Lineage.Replaced(), t.Lineage.Replaced())
 }

@@ -24,6 +24,8 @@ const (
 	queriedSince
 	reusedName
 	formerName
+	// predecessors has its whole message in What.
+	predecessors
 )
 
 const (
@@ -77,6 +79,8 @@ func (v Verdict) explain(d Doubt, t *schema.Table) string {
 	case formerName:
 		return fmt.Sprintf("job %d loaded files into %s before 0.8.0, and its record cannot tell whether %s is one of them that has grown or changed: %s",
 			d.Job, t.Name, d.What, ifReused)
+	case predecessors:
+		return d.What
 	case queriedSince:
 		return fmt.Sprintf("job %d already loaded %s into %s, and a query has since inserted rows under new keys, which may be that file's: %s",
 			d.Job, d.What, into, remedies)
@@ -90,6 +94,9 @@ func predatesLedger(t *schema.Table, url string, gap Gap) string {
 	until, remedy := time.Unix(0, gap.UnknownUntil).UTC().Format(time.DateTime), remedies
 	if !gap.Declared {
 		remedy = declareFirst
+	}
+	if gap.QueriesSince != 0 {
+		return fmt.Sprintf("table %s took the name of one with files at %s UTC, and has rows from a query, so it may already hold %s: %s", t.Name, until, url, remedy)
 	}
 	return fmt.Sprintf("table %s does not know which files it loaded before %s UTC, as after a restore, and may already hold %s: %s", t.Name, until, url, remedy)
 }

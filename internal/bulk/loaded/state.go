@@ -27,12 +27,16 @@ type event struct {
 	Job uint64 `cbor:"1,keyasint,omitempty"`
 	// Summary is what the job brought with its Loads.
 	Summary Summary `cbor:"2,keyasint,omitzero"`
-	// Declares is set by mark_loaded, and FoundEmpty by a load of a table without rows, which so holds no unknown file.
+	// Declares is set by mark_loaded, and FoundEmpty by a load that has found no row which may be an unknown file's.
 	Declares   bool `cbor:"3,keyasint,omitempty"`
 	FoundEmpty bool `cbor:"4,keyasint,omitempty"`
 	// LossSeen is the time of the table's last accepted loss before the job.
 	LossSeen int64 `cbor:"5,keyasint,omitempty"`
 	Undo     undo  `cbor:"6,keyasint,omitzero"`
+	// SuccessionSeen is as LossSeen, for the table's schema.Succession.
+	SuccessionSeen int64 `cbor:"7,keyasint,omitempty" since:"8"`
+	// At, with FoundEmpty, is when that was recorded.
+	At mvcc.Timestamp `cbor:"8,keyasint,omitempty" since:"8"`
 }
 
 // undo is a job that has taken back another, each with its version.
@@ -42,19 +46,22 @@ type undo struct {
 	Version, ByVersion mvcc.Timestamp
 }
 
-// Gap says that a table may hold files of which it has no mark, as after a dump's restore or an accepted loss.
+// Gap says that a table may hold files of which it has no mark, as after a dump's restore, an accepted loss or a schema.Succession.
 // The zero Gap says that it holds none.
 type Gap struct {
 	// UnknownUntil is when the last of them can have been loaded, in nanoseconds since 1970.
 	UnknownUntil int64 `cbor:",omitempty"`
 	// Declared is set once a user has said, by mark_loaded, which files those are.
 	Declared bool `cbor:",omitempty"`
+	// QueriesSince, unless 0, says that only rows which queries have inserted since then can be theirs.
+	QueriesSince mvcc.Timestamp `cbor:",omitempty" since:"8"`
 }
 
 // hides reports whether a file that was last written at a time may be in the table.
 // Until the files are declared a time proves nothing, since one that is touched or copied gets a new one.
+// One that a client sends has none, and was written as it came.
 func (g Gap) hides(modified int64) bool {
-	return g != Gap{} && (!g.Declared || modified <= g.UnknownUntil)
+	return g != Gap{} && (!g.Declared || modified != 0 && modified <= g.UnknownUntil)
 }
 
 // join is the Gap of a table that has the rows of both.
@@ -65,7 +72,7 @@ func (g Gap) join(other Gap) Gap {
 	case other == Gap{}:
 		return g
 	}
-	return Gap{max(g.UnknownUntil, other.UnknownUntil), g.Declared && other.Declared}
+	return Gap{max(g.UnknownUntil, other.UnknownUntil), g.Declared && other.Declared, min(g.QueriesSince, other.QueriesSince)}
 }
 
 // Summary is what a ledger knows beside its Loads.
@@ -84,10 +91,27 @@ type Summary struct {
 type State struct {
 	Summary
 	undos []undo
-	// lossSeen is as in an event.
-	lossSeen int64
+	// lossSeen and successionSeen are as in an event.
+	lossSeen, successionSeen int64
+	// ended has the Gaps that loads have ended. An undo may bring their rows back.
+	ended []endedGap
 	// unconverted is set if the table is older than the ledger, and its earlier records have not been taken in.
 	unconverted bool
+}
+
+type endedGap struct {
+	Gap
+	by event
+}
+
+// reopenedBy returns the Gap of the rows that a job with some version has removed.
+func (s State) reopenedBy(job uint64, version mvcc.Timestamp) (gap Gap) {
+	for _, e := range s.ended {
+		if version < e.by.At || e.by.At == 0 && job < e.by.Job {
+			gap = gap.join(e.Gap)
+		}
+	}
+	return gap
 }
 
 // Withdrawals changes whenever a file may have ceased to be loaded.
@@ -99,13 +123,20 @@ func (s *State) seeLoss(at int64) {
 	}
 }
 
-func (s *State) apply(e event) {
+func (s *State) seeSuccession(at int64, t *schema.Table) {
+	if at > s.successionSeen {
+		s.Gap, s.successionSeen = s.join(Gap{UnknownUntil: at, QueriesSince: max(t.Lineage.Succession.Since, 1)}), at
+	}
+}
+
+func (s *State) apply(e event, t *schema.Table) {
 	if e.Job == 0 { // it has taken in the table's own Gap
 		s.Gap, s.lossSeen, s.unconverted = Gap{}, e.LossSeen, false
 	}
 	s.seeLoss(e.LossSeen)
+	s.seeSuccession(e.SuccessionSeen, t)
 	if e.FoundEmpty {
-		s.Gap = Gap{}
+		s.Gap, s.ended = Gap{}, append(s.ended, endedGap{s.Gap, e})
 	}
 	s.Declared = s.Declared || e.Declares && s.Gap != Gap{}
 	s.Gap = s.join(e.Summary.Gap)
@@ -153,11 +184,12 @@ func (r *reader) readState(ctx context.Context) error {
 	state := State{Summary: Summary{Gap: Gap{UnknownUntil: r.table.RestoredAt}}, unconverted: r.table.OldOrigin() != 0}
 	for _, e := range events {
 		if e.Job == 0 || r.jobs[e.Job].published {
-			state.apply(e)
+			state.apply(e, r.table)
 		}
 		state.Former = state.Former || e.Summary.Former // a copy that is still running has entered such digests too
 	}
 	state.seeLoss(r.lossAt())
+	state.seeSuccession(r.table.Lineage.Succession.At, r.table)
 	r.state, r.hasState = state, true
 	return nil
 }
@@ -224,8 +256,7 @@ func (r *reader) readFor(ctx context.Context, marks ...[]mark) error {
 
 // resolve returns an entry's Holding with all that has happened since. It reports false unless its job was published, or may have been.
 func (r *reader) resolve(by stamp, h Holding) (_ Holding, counts bool) {
-	replaced := func(s schema.Source) bool { return s.Replaced && s.TableIdentity() == h.HeirOf }
-	if h.HeirOf != 0 && slices.ContainsFunc(r.table.Lineage.Sources, replaced) {
+	if h.HeirOf != 0 && slices.Contains(r.table.Lineage.Replaced(), h.HeirOf) {
 		h.HeirOf = 0
 	}
 	if by.Job == 0 {

@@ -75,6 +75,8 @@ type judge struct {
 	places map[doubtKey]int
 	// skipRefusal is the first Doubt that skip_loaded leaves to no row.
 	skipRefusal *Doubt
+	// seeksQueries is set once any row in a Gap of queries would refuse the job.
+	seeksQueries bool
 }
 
 type doubtKey struct {
@@ -210,7 +212,9 @@ func (j *judge) doubt(p probe, m mark) {
 	}
 	// Within one origin first keys tell, but for those of an old table and of its restored backup: see Converter.Finish.
 	isRekeyed := own.Origins.First.IsOld() && !p.load.Former && own.Reading != held.Reading
-	if isRekeyed || own.Origins != held.Origins || own.Origins.First != own.Origins.Last && own.Since != held.Since {
+	// An import's origin is new, unless the cluster has been set back. A correction has left its rows under other origins.
+	isApart := j.from == "" && j.undone == 0 || j.from != "" && held.Mingled && d.Relation.By == lineup.FirstKey
+	if isRekeyed || isApart || own.Origins != held.Origins || own.Origins.First != own.Origins.Last && own.Since != held.Since {
 		j.add(own, Holding{Lo: held.Lo, Hi: held.Hi, Mingled: held.Mingled}, d)
 	}
 	if j.undone == 0 && j.Into.MayGenerateKey() && !held.Undone && (j.from == "" || held.Filter == 0) {

@@ -346,20 +346,44 @@ func (l Ledger) NoteMingled(ctx context.Context, job catalog.Job, relied bool) e
 	})
 }
 
-// NoteUndo frees the files of a job with some version, once the job that takes it back is published as Sealed.
-func (l Ledger) NoteUndo(ctx context.Context, job catalog.Job, undone uint64, version mvcc.Timestamp) error {
-	if _, err := l.Open(ctx); err != nil {
-		return err
+// Undone is a job that another takes back.
+type Undone struct {
+	Job     uint64
+	Version mvcc.Timestamp
+	// FreesFiles is set if it may have loaded some, or others may have relied on its rows. RestoresRows is set if it has removed any.
+	FreesFiles, RestoresRows bool
+}
+
+// NoteUndo reports whether it has recorded anything. That counts once the job is published as Sealed.
+func (l Ledger) NoteUndo(ctx context.Context, job catalog.Job, undone Undone) (sealed bool, _ error) {
+	state, err := l.Open(ctx)
+	if err != nil {
+		return false, err
 	}
-	return l.update(ctx, func(r *reader) error {
+	e := event{Job: job.ID}
+	if undone.RestoresRows {
+		e.Summary.Gap = state.reopenedBy(undone.Job, undone.Version)
+	}
+	if !undone.FreesFiles && e.Summary.Gap == (Gap{}) {
+		return false, nil
+	}
+	return true, l.update(ctx, func(r *reader) error {
 		if err := r.begin(ctx, job, attempt{}); err != nil {
 			return err
 		}
-		return r.putEvent(event{Job: job.ID, Undo: undo{Job: undone, By: job.ID, Version: version, ByVersion: r.tx.ReadAt()}})
+		if undone.FreesFiles {
+			e.Undo = undo{Job: undone.Job, By: job.ID, Version: undone.Version, ByVersion: r.tx.ReadAt()}
+		}
+		return r.putEvent(e)
 	})
 }
 
 func (r *reader) putEvent(e event) error {
-	e.LossSeen = r.lossAt()
+	if e.LossSeen = r.lossAt(); e.Job != 0 {
+		e.SuccessionSeen = r.table.Lineage.Succession.At
+	}
+	if e.FoundEmpty {
+		e.At = r.tx.ReadAt()
+	}
 	return r.put(r.jobKey(kindEvent, e.Job), e)
 }

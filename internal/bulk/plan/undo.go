@@ -32,6 +32,8 @@ type PutBack struct {
 	Table *schema.Table
 	// Before is the load's table as readers had it just before that load.
 	Before mvcc.Snapshot `cbor:",omitzero" since:"8"`
+	// OldRows, for a load from before rows had origins, is the one that all which were inserted until then have.
+	OldRows schema.Origin `cbor:",omitempty" since:"8"`
 }
 
 // putBackSince takes every row for such a one if the load's condition is not known, or can no longer be judged.
@@ -40,8 +42,10 @@ func putBackSince(load fence.PastLoad, now, then *schema.Table) *PutBack {
 	if !now.MayGenerateKey() || load.Removed == 0 || load.IsUpdate() || load.Removes == nil && conditionsAreKept {
 		return nil
 	}
-	before := then.Snapshot(load.Before())
-	every := &PutBack{schema.EveryRow(0), now, before}
+	every := &PutBack{Where: schema.EveryRow(0), Table: now, Before: then.Snapshot(load.Before())}
+	if !conditionsAreKept {
+		every.OldRows = now.OldOrigin()
+	}
 	if load.Removes == nil || load.Removes.PicksNoRow() {
 		return every
 	}
@@ -55,7 +59,7 @@ func putBackSince(load fence.PastLoad, now, then *schema.Table) *PutBack {
 	if _, err := sqltype.NewMatcher(named, where); err != nil {
 		return every
 	}
-	return &PutBack{where, named, before}
+	return &PutBack{where, named, every.Before, every.OldRows}
 }
 
 // Undo plans the taking back of a load, given its table as it is now and as it was before that load.

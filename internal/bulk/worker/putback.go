@@ -29,22 +29,28 @@ func (c *corrector) refusePutBack(ctx context.Context, undo plan.UndoLoad) error
 	}
 	p, _ := table.Schema.Provenance()
 	want, inserted := make([]bool, len(table.Schema.Columns)), schema.Origins(schema.Inserted())
+	if old := undo.PutBack.OldRows; old != 0 {
+		inserted = schema.Origins(schema.Inserted(), schema.OriginRange{First: old, Last: old})
+	}
 	want[p.Origin] = true
 	now := c.wholeShard(ctx, c.table.Schema, c.snapshot.At, c.shard)
 	now.Fields, now.Where = selection.Fields(want), slices.Concat(selection.Constraints(), table.OriginConstraints(inserted))
 	before := c.wholeShard(ctx, &schema.Table{ID: undo.Load.Table}, undo.Load.Before(), c.shard)
 	before.Snapshot = undo.PutBack.Before
-	return c.Store.WithFinder(ctx, before, func(ctx context.Context, findBefore store.Finder) error {
+	after := c.wholeShard(ctx, &schema.Table{ID: undo.Load.Table, LastLoad: undo.Load.Version}, undo.Load.Version, c.shard)
+	return c.withFinders(ctx, before, after, func(ctx context.Context, findBefore, findAfter store.Finder) error {
 		key, was := slices.Clone(now.Lo), make([]codec.Value, len(want))
 		backfiller := table.NewBackfiller(want)
 		judge := func(rows *columns.Batch) error {
 			for i, origin := range table.ProvenanceOf(rows).Origins.Numbers[:rows.Len] {
-				if !schema.Origin(origin).IsInserted() {
+				if !inserted.Has(schema.Origin(origin)) {
 					continue
 				}
 				key = columns.AppendEntry(key[:codec.PrefixLen], rows.Key(), i)
 				earlier, err := findBefore(key)
-				if err == nil && earlier.Live {
+				if was[p.Origin].Int = origin; err == nil && schema.Origin(origin).IsOld() && !earlier.Live {
+					earlier, err = findAfter(key) // the load's own rows have that origin too
+				} else if err == nil && earlier.Live && !schema.Origin(origin).IsOld() {
 					err = table.DecodeRow(was, key, earlier.Payload, want)
 				}
 				if err != nil {
@@ -58,6 +64,12 @@ func (c *corrector) refusePutBack(ctx context.Context, undo plan.UndoLoad) error
 		return c.Store.ScanBatches(ctx, now, table.Layout(0), func(rows *columns.Batch) error {
 			return selection.Each(rows, func(matches *columns.Batch, _ int) error { return backfiller.Each(ctx, matches, judge) })
 		})
+	})
+}
+
+func (c *corrector) withFinders(ctx context.Context, a, b store.LocalScan, use func(_ context.Context, inA, inB store.Finder) error) error {
+	return c.Store.WithFinder(ctx, a, func(ctx context.Context, inA store.Finder) error {
+		return c.Store.WithFinder(ctx, b, func(ctx context.Context, inB store.Finder) error { return use(ctx, inA, inB) })
 	})
 }
 

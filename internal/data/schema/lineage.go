@@ -28,6 +28,40 @@ type Lineage struct {
 	SameKeysSince TableID `json:"same_keys_since,omitempty"`
 	// Identity, unless 0, is what the table's Identity returns.
 	Identity int64 `json:"identity,omitempty" since:"6"`
+	// Predecessors are the identities of tables with files whose names it has taken: see Replaced.
+	Predecessors []int64 `json:"predecessors,omitempty" since:"8"`
+	// Succession is the last such event.
+	Succession Succession `json:"succession,omitzero" since:"8"`
+}
+
+// Succession is when a table took the name of one with files. Queries may have given it that one's rows, and no record of them.
+type Succession struct {
+	// Name is a FullName.
+	Name string `json:"name"`
+	// At is the last such moment at which the table may have lacked a record, in nanoseconds since 1970, or 0.
+	At int64 `json:"at,omitempty"`
+	// Since is a timestamp up to which it lacked none.
+	Since mvcc.Timestamp `json:"since,omitempty"`
+}
+
+// Replaced lists, in order, the identities of the tables whose names it has taken. The files that it has inherited from those count.
+func (l Lineage) Replaced() []int64 {
+	identities := slices.Clone(l.Predecessors)
+	for _, source := range l.Sources {
+		if source.Replaced {
+			identities = append(identities, source.TableIdentity())
+		}
+	}
+	slices.Sort(identities)
+	return slices.Compact(identities)
+}
+
+// After returns the lineage with a predecessor.
+func (l Lineage) After(identity int64) Lineage {
+	if !slices.Contains(l.Predecessors, identity) {
+		l.Predecessors = slices.Concat(l.Predecessors[max(0, len(l.Predecessors)+1-maxSources):], []int64{identity})
+	}
+	return l
 }
 
 // Identity tells the table from all others, in any cluster, and lasts through rewrites and restores.
@@ -175,6 +209,12 @@ func (l Lineage) Copying(sources []Source, keepsRows bool) Lineage {
 		}
 		next = append(slices.DeleteFunc(next, superseded), source)
 	}
-	l.Sources = next[max(0, len(next)-maxSources):]
+	next = next[max(0, len(next)-maxSources):]
+	for _, source := range l.Sources {
+		if source.Replaced && !slices.Contains(next, source) {
+			l = l.After(source.TableIdentity())
+		}
+	}
+	l.Sources = next
 	return l
 }

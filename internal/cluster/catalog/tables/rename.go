@@ -142,6 +142,7 @@ func (s Swap) MarkReplaced(tx *kv.Tx) {
 
 // Rename makes the moves in order, and stops at the first that is refused.
 func Rename(tx *kv.Tx, moves []Move) error {
+	var successions successions
 	for _, move := range moves {
 		if IsView(tx, move.From) {
 			if err := renameView(tx, move); err != nil {
@@ -155,7 +156,7 @@ func Rename(tx *kv.Tx, moves []Move) error {
 		}
 		final := old.Clone()
 		final.Rename(move.To.Database, move.To.Table)
-		old.Lineage = old.Lineage.Leaving(fullName(move.From), tx.Revision())
+		old.Lineage = successions.move(tx, old, move).Leaving(fullName(move.From), tx.Revision())
 		FreeName(tx, move.From)
 		if err := TakeName(tx, NextGeneration(tx, old, final)); err != nil {
 			return err

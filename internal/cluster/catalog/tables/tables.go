@@ -42,7 +42,7 @@ func CreateDatabase(tx *kv.Tx, db Database) error {
 func Create(tx *kv.Tx, t *schema.Table) (schema.TableID, error) {
 	t, err := New(tx, t)
 	if err == nil {
-		t.OldRows = 0
+		t.OldRows, t.Lineage = 0, takeVacancy(tx, order.NameOf(t)).succeed(t, order.NameOf(t))
 		err = TakeName(tx, t)
 	}
 	if err != nil {
@@ -151,6 +151,9 @@ func DropDatabase(tx *kv.Tx, database string) error {
 	tx.Delete(databaseKey(database))
 	StampSchema(tx)
 	dropViewsIn(tx, database)
+	for _, entry := range tx.Scan(vacancyPrefix + namesOf(database)) {
+		tx.Delete(entry.Key)
+	}
 	DropAll(tx, Resolve(tx, order.Name{Database: database}))
 	return nil
 }
