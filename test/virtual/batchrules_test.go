@@ -4,6 +4,7 @@ package virtual
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +15,48 @@ import (
 
 // A batch that has no record must keep the rules of one that has.
 
+// onBothPaths is withTicks, and also plays with every batch a job from the start.
+func onBothPaths(t *testing.T, play func(k *ticking)) {
+	withTicks(t, play)
+	t.Run("as jobs", func(t *testing.T) { withHooks(t, play) })
+}
+
+func TestImportsEndAlikeOnBothPaths(t *testing.T) {
+	onBothPaths(t, func(k *ticking) {
+		labelled, plain := k.batch("1,a,1", "label = 'l'"), k.batch("2,b,2", "")
+		k.WriteFile("bare/rows.csv", "5,e\n")
+		k.WriteFile("odd/rows.csv", "id,code,n,colour\n6,f,6,red\n")
+		const odd = "IMPORT INTO t FROM 's3://files/odd/rows.csv'"
+		for _, step := range []struct{ statement, failure string }{
+			{labelled, ""},
+			{labelled, ""},
+			{k.batch("9,z,9", "label = 'l'"), "label 'l' belongs to job"},
+			{plain, ""},
+			{plain, "1062|already loaded"},
+			{k.batch("9,a,9", ""), "1062"},
+			{k.batch("9,z,9 9,y,9", ""), "1062"},
+			{k.batch("9,z,nine", ""), "line 2"},
+			{k.batch("9,z,nine 3,c,3", "max_bad_rows = 1"), ""},
+			{k.batch("9,z,9", "expect_files = 2"), "expect_files"},
+			{k.batch("9,z,9", "dry_run"), ""},
+			{strings.Replace(k.batch("4,d,1 9,z,9", ""), " FROM", " SET n = n + 3 FROM", 1) + " WHERE id < 9", ""},
+			{"IMPORT INTO t (id, code) FROM 's3://files/bare/rows.csv' WITH header = false", ""},
+			{odd, "colour"},
+			{odd + " WITH ignore_unknown_columns", ""},
+			{"IMPORT INTO t FROM 's3://files/missing/rows.csv'", "missing/rows.csv"},
+			{k.batch("1,x,7", skipping), ""},
+			{k.batch("2,y,7", replacing), ""},
+		} {
+			if _, err := k.send(1, step.statement)(); step.failure == "" {
+				require.NoError(k, err, step.statement)
+			} else {
+				require.Regexp(k, step.failure, fmt.Sprint(err), step.statement)
+			}
+		}
+		require.Equal(k, "1,a,1 2,y,7 3,c,3 4,d,4 5,e 6,f,6", k.rows())
+	})
+}
+
 // sendHeld returns once a batch has listed its file, which it does not read until release.
 func (k *ticking) sendHeld(statement string) (_ outcome, release func()) {
 	release = testhook.Set("before-input")
@@ -21,7 +64,7 @@ func (k *ticking) sendHeld(statement string) (_ outcome, release func()) {
 }
 
 func TestABatchGoesByItsOwnNameBesideThoseOfItsFormerTable(t *testing.T) {
-	withTicks(t, func(k *ticking) {
+	onBothPaths(t, func(k *ticking) {
 		execute(k.T, k.db, "CREATE TABLE fresh LIKE t")
 		release := testhook.Set("before-contend")
 		first := k.send(0, k.batch("1,a,1", "replace_where = 'n = 1'"))
@@ -101,7 +144,7 @@ func TestABatchThatBecomesAJobKeepsItsColumns(t *testing.T) {
 }
 
 func TestABatchThatBecomesAJobKeepsItsListing(t *testing.T) {
-	withTicks(t, func(k *ticking) {
+	onBothPaths(t, func(k *ticking) {
 		batch, release := k.sendHeld(k.batch("1,a,1", ""))
 		k.WriteFile("b1/rows.csv", "id,code,n\n2,b,2\n")
 		release()

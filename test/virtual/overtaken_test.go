@@ -49,7 +49,7 @@ func TestALaterRemovalWaitsForABatchThatHasNoRecord(t *testing.T) {
 	for _, f := range followers {
 		for _, stall := range []time.Duration{5 * moment, 5 * time.Second} {
 			t.Run(fmt.Sprint(f.later, " ", stall), func(t *testing.T) {
-				withTicks(t, func(k *ticking) {
+				onBothPaths(t, func(k *ticking) {
 					earlier := k.send(1, k.slowBatch("1,a,5 3,c,6 11,y,5", f.options, stall))
 					later := k.follow(f.later)
 					k.succeeds(earlier)
@@ -74,7 +74,7 @@ func TestABatchOutlastsManyRemovalsFromAnotherTable(t *testing.T) {
 }
 
 func TestABatchOutlastsAnUploadThatRemovesNothing(t *testing.T) {
-	withTicks(t, func(k *ticking) {
+	onBothPaths(t, func(k *ticking) {
 		batch := k.send(1, k.slowBatch("1,a,1", "", 5*moment))
 		mysql.RegisterReaderHandler("sent", func() io.Reader { return strings.NewReader("id,code,n\n2,b,2\n") })
 		k.db.SetMaxOpenConns(1)
@@ -117,7 +117,7 @@ func TestABatchWaitsBehindAnEarlierStatementThatTakesItsTable(t *testing.T) {
 	for _, taker := range takers {
 		for _, delay := range []time.Duration{moment, 5 * time.Second} {
 			t.Run(fmt.Sprint(taker, " ", delay), func(t *testing.T) {
-				withTicks(t, func(k *ticking) {
+				onBothPaths(t, func(k *ticking) {
 					execute(k.T, k.db, "CREATE TABLE fresh LIKE t")
 					release := testhook.Set("before-contend")
 					first := k.send(0, k.batch("1,a,1", "replace_where = 'n = 1'"))
