@@ -24,8 +24,18 @@ type EnumCheck struct {
 	Context *sql.Context
 	// Origin, if set, returns the expression that MySQL may put in the place of a column or a subquery, or nil.
 	Origin func(sql.Expression) sql.Expression
+	// Passages, which Origin needs, are kept for the whole statement, since each level of a query may read a column many times.
+	Passages Passages
 	// holdsChoice is set inside a form whose operand is evaluated once, and is such a choice.
 	holdsChoice bool
+}
+
+// Passages has what is known of the choices behind columns.
+type Passages map[passage]bool
+
+type passage struct {
+	choice *call
+	chosen bool
 }
 
 // Value refuses an expression that takes a chosen ENUM for a number.
@@ -90,7 +100,16 @@ func (k EnumCheck) passesEnum(e sql.Expression, chosen bool) bool {
 			return false
 		}
 		origin := k.Origin(e)
-		return origin != nil && k.passesEnum(origin, chosen)
+		choice, isChoice := origin.(*call)
+		if !isChoice {
+			return origin != nil && k.passesEnum(origin, chosen)
+		}
+		passes, known := k.Passages[passage{choice, chosen}]
+		if !known {
+			passes = k.passesEnum(origin, chosen)
+			k.Passages[passage{choice, chosen}] = passes
+		}
+		return passes
 	case c.keepsLabel:
 	case c.hidden:
 		return k.passesEnum(c.args[0], chosen)

@@ -58,7 +58,8 @@ func NeedsTypeBlobs(text string, values []sqltypes.Value) bool {
 // TypeBlobs makes binary the ambiguous BLOBs whose bytes a statement counts, and reports whether there are any.
 // Its tree must be as it was parsed, and then suits only these values.
 func TypeBlobs(tree sqlparser.SQLNode, values []sqltypes.Value) (found bool, err error) {
-	b, all := followBlobs(tree, values, isAmbiguous), followBlobs(tree, values, spellsText)
+	known := map[flowKey]flow{}
+	b, all := followBlobs(tree, values, known, true), followBlobs(tree, values, known, false)
 	if sqltree.Contains(tree, b.isMisread) || sqltree.Contains(tree, all.becomesJSON) || sqltree.Contains(tree, all.isReadAsBytes) {
 		return false, errAmbiguousBlob
 	}
@@ -101,10 +102,29 @@ func refuseBytes(ctx *sql.Context, piece sql.Expression) (sql.Expression, error)
 
 // blobs follows some of the BLOBs through a statement.
 type blobs struct {
-	values  []sqltypes.Value
-	follows func(sqltypes.Value) bool
+	values        []sqltypes.Value
+	onlyAmbiguous bool
+	// known has the flows of calls, which each level above them asks for again. Whoever changes a value or a column clears it.
+	known map[flowKey]flow
 	// columns has the names that queries give them.
 	columns map[string]bool
+}
+
+func (b blobs) follows(value sqltypes.Value) bool {
+	return isAmbiguous(value) || !b.onlyAmbiguous && spellsText(value)
+}
+
+type flowKey struct {
+	call          sqlparser.Expr
+	onlyAmbiguous bool
+}
+
+func (b blobs) remembered(call sqlparser.Expr, follow func() flow) flow {
+	key := flowKey{call, b.onlyAmbiguous}
+	if _, isKnown := b.known[key]; !isKnown {
+		b.known[key] = follow()
+	}
+	return b.known[key]
 }
 
 // flow is the BLOBs that an expression may hand on.
@@ -120,8 +140,8 @@ func (f flow) isEmpty() bool { return len(f.plain) == 0 && !f.odd }
 func (f flow) oddly() flow   { return flow{odd: !f.isEmpty(), binary: f.binary} }
 
 // followBlobs repeats until a name has passed through all the queries that select it.
-func followBlobs(tree sqlparser.SQLNode, values []sqltypes.Value, follows func(sqltypes.Value) bool) blobs {
-	b := blobs{values: values, follows: follows, columns: map[string]bool{}}
+func followBlobs(tree sqlparser.SQLNode, values []sqltypes.Value, flows map[flowKey]flow, onlyAmbiguous bool) blobs {
+	b := blobs{values: values, onlyAmbiguous: onlyAmbiguous, known: flows, columns: map[string]bool{}}
 	for known := -1; known < len(b.columns); {
 		known = len(b.columns)
 		_ = sqltree.Walk(func(node sqlparser.SQLNode) (bool, error) { // the visitor returns no error
@@ -142,6 +162,7 @@ func followBlobs(tree sqlparser.SQLNode, values []sqltypes.Value, follows func(s
 			}
 			for _, name := range names {
 				b.columns[name.Lowered()] = true
+				clear(b.known)
 			}
 			return true, nil
 		}, tree)
@@ -164,9 +185,9 @@ func (b blobs) flowOfOne(tree sqlparser.Expr) flow {
 	case *sqlparser.TrimExpr:
 		return b.flowOf(e.Str)
 	case *sqlparser.FuncExpr:
-		return b.flowOfCall(e.Name.Lowered(), argumentsOf(e))
+		return b.remembered(e, func() flow { return b.flowOfCall(e.Name.Lowered(), argumentsOf(e)) })
 	case *sqlparser.CaseExpr:
-		return b.flowOfChoice(resultsOfCase(e))
+		return b.remembered(e, func() flow { return b.flowOfChoice(resultsOfCase(e)) })
 	case *sqlparser.ColName:
 		return flow{odd: b.columns[e.Name.Lowered()]}
 	case *sqlparser.Subquery:
@@ -299,6 +320,7 @@ func (b blobs) makeBinary(node sqlparser.SQLNode) bool {
 func (b blobs) retype(f flow) {
 	for _, at := range f.plain {
 		b.values[at] = sqltypes.MakeTrusted(sqltypes.VarBinary, b.values[at].Raw())
+		clear(b.known)
 	}
 }
 

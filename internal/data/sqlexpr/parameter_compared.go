@@ -30,6 +30,8 @@ type sent struct {
 	placeOf func(sql.Expression) (int, bool)
 	// origin, if set, is as in EnumCheck.
 	origin func(sql.Expression) sql.Expression
+	// noBlobs has the calls behind columns that hand on none, so that each is followed once.
+	noBlobs map[sql.Expression]bool
 }
 
 // WithParameters is for planning a prepared statement that has these values.
@@ -56,7 +58,7 @@ func WithOrigins(ctx *sql.Context, origin func(sql.Expression) sql.Expression) *
 	if !slices.ContainsFunc(s.values, func(v sqltypes.Value) bool { return v.Type() == sqltypes.Blob }) {
 		return ctx
 	}
-	s.origin = origin
+	s.origin, s.noBlobs = origin, map[sql.Expression]bool{}
 	return ctx.WithContext(context.WithValue(ctx.Context, sentKey{}, s))
 }
 
@@ -135,6 +137,10 @@ func (s sent) isBlob(e sql.Expression) bool {
 	sources, _ := typeSources(e)
 	if sources == nil && s.origin != nil {
 		origin := s.origin(e)
+		if isA[*call](origin) || isA[*arithmetic](origin) {
+			s.noBlobs[origin] = s.noBlobs[origin] || !s.isBlob(origin)
+			return !s.noBlobs[origin]
+		}
 		return origin != nil && s.isBlob(origin)
 	}
 	return slices.ContainsFunc(sources, s.isBlob)

@@ -52,7 +52,7 @@ func untypedLiteral(e sql.Expression, length int) sql.Expression {
 
 // TypeParameters gives the untyped parameters among some operands the kind of the others, if those are all numbers, all instants or all TIMEs.
 func TypeParameters(ctx *sql.Context, operands ...sql.Expression) []sql.Expression {
-	if !slices.ContainsFunc(operands, isUntyped) {
+	if describeAmong(ctx, operands); !slices.ContainsFunc(operands, isUntyped) {
 		return operands
 	}
 	var read func(*sql.Context, string) sql.Expression
@@ -81,7 +81,7 @@ func parametersAs(ctx *sql.Context, e sql.Expression, to sql.Type) sql.Expressio
 
 // typedAs is parametersAs, also for a bare parameter.
 func typedAs(ctx *sql.Context, e sql.Expression, to sql.Type) sql.Expression {
-	switch {
+	switch describeFor(ctx, e, to); {
 	case types.IsYear(to) && !isNumber(e.Type(ctx)) && choosesNull(e): // MySQL leaves it text, and '0' is 2000 where 0 is not
 		return e
 	case types.IsFloat(to):

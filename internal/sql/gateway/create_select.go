@@ -82,7 +82,8 @@ func (g *Gateway) tryCreateAndFill(ctx *sql.Context, stmt Statement, create *ddl
 	}
 	// Only the gateway numbers rows in their order, and from the table's option on.
 	_, numbered := def.Table.AutoIncrementColumn()
-	if job, err := g.admin.SelectJob(ctx, insert, stmt.Bindings); err == nil && !numbered && !stmt.cutsBlobs {
+	readsAlike := !stmt.cutsBlobs && (len(stmt.values) == 0 || ctx.WarningCount() == 0) // as in suitsWorkers, and the query has been planned
+	if job, err := g.admin.SelectJob(ctx, insert, stmt.Bindings); err == nil && !numbered && readsAlike {
 		if testhook.On("write-as-job") || job.HasRows(ctx, manyRows) {
 			job.Creates, job.Check = def.Table, filling.check
 			if heading, rows, err = g.runAsJob(ctx, stmt, job.Statement()); !fault.Is(err, fault.Unsupported) {

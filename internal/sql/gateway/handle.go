@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
+	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/sql/gateway/protocol"
 	"bulkhead/internal/sql/session"
 )
@@ -22,11 +23,24 @@ type handle struct {
 	cursor     *cursor // or nil
 }
 
-var placeholderField = &query.Field{Name: "?", Type: sqltypes.VarBinary, Charset: uint32(sql.Collation_binary)}
+// placeholderColumns describes as bytes each placeholder that has no type.
+func placeholderColumns(count int, typed sqlexpr.Placeholders) [][]byte {
+	describe := func(kind query.Type) []byte {
+		return protocol.Column(&query.Field{Name: "?", Type: kind, Charset: uint32(sql.Collation_binary)})
+	}
+	columns := slices.Repeat([][]byte{describe(sqltypes.VarBinary)}, count)
+	for i := range columns {
+		if t, found := typed[i]; found {
+			columns[i] = describe(t.Type())
+		}
+	}
+	return columns
+}
 
 func (c *connection) prepare(text string) error {
 	return c.withRoom(text, func(ctx *sql.Context) error {
-		statement, fields, err := c.gateway.prepare(ctx, text)
+		typed := sqlexpr.Placeholders{}
+		statement, fields, err := c.gateway.prepare(typed.Describing(ctx), text)
 		if err != nil {
 			return err
 		}
@@ -38,7 +52,7 @@ func (c *connection) prepare(text string) error {
 		}
 		c.handles[c.lastHandle] = &handle{statement: statement, parameters: protocol.Parameters{Count: statement.Parameters}}
 		c.send(protocol.Prepared(c.lastHandle, len(fields), statement.Parameters))
-		c.sendColumns(slices.Repeat([][]byte{protocol.Column(placeholderField)}, statement.Parameters), 0)
+		c.sendColumns(placeholderColumns(statement.Parameters, typed), 0)
 		c.sendColumns(columnsOf(fields), 0)
 		return nil
 	})

@@ -141,11 +141,16 @@ func (g *Gateway) planUnbound(ctx *sql.Context, stmt Statement) (node sql.Node, 
 		return nil, err
 	} else if stmt.Parsed, err = g.admin.ForView(ctx, stmt.Parsed); err != nil {
 		return nil, err
-	} else if planner.Plans(stmt.Parsed) {
+	} else if planner.Plans(stmt.Parsed) || insertsSums(stmt.Parsed) {
 		return g.planner.Plan(ctx, stmt.Parsed, nil)
 	}
 	node, _, err = planbuilder.New(ctx, g.engine.Analyzer.Catalog, nil).BindOnly(stmt.Parsed, stmt.Text, nil)
 	return node, err
+}
+
+// insertsSums reports whether an INSERT has arithmetic, whose placeholders only the planner describes.
+func insertsSums(stmt sqlparser.Statement) bool {
+	return isA[*sqlparser.Insert](stmt) && sqltree.Contains(stmt, func(node sqlparser.SQLNode) bool { return isA[*sqlparser.BinaryExpr](node) })
 }
 
 // countPlaceholders refuses those that the parser would misnumber: it starts again from 1 in each /*! comment.

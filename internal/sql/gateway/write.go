@@ -79,9 +79,7 @@ func (g *Gateway) workersJobOf(ctx *sql.Context, stmt Statement) (_ workersJob, 
 // write runs a statement that writesSelection.
 func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (_ sql.Schema, _ sql.RowIter, err error) {
 	if stmt.changesRows() && session.SafeUpdates(ctx) { // the planner enforces it, and sees nothing of a workers' job
-		planned := stmt
-		planned.onlyPlans = true
-		if _, _, err := g.repeat(ctx, planned, session.Writes, deadline); err != nil {
+		if err := g.planOnly(ctx, stmt); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -238,7 +236,9 @@ func (g *Gateway) unlessStarving(ctx context.Context, job workersJob) func(error
 
 // asJob leaves a write to the workers, and diverts it if job is nil or they cannot run it, or lose.
 func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.Schema, sql.RowIter, error) {
-	if job == nil {
+	if suits, err := g.suitsWorkers(ctx, stmt, job); err != nil {
+		return nil, nil, err
+	} else if !suits {
 		return g.divert(ctx, stmt, ddl.Definition{})
 	}
 	heading, rows, err := g.runAsJob(ctx, stmt, job.Statement())
@@ -248,6 +248,23 @@ func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.S
 		return heading, rows, err
 	}
 	return g.divert(ctx, stmt, ddl.Definition{})
+}
+
+// suitsWorkers reports whether they would read a statement as the planner does. They get its parameters as constants.
+// Wherever the planner tells the two apart, it warns or fails.
+func (g *Gateway) suitsWorkers(ctx *sql.Context, stmt Statement, job workersJob) (bool, error) {
+	if job == nil || len(stmt.values) == 0 {
+		return job != nil, nil
+	}
+	err := g.planOnly(ctx, stmt)
+	return ctx.WarningCount() == 0, err
+}
+
+// planOnly fails as a write would before it reads a row.
+func (g *Gateway) planOnly(ctx *sql.Context, stmt Statement) error {
+	stmt.onlyPlans = true
+	_, _, err := g.repeat(ctx, stmt, session.Writes, time.Now().Add(session.RetryWait(ctx)))
+	return err
 }
 
 // hasFailed reports whether a transaction or a job has surely failed, and its client still waits.

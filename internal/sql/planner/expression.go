@@ -126,7 +126,7 @@ func (b *binder) finish(owner *block, raw sql.Expression) sql.Expression {
 
 // enums looks for chosen ENUMs through the aliases, derived tables and subqueries that MySQL may not keep in temporary tables.
 func (b *binder) enums() sqlexpr.EnumCheck {
-	return sqlexpr.EnumCheck{Context: b.ctx, Origin: func(e sql.Expression) sql.Expression {
+	return sqlexpr.EnumCheck{Context: b.ctx, Passages: b.passages, Origin: func(e sql.Expression) sql.Expression {
 		if subquery, ok := e.(*executor.Subquery); ok && subquery.Result != nil {
 			return b.subqueries[subquery.Query].outputs[subquery.Column].value
 		}

@@ -68,6 +68,7 @@ func (p Planner) Plan(ctx *sql.Context, stmt ast.Statement, parameters map[strin
 
 func (p Planner) newBinder(ctx *sql.Context, stmt ast.Statement, parameters map[string]ast.Expr) *binder {
 	b := &binder{Planner: p, ctx: ctx, tree: stmt, width: new(int), unwritten: new(int), builder: planbuilder.New(ctx, p.Engine.Analyzer.Catalog, nil)}
+	b.passages = sqlexpr.Passages{}
 	if len(parameters) > 0 {
 		// The engine asks this for each value, and would panic if the account has been dropped.
 		fail(p.Engine.Analyzer.Catalog.AuthHandler.HandleAuth(ctx, nil, ast.AuthInformation{AuthType: ast.AuthType_IGNORE}))
@@ -111,6 +112,7 @@ type binder struct {
 	subqueries map[*executor.Query]*query
 	// parameters are the constants that the placeholders have become, with their places.
 	parameters map[sql.Expression]int
+	passages   sqlexpr.Passages
 	// reading is the view whose query is being bound, and defining the one that the statement makes. Either may be nil.
 	reading  *reading
 	defining *defining

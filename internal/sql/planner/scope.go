@@ -12,6 +12,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/sql/executor"
 )
 
@@ -26,6 +27,8 @@ type column struct {
 	choices []sql.Expression
 	// declared is its type for clients, once that has been asked for.
 	declared *sqlexpr.Declared
+	// depth counts the operators behind it, through all the queries that hand it on. It is 0 until it is read.
+	depth int
 	// isHex is set if origin is a hexadecimal constant that MySQL puts in the column's place, where it may count as a number.
 	isHex bool
 	// scale is the digits of a second in a TIME, which its type does not tell.
@@ -67,6 +70,11 @@ func (b *binder) giveSlot(c *column) {
 
 // field returns the expression that reads a column, and gives the column a slot.
 func (b *binder) field(c *column) sql.Expression {
+	if c.depth == 0 {
+		if c.depth = 1 + b.depthOf(append(slices.Clip(c.choices), c.origin)...); c.depth > deepestColumn {
+			fail(sqltext.ErrTooDeep)
+		}
+	}
 	if c.stands != nil {
 		b.countColumns(nodesOf(c.stands)) // for another copy, which no text accounts for
 		for _, slot := range executor.Slots(c.stands) {
@@ -87,6 +95,27 @@ func (b *binder) field(c *column) sql.Expression {
 		return sqlexpr.Like(b.ctx, c.getField(), c.origin)
 	}
 	return sqlexpr.WithShownPlaces(sqlexpr.WithScale(c.getField(), c.scale), c.places)
+}
+
+// deepestColumn bounds every walk that follows a column to its origins. It leaves room for the conversions that the
+// deepest expression gets.
+const deepestColumn = 4 * sqltext.DeepestTree
+
+func (b *binder) depthOf(expressions ...sql.Expression) (deepest int) {
+	for _, e := range expressions {
+		switch e := e.(type) {
+		case nil:
+		case *expression.GetField:
+			deepest = max(deepest, b.columns[e.Index()].depth)
+		case *executor.Subquery:
+			if e.Result != nil {
+				deepest = max(deepest, 1+b.depthOf(b.subqueries[e.Query].outputs[e.Column].value))
+			}
+		default:
+			deepest = max(deepest, 1+b.depthOf(e.Children()...))
+		}
+	}
+	return deepest
 }
 
 func (c *column) getField() sql.Expression {
