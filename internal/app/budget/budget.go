@@ -2,6 +2,7 @@
 package budget
 
 import (
+	"context"
 	"runtime"
 	"runtime/debug"
 
@@ -18,6 +19,8 @@ const (
 	Min = 200 << 20
 	// program is about what the binary's own pages take, outside Go's limit.
 	program = 64 << 20
+	// A node below roomy gives those back once they pass shedProgramAt. A larger one's spare twentieth holds them all.
+	shedProgramAt, roomy = 48 << 20, 1 << 30
 	// ballastShare is large enough that a small node loses next to nothing.
 	ballastShare = 64
 	// statementShare is about how many times its length an INSERT of short values takes to parse and run.
@@ -68,7 +71,11 @@ func (b Budget) Apply() (release func()) {
 	// second, for nothing. Ballast starts the doubling higher. It is never touched, and so takes no pages.
 	ballast := untouched(b.Runtime / ballastShare)
 	preferHugePages(b.hugePageBytes()) // after the ballast, which Go would clear if it came from freed memory
-	return func() { runtime.KeepAlive(ballast) }
+	ctx, stop := context.WithCancel(context.Background())
+	if b.Total < roomy {
+		holdProgram(ctx, shedProgramAt)
+	}
+	return func() { stop(); runtime.KeepAlive(ballast) }
 }
 
 // Default is the memory of each of the nodes that share this machine or

@@ -85,6 +85,15 @@ func shorten(cause string, most int) string {
 	return strings.ToValidUTF8(cause[:most/2]+" ... "+cause[len(cause)-most/2:], "")
 }
 
+// Brief returns the result with only the bad rows that every task lists, and the rest counted.
+func (r *Result) Brief() Result {
+	brief := *r
+	if more := len(r.BadRows) - usuallyListed; more > 0 {
+		brief.BadRows, brief.Unlisted = slices.Clone(r.BadRows[:usuallyListed]), r.Unlisted+more
+	}
+	return brief
+}
+
 // BadRowCount includes those that are not listed.
 func (r *Result) BadRowCount() int { return len(r.BadRows) + r.Unlisted }
 

@@ -57,14 +57,14 @@ func (l *Load) SaveBadRows(ctx context.Context, places []plan.Place, duplicates 
 	if len(places)+len(duplicates) == 0 {
 		return nil
 	}
-	rows := make([]catalog.BadRow, len(places))
+	rows := make([]catalog.BadRow, len(places), len(places)+len(duplicates))
 	for i, place := range places {
 		rows[i] = catalog.BadRow{File: place.File, Line: place.Line, Column: place.Column, Cause: place.Cause, Text: place.Text}
 		if place.Stored {
 			rows[i].Redacted = "the cause needs the SELECT privilege to be shown"
 		}
 	}
-	return l.Catalog.SaveBadRows(ctx, l.Job.Hold(), slices.Concat(rows, duplicates))
+	return l.Catalog.SaveBadRows(ctx, l.Job.Hold(), append(rows, duplicates...))
 }
 
 // listSome spells the first few, which is all that fits in an error.

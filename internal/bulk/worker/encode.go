@@ -100,7 +100,7 @@ func (s *session) shuffle(ctx context.Context, req EncodeRequest, run func(*task
 	result.Bytes, result.Shards = out.Seal(result.Output()), out.Shards()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.finished[result.Output()] = result
+	s.finished[result.Output()] = result.Brief() // a coordinator that takes over has it run again, if it needs the list
 	return result, nil
 }
 

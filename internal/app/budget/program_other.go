@@ -1,0 +1,7 @@
+//go:build !linux
+
+package budget
+
+import "context"
+
+func holdProgram(context.Context, int64) {}
