@@ -57,26 +57,42 @@ func TestACorrectionInABusyNodesLineSparesALaterBatch(t *testing.T) {
 }
 
 func TestAWriteWhoseLineComesLateTakesNoRowOfTheMeantime(t *testing.T) {
-	for name, hooks := range map[string][]string{"transaction": nil, "job": {"delete-as-job"}} {
-		t.Run(name, func(t *testing.T) {
-			withHooks(t, func(k *ticking) {
-				k.load("1,a,5", "")
-				session, err := k.db.Conn(k.Context())
-				require.NoError(k, err)
-				k.Cut(k.Nodes[0], k.Meta)
-				deleted := make(chan error)
-				go func() {
-					_, err := session.ExecContext(k.Context(), "DELETE FROM t WHERE n = 5")
-					deleted <- err
-				}()
-				time.Sleep(moment)
-				later := k.send(1, k.batch("2,b,5", ""))
-				time.Sleep(time.Second)
-				k.Heal()
-				k.succeeds(later)
-				require.ErrorContains(k, <-deleted, "sent after")
-				require.Equal(k, "1,a,5 2,b,5", k.rows())
-			}, hooks...)
-		})
+	deletion := func(*ticking) string { return "DELETE FROM t WHERE n = 5" }
+	writes := map[string]struct {
+		statement func(*ticking) string
+		hooks     []string
+	}{
+		"transaction":   {statement: deletion},
+		"job":           {deletion, []string{"delete-as-job"}},
+		"replace_where": {statement: func(k *ticking) string { return k.batch("9,fix,5", "replace_where = 'n = 5'") }},
+		"on_duplicate":  {statement: func(k *ticking) string { return k.batch("2,fix,5", replacing) }},
+	}
+	faults := map[string]func(*ticking){
+		"cut":   func(k *ticking) { k.Cut(k.Nodes[0], k.Meta) },
+		"pause": func(k *ticking) { k.Pause(k.Nodes[0]) },
+	}
+	for name, write := range writes {
+		for faultName, fault := range faults {
+			t.Run(name+" "+faultName, func(t *testing.T) {
+				withHooks(t, func(k *ticking) {
+					k.load("1,a,5", "")
+					session, err := k.db.Conn(k.Context())
+					require.NoError(k, err)
+					fault(k)
+					written := make(chan error)
+					go func() {
+						_, err := session.ExecContext(k.Context(), write.statement(k))
+						written <- err
+					}()
+					time.Sleep(moment)
+					later := k.send(1, k.batch("2,b,5", ""))
+					time.Sleep(10 * time.Second)
+					k.Heal()
+					k.succeeds(later)
+					require.ErrorContains(k, <-written, "sent after")
+					require.Equal(k, "1,a,5 2,b,5", k.rows())
+				}, write.hooks...)
+			})
+		}
 	}
 }

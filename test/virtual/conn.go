@@ -28,6 +28,8 @@ type conn struct {
 	// inbox is on its way to this end, or has arrived.
 	inbox    []packet
 	deadline time.Time
+	// lastArrival is that of the last packet that was read.
+	lastArrival time.Time
 	// ended is what every call returns from now on.
 	ended error
 }
@@ -45,6 +47,13 @@ func newConn(owner *endpoint, addr *net.TCPAddr) *conn {
 
 func (c *conn) LocalAddr() net.Addr  { return c.addr }
 func (c *conn) RemoteAddr() net.Addr { return c.peer.addr }
+
+// Silence is for network.Silence.
+func (c *conn) Silence() time.Duration {
+	c.owner.mu.Lock()
+	defer c.owner.mu.Unlock()
+	return time.Since(c.lastArrival)
+}
 
 func (c *conn) Write(p []byte) (int, error) {
 	c.owner.mu.Lock()
@@ -173,7 +182,7 @@ func (c *conn) tryRead(p []byte) (n int, next time.Time, err error) {
 	case first.bytes == nil:
 		return 0, next, io.EOF
 	}
-	n = copy(p, first.bytes)
+	n, c.lastArrival = copy(p, first.bytes), first.arrives
 	first.bytes = first.bytes[n:]
 	if len(first.bytes) == 0 {
 		c.inbox = c.inbox[1:]

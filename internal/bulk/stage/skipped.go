@@ -91,4 +91,3 @@ func (c *Pipeline) eachHolder(ctx context.Context, table *codec.Table, keys [][]
 	}
 	return txn.EachStored(ctx, tx, rowKeys, visit)
 }
-

@@ -2,6 +2,9 @@ package catalog
 
 import (
 	"context"
+	"sort"
+	"sync"
+	"time"
 
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -9,13 +12,44 @@ import (
 	"bulkhead/internal/data/mvcc"
 )
 
-// KnownLine is that of the newest revision which this node has heard of. It asks nobody.
-func (c *Catalog) KnownLine() mvcc.Timestamp {
-	known := mvcc.At(c.mirror.state.Load().Revision, 0)
-	if s := c.latest.Load(); s != nil {
-		known = max(known, s.at)
+// A node remembers when it heard of the catalog's revisions, to within newsApart, for at least newsKept times that.
+const newsApart, newsKept = 100 * time.Millisecond, 1024
+
+// news is oldest first.
+type news struct {
+	mu    sync.Mutex
+	heard []heard
+}
+
+type heard struct {
+	revision int64
+	at       time.Time
+}
+
+func (n *news) note(revision int64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	last := len(n.heard) - 1
+	if last >= 0 && revision <= n.heard[last].revision {
+		return
 	}
-	return order.LineAt(known)
+	now := time.Now()
+	if last > 0 && now.Sub(n.heard[last-1].at) < newsApart {
+		n.heard = n.heard[:last]
+	}
+	n.heard = append(n.heard[max(0, len(n.heard)-2*newsKept):], heard{revision, now})
+}
+
+// LineKnownAt is that of a revision which this node had heard of by some time. It asks nobody.
+func (c *Catalog) LineKnownAt(at time.Time) mvcc.Timestamp {
+	n := &c.mirror.news
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var revision int64
+	if later := sort.Search(len(n.heard), func(i int) bool { return n.heard[i].at.After(at) }); later > 0 {
+		revision = n.heard[later-1].revision
+	}
+	return order.LineAt(mvcc.At(revision, 0))
 }
 
 // MayHaveImportSince is fence.MayHaveImportSince.

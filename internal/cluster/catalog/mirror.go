@@ -38,6 +38,8 @@ type mirror struct {
 	// lost is notified each time that no meta has answered the polls for as long as a call would wait.
 	lost *notify.Notifier
 
+	news news
+
 	applying sync.Mutex
 	// awaited has the channels of changeOf, by key. applying guards it.
 	awaited map[string]chan struct{}
@@ -103,6 +105,7 @@ func (m *mirror) apply(d kv.Delta) error {
 		return err
 	}
 	m.state.Store(state)
+	m.news.note(state.Revision)
 	for _, entry := range d.Entries {
 		m.announce(entry.Key)
 	}

@@ -90,6 +90,7 @@ func (c *Catalog) fetchStamps(requests []stampRequest) ([]stamp, error) {
 		stamps[i].lastLocked = at
 	}
 	c.latest.Store(&stamps[len(stamps)-1])
+	c.mirror.news.note(got.First.Revision())
 	return stamps, nil
 }
 

@@ -38,9 +38,8 @@ func (a *Admin) runImport(call *statement.Call, requests []importRequest) (_ []c
 			return nil, err
 		}
 	}
-	drawn := session.Of(call.Context).DrawnEarly()
-	if only := &parts[0]; drawn != 0 && len(parts) == 1 && only.Removes == nil && plan.Overwrites(only.Options) && !source.AreLocal(only.URLs) {
-		only.Number = order.NumberAt(drawn)
+	if err := keepArrival(call, parts); err != nil {
+		return nil, err
 	}
 	var sent []source.Object // one file may fill several tables
 	for i, part := range parts {
@@ -72,6 +71,21 @@ func (a *Admin) runImport(call *statement.Call, requests []importRequest) (_ []c
 		return jobs, err
 	}
 	return a.awaitImport(call, parts[0], jobs, func() bool { return false })
+}
+
+// keepArrival keeps an import that has been held up from overwriting the rows of later ones. Sent files have their place already.
+func keepArrival(call *statement.Call, parts []imports.Import) error {
+	for i, part := range parts {
+		if !plan.Overwrites(part.Options) || source.AreLocal(part.URLs) {
+			continue
+		}
+		if drawn := session.Of(call.Context).DrawnEarly(); drawn != 0 && len(parts) == 1 && part.Removes == nil {
+			parts[i].Number = order.NumberAt(drawn)
+		} else if err := session.CheckOnTime(call.Context, order.NameOf(part.Table)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // prepareImport checks the privileges, and reads the statement in its session.

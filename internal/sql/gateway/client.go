@@ -16,6 +16,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"bulkhead/internal/base/brief"
+	"bulkhead/internal/base/network"
 	"bulkhead/internal/sql/gateway/protocol"
 )
 
@@ -49,11 +50,13 @@ func (l clients) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
+		accepted := conn
 		conn = brief.Conn(conn)
 		_ = conn.SetDeadline(time.Now().Add(l.patience)) // fails only if it is closed, as the first read will tell
 		select {
 		case l.places <- struct{}{}:
 			c := &client{Conn: conn, tls: l.tls, from: bufio.NewReaderSize(conn, readBytes), to: conn, leave: sync.OnceFunc(func() { <-l.places })}
+			c.silence = func() time.Duration { return network.Silence(accepted) }
 			c.alive, c.left = context.WithCancelCause(context.Background())
 			return c, nil
 		default:
@@ -72,6 +75,8 @@ type client struct {
 	from  *bufio.Reader
 	to    io.Writer
 	leave func()
+	// silence is that of its socket.
+	silence func() time.Duration
 	// alive ends when the peer is seen to have left, or is killed.
 	alive context.Context
 	left  context.CancelCauseFunc

@@ -26,8 +26,6 @@ type removal struct {
 	sets sqlparser.AssignmentExprs
 	// job is nil if the statement has no condition that others can apply.
 	job workersJob
-	// spares is set while the place is that of an UPDATE for which no import waits.
-	spares bool
 }
 
 // mayFreeKeys needs the target.
@@ -68,21 +66,12 @@ func takePlace(ctx *sql.Context) error {
 	place := fence.Place{Kind: r.kind, Name: order.NameOf(r.target.Table)}
 	// As a transaction or a job from a query, an UPDATE spares any row that an import replaces meanwhile.
 	// But an import must not skip a row whose key it is about to free.
-	r.spares = !r.mayFreeKeys() && (r.job == nil || !r.job.HasRows(ctx, manyRows))
-	if r.spares {
+	if !r.mayFreeKeys() && (r.job == nil || !r.job.HasRows(ctx, manyRows)) {
 		place.Removes = schema.NoRow()
 	} else if r.job != nil {
 		place.Removes = r.job.Condition(session.Of(ctx).Line())
 	}
-	defer notePlace(ctx)
 	return unlessInterrupted(ctx, admin.PlaceOf(ctx).Take(ctx, place))
-}
-
-// notePlace tells the write's next tries of the place that it has taken, or that a job has given back.
-func notePlace(ctx *sql.Context) {
-	if r, found := ctx.Value(removalKey{}).(*removal); found && r.target.Table != nil && r.target.Ticket == 0 && !r.spares {
-		r.target.Ticket, r.target.Queued = admin.PlaceOf(ctx).Number(), order.NameOf(r.target.Table)
-	}
 }
 
 // lineOfFreed returns that of the running write if it may have freed a key, and otherwise 0.

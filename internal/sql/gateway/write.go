@@ -123,7 +123,6 @@ func (g *Gateway) preferJob(ctx *sql.Context, stmt Statement, job workersJob, is
 		trying = session.WaitingFor(ctx, bulk.TriedWait)
 	}
 	heading, rows, err := g.asJob(trying, stmt, job)
-	notePlace(ctx)
 	waited := fault.Is(err, fault.LockWait)
 	if !wasTurnedAway(ctx, err) || waited && isLarge() {
 		return heading, rows, err

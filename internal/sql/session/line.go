@@ -20,45 +20,81 @@ import (
 // That snapshot stands for the write's arrival. So one that must wait for its turn takes it first. If it still comes
 // late, nobody can tell whether the imports of the meantime were sent after the write, and it may not take their rows.
 
-// lateAfter is how long after its arrival a statement may get its line.
-const lateAfter = 500 * time.Millisecond
+// lateAfter is how long after its arrival a statement may get its place.
+const lateAfter = time.Second
 
-var errLateLine = fault.New(fault.Unavailable,
+var errLatePlace = fault.New(fault.Unavailable,
 	"the statement got its place late, and an import of its table may have been sent after it: it has changed nothing, so try again")
 
-// arrival is the zero value for a statement that no client has sent.
+// arrival is that of a client's statement.
 type arrival struct {
-	at time.Time
-	// known is the line of the newest catalog that the node had heard of by then.
-	known mvcc.Timestamp
+	// read is when the node read it, and is zero between statements. It may have lain in the socket of a node that stood still.
+	read    time.Time
+	silence func() time.Duration
+	// departed is when the client's last statement ended. One that was sent ahead of that counts from then.
+	departed time.Time
 }
 
 // firstSnapshot is the zero value until the running write has one.
 type firstSnapshot struct {
-	at     mvcc.Timestamp
-	view   *catalog.View
-	isLate bool
+	at   mvcc.Timestamp
+	view *catalog.View
+	// known is what knownIfLate gave then.
+	known mvcc.Timestamp
 }
 
-// Arrive comes before anything for which a statement may wait.
-func (s *Session) Arrive() {
-	s.arrival, s.first = arrival{time.Now(), s.catalog.KnownLine()}, firstSnapshot{}
+// Arrive comes before anything for which a client's statement may wait. It takes the network.Silence of the connection.
+func (s *Session) Arrive(silence func() time.Duration) {
+	s.arrival.read, s.arrival.silence = time.Now(), silence
+}
+
+// Depart must follow Arrive.
+func (s *Session) Depart() { s.arrival, s.first = arrival{departed: time.Now()}, firstSnapshot{} }
+
+// knownIfLate is 0 unless the statement arrived too long ago. It is then the line that the node knew of at that time.
+func (s *Session) knownIfLate() mvcc.Timestamp {
+	a := s.arrival
+	if a.read.IsZero() || time.Since(a.departed) <= lateAfter {
+		return 0
+	}
+	age := min(max(time.Since(a.read), a.silence()), time.Since(a.departed))
+	if age <= lateAfter {
+		return 0
+	}
+	return s.catalog.LineKnownAt(time.Now().Add(-age))
 }
 
 // DrawLineEarly is for a statement that is about to wait. If it fails, the line will be late.
 func (s *Session) DrawLineEarly(ctx context.Context) {
-	ctx, cancel := context.WithDeadline(ctx, s.arrival.at.Add(lateAfter))
+	ctx, cancel := context.WithTimeout(ctx, lateAfter)
 	defer cancel()
-	if at, view, err := s.catalog.Now(ctx); err == nil {
-		s.setFirst(at, view)
+	if at, view, err := s.catalog.Now(ctx); err == nil && s.knownIfLate() == 0 {
+		s.first = firstSnapshot{at: at, view: view}
 	}
 }
 
 // DrawnEarly returns the timestamp of an import that has had DrawLineEarly, or 0.
 func (s *Session) DrawnEarly() mvcc.Timestamp { return s.first.at }
 
+// CheckOnTime is for an import that overwrites rows of a table, and is about to take its place.
+func CheckOnTime(ctx *sql.Context, table catalog.Name) error {
+	return Of(ctx).checkNoImportSince(ctx, table, Of(ctx).knownIfLate())
+}
+
+// checkNoImportSince passes the line 0.
+func (s *Session) checkNoImportSince(ctx context.Context, table catalog.Name, known mvcc.Timestamp) error {
+	if known == 0 {
+		return nil
+	}
+	isPassed, err := s.catalog.MayHaveImportSince(ctx, table, known)
+	if isPassed {
+		return errLatePlace
+	}
+	return err
+}
+
 func (s *Session) setFirst(at mvcc.Timestamp, view *catalog.View) {
-	s.first = firstSnapshot{at, view, !s.arrival.at.IsZero() && time.Since(s.arrival.at) > lateAfter}
+	s.first = firstSnapshot{at, view, s.knownIfLate()}
 }
 
 // noteSnapshot passes over that of a blind try, which may be from before the statement was sent.
@@ -70,7 +106,7 @@ func (s *Session) noteSnapshot() {
 }
 
 // EndStatement follows a statement's last try.
-func (s *Session) EndStatement() { s.arrival, s.first = arrival{}, firstSnapshot{} }
+func (s *Session) EndStatement() { s.first = firstSnapshot{} }
 
 // Line returns that of the running write, or 0 if it has had no snapshot.
 func (s *Session) Line() mvcc.Timestamp {
@@ -82,8 +118,8 @@ func (s *Session) Line() mvcc.Timestamp {
 
 // SureLine is the line up to which imports are known to be earlier. It is Line, unless that came late.
 func (s *Session) SureLine() mvcc.Timestamp {
-	if s.first.isLate {
-		return min(s.arrival.known, s.Line())
+	if s.first.known != 0 {
+		return min(s.first.known, s.Line())
 	}
 	return s.Line()
 }
@@ -99,14 +135,7 @@ func DrawLine(ctx *sql.Context, table catalog.Name) (mvcc.Timestamp, error) {
 		s.setFirst(at, view)
 	}
 	testhook.Wait(ctx, "after-line")
-	if s.SureLine() == s.Line() {
-		return s.Line(), nil
-	}
-	isPassed, err := s.catalog.MayHaveImportSince(ctx, table, s.SureLine())
-	if err == nil && isPassed {
-		err = errLateLine
-	}
-	return s.Line(), err
+	return s.Line(), s.checkNoImportSince(ctx, table, s.first.known)
 }
 
 // AtLine returns a reader of the running write's first snapshot.

@@ -39,8 +39,9 @@
 //
 // # Corner cases of "the later import wins"
 //
-//   - A write that waits for a busy node takes its line first. If that comes over half a second after the statement, as
-//     while the metas are out of reach, the write is refused where it would take a row that was imported meanwhile.
+//   - A write that waits for a busy node takes its line first. If that comes over a second after the statement reached
+//     the machine, as while the node is paused or cut off, the write is refused where it would take a row that was
+//     imported meanwhile. A job or a correction is then refused if the table has had any import.
 //   - A DELETE's or UPDATE's subquery on the same table does not see a later import's row either, unless that has
 //     replaced a row that the table had when the statement was sent. Other tables are read as they are.
 //   - The later import waits if one of its keys belongs to a stored row that an earlier removal may take. For UNDO and

@@ -8,8 +8,6 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/changes"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/cluster/catalog/order"
-	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/sql/table"
 	"bulkhead/internal/storage/txn"
@@ -102,12 +100,7 @@ func (o Outgrown) With(ctx context.Context) context.Context {
 }
 
 // Target learns the table whose stored rows a write changes.
-type Target struct {
-	Table *schema.Table
-	// Ticket is set while the write has a place in the queue of the table named Queued, which imports wait behind.
-	Ticket mvcc.Timestamp
-	Queued order.Name
-}
+type Target struct{ Table *schema.Table }
 
 type targetKey struct{}
 
