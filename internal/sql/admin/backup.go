@@ -264,7 +264,7 @@ func (a *Admin) readDropBackups(t *tokens) ast.Statement {
 			return backup.Drop(call, place, before, dropLast, func() error { return a.decide(call, decided) })
 		}
 		if expression != "" {
-			before, err := a.evaluateTime(call, "BEFORE", expression, t.options)
+			before, err := a.evaluateInUTC(call, "BEFORE", expression, t.options)
 			if err != nil {
 				return nil, err
 			}
@@ -277,6 +277,16 @@ func (a *Admin) readDropBackups(t *tokens) ast.Statement {
 		}
 		return nil, fault.New(fault.BadInput, "BEFORE takes a time in UTC, such as '2027-01-01' or '2027-01-01 04:30:00', not %q", text)
 	})
+}
+
+// evaluateInUTC is evaluateTime as a session in that zone would, so that NOW() and a time from SHOW BACKUPS both mean what they say.
+func (a *Admin) evaluateInUTC(call *statement.Call, clause, expression string, options ast.ParserOptions) (_ time.Time, err error) {
+	ctx, own := call.Context, session.TimeZone(call.Context)
+	if err := ctx.SetSessionVariable(ctx, "time_zone", "+00:00"); err != nil {
+		return time.Time{}, err
+	}
+	defer func() { err = cmp.Or(err, ctx.SetSessionVariable(ctx, "time_zone", own)) }()
+	return a.evaluateTime(call, clause, expression, options)
 }
 
 // backupDrop is a DROP BACKUPS that has chosen its backups. To run it again later removes at least those.
