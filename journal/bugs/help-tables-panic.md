@@ -4,7 +4,7 @@
 
 **Showed:** `mysqldump --all-databases` stopped there.
 
-**Cause:** The engine gives one nil row for an empty help table.
+**Cause:** The engine gives one row with no values for an empty help table.
 
 **Fix:** The reader of the engine's tables passes over it.
 

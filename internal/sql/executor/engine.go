@@ -38,7 +38,7 @@ func (t *EngineTable) Run(ctx *sql.Context, frame sql.Row, emit func() error) er
 			return nil
 		} else if err != nil {
 			return err
-		} else if row == nil { // which is how the engine's help tables say that they are empty
+		} else if len(row) == 0 && len(t.Slots) > 0 { // which is how the engine's help tables say that they are empty
 			continue
 		}
 		place(frame, t.Slots, row)
