@@ -59,7 +59,7 @@ func TestAReusedNameIsInDoubtThroughAStagingTable(t *testing.T) {
 	stage(1, "")
 	c.run(publish)
 	stage(2, "")
-	c.refused(publish, "today.csv", "reused_names")
+	c.refused(publish, "a file of table staging", "reused_names")
 	c.run(publish + " WITH reused_names")
 	stage(3, "WITH reused_names")
 	c.run(publish)

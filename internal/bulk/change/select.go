@@ -75,7 +75,7 @@ func (w Selection) String() string {
 func (c *changing) runSelection(ctx context.Context) error {
 	p, err := c.ClaimForStatement(ctx, func(t *schema.Table, origin mvcc.Timestamp) (*plan.Plan, error) {
 		p, err := plan.Selection(c.Spec, t, origin)
-		p.RowOrigin = c.Catalog.Origins().Query(origin)
+		p.RowOrigin = c.Catalog.Origins().Query(origin, c.Spec.From.Overlaps(c.Job.Name()))
 		return p, err
 	})
 	if err != nil {

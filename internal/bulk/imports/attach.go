@@ -247,6 +247,9 @@ func (s *Service) attachToFormer(ctx context.Context, parts []Import) (jobs []ca
 			return nil, false
 		}
 		labelled := loaded.Labelled{Job: earlier, State: state, Sent: earlier.Created}
+		if _, recipe, misfit := parts[i].recipe(); misfit == nil {
+			labelled.Filters, _ = recipe.Filters() // with none it only vouches for less
+		}
 		if never, err := ledger.NeverLoaded(ctx, labelled, parts[i].Sent); err != nil || len(never) > 0 {
 			return nil, false
 		}

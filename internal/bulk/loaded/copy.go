@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"bulkhead/internal/bulk/lineup"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -20,15 +21,18 @@ type Brought struct {
 	Inserted schema.OriginRange
 }
 
+// overtaking is how many later ids may have been published before a correction reads its table: see Holding.LastMet.
+const overtaking = 1 << 12
+
 // leastConcerned returns the least last origin of a Load that may concern the rows of some.
 func leastConcerned(set schema.OriginSet, own schema.OriginSpace) schema.Origin {
 	if len(set) == 0 {
 		return math.MaxInt64
 	}
 	// A Load that is Mingled concerns the rows of earlier jobs. It also concerns those of INSERTs and of other clusters, which sort elsewhere.
-	_, firstIsOwn := own.JobOf(set[0].First)
+	first, firstIsOwn := own.JobOf(set[0].First)
 	if _, lastIsOwn := own.JobOf(set[len(set)-1].Last); firstIsOwn && lastIsOwn {
-		return set[0].First
+		return own.Import(first - min(first, overtaking))
 	}
 	return 0
 }
@@ -141,6 +145,14 @@ func (l Ledger) EnterCopy(ctx context.Context, a Attempt, in Copy) (verdict Verd
 		}
 		if len(origins) > 0 {
 			j.verdict.Doubts = append(j.verdict.Doubts, sameRows(j.from, origins))
+		}
+		// Releases before 0.7 did not always record that they had copied or restored one table into another.
+		if own := a.Into.OldOrigin(); own != 0 && !schema.IsDrawn(int64(own)) && !a.KeysNotice {
+			others := schema.Origins(schema.OriginRange{First: 0, Last: own - 1}, schema.OriginRange{First: own + 1, Last: schema.LeastDrawnIdentity - 1})
+			if origins.Overlaps(others) {
+				relation := lineup.Relation{Added: others, Stored: schema.Origins(schema.OriginRange{First: own, Last: own})}
+				j.verdict.Doubts = append(j.verdict.Doubts, Doubt{Relation: relation, Cause: unrecordedCopy, What: j.from})
+			}
 		}
 		verdict, err = j.conclude(ctx)
 		return err

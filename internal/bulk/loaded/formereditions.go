@@ -29,12 +29,25 @@ func byFormerPrefix(prefix string) Digest { return namelessDigest("former prefix
 // byRenewal says that the file which an old digest names has got today's marks.
 func byRenewal(former Digest) Digest { return namelessDigest("renewed "+string(former[:]), 0) }
 
-func prefixesOf(url string) iter.Seq[string] {
+// prefixesOf yields those of some URLs. An old job may have named a local file from any folder above it.
+func prefixesOf(urls ...string) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		for end := 0; end <= len(url) && yield(url[:end]); end++ {
+		for _, url := range urls {
+			for more := true; more; {
+				for end := range len(url) + 1 {
+					if !yield(url[:end]) {
+						return
+					}
+				}
+				name, isLocal := strings.CutPrefix(url, fileScheme)
+				_, name, more = strings.Cut(name, "/")
+				url, more = fileScheme+name, more && isLocal
+			}
 		}
 	}
 }
+
+const fileScheme = "file://"
 
 // eachPrefixOf makes marks of the patterns by which some jobs have read files.
 func (f formerLedger) eachPrefixOf(ctx context.Context, readers []formerMark, take func([]byte, []formerMark) error) error {
@@ -68,6 +81,9 @@ func (f formerLedger) eachPrefixOf(ctx context.Context, readers []formerMark, ta
 func prefixesReadBy(job fence.Job) (prefixes []string) {
 	urls := strings.Split(job.Source, ", ")
 	for _, url := range urls {
+		if name, isLocal := strings.CutPrefix(url, fileScheme); isLocal { // as a listing spells it
+			url = fileScheme + path.Clean(name)
+		}
 		wildcard := strings.IndexAny(url, "*?")
 		switch {
 		case !strings.Contains(url, "://"):
@@ -100,7 +116,8 @@ func (j *judge) appendNamed(named []namedFile, load Load) []namedFile {
 		return named
 	}
 	for i, file := range load.Files {
-		if file.Name != (Digest{}) && j.doubtsName(&load.Files[i]) {
+		// A key notices only the rows that still have it.
+		if file.Name != (Digest{}) && (j.doubtsName(&load.Files[i]) || j.KeysNotice && !j.ReusesNames && !file.Reused && !j.ResolvesDuplicates) {
 			named = append(named, namedFile{file.URL, load.Holding.Origins})
 		}
 	}
@@ -110,10 +127,21 @@ func (j *judge) appendNamed(named []namedFile, load Load) []namedFile {
 // doubtChanged is for those of them that no digest has shown to be loaded.
 func (j *judge) doubtChanged(ctx context.Context, files []namedFile) error {
 	files = slices.DeleteFunc(files, func(f namedFile) bool { return j.known[f.url] })
+	if len(files) > 0 && j.KeysNotice {
+		if moved, err := j.oldRowsHaveMoved(ctx); !moved || err != nil {
+			return err
+		}
+	}
+	// An old job with the statement's own URLs has read the same feed, even if those name only its manifests.
+	patterns := strings.Split(j.Job.Source, ", ")
 	places := map[string]int{}
 	var prefixes []string
-	for _, file := range files {
-		for prefix := range prefixesOf(file.url) {
+	for i, file := range files {
+		urls := []string{file.url}
+		if i == 0 {
+			urls = append(urls, patterns...)
+		}
+		for prefix := range prefixesOf(urls...) {
 			if _, found := places[prefix]; !found {
 				places[prefix], prefixes = len(prefixes), append(prefixes, prefix)
 			}
@@ -126,16 +154,34 @@ func (j *judge) doubtChanged(ctx context.Context, files []namedFile) error {
 	if renewed, err := j.hasRenewedAll(ctx); renewed || err != nil {
 		return err
 	}
+	marksUnder := func(urls ...string) (found []mark) {
+		for prefix := range prefixesOf(urls...) {
+			found = append(found, marks[places[prefix]]...)
+		}
+		return found
+	}
+	ofFeed := marksUnder(patterns...)
 	for _, file := range files {
-		for prefix := range prefixesOf(file.url) {
-			for _, m := range marks[places[prefix]] {
-				if isOfOldRows(m) && !m.Holding.Undone {
-					j.doubtRows(Holding{Origins: file.origins}, m.Holding, Doubt{Cause: formerName, What: file.url, Job: m.Holding.Since.Job})
-				}
+		what := file.url
+		if j.from != "" {
+			what = "a file of " + j.from
+		}
+		for _, m := range append(marksUnder(file.url), ofFeed...) {
+			if isOfOldRows(m) && !m.Holding.Undone && (!j.KeysNotice || m.Holding.Reading == 0) {
+				j.doubtRows(Holding{Origins: file.origins}, m.Holding, Doubt{Cause: formerName, What: what, Job: m.Holding.Since.Job})
 			}
 		}
 	}
 	return nil
+}
+
+// oldRowsHaveMoved reports whether an earlier release has noted that some got other keys: see Converter.Finish.
+func (j *judge) oldRowsHaveMoved(ctx context.Context) (bool, error) {
+	if j.Into.MayGenerateKey() {
+		return false, nil
+	}
+	marks, err := j.lookUp(ctx, 1, func(int) []Digest { return []Digest{byTable(j.Into)} })
+	return slices.ContainsFunc(marks[0], func(m mark) bool { return m.Holding.Reading != ownKeys }), err
 }
 
 // hasRenewedAll reports whether every old file that gave the table rows has today's marks.
@@ -206,10 +252,6 @@ func (j *judge) doubtFormerRepeats(ctx context.Context, removal mvcc.Timestamp, 
 }
 
 func (j *judge) doubtRows(own, held Holding, d Doubt) {
-	if j.SkipsLoaded && !j.ResolvesDuplicates { // deleted rows must not come back either
-		j.skipRefusal = cmp.Or(j.skipRefusal, &d)
-		return
-	}
 	d.Relation = lineup.Relation{Added: own.rows(), Stored: held.rows(), Keys: schema.KeySpan{Lo: []byte(held.Lo), Hi: []byte(held.Hi)}}
 	j.add(own, Holding{Lo: held.Lo, Hi: held.Hi}, d)
 }
@@ -242,7 +284,7 @@ func (l Ledger) Renew(ctx context.Context, state State, reads []Read) error {
 	if err != nil {
 		return unlessGone(err)
 	}
-	w := writer{Ledger: l, onlyMarks: true}
+	w := writer{Ledger: l}
 	return unlessGone(w.write(ctx, func(add func(stamp, Load) error) error {
 		for i, read := range reads {
 			file := read.file()

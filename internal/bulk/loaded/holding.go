@@ -30,6 +30,8 @@ type Holding struct {
 	Filter uint64
 	// Mingled is set if any older row may be one of the files' too: they were only marked, or some of their rows met stored ones.
 	Mingled bool
+	// LastMet, if above the job of Since, is the last job whose rows those may be. Ids are not in the order of publication.
+	LastMet uint64 `since:"8"`
 	// Partial is set if the table may never have had some of the rows, or has lost them other than by a DELETE.
 	Partial bool
 	// Undone is set if the job has been taken back. A later copy may have brought the same origins again.
@@ -43,7 +45,7 @@ type Holding struct {
 // rows returns the origins that the files' rows may have.
 func (h Holding) rows() schema.OriginSet {
 	if h.Mingled && !h.Undone {
-		return schema.Origins(append(h.Since.Space.Until(h.Since.Job, h.Since.At), h.Origins)...)
+		return schema.Origins(append(h.Since.Space.Until(max(h.Since.Job, h.LastMet), h.Since.At), h.Origins)...)
 	}
 	return schema.Origins(h.Origins)
 }
@@ -57,7 +59,7 @@ func (h Holding) covers(filters []uint64) bool {
 func (h Holding) join(later Holding) Holding {
 	joined := Holding{Origins: h.Origins.Union(later.Origins), Since: h.Since, Mingled: h.Mingled || later.Mingled, Partial: true}
 	if joined.Mingled {
-		joined.Since = later.Since
+		joined.Since, joined.LastMet = later.Since, max(h.LastMet, later.LastMet)
 	}
 	if h.Reading == later.Reading {
 		joined.Reading = h.Reading
@@ -66,6 +68,9 @@ func (h Holding) join(later Holding) Holding {
 }
 
 func (h *Holding) flags() []*bool { return []*bool{&h.Mingled, &h.Partial, &h.Undone} }
+
+// hasLastMet is the flag of a number that follows the others.
+const hasLastMet = 1 << 3
 
 // MarshalBinary gives varints, and then the two keys. Each file has several Holdings, so the numbers that mostly
 // follow from others are given as differences from those.
@@ -76,12 +81,18 @@ func (h Holding) MarshalBinary() (encoded []byte, _ error) {
 			flags |= 1 << bit
 		}
 	}
+	if h.LastMet != 0 {
+		flags |= hasLastMet
+	}
 	own := h.Since.Space.Import(h.Since.Job)
 	for _, n := range []uint64{
 		uint64(h.Since.Space), h.Since.Job, uint64(h.Since.At), uint64(h.Origins.First ^ own), uint64(h.Origins.Last - h.Origins.First),
 		h.Reading, h.Filter, uint64(h.HeirOf), flags, uint64(len(h.Lo)),
 	} {
 		encoded = binary.AppendUvarint(encoded, n)
+	}
+	if h.LastMet != 0 {
+		encoded = binary.AppendUvarint(encoded, h.LastMet)
 	}
 	return append(append(encoded, h.Lo...), h.Hi...), nil
 }
@@ -99,7 +110,10 @@ func (h *Holding) UnmarshalBinary(encoded []byte) error {
 	h.Origins.Last = h.Origins.First + schema.Origin(next())
 	h.Reading, h.Filter, h.HeirOf = next(), next(), int64(next())
 	flags, loLength := next(), next()
-	if !isWhole || loLength > uint64(len(encoded)) || flags>>len(h.flags()) != 0 {
+	if h.LastMet = 0; flags&hasLastMet != 0 {
+		h.LastMet = next()
+	}
+	if !isWhole || loLength > uint64(len(encoded)) || flags >= 2*hasLastMet {
 		return fault.New(fault.Corrupt, "a record of loaded files is malformed")
 	}
 	for bit, flag := range h.flags() {

@@ -13,7 +13,7 @@ func TestAHoldingIsStoredWhole(t *testing.T) {
 	for _, h := range []Holding{
 		{},
 		{Since: Moment{Space: space, Job: 7, At: 99}, Origins: space.Import(7).WithFiles(), Reading: 1 << 63, Partial: true},
-		{Since: Moment{Job: 3}, Origins: schema.Inserted(), Filter: 5, HeirOf: 1 << 52, Mingled: true, Undone: true, Lo: "\x00a", Hi: "\xff"},
+		{Since: Moment{Job: 3}, Origins: schema.Inserted(), Filter: 5, HeirOf: 1 << 52, Mingled: true, LastMet: 9, Undone: true, Lo: "\x00a", Hi: "\xff"},
 	} {
 		encoded, err := h.MarshalBinary()
 		require.NoError(t, err)

@@ -24,6 +24,7 @@ const (
 	queriedSince
 	reusedName
 	formerName
+	unrecordedCopy
 	// predecessors has its whole message in What.
 	predecessors
 )
@@ -42,7 +43,7 @@ func (v Verdict) Refuse(clash lineup.Clash, t *schema.Table, space schema.Origin
 	}
 	refusal := v.explain(d, t)
 	if clash.Key != "" {
-		refusal += ". One such row now has the primary key " + clash.Key
+		return fault.AboutStored(fault.New(fault.BadInput, "%s. One such row now has the primary key %s", refusal, clash.Key))
 	}
 	return fault.New(fault.BadInput, "%s", refusal)
 }
@@ -79,6 +80,9 @@ func (v Verdict) explain(d Doubt, t *schema.Table) string {
 	case formerName:
 		return fmt.Sprintf("job %d loaded files into %s before 0.8.0, and its record cannot tell whether %s is one of them that has grown or changed: %s",
 			d.Job, t.Name, d.What, ifReused)
+	case unrecordedCopy:
+		return fmt.Sprintf("table %s and %s both have rows from before 0.7.0, which may be the same, and no key would notice: "+
+			"copy with replace_where, or add the option reload if they are others", t.Name, d.What)
 	case predecessors:
 		return d.What
 	case queriedSince:

@@ -15,6 +15,8 @@ type attempt struct {
 	Mingled Moment `cbor:"2,keyasint,omitzero"`
 	// ReliedAt, if it left the stored rows in place of its own, is the version at which it saw them.
 	ReliedAt mvcc.Timestamp `cbor:"3,keyasint,omitempty"`
+	// LastMet is as in a Holding.
+	LastMet uint64 `cbor:"4,keyasint,omitempty" since:"8"`
 }
 
 type jobState struct {
@@ -264,7 +266,7 @@ func (r *reader) resolve(by stamp, h Holding) (_ Holding, counts bool) {
 	}
 	job, lost := r.jobs[by.Job], r.tx.View().Losses.LostJob(r.id, by.Job)
 	if job.Mingled != (Moment{}) && h.Origins != (schema.OriginRange{}) && !h.Origins.First.IsInserted() {
-		h.Mingled, h.Since = true, job.Mingled
+		h.Mingled, h.Since, h.LastMet = true, job.Mingled, max(h.LastMet, job.LastMet)
 	}
 	h.Partial = h.Partial || lost
 	for _, u := range r.state.undos {

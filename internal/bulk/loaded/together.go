@@ -39,12 +39,14 @@ type Entrant struct {
 	// MetAt, unless 0, is when rows of its input met stored ones. Relied is as in NoteMingled.
 	MetAt  mvcc.Timestamp `cbor:",omitempty"`
 	Relied bool           `cbor:",omitempty"`
+	// LastMet is the last job whose rows they have met.
+	LastMet uint64 `cbor:",omitempty"`
 }
 
 // NewEntrant takes what EnterFiles would.
 func NewEntrant(a Attempt, in Files) Entrant {
 	reads := slices.Collect(in.Reads)
-	a.Job, a.Into = catalog.Job{ID: a.Job.ID, Epoch: a.Job.Epoch, Confirms: a.Job.Confirms}, nil
+	a.Job, a.Into = catalog.Job{ID: a.Job.ID, Epoch: a.Job.Epoch, Confirms: a.Job.Confirms, Source: a.Job.Source}, nil
 	return Entrant{Attempt: a, Files: in, Reads: reads}
 }
 
@@ -54,7 +56,7 @@ func (e Entrant) InPlace(tick catalog.Job, id uint64) Entrant {
 	for former, count := range e.Files.Rows {
 		rows[former-e.Files.Origin+origin] = count
 	}
-	e.Attempt.Job = catalog.Job{ID: id, Epoch: ofTick | tick.ID}
+	e.Attempt.Job = catalog.Job{ID: id, Epoch: ofTick | tick.ID, Source: e.Attempt.Job.Source}
 	e.Files.Since.Job, e.Files.Origin, e.Files.Rows = id, origin, rows
 	return e
 }
@@ -63,6 +65,9 @@ func (e Entrant) record() attempt {
 	own := attempt{Epoch: e.Attempt.Job.Epoch}
 	if e.MetAt != 0 {
 		own.Mingled = Moment{Space: e.Files.Since.Space, Job: e.Attempt.Job.ID, At: e.MetAt}
+	}
+	if e.LastMet > e.Attempt.Job.ID {
+		own.LastMet = e.LastMet
 	}
 	if e.Relied {
 		own.ReliedAt = e.MetAt

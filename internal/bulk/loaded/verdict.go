@@ -1,7 +1,6 @@
 package loaded
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -20,7 +19,8 @@ import (
 //   - if they share one otherwise, the job may not add rows of the one while the table keeps rows of the other;
 //   - any other rows have nothing to do with each other.
 //
-// Where a table generates its keys, a query may have stored a file's rows again, so its rows count as that file's.
+// A query may have stored a file's rows again under other keys. So its rows count as that file's, if it has read their own
+// table, or if that generates its keys.
 
 // Verdict is what a ledger has against a job's input.
 type Verdict struct {
@@ -191,10 +191,11 @@ func (j *judge) doubt(p probe, m mark) {
 	}
 	d := Doubt{Cause: j.causeOf(p, m), What: p.file.URL, Job: held.Since.Job, Exact: !held.Mingled}
 	switch {
-	case d.Cause == reusedName:
-		d.What = cmp.Or(d.What, "a file of "+j.from)
+	case j.from != "" && d.Cause == reusedName: // another account may have loaded it, whose URLs are its own
+		d.What = "a file of " + j.from
 	case j.from != "":
 		d.What = j.from
+	case d.Cause == reusedName:
 	case !p.file.isLake:
 		j.known[d.What] = true
 	}
@@ -217,8 +218,13 @@ func (j *judge) doubt(p probe, m mark) {
 	if isRekeyed || isApart || own.Origins != held.Origins || own.Origins.First != own.Origins.Last && own.Since != held.Since {
 		j.add(own, Holding{Lo: held.Lo, Hi: held.Hi, Mingled: held.Mingled}, d)
 	}
-	if j.undone == 0 && j.Into.MayGenerateKey() && !held.Undone && (j.from == "" || held.Filter == 0) {
-		d.Relation = lineup.Relation{Added: own.rows(), Stored: held.Since.Space.QueriesSince(held.Since.At)}
+	if j.undone == 0 && !held.Undone && (j.from == "" || held.Filter == 0) {
+		d.Relation = lineup.Relation{Added: own.rows(), Stored: held.Since.Space.RepeatsSince(held.Since.At)}
+		if j.Into.MayGenerateKey() {
+			d.Relation.Stored = held.Since.Space.QueriesSince(held.Since.At)
+		} else if j.ResolvesDuplicates { // one row made from another must not stop a standing upsert
+			return
+		}
 		if d.Exact = false; j.from == "" && d.Cause != reusedName {
 			d.Cause = queriedSince
 		}

@@ -25,7 +25,7 @@ type writer struct {
 	job catalog.Job
 	// dry has it only look.
 	dry bool
-	// onlyMarks leaves out the records of the Loads, so that no copy or backup takes them.
+	// onlyMarks leaves out the records of the Loads. It is for marks that only save the reading of a file.
 	onlyMarks bool
 	// seeksFormer has it look for the digests that are not marked, which costs a read.
 	seeksFormer bool
@@ -268,7 +268,7 @@ func (r *reader) saysAll(stored, added mark) bool {
 		added.Holding.HeirOf = 0
 	}
 	if !stored.Holding.Mingled && !added.Holding.Mingled { // only its job made it so
-		holding.Mingled, holding.Since = false, stored.Holding.Since
+		holding.Mingled, holding.Since, holding.LastMet = false, stored.Holding.Since, 0
 	}
 	stored.By, stored.Holding = added.By, holding
 	return counts && stored.equals(added)
@@ -337,8 +337,15 @@ func (r *reader) putAttempt(job catalog.Job, stored, own attempt) error {
 // NoteMingled is for a job that has entered its files, and whose rows have then met stored ones. Relied says that it
 // kept some of those in place of its own, so that an undo of an earlier job may take a part of its files.
 func (l Ledger) NoteMingled(ctx context.Context, job catalog.Job, relied bool) error {
+	last, err := l.Catalog.LastJobID(ctx)
+	if err != nil {
+		return err
+	}
 	return l.update(ctx, func(r *reader) error {
 		own := attempt{Mingled: Moment{Space: l.Catalog.Origins(), Job: job.ID, At: r.tx.ReadAt()}}
+		if last > job.ID {
+			own.LastMet = last
+		}
 		if relied {
 			own.ReliedAt = job.Version
 		}

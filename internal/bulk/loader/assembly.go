@@ -45,11 +45,8 @@ func (t *tick) assemble(removals []order.Removal) *assembly {
 		case slices.ContainsFunc(removals, func(r order.Removal) bool { return !slices.Contains(met.Removals, r.Ticket) }):
 			m.sendAway(stale)
 			return false
-		case !m.isJob() && met.LastJob > s.id: // the ledger goes by ids to tell which rows an import may have met
-			m.isUrgent = true
-			return false
 		default:
-			s.files.MetAt, s.files.Relied = m.Routed.Read.At, met.HasSkips
+			s.files.MetAt, s.files.Relied, s.files.LastMet = m.Routed.Read.At, met.HasSkips, met.LastJob
 			s.read, a.reads = len(a.reads), append(a.reads, m.Routed.Read)
 		}
 		if a.shares = append(a.shares, s); !m.isJob() {

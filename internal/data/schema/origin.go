@@ -16,15 +16,19 @@ import (
 //	up to 2^61     an OriginSpace + job id × 2^21 + the number of a file, or 0 for the whole job
 //	from 2^61      2^61 + an OriginSpace + the timestamp of a transaction that lists the rows
 //	from 2^62      2^62 + the same, for one that gets them from a query
+//	from 3 × 2^61  3 × 2^61 + the same, if that query reads their own table
 type Origin int64
 
 const (
 	lastOldOrigin Origin = 1 << 54
 	firstInsert   Origin = 1 << 61
 	firstQuery    Origin = 1 << 62
+	firstRepeat   Origin = 3 << 61
 
 	// reach is how far from a space an origin may lie, before it is taken for another cluster's.
 	reach = 1 << 55
+	// jobsAhead is how many later jobs Until leaves out. Another cluster's origins are the likelier to lie among theirs, the more they are.
+	jobsAhead = 1 << 26
 
 	fileBits = 21
 	// MaxOriginFiles is the highest number of a job's file.
@@ -50,19 +54,30 @@ func (s OriginSpace) JobOf(o Origin) (job uint64, isOwn bool) {
 // Insert returns the origin of the rows that a transaction inserts by VALUES or LOAD DATA.
 func (s OriginSpace) Insert(at mvcc.Timestamp) Origin { return firstInsert + Origin(s) + Origin(at) }
 
-// Query returns the origin of the rows that it inserts from a query.
-func (s OriginSpace) Query(at mvcc.Timestamp) Origin { return firstQuery + Origin(s) + Origin(at) }
+// Query returns the origin of the rows that it inserts from a query. One that reads their own table may repeat any row there.
+func (s OriginSpace) Query(at mvcc.Timestamp, repeats bool) Origin {
+	if repeats {
+		return firstRepeat + Origin(s) + Origin(at)
+	}
+	return firstQuery + Origin(s) + Origin(at)
+}
 
 // QueriesSince returns the origins of queries, but for those of this cluster that are older than a timestamp.
 func (s OriginSpace) QueriesSince(at mvcc.Timestamp) OriginSet {
-	return Origins(OriginRange{firstQuery, s.Query(0) - 1}, OriginRange{s.Query(at), math.MaxInt64})
+	return Origins(append(s.RepeatsSince(at), OriginRange{firstQuery, s.Query(0, false) - 1}, OriginRange{s.Query(at, false), firstRepeat - 1})...)
+}
+
+// RepeatsSince is QueriesSince for those that have read their own tables.
+func (s OriginSpace) RepeatsSince(at mvcc.Timestamp) OriginSet {
+	return Origins(OriginRange{firstRepeat, s.Query(0, true) - 1}, OriginRange{s.Query(at, true), math.MaxInt64})
 }
 
 // Until returns all origins but those of this cluster's jobs after one, and of its transactions after a timestamp.
 func (s OriginSpace) Until(job uint64, at mvcc.Timestamp) OriginSet {
 	return Origins(
-		OriginRange{1, s.Import(job).WithFiles().Last}, OriginRange{s.Import(0) + reach, s.Insert(at)},
-		OriginRange{s.Insert(reach), s.Query(at)}, OriginRange{s.Query(reach), math.MaxInt64},
+		OriginRange{1, s.Import(job).WithFiles().Last}, OriginRange{s.Import(job + jobsAhead), s.Insert(at)},
+		OriginRange{s.Insert(reach), s.Query(at, false)}, OriginRange{s.Query(reach, false), s.Query(at, true)},
+		OriginRange{s.Query(reach, true), math.MaxInt64},
 	)
 }
 

@@ -17,17 +17,23 @@ func TestOriginsRiseAndKeepTheirKindsAndClustersApart(t *testing.T) {
 		own, other := OriginSpaceOf(fmt.Sprint("own", i)), OriginSpaceOf(fmt.Sprint("other", i))
 		require.IsIncreasing(t, []int64{
 			1 << 53, int64(own.Import(1)), int64(own.Import(1).WithFiles().Last), int64(own.Import(2)), int64(own.Import(lateJob)),
-			int64(own.Insert(early)), int64(own.Insert(late)), int64(own.Query(early)), int64(own.Query(late)),
+			int64(own.Insert(early)), int64(own.Insert(late)), int64(own.Query(early, false)), int64(own.Query(late, false)),
+			int64(own.Query(early, true)), int64(own.Query(late, true)),
 		})
 		assert.False(t, own.Import(1).IsOld() || own.Import(lateJob).IsInserted())
 		assert.True(t, own.Insert(early).IsInserted())
 
 		since := own.QueriesSince(early + 1)
-		assert.True(t, since.Has(own.Query(early+1)) && since.Has(other.Query(early)))
-		assert.False(t, since.Has(own.Query(early)) || since.Has(own.Insert(late)))
+		assert.True(t, since.Has(own.Query(early+1, false)) && since.Has(other.Query(early, false)))
+		assert.False(t, since.Has(own.Query(early, false)) || since.Has(own.Insert(late)))
+		repeats := own.RepeatsSince(early + 1)
+		assert.True(t, since.Has(own.Query(late, true)) && repeats.Has(own.Query(late, true)) && repeats.Has(other.Query(early, true)))
+		assert.False(t, since.Has(own.Query(early, true)) || repeats.Has(own.Query(early, true)) || repeats.Has(own.Query(late, false)))
 		until := own.Until(5, early)
-		assert.True(t, until.Has(1) && until.Has(own.Import(5).File(9)) && until.Has(own.Insert(early)) && until.Has(own.Query(early)))
-		assert.False(t, until.Has(own.Import(6)) || until.Has(own.Insert(early+1)) || until.Has(own.Query(late)))
+		assert.True(t, until.Has(own.Query(early, true)) && !until.Has(own.Query(late, true)))
+		assert.True(t, until.Has(other.Import(1)), "another cluster's rows")
+		assert.True(t, until.Has(1) && until.Has(own.Import(5).File(9)) && until.Has(own.Insert(early)) && until.Has(own.Query(early, false)))
+		assert.False(t, until.Has(own.Import(6)) || until.Has(own.Insert(early+1)) || until.Has(own.Query(late, false)))
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltree"
 	"bulkhead/internal/sql/executor"
+	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/parallel"
 	"bulkhead/internal/sql/session"
 )
@@ -231,6 +232,8 @@ type rowsNode struct {
 	schema sql.Schema
 	// shown, if set, is a child for the engine to look at. It is never run.
 	shown sql.Node
+	// tables, for the query of an INSERT, are those that it reads.
+	tables []*backend.Table
 }
 
 var _ sql.ExecSourceRel = (*rowsNode)(nil)
@@ -244,6 +247,9 @@ func (n *rowsNode) Resolved() bool                 { return true }
 func (n *rowsNode) IsReadOnly() bool               { return true }
 func (n *rowsNode) String() string                 { return strings.Join(executor.Describe(n.plan), "\n") }
 func (n *rowsNode) Schema(*sql.Context) sql.Schema { return n.schema }
+
+// Tables tells an INSERT whether it may repeat rows of its own table.
+func (n *rowsNode) Tables() []*backend.Table { return n.tables }
 
 func (n *rowsNode) Children() []sql.Node {
 	if n.shown == nil {

@@ -301,6 +301,7 @@ func (b *binder) insert(e *ast.Insert) sql.Node {
 	node := b.enginePlan(&bare).(*plan.InsertInto)
 	q.isResult = true
 	rows := b.standIn(b.rows(b.plan(q), q.slots()), node.Source.Children()[0])
+	rows.tables = tablesOf(b.read)
 	return node.WithSource(must(node.Source.WithChildren(b.ctx, rows)))
 }
 

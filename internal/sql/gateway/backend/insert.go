@@ -33,6 +33,8 @@ type insertion struct {
 	// passing has the Passage of those assignments. Their subqueries keep the statement's.
 	passing *sql.Context
 	selects bool
+	// repeats is set if its query reads its own table.
+	repeats bool
 	// ticket and takers are set if the statement is an import.
 	ticket mvcc.Timestamp
 	takers *encode.Takers
@@ -102,6 +104,9 @@ func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, outer sql.Row) (sq
 		i.unread = len(listed.ExpressionTuples)
 	} else {
 		i.selects, i.copies = i.onDuplicate != nil, true
+		if query, ok := source.Child.(interface{ Tables() []*Table }); ok {
+			i.repeats = slices.ContainsFunc(query.Tables(), func(read *Table) bool { return read != nil && read.stored.ID == t.stored.ID })
+		}
 	}
 	if i.reusesIDs() {
 		i.spareIDs = session.Of(ctx).UsedIDs(t.stored.ID)
@@ -189,7 +194,7 @@ func (i *insertion) flush(ctx *sql.Context) error {
 func (i *insertion) origin() schema.Origin {
 	tx := i.writer.Txn
 	if i.copies {
-		return tx.Origins().Query(tx.ReadAt())
+		return tx.Origins().Query(tx.ReadAt(), i.repeats)
 	}
 	return tx.Origins().Insert(tx.ReadAt())
 }
