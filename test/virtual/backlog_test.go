@@ -139,12 +139,12 @@ func TestASlowLoaderHandsItsTableToAFasterOne(t *testing.T) {
 
 func TestAMigrationWaitsOnlyForTheJobsInABacklog(t *testing.T) {
 	withOneRelay(t, func(k *ticking) {
-		const batches = 90 // more than a first tick takes
+		const batches, rows = 14, 8000 // more than the largest tick takes
 		defer noneAlone()()
 		var sending sync.WaitGroup
 		release := testhook.Set("before-group")
-		k.sendOnce(&sending, batches, k.numbered)
-		job := k.send(0, k.numbered(batches)+" WITH skip_loaded")
+		k.sendOnce(&sending, batches, func(i int) string { return k.batch(manyRows(i*rows, rows), "") })
+		job := k.send(0, k.numbered(batches*rows)+" WITH skip_loaded")
 		migration := k.send(1, "ALTER TABLE t COMMENT 'next'")
 		release()
 		began := time.Now()
@@ -152,7 +152,7 @@ func TestAMigrationWaitsOnlyForTheJobsInABacklog(t *testing.T) {
 		_, _ = migration() // whose answer is no job
 		require.Less(k, time.Since(began), time.Second)
 		sending.Wait()
-		require.Equal(k, batches+1, count(k.T, k.db, "SELECT COUNT(*) FROM t"))
+		require.Equal(k, batches*rows+1, count(k.T, k.db, "SELECT COUNT(*) FROM t"))
 	})
 }
 

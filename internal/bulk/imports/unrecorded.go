@@ -11,6 +11,7 @@ import (
 
 	"bulkhead/internal/base/admission"
 	"bulkhead/internal/base/compat"
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/job"
@@ -77,7 +78,7 @@ func (s *Service) tryUnrecorded(ctx context.Context, i Import, record *catalog.J
 	switch spec.StagesAlone = errors.Is(err, errUnsuited); {
 	case errors.Is(err, admission.ErrOverloaded):
 		return nil, err
-	case errors.Is(err, errSlowSource):
+	case errors.Is(err, errSlowSource), fault.Is(err, fault.Unavailable):
 		return nil, s.checkBacklog(i.Table.ID, mostSlowJobs)
 	case err != nil:
 		return nil, nil //nolint:nilerr // the job will say what is wrong

@@ -126,7 +126,7 @@ func (s *Service) succeed(_ context.Context, table schema.TableID) (struct{}, er
 
 // handOverIfSlow reports whether it has.
 func (s *Service) handOverIfSlow(table schema.TableID) bool {
-	if !s.successions.startRace() {
+	if testhook.On("no-slow-verdict") || !s.successions.startRace() {
 		return false
 	}
 	winner, lost := s.runRace()

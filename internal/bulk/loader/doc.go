@@ -4,7 +4,7 @@
 // That loads all batches that are waiting in a tick (tick.go).
 //
 // A loader never fails a batch. Whatever is in the way of one, it sends that away to be an ordinary job, which waits
-// or fails as any does. A loader that is behind turns batches away.
+// or fails as any does. Lateness is no such reason: a loader that is behind turns batches away, and the others wait.
 //
 // # Inline loads
 //
@@ -46,7 +46,8 @@
 //
 //   - From 16 nodes on, each group of about √N has a relay (loader/relay.go), so that no machine carries all rows or
 //     calls all nodes. One that lacks a batch's entries fetches them, and the loader stands in for one that cannot, or
-//     is lost. The smallest batches, and all of a smaller cluster's, go through the loader.
+//     is lost. The smallest batches bring their entries to the loader. In a smaller cluster it is the only relay, and
+//     fetches the others' as their tick begins.
 //   - On a node of one or two cores, other bulk work stays back (yield/ahead.go) while a batch is read, routed or
 //     packed.
 //   - A tick is a hidden job with an ordinary ticket and claim, and has ids in reserve for its members. Their rows get
@@ -54,15 +55,24 @@
 //   - A batch with a bad row, a duplicate, a rival or a known file becomes an ordinary job and stages its own rows. If
 //     that shows only in staging, the tick is aborted, and the next has the others at once. While such batches keep
 //     coming, a gateway looks every unique key up first (wary.go).
-//   - A late batch becomes a job after 30 s. On a quiet table it does so once reading has taken 4 s, or a migration has
-//     held it up for 3 s. Such a job claims the table and then joins a tick, as one with a wildcard, skip_loaded or
-//     detached does.
-//   - A batch is refused as overloaded before it is read if it would wait 3 s behind two full ticks, or if the waiting
-//     batches times the seconds of each of two ticks in a row pass 768. So is one that would become a job while its
-//     table has 128, or 32 if it is only late.
+//   - A batch also becomes a job if it costs more than the largest tick (memory.go), if a migration has held it up for
+//     3 s, or if its source has taken 4 s. On a busy table those are 30 and 20 s. In the last two cases the job claims
+//     the table and then joins a tick, as one with a wildcard, skip_loaded or detached does.
 //   - A batch with no record is published only if its own claim would succeed in that write (fence/tick.go). A later
 //     removal asks the gateways, and waits for it (job/unrecorded.go). It is refused once a TRUNCATE, DROP or RENAME has
 //     passed it, or a removal that got no answer. Its job keeps its place, its files and its columns.
 //   - A gateway that loses its loader first withdraws the batch, by a write that aborts that loader's ticks, and that
 //     no publication of the batch can follow. It also tells the gateway if one came first.
+//
+// # Backlogs
+//
+//   - A tick takes as much as the last ones have shown to fit in 3 s, or in twice the time of a light one (cut.go).
+//     Jobs get in first. One that is not staged in 30 s is aborted, and the next has a quarter of its load.
+//   - A loader whose tick has taken a second races other nodes, and hands the table to a far faster one (choice.go).
+//   - A batch is refused as overloaded before it is read if it would wait 3 s behind two of the largest ticks, or 30 s
+//     behind any, or if the waiting batches times the seconds of each of two ticks in a row pass 768. So is one that
+//     would become a job while its table has 128, or 32 if only its source is slow.
+//   - Any other waits for up to 60 s, whatever delays it, and is then refused (deliver.go). A job is never refused.
+//   - Batches that stage their own rows take turns, so that a node has about 256 of their shards at once. See
+//     imports/member.go.
 package loader

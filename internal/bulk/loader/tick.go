@@ -320,7 +320,7 @@ func (t *tick) abort(ctx context.Context, cause error) {
 	if t.hasTimedOut {
 		kind = "timeout"
 	}
-	slog.Info("a tick has failed", "job", t.job.ID, "cause", kind, "members", len(t.members), "took_ms", time.Since(t.began).Milliseconds())
+	slog.Info("a tick has failed", "job", t.job.ID, "cause", kind, "batches", len(t.members), "took_ms", time.Since(t.began).Milliseconds())
 	if t.staged == nil {
 		t.closeUnused(ctx, t.job)
 		return

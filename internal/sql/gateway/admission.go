@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"errors"
 	"runtime"
 	"runtime/metrics"
 	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"bulkhead/internal/base/admission"
@@ -119,7 +121,8 @@ func (c *connection) inTurn(text string, isRest bool, run func(*sql.Context) err
 		}
 		c.hasBegun = true
 		ctx.Context = turn.With(ctx.Context)
-		if err = run(ctx); fault.Has(err, fault.Overloaded) {
+		err = run(ctx)
+		if told, ok := errors.AsType[*mysql.SQLError](err); ok && told.State == fault.StateOverloaded {
 			queue.CountRefusal()
 		}
 		return err
