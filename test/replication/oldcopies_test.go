@@ -324,10 +324,13 @@ func TestTwoEmptyDisksDoNotExcuseAThirdThatLagged(t *testing.T) {
 
 // The catalog remembers only a table's last load, and that one has no row for the shard.
 func TestTheLastLoadsBeforeAPowerCutAreMissed(t *testing.T) {
-	for name, options := range map[string]string{"batches": "", "jobs": " WITH on_duplicate = 'replace'"} {
+	for name, options := range map[string]string{"ticks": "", "inline jobs": "", "staged jobs": " WITH on_duplicate = 'replace'"} {
 		t.Run(name, func(t *testing.T) {
-			c := start(t, testcluster.Options{Shards: 8, Hooks: true})
+			c := start(t, testcluster.Options{Shards: 90, Hooks: true}) // too few for a lone batch to prefer a tick
 			c.exec(1, "CREATE TABLE batches (id INT PRIMARY KEY)")
+			if name == "ticks" {
+				c.Hook("always-group")
+			}
 			c.Hook("before-recording-logs", threeNodes...)
 			c.Hook("before-telling-all-metas", threeNodes...)
 			putBack := c.snapshotFolders(threeNodes...)
@@ -337,8 +340,7 @@ func TestTheLastLoadsBeforeAPowerCutAreMissed(t *testing.T) {
 			}
 			c.cutPower(threeNodes...)
 			putBack()
-			_, lost := c.countOrLoss()
-			require.Error(t, lost)
+			c.requireLost()
 			for id := range loads {
 				c.fails(1, fmt.Sprint("SELECT id FROM batches WHERE id = ", id), "is lost")
 			}
