@@ -12,6 +12,8 @@ The tester blamed ticks, but every job did the same.
 **Options.** Each node could announce its own prepares, which needs no new field. That is a call from every node to most metas for every tick and job, and the test of a fleet's night allows a meta four packets a node in all.
 Keeping a record for each shard in the catalog would take up to one key a shard, which every tick must read.
 
+**What failed.** At first a job aborted if that round did, after 15 s without most metas. Seed 32 of the fault suite caught it. A job now waits for them.
+
 **Cost.** One round to the metas for each tick or job, with a position for each shard. A tick makes it beside its ledger's commit, and a corrected batch still takes as many round trips.
 
 **Test.** `TestTheLastLoadsBeforeAPowerCutAreMissed`.

@@ -105,7 +105,16 @@ func (l *Load) Build(ctx context.Context) error {
 	if err != nil || !l.IsStaged() {
 		return err
 	}
-	return l.Catalog.AnnounceLoad(l.committed)
+	return l.announce(ctx)
+}
+
+// announce outlasts a loss of the metas. A round gives up sooner than other calls to them, for the sake of statements.
+func (l *Load) announce(ctx context.Context) error {
+	for {
+		if err := l.Catalog.AnnounceLoad(l.committed); !fault.Is(err, fault.Unavailable) || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 // placeShards lets any node build, unless the build compares its keys with the shard as it goes.
