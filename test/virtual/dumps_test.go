@@ -1,6 +1,9 @@
 package virtual
 
 import (
+	"database/sql"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,5 +31,57 @@ func TestTheHelpTablesAreEmpty(t *testing.T) {
 	t.Parallel()
 	Test(t, Config{Nodes: 1, Shards: 1}, func(t *testing.T, c *Cluster) {
 		require.Empty(t, lines(t, c.Nodes[0].DB(""), "SELECT * FROM mysql.help_topic"))
+	})
+}
+
+var viewsOfTwoTables = []string{
+	"SELECT id FROM parcels WHERE EXISTS (SELECT 1 FROM scans WHERE scans.id = parcels.id AND status = 1)",
+	"SELECT id, scan FROM parcels NATURAL JOIN scans",
+	"SELECT scan, status FROM parcels p JOIN scans s ON s.id = p.id",
+	"SELECT d.scans.scan, status FROM parcels JOIN d.scans USING (id)",
+	"SELECT id FROM parcels WHERE id IN (SELECT id FROM scans)",
+}
+
+func withViews(t *testing.T, queries []string, play func(t *testing.T, c *Cluster, db *sql.DB)) {
+	t.Parallel()
+	Test(t, Config{Nodes: 1, Shards: 1}, func(t *testing.T, c *Cluster) {
+		for _, name := range []string{"d", "restored"} {
+			execute(t, c.Nodes[0].DB(""), "CREATE DATABASE "+name)
+			execute(t, c.Nodes[0].DB(name), "CREATE TABLE parcels (id INT PRIMARY KEY, status INT)", "INSERT INTO parcels VALUES (1, 1), (2, 0), (3, 1)",
+				"CREATE TABLE scans (scan INT PRIMARY KEY, id INT)", "INSERT INTO scans VALUES (10, 1), (20, 2)")
+		}
+		db := c.Nodes[0].DB("d")
+		for i, query := range queries {
+			execute(t, db, fmt.Sprintf("CREATE VIEW v%d AS %s", i, query))
+		}
+		play(t, c, db)
+	})
+}
+
+func TestAViewWhoseColumnIsGoneReadsNoOther(t *testing.T) {
+	withViews(t, viewsOfTwoTables, func(t *testing.T, _ *Cluster, db *sql.DB) {
+		execute(t, db, "ALTER TABLE scans RENAME COLUMN id TO parcel")
+		for i, query := range viewsOfTwoTables {
+			_, err := db.Exec(fmt.Sprint("SELECT * FROM v", i))
+			require.ErrorContains(t, err, "1356", query)
+		}
+	})
+}
+
+func TestADumpedViewGivesTheSameRowsInAnotherDatabase(t *testing.T) {
+	queries := append(viewsOfTwoTables, "WITH parcels AS (SELECT * FROM parcels) SELECT * FROM parcels", "SELECT HEX('a\r\nb\\\\\r\n') h")
+	withViews(t, queries, func(t *testing.T, c *Cluster, db *sql.DB) {
+		execute(t, db, "ALTER TABLE scans ADD status INT DEFAULT 1", "ALTER TABLE restored.scans ADD status INT DEFAULT 1")
+		var want [][]string
+		for i := range queries {
+			var text, ignored string
+			require.NoError(t, db.QueryRow(fmt.Sprint("SHOW CREATE VIEW v", i)).Scan(&ignored, &text, &ignored, &ignored))
+			execute(t, c.Nodes[0].DB("restored"), strings.ReplaceAll(text, "\r\n", "\n")) // as the mysql client reads it
+			want = append(want, lines(t, db, fmt.Sprint("SELECT * FROM v", i)))
+		}
+		execute(t, db, "DROP DATABASE d")
+		for i, query := range queries {
+			require.ElementsMatch(t, want[i], lines(t, c.Nodes[0].DB("restored"), fmt.Sprint("SELECT * FROM v", i)), query)
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -16,7 +17,7 @@ type View struct {
 	// Columns name the query's results. Listed says that its text alone might name them otherwise.
 	Columns []string
 	Listed  bool `cbor:",omitempty"`
-	// Sources keep a column that is added to a table from changing what a name in the query stands for.
+	// Sources keep a column that a table gains or loses from changing what a name in the query stands for.
 	Sources []ViewSource `cbor:",omitempty"`
 	// Algorithm is UNDEFINED, MERGE or TEMPTABLE.
 	Algorithm string
@@ -51,11 +52,17 @@ func (v *View) TextIn(database string) string {
 	return v.Text()
 }
 
-// Knows reports whether one of the query's tables had a column when the view was made.
+// ColumnsOf returns those that one of the query's tables had when the view was made.
+func (v *View) ColumnsOf(database, table string) []string {
+	for _, s := range v.Sources {
+		if strings.EqualFold(cmp.Or(s.Database, v.Database), database) && strings.EqualFold(s.Name, table) {
+			return s.Columns
+		}
+	}
+	return nil
+}
+
+// Knows reports whether a column is among those.
 func (v *View) Knows(database, table, column string) bool {
-	return slices.ContainsFunc(v.Sources, func(s ViewSource) bool {
-		isThere := strings.EqualFold(s.Database, database) || s.Database == "" && strings.EqualFold(v.Database, database)
-		return isThere && strings.EqualFold(s.Name, table) &&
-			slices.ContainsFunc(s.Columns, func(known string) bool { return strings.EqualFold(known, column) })
-	})
+	return slices.ContainsFunc(v.ColumnsOf(database, table), func(known string) bool { return strings.EqualFold(known, column) })
 }

@@ -151,3 +151,28 @@ func HasPipes(text string) bool {
 	}
 	return false
 }
+
+// BareNames has, in lower case, the words and quoted names of a query that follow no dot.
+func BareNames(query string) map[string]bool {
+	names := map[string]bool{}
+	var last Token
+	for t := range Tokens(query, sqlparser.ParserOptions{}) {
+		if t.name() != "" && last.Text != "." {
+			names[strings.ToLower(t.name())] = true
+		}
+		last = t
+	}
+	return names
+}
+
+// EscapeCarriageReturns spells those in a query's strings with a backslash.
+func EscapeCarriageReturns(query string) string {
+	var places []Reference
+	for t := range Tokens(query, sqlparser.ParserOptions{}) {
+		if t.Kind != NameToken && strings.Contains(t.Text, "\r") {
+			places = append(places, Reference{At: t.At, End: t.At + len(t.Text)})
+		}
+	}
+	escapes := strings.NewReplacer(`\\`, `\\`, "\\\r", `\r`, "\r", `\r`)
+	return Replace(query, places, func(_ int, text string) string { return escapes.Replace(text) })
+}

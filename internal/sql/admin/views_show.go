@@ -48,7 +48,7 @@ func (a *Admin) showCreateView(named ast.TableName) ast.Statement {
 		if err != nil {
 			return nil, err
 		} else if v, found := defined.FindView(name); found {
-			return []shownView{{v, spellView(v, call.GetCurrentDatabase())}}, nil
+			return []shownView{{v, spellView(planner.ForDump(v, defined), call.GetCurrentDatabase())}}, nil
 		} else if defined.IsTaken(name) {
 			return nil, tables.NotView(name)
 		}

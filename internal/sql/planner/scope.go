@@ -29,6 +29,8 @@ type column struct {
 	declared *sqlexpr.Declared
 	// depth counts the operators behind it, through all the queries that hand it on. It is 0 until it is read.
 	depth int
+	// isGone is set for one that a view's table no longer has.
+	isGone bool
 	// isHex is set if origin is a hexadecimal constant that MySQL puts in the column's place, where it may count as a number.
 	isHex bool
 	// scale is the digits of a second in a TIME, which its type does not tell.
@@ -70,7 +72,9 @@ func (b *binder) giveSlot(c *column) {
 
 // field returns the expression that reads a column, and gives the column a slot.
 func (b *binder) field(c *column) sql.Expression {
-	if c.depth == 0 {
+	if c.isGone {
+		refuse(mysql.ERBadFieldError, "Unknown column '%s'", c.Name)
+	} else if c.depth == 0 {
 		if c.depth = 1 + b.depthOf(append(slices.Clip(c.choices), c.origin)...); c.depth > deepestColumn {
 			fail(sqltext.ErrTooDeep)
 		}

@@ -75,14 +75,29 @@ func (b *binder) named(s *scope, e *ast.AliasedTableExpr, name ast.TableName) (t
 		t = b.table(e, name)
 	}
 	if b.reading != nil {
-		t.shown = slices.DeleteFunc(slices.Clone(t.named()), func(c *column) bool { return !b.reading.Knows(full.Database, full.Table, c.name()) })
+		t.shown = knownColumns(t, b.reading.ColumnsOf(full.Database, full.Table))
 	} else if b.defining != nil {
 		if _, isTemporary := session.Temporary(b.ctx, full); isTemporary {
 			refuse(erViewTemporary, "View's SELECT refers to a temporary table '%s'", full.Table)
 		}
 		b.defining.noteSource(e, full, t)
+		b.defining.Local = b.defining.Local && s.common.find(full.Table) == nil // which only its database tells from that common table
 	}
 	return t
+}
+
+// knownColumns returns the columns that a view's table had when the view was made. One that is gone keeps its name, which
+// would otherwise stand for another table's column.
+func knownColumns(t *source, names []string) (columns []*column) {
+	columns = []*column{}
+	for _, name := range names {
+		c := &column{Column: sql.Column{Name: name}, source: t, slot: -1, isGone: true}
+		if at := slices.IndexFunc(t.named(), func(c *column) bool { return strings.EqualFold(c.name(), name) }); at >= 0 {
+			c = t.named()[at]
+		}
+		columns = append(columns, c)
+	}
+	return columns
 }
 
 func (b *binder) view(s *scope, e *ast.AliasedTableExpr, v *schema.View) (t *source) {

@@ -64,7 +64,7 @@ func (p Planner) DefineView(ctx *sql.Context, v *schema.View, text string) (err 
 	defer recoverFailure(&err)
 	query := must(parseView(ctx, text))
 	checkViewQuery(query)
-	written, common := referencesIn(query)
+	written := referencesIn(query)
 	b := p.newBinder(ctx, query, nil)
 	b.defining, v.Local = &defining{View: v, spelled: map[ast.SQLNode]string{}}, true
 	q := b.query(&scope{}, correctView(query, v))
@@ -73,7 +73,6 @@ func (p Planner) DefineView(ctx *sql.Context, v *schema.View, text string) (err 
 		v.Algorithm = Undefined
 		ctx.Warn(erViewMerge, "View merge algorithm can't be used here for now (assumed undefined algorithm)")
 	}
-	v.Local = v.Local && !slices.ContainsFunc(v.Sources, func(s schema.ViewSource) bool { return slices.Contains(common, strings.ToLower(s.Name)) })
 	if text = b.defining.respell(ctx, text, written); len(text) > longestView {
 		fail(fault.NotSupported("a view whose query is longer than %d bytes", longestView))
 	}
@@ -143,12 +142,10 @@ func (b *binder) nameColumns(v *schema.View, q *query) {
 	v.Columns = names
 }
 
-// referencesIn lists the tables' names and the select lists' stars of a query, and the names of its common tables.
-func referencesIn(query ast.SelectStatement) (found []ast.SQLNode, common []string) {
+// referencesIn lists the tables' names and the select lists' stars of a query.
+func referencesIn(query ast.SelectStatement) (found []ast.SQLNode) {
 	_ = sqltree.Walk(func(node ast.SQLNode) (bool, error) { // the visitor returns no error
 		switch n := node.(type) {
-		case *ast.CommonTableExpr:
-			common = append(common, strings.ToLower(n.As.String()))
 		case *ast.AliasedTableExpr:
 			if _, named := n.Expr.(ast.TableName); named {
 				found = append(found, n)
@@ -162,7 +159,7 @@ func referencesIn(query ast.SelectStatement) (found []ast.SQLNode, common []stri
 		}
 		return true, nil
 	}, query)
-	return found, common
+	return found
 }
 
 // respell gives each table its database, and spells each star out. To learn where those of the tree are in the text,
@@ -180,7 +177,7 @@ func (d *defining) respell(ctx *sql.Context, text string, written []ast.SQLNode)
 	}))
 	var marks []ast.SQLNode
 	if err == nil {
-		marks, _ = referencesIn(numbered)
+		marks = referencesIn(numbered)
 	}
 	errUnread := fault.NotSupported("this form of query in a view")
 	if err != nil || len(marks) != len(written) {
