@@ -156,6 +156,23 @@ func TestAMigrationWaitsOnlyForTheJobsInABacklog(t *testing.T) {
 	})
 }
 
+func TestABacklogOutlastsALongMigration(t *testing.T) {
+	withOneRelay(t, func(k *ticking) {
+		const batches, rows = 12, 2000 // more than a first tick takes
+		release := testhook.Set("before-contend")
+		first := k.send(0, k.batch("-1,first,0", "replace_where = 'n = 0'"))
+		migration := k.send(1, "ALTER TABLE t COMMENT 'next'")
+		var sending sync.WaitGroup
+		k.sendOnce(&sending, batches, func(i int) string { return k.batch(manyRows(i*rows, rows), "") })
+		time.Sleep(35 * time.Second)
+		require.Len(k, k.running(), 1+batches, "as jobs they have no deadline")
+		release()
+		k.succeeds(first)
+		_, _ = migration() // whose answer is no job
+		sending.Wait()
+	})
+}
+
 func TestAJobWaitsForMemoryAndDoesNotStageAlone(t *testing.T) {
 	t.Parallel()
 	Test(t, Config{Memory: 256 << 20}, func(t *testing.T, c *Cluster) {

@@ -200,6 +200,9 @@ func (l *line) finish(t *tick) {
 	if t.standby.ID != 0 {
 		l.standbys = append(l.standbys, t.standby)
 	}
+	if t.isHeldUp {
+		l.holdUp(t)
+	}
 	left := slices.DeleteFunc(slices.Clone(t.boarded), func(m *member) bool { return m.isAnswered })
 	if l.pace.end(left, len(t.boarded)); t.staged != nil {
 		l.pace.took = time.Since(t.began)
@@ -226,6 +229,13 @@ func (l *line) finish(t *tick) {
 		}
 		return append(left, waiting...)
 	})
+}
+
+// holdUp takes a tick that could not be opened. The batches that it had no room for wait for the same migration.
+func (l *line) holdUp(t *tick) {
+	for _, m := range append(slices.DeleteFunc(l.ready(), (*member).isJob), t.boarded...) {
+		m.holdUp(t.others)
+	}
 }
 
 // close ends the line, unless a batch has come meanwhile. After a failure it ends in any case.

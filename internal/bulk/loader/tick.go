@@ -48,6 +48,8 @@ type tick struct {
 	next                     *fence.TickRequest
 	standby                  catalog.Job
 	isPublished, hasTimedOut bool
+	// isHeldUp is set if a migration has kept it from being opened.
+	isHeldUp bool
 }
 
 var (
@@ -107,9 +109,7 @@ func (t *tick) run(ctx context.Context) error {
 	if err := t.open(ctx); err != nil {
 		return err
 	} else if t.job.ID == 0 {
-		for _, m := range t.members {
-			m.holdUp(t.others)
-		}
+		t.isHeldUp = true
 		return nil
 	}
 	a, err := t.board(ctx)
