@@ -128,3 +128,35 @@ func TestAnUndoOfADeleteNeedsNoOutcomeOfAnImportOfOtherKeys(t *testing.T) {
 		require.Contains(k, k.rows(), "1,a,5 2,b,6")
 	}, "delete-as-job")
 }
+
+func TestAReplaceWhereRepeatsNoFileOfALaterImport(t *testing.T) {
+	const load, replace = "IMPORT INTO t FROM 's3://files/today.csv' WITH reused_names", "IMPORT INTO t FROM 's3://files/mended.csv' WITH replace_where = 'n = 5'"
+	for name, c := range map[string]struct {
+		later, refusal string
+		rows           int
+	}{
+		"the same rows": {"code,n\na,5\nb,5\n", "reload", 4},
+		"other rows":    {"code,n\nc,5\n", "", 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withHooks(t, func(k *ticking) {
+				execute(k.T, k.db, "DROP TABLE t", "CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY, code VARCHAR(8), n INT)")
+				k.WriteFile("today.csv", "code,n\nold,5\n")
+				k.succeeds(k.send(0, load))
+				k.correctSlowly("1000,z,9")
+				k.WriteFile("mended.csv", "code,n\na,5\nb,5\n")
+				replacing := k.send(1, replace)
+				k.WriteFile("today.csv", c.later)
+				k.succeeds(k.send(0, load))
+				if c.refusal != "" {
+					k.fails(replacing, c.refusal)
+				} else {
+					k.succeeds(replacing)
+					k.succeeds(k.send(1, replace)) // its own earlier rows go, and so does the other import's
+					c.rows--
+				}
+				require.Equal(k, c.rows, count(k.T, k.db, "SELECT COUNT(*) FROM t"))
+			})
+		})
+	}
+}

@@ -85,6 +85,7 @@ func (g *reloadGuard) open(ctx context.Context, job catalog.Job) (err error) {
 		Job: job, Into: g.plan.Table, DryRun: options.DryRun, AllowsTwins: options.Reload || options.MarkLoaded, Declares: options.MarkLoaded,
 		Reloads: options.Reload || options.MarkLoaded || g.plan.Removes != nil, SkipsLoaded: options.SkipLoaded || options.Once,
 		ResolvesDuplicates: g.plan.NeedsDraft(), ReusesNames: options.ReusedNames || options.Reload, Once: options.Once,
+		Replaces: g.plan.Removes != nil && !options.Reload && g.plan.Source() == nil,
 	}
 	if a.Filters, err = g.plan.Filters(); err != nil {
 		return err

@@ -91,10 +91,12 @@ func (l Ledger) newJudge(a Attempt) *judge {
 
 func (j *judge) enter(ctx context.Context, produce func(add func(stamp, Load) error) error) error {
 	w := writer{Ledger: j.Ledger, job: j.Job, dry: j.DryRun, seeksFormer: j.State.Former, keysNotice: j.KeysNotice}
+	if !j.Reloads || j.Replaces {
+		w.met = j.meet
+	}
 	if j.Reloads {
 		return w.write(ctx, produce)
 	}
-	w.met = j.meet
 	former, named := formerFiles{}, []namedFile{}
 	err := w.write(ctx, func(add func(stamp, Load) error) error {
 		return produce(func(by stamp, load Load) error {
@@ -135,7 +137,7 @@ func sharesRow(p probe, m mark) bool { return m.Sample.Overlaps(p.file.Sample) }
 // doubtsName reports whether a file's name alone puts it in doubt. No sample proves that it lacks an earlier edition's
 // rows, nor would a comparison of all of them, since a correction may have changed each.
 func (j *judge) doubtsName(file *File) bool {
-	return !j.KeysNotice && !j.ReusesNames && (!file.Reused || j.undone != 0)
+	return !j.KeysNotice && !j.ReusesNames && !j.Replaces && (!file.Reused || j.undone != 0)
 }
 
 // meet takes the marks under some probes. Nearly always there are none, and it makes no call.
@@ -201,7 +203,7 @@ func (j *judge) doubt(p probe, m mark) {
 	}
 	// Only on_duplicate can tell skip_loaded what to do with the rows of a file that has changed.
 	isKept := !held.Undone || j.Once && p.likeness != sameName && p.likeness != sameRun
-	if j.SkipsLoaded && isKept && (d.Cause != otherEdition && d.Cause != reusedName || !j.ResolvesDuplicates) {
+	if j.SkipsLoaded && !j.Replaces && isKept && (d.Cause != otherEdition && d.Cause != reusedName || !j.ResolvesDuplicates) {
 		if j.skipRefusal == nil || j.skipRefusal.What == d.What && d.Cause < j.skipRefusal.Cause {
 			j.skipRefusal = new(d)
 		}
