@@ -3,6 +3,7 @@
 package virtual
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	"bulkhead/internal/app/sqlclient"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/test/knownbug"
 )
 
 func (k *ticking) slowBatch(rows, options string, stall time.Duration) string {
@@ -59,6 +61,31 @@ func TestALaterRemovalWaitsForABatchThatHasNoRecord(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The removal must not wait for ever, and the batch must then add nothing to the night that has replaced it.
+func TestABatchKeepsItsPlaceWhileItsNodeIsSilent(t *testing.T) {
+	t.Parallel()
+	failure := Compute(t, Config{}, func(t *testing.T, c *Cluster) string {
+		testhook.Set("always-group")
+		k := newTicking(t, c)
+		earlier := k.send(1, k.slowBatch("1,a,5", "", time.Second))
+		k.Pause(k.Nodes[1])
+		k.succeeds(k.follow("replace_where = 'n = 5'"))
+		k.Heal()
+		_, err := earlier()
+		require.Equal(k, "11,x,5", k.rows())
+		if err == nil {
+			return ""
+		}
+		return err.Error()
+	})
+	knownbug.Open(t, "removal-passes-the-batch-of-a-silent-node", func() error {
+		if failure == "" {
+			return nil
+		}
+		return errors.New(failure)
+	})
 }
 
 func TestABatchOutlastsManyRemovalsFromAnotherTable(t *testing.T) {

@@ -44,13 +44,18 @@ func withHooks(t *testing.T, play func(k *ticking), hooks ...string) {
 		for _, hook := range hooks {
 			testhook.Set(hook)
 		}
-		execute(t, c.Nodes[0].DB(""), "CREATE DATABASE d", "CREATE TABLE d.t (id BIGINT PRIMARY KEY, code VARCHAR(8) UNIQUE, n INT, KEY (n))")
-		k := &ticking{Cluster: c, T: t, db: c.Nodes[0].DB("d")}
-		require.Empty(t, k.rows())
+		k := newTicking(t, c)
 		play(k)
 		_, err := sqlclient.Check(t.Context(), k.db, "t")
 		require.NoError(t, err)
 	})
+}
+
+func newTicking(t *testing.T, c *Cluster) *ticking {
+	execute(t, c.Nodes[0].DB(""), "CREATE DATABASE d", "CREATE TABLE d.t (id BIGINT PRIMARY KEY, code VARCHAR(8) UNIQUE, n INT, KEY (n))")
+	k := &ticking{Cluster: c, T: t, db: c.Nodes[0].DB("d")}
+	require.Empty(t, k.rows())
+	return k
 }
 
 // batch returns the statement that imports a new file with some rows, which spaces part.
