@@ -226,9 +226,12 @@ func (l load) mayRepeatRows(m moment) bool {
 	}
 	return slices.ContainsFunc(l.input(m), func(r row) bool {
 		return slices.ContainsFunc(t.rows, func(kept row) bool {
-			// Where keys are made up, an INSERT may have put one of the file's rows back.
-			putBack := !t.keyed && strings.HasPrefix(kept.identity.source, "insert") && t.knows(r.identity.source) != never
-			return putBack || r.sharesSource(kept)
+			// An INSERT may have put one of the file's rows back, where keys are made up or it has read its own table.
+			isFrom := func(kind string) bool { return strings.HasPrefix(kept.identity.source, kind) }
+			putBack := (!t.keyed && isFrom("insert") || isFrom(repeated) && l.onDuplicate == "") && t.knows(r.identity.source) != never
+			// A query may have given it the rows of the table whose name it has taken.
+			handedOn := t.tookName && isFrom(queried) && (!t.keyed || l.again == "skip_loaded" && l.onDuplicate != "")
+			return putBack || handedOn || r.sharesSource(kept)
 		})
 	})
 }

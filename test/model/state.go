@@ -78,7 +78,9 @@ type table struct {
 	// birth tells apart the tables that have had one name.
 	birth *step
 	// keyed says that id is the primary key. Otherwise the table makes up its own.
-	keyed                bool
+	keyed bool
+	// tookName is set once it has taken another table's.
+	tookName             bool
 	hasUnique, hasColumn bool
 	rows                 []row
 	records              []record
@@ -105,7 +107,7 @@ func (t *table) edited(edit func(*table)) *table {
 	edit(&next)
 	next.rows = slices.SortedFunc(slices.Values(next.rows), func(a, b row) int { return a.compare(b.values) })
 	next.duplicate = next.keyed && repeats(next.rows, idOf) || next.hasUnique && repeats(next.rows, func(r row) int64 { return r.u })
-	next.hash = maphash.Comparable(hashSeed, [...]any{next.birth, next.hasUnique, next.hasColumn, hashOfSet(next.rows), hashOfSet(next.records)})
+	next.hash = maphash.Comparable(hashSeed, [...]any{next.birth, next.tookName, next.hasUnique, next.hasColumn, hashOfSet(next.rows), hashOfSet(next.records)})
 	for _, c := range next.changes {
 		next.hash += c.hash
 	}

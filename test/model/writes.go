@@ -161,6 +161,12 @@ func upsert(c *client) {
 	c.write(s)
 }
 
+// These begin the sources of the rows that a query makes, of any table's and of their own table's.
+const (
+	queried  = "insert-query-"
+	repeated = queried + "own-"
+)
+
 // insertSelect makes new rows, however much they look like their sources.
 func insertSelect(c *client) {
 	source := pick(c, tableNames...)
@@ -170,6 +176,10 @@ func insertSelect(c *client) {
 // insertFrom copies rows of a table, which the statement reads under a name.
 func (c *client) insertFrom(source, known string) {
 	name, picks, by := c.table, ofNight(c.Int64N(nights)), c.newOffset()
+	kind := queried
+	if source == name {
+		kind = repeated
+	}
 	c.write(&step{
 		text: fmt.Sprintf("INSERT INTO %s (%s) SELECT id + %d, night, u + %[3]d, v, 0, '' FROM %s WHERE %s AND id %% 2 = 0",
 			name, columns, by, known, picks.text),
@@ -178,7 +188,7 @@ func (c *client) insertFrom(source, known string) {
 			var added []row
 			for line, r := range where(m.read[source].rows, func(r row) bool { return picks.fits(r) && r.id%2 == 0 }) {
 				added = append(added, row{
-					values: values{r.id + by, r.night, r.u + by, r.v}, identity: identity{fmt.Sprint("insert-", by), int64(line)}, importer: m.step,
+					values: values{r.id + by, r.night, r.u + by, r.v}, identity: identity{fmt.Sprint(kind, by), int64(line)}, importer: m.step,
 				})
 			}
 			return []result{commit(m, name, change{by: m.step, added: added}, affected(len(added)))}

@@ -62,6 +62,25 @@ func TestATableThatAQueryRebuiltAsksForItsFiles(t *testing.T) {
 	}
 }
 
+func TestARestoredTableInItsOriginalsPlaceAsksOnlyAboutLaterQueries(t *testing.T) {
+	for _, catchesUp := range []bool{false, true} {
+		c, standing := expiredFeed(t, generatedKey)
+		place := "'" + c.url("backups") + "'"
+		c.run("INSERT INTO t (id) SELECT 99", "BACKUP TABLE t TO "+place, "TRUNCATE t")
+		c.load(c.write("in/3.csv", numbered(20, 25)), "")
+		c.run("RESTORE TABLE " + c.name + ".t AS " + c.name + ".restored FROM " + place)
+		if catchesUp {
+			c.run("INSERT INTO restored (id, note) SELECT id, note FROM t")
+		}
+		if c.run("RENAME TABLE t TO damaged, restored TO t"); catchesUp {
+			c.refused(standing, "took the name")
+		} else {
+			c.run(standing)
+		}
+		c.requireCount(11)
+	}
+}
+
 func TestNightlySwapsAreNotRefused(t *testing.T) {
 	night := func(c *client, into string, n int) string {
 		return fmt.Sprintf("IMPORT INTO %s FROM '%s'", into, c.write(fmt.Sprint(n, ".csv"), numbered(10*n, 10*n+5)))

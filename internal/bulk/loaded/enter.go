@@ -199,7 +199,7 @@ func (j *judge) doubtUnknown(ctx context.Context, files []source.Object) error {
 		return nil
 	} else if i >= 0 {
 		imported := schema.Origins(schema.OriginRange{First: 1, Last: schema.Inserted().First - 1})
-		relation := lineup.Relation{Added: imported, Stored: j.Catalog.Origins().QueriesSince(gap.QueriesSince)}
+		relation := lineup.Relation{Added: imported, Stored: gap.queries()}
 		doubt := Doubt{Relation: relation, Cause: predecessors, What: predatesLedger(j.Into, files[i].URL, gap)}
 		j.verdict.Doubts, j.seeksQueries = append(j.verdict.Doubts, doubt), true
 	}

@@ -55,8 +55,10 @@ type Gap struct {
 	UnknownUntil int64 `cbor:",omitempty"`
 	// Declared is set once a user has said, by mark_loaded, which files those are.
 	Declared bool `cbor:",omitempty"`
-	// QueriesSince, unless 0, says that only rows which queries have inserted since then can be theirs.
-	QueriesSince mvcc.Timestamp `cbor:",omitempty" since:"8"`
+	// QueriesSince, unless 0, says that only rows which queries have inserted since then can be theirs. Space is that
+	// of their cluster, or 0 for any.
+	QueriesSince mvcc.Timestamp     `cbor:",omitempty" since:"8"`
+	Space        schema.OriginSpace `cbor:",omitempty" since:"8"`
 }
 
 // hides reports whether a file that was last written at a time may be in the table.
@@ -74,7 +76,19 @@ func (g Gap) join(other Gap) Gap {
 	case other == Gap{}:
 		return g
 	}
-	return Gap{max(g.UnknownUntil, other.UnknownUntil), g.Declared && other.Declared, min(g.QueriesSince, other.QueriesSince)}
+	joined := Gap{max(g.UnknownUntil, other.UnknownUntil), g.Declared && other.Declared, min(g.QueriesSince, other.QueriesSince), g.Space}
+	if g.Space != other.Space {
+		joined.Space = 0
+	}
+	return joined
+}
+
+// queries returns the origins of the rows that may be in a Gap with QueriesSince.
+func (g Gap) queries() schema.OriginSet {
+	if g.Space == 0 {
+		return g.Space.QueriesSince(0)
+	}
+	return g.Space.OwnQueriesSince(g.QueriesSince)
 }
 
 // Summary is what a ledger knows beside its Loads.
@@ -125,18 +139,19 @@ func (s *State) seeLoss(at int64) {
 	}
 }
 
-func (s *State) seeSuccession(at int64, t *schema.Table) {
+func (s *State) seeSuccession(at int64, r *reader) {
 	if at > s.successionSeen {
-		s.Gap, s.successionSeen = s.join(Gap{UnknownUntil: at, QueriesSince: max(t.Lineage.Succession.Since, 1)}), at
+		gap := Gap{UnknownUntil: at, QueriesSince: max(r.table.Lineage.Succession.Since, 1), Space: r.tx.Origins()}
+		s.Gap, s.successionSeen = s.join(gap), at
 	}
 }
 
-func (s *State) apply(e event, t *schema.Table) {
+func (s *State) apply(e event, r *reader) {
 	if e.Job == 0 { // it has taken in the table's own Gap
 		s.Gap, s.lossSeen, s.unconverted = Gap{}, e.LossSeen, false
 	}
 	s.seeLoss(e.LossSeen)
-	s.seeSuccession(e.SuccessionSeen, t)
+	s.seeSuccession(e.SuccessionSeen, r)
 	if e.FoundEmpty {
 		s.Gap, s.ended = Gap{}, append(s.ended, endedGap{s.Gap, e})
 	}
@@ -186,12 +201,12 @@ func (r *reader) readState(ctx context.Context) error {
 	state := State{Summary: Summary{Gap: Gap{UnknownUntil: r.table.RestoredAt}}, unconverted: r.table.OldOrigin() != 0}
 	for _, e := range events {
 		if e.Job == 0 || r.jobs[e.Job].published {
-			state.apply(e, r.table)
+			state.apply(e, r)
 		}
 		state.Former = state.Former || e.Summary.Former // a copy that is still running has entered such digests too
 	}
 	state.seeLoss(r.lossAt())
-	state.seeSuccession(r.table.Lineage.Succession.At, r.table)
+	state.seeSuccession(r.table.Lineage.Succession.At, r)
 	r.state, r.hasState = state, true
 	return nil
 }

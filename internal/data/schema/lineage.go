@@ -32,6 +32,8 @@ type Lineage struct {
 	Predecessors []int64 `json:"predecessors,omitempty" since:"8"`
 	// Succession is the last such event.
 	Succession Succession `json:"succession,omitzero" since:"8"`
+	// ReturnedAt is when RESTORE or UNDROP last brought it back.
+	ReturnedAt mvcc.Timestamp `json:"returned_at,omitempty" since:"8"`
 }
 
 // Succession is when a table took the name of one with files. Queries may have given it that one's rows, and no record of them.

@@ -67,6 +67,11 @@ func (s OriginSpace) QueriesSince(at mvcc.Timestamp) OriginSet {
 	return Origins(append(s.RepeatsSince(at), OriginRange{firstQuery, s.Query(0, false) - 1}, OriginRange{s.Query(at, false), firstRepeat - 1})...)
 }
 
+// OwnQueriesSince leaves out those of other clusters too.
+func (s OriginSpace) OwnQueriesSince(at mvcc.Timestamp) OriginSet {
+	return Origins(OriginRange{s.Query(at, false), s.Query(reach, false)}, OriginRange{s.Query(at, true), s.Query(reach, true)})
+}
+
 // RepeatsSince is QueriesSince for those that have read their own tables.
 func (s OriginSpace) RepeatsSince(at mvcc.Timestamp) OriginSet {
 	return Origins(OriginRange{firstRepeat, s.Query(0, true) - 1}, OriginRange{s.Query(at, true), math.MaxInt64})

@@ -15,6 +15,7 @@ func restoreLineage(tx *kv.Tx, hold Hold, staged, backedUp *schema.Table) {
 	if job, _ := activeJob(tx, hold.Job); job.Kind == Restore {
 		staged.Lineage = backedUp.Lineage.Restored()
 		staged.Lineage.Identity = backedUp.Identity()
+		tables.NoteReturn(tx, staged)
 	}
 }
 

@@ -117,6 +117,7 @@ func Undrop(tx *kv.Tx, record DroppedTable, from, to order.Name) error {
 		return fault.New(fault.Corrupt, "the catalog lacks the definition of the dropped table '%s'", from)
 	}
 	t.Database, t.Name, t.FrozenBy = to.Database, to.Table, ""
+	NoteReturn(tx, t)
 	if err := TakeName(tx, NextGeneration(tx, t, withProvenance(tx, t))); err != nil {
 		return err
 	}

@@ -65,10 +65,17 @@ func (v vacancy) succeed(t *schema.Table, name order.Name) schema.Lineage {
 			since = max(since, source.Snapshot.At)
 		}
 	}
-	if v.Identity != t.Identity() && (since == 0 || v.LastChange > since) {
-		l.Succession.At, l.Succession.Since = time.Now().UnixNano(), since
+	if (v.Identity != t.Identity() || l.ReturnedAt != 0) && (since == 0 || v.LastChange > since) {
+		l.Succession.At, l.Succession.Since = time.Now().UnixNano(), max(since, l.ReturnedAt)
 	}
 	return l
+}
+
+// NoteReturn is for a table that is restored or undropped. What queries had given it by then is its own.
+func NoteReturn(tx *kv.Tx, t *schema.Table) {
+	if keepsSuccessions(tx) {
+		t.Lineage.ReturnedAt = mvcc.At(tx.Revision(), 0)
+	}
 }
 
 // successions follows the moves of one RENAME.
