@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/store"
 )
@@ -37,7 +38,10 @@ func (c *corrector) refusePutBack(ctx context.Context, undo plan.UndoLoad) error
 	now.Fields, now.Where = selection.Fields(want), slices.Concat(selection.Constraints(), table.OriginConstraints(inserted))
 	before := c.wholeShard(ctx, &schema.Table{ID: undo.Load.Table}, undo.Load.Before(), c.shard)
 	before.Snapshot = undo.PutBack.Before
-	after := c.wholeShard(ctx, &schema.Table{ID: undo.Load.Table, LastLoad: undo.Load.Version}, undo.Load.Version, c.shard)
+	after := before
+	if undo.PutBack.OldRows != 0 { // the upgrade has ended every job that such a load overtook
+		after.Snapshot = mvcc.Snapshot{At: undo.Load.Version, LastLoad: undo.Load.Version}
+	}
 	return c.withFinders(ctx, before, after, func(ctx context.Context, findBefore, findAfter store.Finder) error {
 		key, was := slices.Clone(now.Lo), make([]codec.Value, len(want))
 		backfiller := table.NewBackfiller(want)
