@@ -383,10 +383,20 @@ func (h *history) markLoaded(m *modelTable) {
 	h.account(modelLoad{into: m, nights: []int{night}}, job["job_id"], rowsOfNights(night))
 }
 
-// remake gives a table's name to another with the same rows and the same past.
+// remake changes a table or the session, or gives the table's name to another with the same rows and the same past.
 func (h *history) remake(m *modelTable) {
 	before := h.idsOf(m)
-	switch h.random.IntN(3) {
+	switch h.random.IntN(6) {
+	case 3:
+		h.must("ALTER TABLE %s ADD extra%d INT AFTER id", m.name, h.next())
+	case 4:
+		h.must("SET NAMES utf8mb4 COLLATE %s", []string{"utf8mb4_unicode_ci", "utf8mb4_bin"}[h.random.IntN(2)])
+		h.must("SET time_zone = '+0%d:00'", h.random.IntN(9))
+	case 5:
+		old := fmt.Sprint("old", h.next())
+		h.must("RENAME TABLE %s TO %s", m.name, old)
+		h.must("CREATE TABLE %s LIKE %s", m.name, old)
+		h.must("IMPORT INTO %s FROM TABLE %s", m.name, old)
 	case 0:
 		m.rewrites++
 		h.must("ALTER TABLE %s MODIFY cents DECIMAL(20,%d)", m.name, m.rewrites)

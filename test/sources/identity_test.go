@@ -1,11 +1,14 @@
 package sources_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress"
 	"github.com/stretchr/testify/require"
 )
 
@@ -96,6 +99,27 @@ func TestOnlyAStoredValueMakesAFileNew(t *testing.T) {
 		c.run("EXPORT INTO '"+c.url("out/1")+"' FROM TABLE u", "EXPORT INTO '"+c.url("out/2")+"' FROM TABLE u")
 		c.refused(importOf(c.url("out/*/*.csv"), ""), "the same file")
 	})
+}
+
+func TestAParquetFileThatIsCompressedAgainIsTheLoadedFile(t *testing.T) {
+	c := connect(t, shared.Get(t), keyless)
+	type row struct {
+		ID   int64  `parquet:"id"`
+		Note string `parquet:"note"`
+	}
+	rows := []row{{1, "a"}}
+	for id := range int64(12) {
+		rows = append(rows, row{id + 1, "a"})
+	}
+	write := func(codec compress.Codec) string {
+		var file bytes.Buffer
+		require.NoError(t, parquet.Write(&file, rows, parquet.Compression(codec)))
+		return importOf(c.write("a.parquet", file.String()), "skip_loaded")
+	}
+	c.run(write(&parquet.Snappy))
+	require.Equal(t, "1", c.job("%s", write(&parquet.Zstd))["skipped_files"])
+	rows[5].Note = "mended"
+	c.refused(write(&parquet.Zstd), "grown or changed")
 }
 
 func TestAStandingUpsertOutlastsNewColumns(t *testing.T) {

@@ -3,6 +3,7 @@ package content
 import (
 	"cmp"
 	"math"
+	"math/bits"
 )
 
 // File describes a file, or one piece of it.
@@ -19,6 +20,8 @@ type File struct {
 	Sample, OwnEnds Sample
 	// Repeat is the complement of the least hash in Sample that two rows have had, and so 0 for none.
 	Repeat uint32
+	// RowSum adds up all the hashes that Sample was given, each spread over 64 bits.
+	RowSum uint64
 	// FromFolders has a bit for each of the target's columns that some row took from a folder's name: see FolderBit.
 	FromFolders uint64
 	// Head is the hash of its first HeadBytes, by which earlier releases knew it. It is 0 unless those were read in order, or the file is local.
@@ -41,11 +44,18 @@ func (f *File) Append(next File) {
 	f.Rows += next.Rows
 	f.Repeat = max(f.Repeat, next.Repeat, ^f.Sample.Append(next.Sample))
 	f.OwnEnds.Append(next.OwnEnds)
+	f.RowSum += next.RowSum
 	f.FromFolders, f.Head = f.FromFolders|next.FromFolders, cmp.Or(f.Head, next.Head)
 }
 
 // AddRows gives Sample the hashes of the next rows.
-func (f *File) AddRows(rows []uint32) { f.Repeat = max(f.Repeat, ^f.Sample.Add(rows)) }
+func (f *File) AddRows(rows []uint32) {
+	f.Repeat = max(f.Repeat, ^f.Sample.Add(rows))
+	for _, row := range rows { // a row's hash is a sum itself, so a plain one would miss two rows that trade a value
+		high, low := bits.Mul64(uint64(row)^0x9e3779b97f4a7c15, uint64(row)<<32^0xbf58476d1ce4e5b9)
+		f.RowSum += high ^ low
+	}
+}
 
 // AddOwnRows is AddRows for OwnEnds.
 func (f *File) AddOwnRows(rows []uint32) { f.OwnEnds.addEnds(rows, rows) }

@@ -12,30 +12,37 @@
 // # How a file is recognized
 //
 // A table remembers its files until TRUNCATE or DROP. It knows each by its decompressed content, and by the values that
-// its rows get from its folders. Files with no rows don't count.
+// its rows store of its folders. Nothing else of the table, the statement or the session enters into that. Files with no
+// rows don't count. A Parquet file's content is its bytes, and also its rows where the table generates its keys.
 //
 //   - A file that was renamed, touched, uploaded or compressed again counts as the loaded file.
 //   - A file that has a loaded file's content, in other folders counts as the loaded file, unless the folders of both
 //     fill one column, with different values.
-//   - A file that begins with the same four different rows as a loaded one, under the same SET and folders' values
-//     counts as an edition of that file, which is judged as it is but never skipped.
+//   - A file that begins or ends with the same four different rows as a loaded one, under the same SET and folders'
+//     values, is an edition of that file, which is judged as it is but never skipped. Where the table generates its
+//     keys, so is one whose six rows with the least hashes are the same, unless those recur. A text's rows are compared
+//     both by the fields that the table takes and by all that they have.
 //   - A file that has a loaded file's name, and one of its sampled rows is an edition too. The sample is four rows at
 //     each end, and eight more where the table generates its keys. A name keeps the samples of its last 16 files.
 //   - A file that has only a loaded file's name is an edition too, since a correction may have changed every row. It is
 //     a new file if a unique key would catch repeated rows, or under reused_names. A copy of its rows needs that option
 //     too, unless the file's import had it.
-//   - A file that has the content or the beginning of another file in the same import counts as that file, unless each
+//   - A file that has the content or such rows of another file in the same import counts as that file, unless each
 //     only repeats fewer than eight different rows, or they are different parts of an export.
 //
 // An import learns all this as it loads, so a refusal comes only once the files have been read. skip_loaded goes by
 // names and versions, and reads ahead only a changed file that may be the same.
 //
 // If two loads of a file have no keys to compare, because the table generates them or the options or the key's types
-// differ, any row left of the first refuses the second. Where a table generates its keys, so does any row that an
-// INSERT … SELECT has added since. Every INSERT makes new rows.
+// differ, any row left of the first refuses the second. So does any row that an INSERT … SELECT has added since, if the
+// table generates its keys, or if the query has read that table and the import has no on_duplicate.
 //
-// After a dump's restore, a marked file needs reload for as long as any older row is left. If the dump holds no file,
-// the user loads one with reload and marks that.
+// # Gaps
+//
+// A table may hold files that it has no record of: after a dump's restore or an accepted loss, and if it has taken the
+// name of a table with files and has rows from a query (tables/succession.go). It then asks for mark_loaded, unless a key
+// would notice. A marked file needs reload for as long as any older row is left. If the table holds no file, the user
+// loads one with reload and marks that. A load that finds no row in doubt ends the Gap, until an undo brings one back.
 //
 // # WHERE and copies
 //
@@ -53,7 +60,7 @@
 // them if they were loaded together, with keys of their own, and the source had deleted some of their rows.
 //
 // A copy that leaves its table no other rows also takes the rest of its source's files, and its labels. Those count
-// once it takes the source's name, and such a label gives an error instead of attaching.
+// once it has the source's name, before or after the copy, and such a label gives an error instead of attaching.
 //
 // If a table was copied into another twice, undoing the first copy frees none of its files while the rows of the second
 // are there.
@@ -63,7 +70,8 @@
 // A label gives an error instead of attaching if that could hide missing rows:
 //
 //   - The statement has another source or other options.
-//   - Its pattern now matches a file that the table has not had.
+//   - Its pattern or manifest now has a file that its job has not read, that skip_loaded would not leave out, and of
+//     which its WHERE keeps a row. A job that still runs is judged by its plan.
 //   - It is a copy, and its WHERE now picks a row of a file that it did not bring, or only rows that were inserted
 //     since. To find out, the client's node reads the source, if that has changed.
 //   - The job left out files or rows, and an earlier job has been undone since.
@@ -73,10 +81,10 @@
 //   - A table's ledger of files. Index id FFFFFFFE, on up to 64 shards. Each origin has records (L) that list its
 //     files, with its reading, its WHERE and its count of rows. Each 16-byte digest has a key (M) with up to 16 marks,
 //     which repeat what the table holds of such a file. A file has its URL, and digests of its name and version, of its
-//     content with its folders' values and without, of its name alone, and of its first four rows. Its content is the
+//     content with its folders' values and without, of its name alone, and of its ends and least rows. Its content is the
 //     size, CRC-64/NVME and CRC-32C of its decompressed bytes. Lakes and labels have digests too. An entry counts if it
 //     is from its job's last epoch (A), and that job is among the table's recent imports or has a key P. Events (E)
-//     record undos, and files that the table may not know. A file takes about 400 bytes before compression.
+//     record undos, and files that the table may not know. A file takes about 500 bytes before compression.
 //   - Loaded files before 0.8.0. The same index, under lower-case kinds: marks (d), jobs (j), spans of keys (s), notes
 //     of moved keys (n, q, y), and those before 0.6.0 (h, p, v, w). A table's first job converts them: see former.go.
 //     Their digests stay, so such a table also looks a file up by its ETag or the XXH3 hashes of its 4 MiB blocks, and

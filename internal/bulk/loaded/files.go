@@ -22,6 +22,8 @@ type Read struct {
 	content.File
 	// SamplesAll is set if any of its rows could get into the Sample.
 	SamplesAll bool
+	// IsColumnar is set if it has no text that would outlast another compression.
+	IsColumnar bool
 	// FolderValues spells those that its rows store, of its folders. Set stands for the statement's SET, or is 0.
 	FolderValues string
 	Set          uint64
@@ -95,6 +97,9 @@ func (r Read) file() File {
 	}
 	if r.Original != nil && r.Original.Digest() != held {
 		f.Same = append(f.Same, byContent(r.Original.Digest(), ""))
+	}
+	if r.IsColumnar && r.SamplesAll && !f.isRepetitive {
+		f.Same, f.Size = append(f.Same, digestOf(fmt.Sprint("rows ", r.Rows, r.RowSum, r.Set, r.FolderValues), 0)), -1
 	}
 	if first, known := r.Sample.Beginning(); known {
 		f.Beginning = byRows(first, r.FormerValues, r.FormerSet)

@@ -61,7 +61,7 @@ func (r *Recipe) Reads(contents iter.Seq[FileContent], original *content.Sum) (i
 				FolderValues: target.ValuesTaken(file.Object.URL, file.FromFolders&stored, true), Set: set,
 				FormerValues: target.ValuesTaken(file.Object.URL, file.FromFolders, false), FormerSet: formerSet, SetValues: constants,
 			}
-			if !yield(read) {
+			if read.IsColumnar = r.Options.Dialect.KindOf(file.Object) == format.Parquet; !yield(read) {
 				return
 			}
 		}
