@@ -10,7 +10,7 @@ var reloads = []Mutation{
 	{"no-doubt-of-a-copy-of-some-columns", "bulk/imports/lineage.go", "l.Plan.Merges()", "l.Plan.Merges() && !MUTATED"},
 	{"no-filter-of-a-copy", "bulk/loaded/copy.go", "if own == 0 {", "if own == 0 || MUTATED {"},
 	{"no-repeat-in-the-way-of-an-undo", "bulk/loaded/copy.go", "; !load.concerns(origins) {", "; !load.concerns(origins) || MUTATED {"},
-	{"no-doubt-of-a-query", "bulk/loaded/verdict.go", "j.Into.MayGenerateKey()", "j.Into.MayGenerateKey() && !MUTATED"},
+	{"no-doubt-of-a-query", "bulk/loaded/verdict.go", "j.undone == 0 && !held.Undone &&", "j.undone == 0 && !held.Undone && !MUTATED &&"},
 	{"no-doubt-of-an-edition", "bulk/loaded/verdict.go", "m.Sample.Overlaps(p.file.Sample)", "m.Sample.Overlaps(p.file.Sample) && !MUTATED"},
 	{"no-doubt-of-a-name", "bulk/loaded/verdict.go", "!j.KeysNotice && !j.ReusesNames", "!j.KeysNotice && !j.ReusesNames && !MUTATED"},
 	{"no-doubt-of-other-folders", "bulk/loaded/verdict.go", "mayGiveSameRows(p.file.Folders)", "mayGiveSameRows(p.file.Folders) && !MUTATED"},

@@ -7,6 +7,8 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/testcluster"
 )
 
 // expiredFeed has loaded two nights into t, and deleted the first.
@@ -153,4 +155,18 @@ func TestARefusalKeepsOthersKeysAndFilesToItself(t *testing.T) {
 	c.run("IMPORT INTO staging FROM '"+c.write("secret/today.csv", numbered(0, 2))+"'", publish, "TRUNCATE staging")
 	c.run("IMPORT INTO staging FROM '" + c.write("secret/today.csv", numbered(2, 4)) + "'")
 	require.NotContains(t, user.refused(publish, "reused_names").Message, "secret")
+}
+
+func TestACorrectionCountsTheRowsOfALaterJobThatItMet(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Hooks: true})
+	c := connect(t, cluster, notes)
+	correction := importOf(c.write("fix.csv", "id,note\n1,fixed\n"), "on_duplicate = 'skip'")
+	held := cluster.Hook("before-claim", "node-1")
+	id := c.job("%s, detached", correction)["job_id"]
+	held.Reached()
+	c.on(2).load(c.write("a.csv", numbered(0, 2)), "")
+	held.Release()
+	require.Equal(t, "1", c.ended(id)["duplicate_rows"])
+	c.run("UPDATE t SET id = id + 100")
+	c.refused(correction, "already loaded")
 }
