@@ -62,6 +62,8 @@ func TestSetMayDealWithAMarker(t *testing.T) {
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, hub TEXT, note TEXT)")
 	from := " FROM '" + c.write("a.csv", "id,h,n\n1,NULL,\\\\N\n") + "'"
 	c.refused("IMPORT INTO t SET hub = UPPER(@h), note = UPPER(@n)"+from, "may stand for NULL")
+	c.refused(`IMPORT INTO t SET hub = UPPER(@h), note = NULLIF(NULLIF(@n, 'NULL'), '\\\\N')`+from, "may stand for NULL")
+	c.run(`IMPORT INTO t SET hub = TRIM(@h), hub = NULLIF(hub, 'NULL')` + from + " WITH dry_run, ignore_unknown_columns")
 	c.run(`IMPORT INTO t SET hub = NULLIF(@h, "NULL"), note = NULLIF(@n, '\\\\N')` + from)
 	require.Equal(t, []string{"1|<null>|<null>"}, c.lines("SELECT * FROM t"))
 }
@@ -107,6 +109,7 @@ func TestMembersThatAnExporterLeavesOut(t *testing.T) {
 	const table, plain = "id INT PRIMARY KEY, kg INT DEFAULT 7", `{"id":1}`
 	requireReadings(t, []reading{
 		{"BigQuery's name", table, "t000000000012.json", plain, "", nil, "missing_member"},
+		{"Databricks' name", table, "part-00000-tid-48219-0a1b2c3d-4e5f-4a6b-8c7d-9e0f1a2b3c4d-12-1-c000.json", plain, "", nil, "missing_member"},
 		{"BigQuery's integers", table, "t.json", `{"id":"1"}`, "", nil, "missing_member"},
 		{"Snowflake's name", table, "data_0_3_0.json", plain, "", nil, "missing_member"},
 		{"a first object with no integer", "id INT, note TEXT, kg INT DEFAULT 7", "t.json", `{"note":"a"}` + "\n" + `{"id":"1"}`, "", nil, "missing_member"},
@@ -116,6 +119,43 @@ func TestMembersThatAnExporterLeavesOut(t *testing.T) {
 		{"a folder of zeros", table, "000000000000/t.json", plain, "", []string{"1|7"}, ""},
 		{"no sign", table, "t-202701051305.json", plain, "", []string{"1|7"}, ""},
 	})
+}
+
+func TestSetHidesNoSignOfAnExporter(t *testing.T) {
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, kg INT DEFAULT 7)")
+	c.refused("IMPORT INTO t SET id = @id + 1 FROM '"+c.write("t.json", `{"id":"1"}`)+"'", "missing_member")
+}
+
+func TestADialectLeavesACommaInDoubt(t *testing.T) {
+	const table, file, oracle = "id INT, kg DECIMAL(9,3)", "\"ID\";\"KG\"\n1;1,125\n", "dialect = 'oracle'"
+	requireReadings(t, []reading{
+		{"no separator", table, "a.csv", file, oracle, nil, "decimal_separator"},
+		{"only decimals", table, "a.csv", "id;kg\n1;12,5\n", oracle, nil, "decimal_separator = ','"},
+		{"a comma", table, "a.csv", file, oracle + ", decimal_separator = ','", []string{"1|1.125"}, ""},
+		{"a point", table, "a.csv", file, oracle + ", decimal_separator = '.'", []string{"1|1125.000"}, ""},
+		{"one reading", table, "a.csv", "id;kg\n1;1.125\n2;1,125.5\n", oracle, []string{"1|1.125", "2|1125.500"}, ""},
+	})
+}
+
+func TestTimesInNamedZones(t *testing.T) {
+	const table = "seen DATETIME"
+	requireReadings(t, []reading{
+		{"America", table, "a.csv", "seen\n2027-01-05 13:05:06 America/New_York\n2027-01-05 1:05:07 PM America/Lima\n", "", []string{"2027-01-05 18:05:06", "2027-01-05 18:05:07"}, ""},
+		{"half an hour twice", table, "a.csv", "seen\n2027-04-04 01:45:00 Australia/Lord_Howe\n", "", nil, "show twice"},
+		{"two hours twice", table, "a.csv", "seen\n2027-10-31 01:30:00 Antarctica/Troll\n", "", nil, "show twice"},
+		{"just before", table, "a.csv", "seen\n2027-04-04 01:15:00 Australia/Lord_Howe\n", "", []string{"2027-04-03 14:15:00"}, ""},
+	})
+}
+
+func TestATornRowTakesNoSoundOneWithIt(t *testing.T) {
+	const table, sound, skip = "id INT, hub TEXT", `{"id":3,"hub":"A{\"}"}`, "max_bad_rows = 1"
+	var readings []reading
+	for torn, end := `{"id":2,"hub":"Be\"r"}`, 1; end < len(torn); end++ {
+		readings = append(readings, reading{fmt.Sprint(end), table, "a.json", `{"id":1}` + "\n" + torn[:end] + sound + "\n", skip, nil, "line 2"})
+	}
+	requireReadings(t, append(readings,
+		reading{"with no line breaks", table, "a.json", `{"id":1}{"id":2,"hub":"B` + sound, skip, nil, "line 2"},
+		reading{"a nested object", table, "a.json", `{"id":1}` + "\n" + `{"id":2,"hub":{"x":1}` + "\n", skip, []string{"1|<null>"}, ""}))
 }
 
 func TestCenturiesInDoubt(t *testing.T) {

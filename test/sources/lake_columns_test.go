@@ -265,6 +265,8 @@ func TestADeltaPartitionsTimestampIsInItsWritersZone(t *testing.T) {
 		c.run("TRUNCATE t", importOf(c.place(name, k.log), "format = 'delta'"))
 		require.Equal(t, k.hours, c.lines("SELECT HOUR(seen) FROM t ORDER BY id"), name)
 	}
+	c.run("TRUNCATE t", "SET time_zone = DEFAULT")
+	c.refused(importOf(c.url("mixed"), "format = 'delta'"), "SET time_zone")
 	c.run("DROP TABLE t", "CREATE TABLE t (id INT, seen TEXT)", importOf(c.url("expired"), "format = 'delta'"))
 	require.Equal(t, []string{"2027-01-05 10:00:00+00:00"}, c.lines("SELECT DISTINCT seen FROM t"))
 }

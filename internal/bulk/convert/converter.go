@@ -28,6 +28,8 @@ type Settings struct {
 	// DateFormat and DecimalSeparator are the options of those names, or empty.
 	DateFormat       string
 	DecimalSeparator string
+	// GivesPoint is set if the statement itself has the separator that its dialect implies.
+	GivesPoint bool
 	// Dialect has the options of the files that say how values are spelt.
 	Dialect format.Dialect
 	// KeepZeroID stores a 0 in an AUTO_INCREMENT column, where it would generate an id.
@@ -297,7 +299,7 @@ type spelling struct {
 	inSQL bool
 	// byMySQL is set for the files of LOAD DATA and of MySQL's dialect.
 	byMySQL bool
-	// point is the decimal separator, or 0 if it is not known.
+	// point is the decimal separator or exportersPoint, or 0 if it is not known.
 	point  byte
 	binary format.BinaryFormat
 	// doubtsBinary is set if no option says who wrote the files, or how.
@@ -317,7 +319,9 @@ func newSpelling(settings Settings) (s spelling, err error) {
 	switch settings.DecimalSeparator {
 	case "":
 	case ".", ",":
-		s.point = settings.DecimalSeparator[0]
+		if s.point = settings.DecimalSeparator[0]; s.point == '.' && settings.Dialect.Exporter != "" && !settings.GivesPoint {
+			s.point = exportersPoint
+		}
 	default:
 		return s, fault.New(fault.BadInput, "decimal_separator must be '.' or ',', not %q", settings.DecimalSeparator)
 	}

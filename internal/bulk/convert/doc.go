@@ -6,7 +6,7 @@
 //
 //   - 1,234.50, 1.234,50, 1 234,5, 1'234.50, (12.50): the one number that it can be.
 //   - 12,50: 12.50 between semicolons; elsewhere it needs decimal_separator.
-//   - 1,250: needs decimal_separator.
+//   - 1,250: needs decimal_separator, also under a dialect.
 //   - 1.250: 1.25. It needs decimal_separator if the column keeps no decimals, or fewer than three and semicolons, tabs
 //     or | separate the fields. So it does if files with the same delimiter have a decimal comma in that column, or in
 //     any column while this one shows no decimal point.
@@ -29,7 +29,7 @@
 //   - SET column = @name loads the field as if it had the column's name, whatever else reads it. So do IF, CASE,
 //     COALESCE, IFNULL and NULLIF where they choose @name for an ENUM, JSON, TIME or binary column. That is the way to
 //     apply binary_format, or to take bytes that are not UTF-8.
-//   - Where an expression reads @name, or a part of it, as a number or a date, decimal_separator and date_format apply,
+//   - Where an expression reads @name, or a part of it, as a number, a date or a time, it reads it as a column would,
 //     and a time with Z or an offset is converted. Within CONVERT_TZ a Z is dropped. Constants keep SQL's spelling, and
 //     so does a number whose comma REPLACE has made a point. Text that is put together, as by CONCAT, makes a bad row
 //     if it has one value by the options and another in SQL. With no option, a value with two readings, such as

@@ -29,12 +29,16 @@ type number struct {
 // their own fast paths for the plainest one.
 type numerals struct {
 	schema.Type
-	point byte // the option decimal_separator, or 0
+	point byte // the option decimal_separator, exportersPoint, or 0
 	clues
 	// Scratch space.
 	digits []byte
 	marks  []mark
 }
+
+// exportersPoint stands for the point that only a dialect implies. An exporter groups no thousands, but may follow
+// its session's locale, so a comma stays in doubt.
+const exportersPoint = 1
 
 // mark is a separator, and the number of digits before it.
 type mark struct {
@@ -132,6 +136,13 @@ func (n *numerals) wholeDigits(field *format.Field, hasExponent bool) (int, erro
 	lone := n.marks[0].symbol
 	if len(n.marks) > 1 {
 		lone = 0
+	}
+	if point == exportersPoint {
+		if point = '.'; lone == ',' && pointFits && commaFits {
+			return 0, format.TwoNumbers
+		} else if !pointFits && commaFits {
+			return 0, errComma
+		}
 	}
 	switch {
 	case point == '.' && pointFits:

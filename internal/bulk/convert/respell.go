@@ -2,7 +2,6 @@ package convert
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,6 +15,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/format/spell"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltype"
@@ -30,10 +30,16 @@ type respelt struct {
 	as sqlexpr.Reading
 	// field is the one whose spelling the text has, or NoField if it may have that or SQL's.
 	field int
+	// isYear is set if the number is a YEAR's, whose two digits follow two_digit_years.
+	isYear bool
 }
 
 // respell leaves a result as it is unless its origin may have a file's own spelling.
 func (t *transformer) respell(result, origin sql.Expression, as sqlexpr.Reading, to sql.Type) sql.Expression {
+	isYear := engine.IsYear(to) && t.spelling.firstYear != 0
+	if isYear {
+		as = sqlexpr.AsNumber
+	}
 	if typ := result.Type(t.session); as == sqlexpr.AsText || !engine.IsText(typ) && !engine.IsJSON(typ) || t.fromTable {
 		return result
 	}
@@ -49,13 +55,13 @@ func (t *transformer) respell(result, origin sql.Expression, as sqlexpr.Reading,
 	if sqlexpr.ReadingFor(origin.Type(t.session)) != sqlexpr.AsText { // SQL has printed it
 		return result
 	}
-	r := &respelt{Expression: result, t: t, as: as, field: NoField}
+	r := &respelt{Expression: result, t: t, as: as, field: NoField, isYear: isYear}
 	if read, ok := origin.(*expression.GetField); ok {
 		r.field = t.fieldAt(read.Index())
 	}
 	if !slices.ContainsFunc(sqltype.FieldsOf(t.session, origin), t.holdsText) {
 		return result
-	} else if as == sqlexpr.AsNumber && t.spelling.point == 0 {
+	} else if as == sqlexpr.AsNumber && t.spelling.point == 0 && !isYear {
 		return t.doubt(result, origin, to)
 	}
 	return r
@@ -84,41 +90,64 @@ func (r *respelt) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if !isText || strings.TrimSpace(text) == "" || r.t.isTyped(r.field) {
 		return value, nil
 	}
-	read, inSQL := r.t.spelling.respellTime, spelling{order: "ymd", firstYear: mysqlsFirstYear}.respellTime
-	differs := r.t.spelling.order != "" && r.t.spelling.order != "ymd" || r.t.spelling.firstYear != 0
-	if r.as == sqlexpr.AsNumber {
-		read, inSQL, differs = r.t.spelling.respellNumber, respellSQLNumber, true
-	}
-	if clock, inUTC := strings.CutSuffix(strings.TrimSpace(text), "Z"); inUTC && r.as == sqlexpr.AsClock {
-		text, value = clock, clock
-	}
-	spelt, err := read(text)
-	switch {
-	case r.as == sqlexpr.AsTime && (err != nil || !strings.Contains(text, ":")):
-		return value, nil
-	case r.as != sqlexpr.AsNumber && r.t.spelling.order == "" && !r.t.loadData && hasTwoDates(text):
-		return nil, fault.New(fault.BadInput, "%s %v", quote([]byte(text)), format.TwoDates)
-	case errors.Is(err, format.TwoCenturies):
+	spelt, err := r.respell(text)
+	if err != nil {
 		return nil, fault.New(fault.BadInput, "%s %v", quote([]byte(text)), err)
-	case !differs && !strings.HasSuffix(spelt, "+00:00"):
+	} else if spelt == text {
 		return value, nil
-	case err != nil && r.field == NoField:
-		return value, nil
-	case err != nil:
-		return nil, fault.New(fault.BadInput, "%s %v", quote([]byte(text)), err)
-	}
-	if r.field == NoField {
-		if other, err := inSQL(text); err == nil && other != spelt {
-			return nil, fault.New(fault.BadInput, "%s is %s in SQL, and %s by decimal_separator or date_format: use REPLACE or STR_TO_DATE",
-				quote([]byte(text)), other, spelt)
-		}
 	}
 	return spelt, nil
 }
 
-func hasTwoDates(text string) bool {
-	_, _, err := newInstant(schema.Type{}, spelling{}).readDateTime(&format.Field{Text: []byte(text)})
-	return errors.Is(err, format.TwoDates)
+// respell returns the text itself where SQL is left to read it.
+func (r *respelt) respell(text string) (string, error) {
+	s := r.t.spelling
+	switch {
+	case r.isYear:
+		return s.respellYear(text)
+	case r.as == sqlexpr.AsNumber:
+		spelt, err := s.respellNumber(text)
+		return r.unlessInDoubt(text, spelt, err, respellSQLNumber)
+	case r.as == sqlexpr.AsTime:
+		if clock, isClock := s.respellClock(text); isClock && r.t.loadData {
+			return text, nil
+		} else if isClock {
+			return clock, nil
+		}
+	case r.as == sqlexpr.AsClock:
+		text = strings.TrimSuffix(strings.TrimSpace(text), "Z")
+	}
+	if r.t.loadData {
+		s.order = "ymd"
+	}
+	spelt, err := s.respellTime(text)
+	hasOptions := s.order != "" && s.order != "ymd" || s.firstYear != 0
+	switch {
+	case errors.Is(err, format.TwoDates), errors.Is(err, format.TwoCenturies):
+		return "", err
+	case err != nil && (r.as == sqlexpr.AsTime || !hasOptions), r.t.loadData && !strings.HasSuffix(spelt, "+00:00"):
+		return text, nil
+	}
+	return r.unlessInDoubt(text, spelt, err, respellSQLTime)
+}
+
+// unlessInDoubt takes what the options make of a text. One that an expression has put together may be in SQL's spelling instead.
+func (r *respelt) unlessInDoubt(text, spelt string, err error, inSQL func(string) (string, error)) (string, error) {
+	if r.field != NoField {
+		return spelt, err
+	} else if err != nil {
+		return text, nil //nolint:nilerr // SQL judges it
+	} else if other, err := inSQL(text); err == nil && other != spelt {
+		return "", fmt.Errorf("is %s in SQL, and %s by decimal_separator or date_format: use REPLACE or STR_TO_DATE", other, spelt)
+	}
+	return spelt, nil
+}
+
+func respellSQLTime(text string) (string, error) {
+	if parts, _, _ := splitDate([]byte(strings.TrimSpace(text)), ""); slices.ContainsFunc(parts[:], func(p datePart) bool { return p.digits == 0 }) {
+		return "", errSpelling // SQL knows no month by its name
+	}
+	return spelling{order: "ymd", firstYear: mysqlsFirstYear}.respellTime(text)
 }
 
 func respellSQLNumber(text string) (string, error) {
@@ -149,12 +178,29 @@ func (s spelling) respellNumber(text string) (string, error) {
 	}
 }
 
+func (s spelling) respellYear(text string) (string, error) {
+	var v codec.Value
+	err := s.parser(schema.Type{Kind: schema.Year}).parse(&v, &format.Field{Text: []byte(text)})
+	return fmt.Sprintf("%04d", v.Int), err
+}
+
+// respellClock reports false if the text is no time, or has a date.
+func (s spelling) respellClock(text string) (string, bool) {
+	b, t := bytes.TrimSpace([]byte(text)), newInstant(schema.Type{Scale: 6}, s)
+	c, rest, ok := t.readClock(b)
+	if !ok || len(rest) > 0 {
+		return "", false
+	} else if !hasPoints(b) && !bytes.ContainsAny(b, "Mm") {
+		return text, true
+	}
+	return string(spell.Duration(nil, c.micros(), second)), true
+}
+
 func (s spelling) respellTime(text string) (string, error) {
-	s.order = cmp.Or(s.order, "ymd")
 	micros, absolute, err := newInstant(schema.Type{}, s).readDateTime(&format.Field{Text: []byte(text)})
 	if err != nil {
 		return "", err
-	} else if !absolute && micros%day == 0 && !strings.Contains(text, ":") {
+	} else if !absolute && micros%day == 0 && !hasClock([]byte(text)) {
 		return string(spell.Day(nil, micros/day)), nil
 	}
 	return string(spell.Timestamp(nil, time.UnixMicro(micros).UTC(), absolute)), nil

@@ -152,7 +152,10 @@ func inRegion(wall int64, name []byte) (micros int64, absolute bool, _ error) {
 	v := sqltype.ToUTC(codec.Value{Int: wall}, zone)
 	if sqltype.FromUTC(v, zone).Int != wall {
 		return 0, false, fmt.Errorf("is a time that the clocks of %s %w", zone, ErrSkipped)
-	} else if sqltype.FromUTC(codec.Value{Int: v.Int + hour}, zone).Int == wall {
+	}
+	// The second such moment would have the offset that the zone has afterwards.
+	afterwards := sqltype.FromUTC(codec.Value{Int: v.Int + day}, zone).Int - (v.Int + day)
+	if again := wall - afterwards; again != v.Int && sqltype.FromUTC(codec.Value{Int: again}, zone).Int == wall {
 		return 0, false, fmt.Errorf("is a time that the clocks of %s show twice: export it with its offset", zone)
 	}
 	return v.Int, true, nil
@@ -199,6 +202,12 @@ func hasPoints(b []byte) bool {
 	return twoDigits(b[1], b[2]) < 100 && twoDigits(b[4], b[5]) < 100 && (len(b) == len(".mm.ss") || !isDigit(b[6]))
 }
 
+// hasClock reports whether a time of day follows the date that b begins with.
+func hasClock(b []byte) bool {
+	_, rest, _ := splitDate(b, "")
+	return bytes.ContainsRune(b, ':') || hasPoints(bytes.TrimLeft(rest, "T,- "))
+}
+
 // readClock reads h:m[:s[.f]], hhmmss[.f] or in a file h.mm.ss[.f], and then perhaps AM or PM.
 func (t *instant) readClock(b []byte) (c clock, rest []byte, ok bool) {
 	separator := byte(':')
@@ -226,7 +235,7 @@ func (t *instant) readClock(b []byte) (c clock, rest []byte, ok bool) {
 		c.fraction, b = readFraction(b[1:])
 	}
 	// Recent spreadsheets put a narrow space before AM and PM.
-	if after := bytes.TrimLeft(b, " \u00A0\u202F"); len(after) >= 2 && after[1]|0x20 == 'm' && (after[0]|0x20 == 'a' || after[0]|0x20 == 'p') {
+	if after := bytes.TrimLeft(b, " \u00A0\u202F"); beginsWithHalfOfDay(after) {
 		if c.compact || c.hours < 1 || c.hours > 12 {
 			return c, nil, false
 		}
@@ -236,6 +245,11 @@ func (t *instant) readClock(b []byte) (c clock, rest []byte, ok bool) {
 		b = after[2:]
 	}
 	return c, b, c.minutes < 60 && c.seconds < 60
+}
+
+// beginsWithHalfOfDay tells AM and PM from the name of a zone, such as America/Lima.
+func beginsWithHalfOfDay(b []byte) bool {
+	return len(b) >= 2 && b[1]|0x20 == 'm' && (b[0]|0x20 == 'a' || b[0]|0x20 == 'p') && !bytes.HasPrefix(b[len(leadingLetters(b)):], []byte("/"))
 }
 
 // readFraction rounds the digits after a point to microseconds.
@@ -262,7 +276,7 @@ func (t *instant) parseTime(v *codec.Value, field *format.Field) error {
 	micros := int64(days*day) + c.micros()
 	if !ok || len(rest) > 0 {
 		whole, absolute, err := t.readDateTime(field)
-		if err != nil || absolute || !bytes.ContainsRune(b, ':') {
+		if err != nil || absolute || !hasClock(b) {
 			return errNotTime
 		}
 		micros = whole - floor(whole, day)

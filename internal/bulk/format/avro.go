@@ -46,7 +46,7 @@ func (r *Reader) readAvro(ctx context.Context, piece Piece) error {
 		if err != nil {
 			return err
 		}
-		err = r.readAvroHeader(ctx, top)
+		err = r.readAvroHeader(ctx, r.borrow(top, piece, 0, 0))
 		if closeInput(top); err != nil {
 			return err
 		}

@@ -70,7 +70,7 @@ func (s *splitter) nextCells(g *grid, c *cutter) bool {
 				continue
 			}
 		}
-		text, null, stop, result := s.field(from)
+		text, null, stop, result := s.field(len(g.cells)-len(cells), from)
 		if result != gotRecord || s.start == len(s.data) || len(s.unescaped) > batchBytes || len(s.marked) > 0 {
 			return false
 		}

@@ -33,6 +33,11 @@ const (
 
 	// FirstBytes is the first values that a piece has for a binary column.
 	FirstBytes
+
+	// FileTop is the sum of the first bytes of a cut object, which each of its pieces parses. All must have had the same.
+	FileTop
+	// NotChecked is an object whose store has not allowed the check of its checksum.
+	NotChecked
 )
 
 // IsDateOrder reports whether c is DayFirst, MonthFirst or YearFirst.

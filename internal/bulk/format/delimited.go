@@ -163,7 +163,7 @@ func (r *Reader) unnamedAreEmpty(l *layout) bool {
 // isRow reports false for a record that is to be skipped, and refuses one that leaves the rest of the file in doubt.
 func (r *Reader) isRow(l *layout, line int64) (bool, *Error) {
 	s := &r.split
-	if len(l.slots) > 1 && s.isEmptyRow() && r.skipsEmptyRow(l, line) {
+	if len(l.slots) > 1 && s.isEmptyRow() && r.skipsEmptyRow(l, line) || r.dialect.EmptyRows == skipLines && r.endsReportBlank(l) {
 		return false, nil
 	}
 	if likeness := l.copies.match(s.fields, s.quote, r.top.charset); likeness == sameHeader && r.mayBeValue(l) {
@@ -181,8 +181,8 @@ func (r *Reader) isRow(l *layout, line int64) (bool, *Error) {
 	if refusal := r.checkMarkers(l, line); refusal != nil {
 		return false, refusal
 	}
-	if l.doubtsLastWords && isLastWords(s.data[s.start:s.end]) {
-		return false, fatal(line, "%v", mayBeRowCount)
+	if refusal := r.checkReportLine(l, line); refusal != nil {
+		return false, refusal
 	}
 	if s.breaks > 0 && r.swallowsRows(l) {
 		return false, fatal(line, "a quote on this line closes %s, but the lines between read as rows: "+

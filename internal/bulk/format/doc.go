@@ -8,7 +8,7 @@
 //
 //   - null: whether an unquoted NULL (also with spaces after it), null or \\N is NULL. Under a quoted header, also NA,
 //     NaN, None or "\\N". All are text if the file's first 256 KiB have a \N, and the words are if the column takes no
-//     NULL. SET may deal with any of them itself, as in NULLIF(@hub, 'NULL').
+//     NULL. SET may deal with any of them itself, in an expression that the field reaches: NULLIF(@hub, 'NULL').
 //   - binary_format: what a binary column means by \x00ff or DuckDB's a\x00b, or if a file's first 100 values in it are
 //     all like 0x00ff, 00FF, AP8= or Python's b'a'.
 //   - missing_member: what a JSON object means by leaving out a nullable column that has a default. The signs are the
@@ -29,7 +29,12 @@
 // A dialect means delimited text whatever the file's name, but for BigQuery's and Snowflake's other formats. Under one,
 // a row of empty fields is a row, a point is a decimal point, and U+FEFF in front of a first text value is part of it.
 // MySQL's NULL is its escape and N, unless that is the quote. With an empty escape, an unquoted NULL needs the null
-// option.
+// option. So it does under a header, which the mysql client writes, unless the file's top has a \N.
+//
+// report_lines = 'skip' drops a ruler only under a header. A count, timing or prompt that fits the columns, from a writer
+// that quotes no text, is dropped only at the file's end, or if it is a count under a blank line. Elsewhere it fails the
+// import. Sqlcmd has no prompts, so under its dialect those are rows. Padding is dropped after any value, and before a
+// number, date or time that fills its column.
 //
 // MySQL Shell's dumps are in the mysql dialect, but binary columns need binary_format = 'base64'. An import asks for it
 // if a file has Shell's kind of name, or if such a column's first 100 values are base64 with padding.
@@ -82,7 +87,7 @@
 // Objects may follow each other on a line, and each then counts as a line in messages. A JSON column gets its member as
 // written.
 //
-// max_bad_rows skips no line that may hold several rows: an array, an object after a bad one, objects that name a
+// max_bad_rows skips no line that may hold several rows: an array, an object after a bad or torn one, objects that name a
 // column twice after other text, or a page. A page is an object that has no column but wraps rows: objects with a
 // column, in a list or under their keys (three, or two with a digit), or lists that are as wide as the table or stand
 // beside a column's name. Such lists may be its only column, if it names another.

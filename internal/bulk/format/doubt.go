@@ -34,8 +34,10 @@ var (
 	mayBeNull = &Doubt{"may stand for NULL",
 		`the option null with that text, or null = '\\N' if it is a value, or the dialect that wrote it, such as 'sqlcmd'`}
 	mayBeSnowflakesNull = &Doubt{"is how Snowflake writes NULL", asSnowflake + `; or null = '\\N' if it is a value`}
-	mayBeEmpty          = &Doubt{"is how SQL Server's bcp writes the empty string", "dialect = 'bcp', or nul_field = 'empty' or 'text'"}
-	folderMayBeNull     = &Doubt{"may stand for NULL", "null_folder = 'null' or 'text'"}
+	mayBeClientsNull    = &Doubt{"is how the mysql client, which writes a header, writes NULL",
+		"null = 'NULL'; or header = false and skip_rows = 1 if it is a value"}
+	mayBeEmpty      = &Doubt{"is how SQL Server's bcp writes the empty string", "dialect = 'bcp', or nul_field = 'empty' or 'text'"}
+	folderMayBeNull = &Doubt{"may stand for NULL", "null_folder = 'null' or 'text'"}
 )
 
 // Doubts of a line or a file.
@@ -51,15 +53,18 @@ var (
 	mayBeRulerOfSkipped = &Doubt{"this line of dashes may belong to the skipped header", "one more in skip_rows, or report_lines = 'load'"}
 	mayBeHeader         = &Doubt{"this line has only names of columns, but the dialect has no header",
 		`header = true, with quote = '"' if its fields are enclosed; or repeated_header = 'load' if it is a row`}
-	mayBePadded   = &Doubt{"the columns are in line as in a report, whose spaces belong to no value", "dialect = 'sqlcmd', or report_lines = 'load' to keep them"}
-	mayBeRowCount = &Doubt{"this line may be a report's last words, and no row", "report_lines = 'skip' or 'load', or dialect = 'sqlcmd' or 'oracle'"}
+	mayBePadded    = &Doubt{"the columns are in line as in a report, whose spaces belong to no value", "dialect = 'sqlcmd', or report_lines = 'load' to keep them"}
+	mayBeRowCount  = &Doubt{"this line may be a report's last words, and no row", "report_lines = 'skip' or 'load', or dialect = 'sqlcmd' or 'oracle'"}
+	mayBeLastWords = &Doubt{"this line reads as a report's prompt, timing or count, but stands among the rows and fits their columns",
+		"report_lines = 'load' and a file with only rows, or remove the line if it is the report's"}
+	mayBeBlankEnd = &Doubt{"this blank line may be a NULL or the end of a report", "empty_rows = 'load' or 'skip'"}
 	mayBeLeftOut  = &Doubt{"the object lacks this column, which has a default, but Spark, BigQuery and Snowflake leave out NULLs",
 		"missing_member = 'null' or 'default'"}
 )
 
 // The names that exporters give their files.
 var (
-	sparkPart = regexp.MustCompile(`/part-\d+-[0-9a-f-]{36}[^/]*[-.]c\d{3,}\.[^/]*$`)
+	sparkPart = regexp.MustCompile(`/part-\d+-(tid-\d+-)?[0-9a-f-]{36}[^/]*[-.]c\d{3,}\.[^/]*$`)
 	// BigQuery puts a count of twelve digits in the place of a wildcard, which may be anywhere after the last slash.
 	bigQueryShard = regexp.MustCompile(`0{6}\d{6}([^\d/][^/]*)?$`)
 	snowflakePart = regexp.MustCompile(`_\d+_\d+_\d+\.(csv|json)(\.\w+)?$`)

@@ -47,6 +47,10 @@ type TargetColumn struct {
 	FolderOnly bool
 	// Input columns are read by SET or WHERE, so a file or its folders must have them.
 	Input bool
+	// Expressions is the text of those that an Input's value reaches, which may deal with a marker of NULL.
+	Expressions string
+	// FeedsInteger is set for an Input from which SET computes an integer.
+	FeedsInteger bool
 	// Computed columns get their values from SET, so a file with no header may leave them out.
 	Computed bool
 	// JSON columns get a JSON Lines value as it is written, quotes included.
@@ -75,8 +79,6 @@ type Target struct {
 	// IsRow reports whether the table would take these fields. It keeps a row
 	// above the header from passing for a title. If nil, any fields are a row.
 	IsRow func(fields []Field) bool
-	// Expressions is the text of SET and WHERE, which may deal with a marker of NULL.
-	Expressions string
 	// SkipsBadRows says that the sink will ask CheckSkip.
 	SkipsBadRows bool
 	// SamplesAllRows lets any row into a file's content.Sample, and not only those at its ends. That costs a hash of each field.

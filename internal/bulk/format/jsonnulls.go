@@ -39,7 +39,7 @@ func (r *Reader) mayOmitNulls(url string, top []byte) bool {
 			} else if string(value) == "null" {
 				return false
 			}
-			if so, met := allQuoted[slot]; m.Columns[slot].Kind == schema.Int && (so || !met) {
+			if so, met := allQuoted[slot]; (m.Columns[slot].Kind == schema.Int || m.Columns[slot].FeedsInteger) && (so || !met) {
 				allQuoted[slot] = quotedInteger.Match(value)
 			}
 		}

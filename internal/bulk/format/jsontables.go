@@ -42,7 +42,27 @@ func (m *matcher) holdsObjects(text []byte) bool {
 	var first jsonScanner
 	first.reset(text)
 	_, _, _, err := first.value(true)
-	return err == nil && laterObject.Match(text[first.at:]) || m.outline(text).wrapsRows()
+	return err == nil && laterObject.Match(text[first.at:]) || err != nil && m.endsInRow(text) || m.outline(text).wrapsRows()
+}
+
+// endsInRow reports whether a broken line ends in a whole object that has a column, as when a writer goes on after a torn row.
+// It reads backwards, since the tear may have left a quote open.
+func (m *matcher) endsInRow(text []byte) bool {
+	depth, inString := 0, false
+	for i := len(text) - 1; i > 0; i-- {
+		switch c := text[i]; {
+		case c == '"' && (i-len(bytes.TrimRight(text[:i], `\`)))%2 == 0:
+			inString = !inString
+		case inString:
+		case c == '}':
+			depth++
+		case c == '{' && depth == 1:
+			return json.Valid(text[i:]) && m.outline(text[i:]).filled
+		case c == '{':
+			depth--
+		}
+	}
+	return false
 }
 
 // checkOpenDocument fails after a bad line if the next one is a part of the same document, and would load as a row.

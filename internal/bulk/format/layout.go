@@ -26,6 +26,8 @@ type layout struct {
 	hasRows, mayHaveRowOfNulls bool
 	// hasRulers is set if they are to be skipped, and doubtsLastWords if a report's count would pass for a row.
 	hasRulers, doubtsLastWords bool
+	// headerIsQuoted shows a writer that quotes its text. fromSQLCmd is set under that dialect.
+	headerIsQuoted, fromSQLCmd bool
 	// mayHaveEscapes is set if the file's name shows a writer whose backslashes are no text.
 	mayHaveEscapes bool
 	// mayQuoteNulls is set if Snowflake's marker counts in quotes too.
@@ -45,8 +47,9 @@ func (l *layout) name(field int) string {
 
 // quotesHeader reports whether the file, which begins with top, has a header that begins with a quote.
 func (l *layout) quotesHeader(top []byte) bool {
-	header := bytes.TrimLeft(top[:l.size], blanks)
-	return len(header) > 0 && header[0] == l.quote
+	above := bytes.TrimRight(top[:l.size], blanks)
+	header := bytes.TrimLeft(above[bytes.LastIndexByte(above, l.newline)+1:], blanks)
+	return len(header) > 0 && l.quote != 0 && (header[0] == l.quote || bytes.Count(header, []byte{l.quote})%2 == 1) // or a name has a line break
 }
 
 // readLayout consumes what comes before the first row.
@@ -92,6 +95,7 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 	if doubt := doubts[result.delimiter]; doubt != nil {
 		return layout{}, doubt
 	}
+	result.headerIsQuoted, result.fromSQLCmd = result.quotesHeader(top), r.dialect.Exporter == SQLCmd
 	if refusal := r.findRuler(&result, top[result.size:]); refusal != nil {
 		refusal.Line += skipped
 		return layout{}, refusal
@@ -123,7 +127,7 @@ func (r *Reader) readLayout(ctx context.Context, kind Kind) (layout, error) {
 		}
 	}
 	result.nulls.doubted = r.doubtedMarkers(&result, top)
-	result.doubtsLastWords = r.doubtsLastWords(&result, top)
+	result.doubtsLastWords = r.doubtsLastWords(&result)
 	result.mayHaveEscapes = r.mayHaveEscapes(&result, top)
 	result.mayQuoteNulls = r.mayQuoteNulls(&result, top)
 	result.hasRows = r.findFirstRow(&result, top[result.size:], final)

@@ -61,6 +61,8 @@ func (r *Reader) doubtedMarkers(l *layout, top []byte) (doubted markers) {
 	d := &r.dialect
 	if d.NullInDoubt {
 		return sqlWords
+	} else if d.Exporter == MySQL && !d.NoHeader && d.Null == `\N` && !l.hasField(top, `\N`) {
+		return sqlWords
 	} else if d.Exporter != "" {
 		return 0
 	}
@@ -73,7 +75,7 @@ func (r *Reader) doubtedMarkers(l *layout, top []byte) (doubted markers) {
 	if l.hasField(top, `\N`) { // its writer has that for NULL
 		return doubted
 	}
-	if l.quotesHeader(top) {
+	if l.headerIsQuoted {
 		doubted |= otherWords
 	}
 	return doubted | sqlWords | paddedWord | snowflakeMarker
@@ -111,6 +113,11 @@ func (r *Reader) checkMarkers(l *layout, line int64) *Error {
 			continue
 		}
 		if doubt := r.columns.doubtOfMarker(l.slots[i], markerOf(text)); doubt != nil {
+			if r.dialect.Exporter == MySQL {
+				if doubt = mayBeClientsNull; string(text) != wordNull {
+					continue
+				}
+			}
 			return &Error{Line: line, Column: l.name(i), Cause: excerpt(text) + " " + doubt.Error()}
 		}
 	}
@@ -125,7 +132,7 @@ type markedField struct {
 
 // handles reports whether SET or WHERE reads a field and spells a marker, as in NULLIF(@hub, 'NULL').
 func (m *matcher) handles(slot int, marker []byte) bool {
-	return m.Columns[slot].Input && strings.Contains(m.Expressions, "'"+asInSQL.Replace(string(marker))+"'")
+	return strings.Contains(m.Columns[slot].Expressions, "'"+asInSQL.Replace(string(marker))+"'")
 }
 
 var asInSQL = strings.NewReplacer(`\`, `\\`, "\x00", `\0`)
@@ -170,7 +177,7 @@ func (r *Reader) mayQuoteNulls(l *layout, top []byte) bool {
 		return l.nulls.marker == snowflakeNull && r.dialect.Exporter == Snowflake
 	}
 	quote := string(rune(l.quote))
-	return l.quotesHeader(top) || l.hasField(top, quote+snowflakeNull+quote)
+	return l.headerIsQuoted || l.hasField(top, quote+snowflakeNull+quote)
 }
 
 // syntaxOf returns the syntax for a window. Only one that has Snowflake's marker is searched for it in quotes, which is slow.

@@ -51,6 +51,7 @@ type Reader struct {
 	// ahead holds the requests that were sent for pieces not yet begun.
 	ahead     map[Piece]io.ReadCloser
 	postponed *source.Postponed
+	unchecked *source.Unchecked
 	sightings []Sighting
 	contents  content.Files
 	// factors are for sampleRows.
@@ -64,6 +65,8 @@ type Reader struct {
 	content content.File
 	// tap is nil until the piece's own bytes are opened.
 	tap *source.Tap
+	// borrowed have the bytes of a cut object that the piece has parsed, but that are in other pieces' shares.
+	borrowed []*source.Tap
 	// holding has the lines of the records that hold other rows, until the sink has had them.
 	holding []int64
 	// emptyRow is the line of the first skipped one that may be a row of NULLs, or 0. No row may follow it.
@@ -100,6 +103,7 @@ type sinkError struct{ error }
 // no fault of the file, so confirm that Start before believing the error.
 func (r *Reader) Read(ctx context.Context, pieces []Piece, sink Sink) ([]Extent, error) {
 	r.postponed = r.sources.Postpone(len(pieces))
+	ctx, r.unchecked = source.WatchChecks(ctx)
 	extents, err := r.readPieces(ctx, pieces, sink)
 	if ctx.Err() != nil {
 		return extents, cmp.Or(err, ctx.Err())
@@ -136,6 +140,9 @@ func (r *Reader) readPieces(ctx context.Context, pieces []Piece, sink Sink) ([]E
 			return extents, err
 		}
 		r.contents.Add(r.content)
+		if piece.Start == 0 && r.unchecked.Has(piece.Object) {
+			r.sightUsage(Usage{Convention: NotChecked}, 0)
+		}
 	}
 	return extents, nil
 }
@@ -146,7 +153,7 @@ func (r *Reader) Consumed() int64 { return r.before + min(max(r.position(), 0), 
 func (r *Reader) readPiece(ctx context.Context, piece Piece) error {
 	r.columns.startFile(piece.Object.URL)
 	r.texts.forget()
-	r.emptyRow, r.content, r.tap = 0, content.File{}, nil
+	r.emptyRow, r.content, r.tap, r.borrowed = 0, content.File{}, nil, nil
 	kind, _, err := r.dialect.fileType(piece.Object.URL)
 	switch {
 	case err != nil:
@@ -162,6 +169,9 @@ func (r *Reader) readPiece(ctx context.Context, piece Piece) error {
 		err = r.readLaterPiece(ctx, piece, kind)
 	}
 	if err != nil {
+		return err
+	}
+	if err := r.confirmBorrowed(ctx, piece.Object); err != nil {
 		return err
 	}
 	if err := r.addStored(ctx, piece); err != nil {

@@ -20,8 +20,8 @@ var lastWords = regexp.MustCompile(`^ *(\(\d+ rows?( affected)?\)|\(\d+ row\(s\)
 const countsEnd, mostCountFields = "rows selected", 4
 
 // doubtsLastWords reports whether a report's last words would pass for a row. SQLcl quotes its header.
-func (r *Reader) doubtsLastWords(l *layout, top []byte) bool {
-	mayBeSQLcls := l.delimiter == ',' && (r.dialect.ReportLines == skipLines || l.quotesHeader(top))
+func (r *Reader) doubtsLastWords(l *layout) bool {
+	mayBeSQLcls := l.delimiter == ',' && (r.dialect.ReportLines == skipLines || l.headerIsQuoted)
 	return r.dialect.heedsReports() && (len(l.slots) == 1 || len(l.slots) <= mostCountFields && mayBeSQLcls)
 }
 
@@ -36,6 +36,17 @@ func isLastWords(line []byte) bool {
 		return false
 	}
 	return lastWords.Match(line)
+}
+
+// prompt matches those of the last words that end in any text, or that only other clients than sqlcmd write.
+var prompt = regexp.MustCompile(`^ *(SQL> |Elapsed: |Time: )`)
+
+// count matches those that count rows.
+var count = regexp.MustCompile(`^ *[(\dn]`)
+
+// isLastWords leaves out those that the file's writer is known not to have.
+func (l *layout) isLastWords(line []byte) bool {
+	return isLastWords(line) && (!l.fromSQLCmd || !prompt.Match(line))
 }
 
 func (l *layout) isDashes(line []byte) bool {
@@ -59,7 +70,7 @@ func (l *layout) isRuler(line []byte) bool {
 	return true
 }
 
-// findRuler looks under the header. A report whose names are padded with spaces has its values padded too.
+// findRuler looks under the header, and counts the ruler among the lines above the rows. A report whose names are padded with spaces has its values padded too.
 func (r *Reader) findRuler(l *layout, rows []byte) *Error {
 	first, _, _ := bytes.Cut(rows, []byte{l.newline})
 	switch d := &r.dialect; {
@@ -77,6 +88,10 @@ func (r *Reader) findRuler(l *layout, rows []byte) *Error {
 		return fatal(l.lines+1, "%v", mayBeRuler)
 	}
 	l.hasRulers = true
+	l.size, l.lines, l.skipped = l.size+int64(min(len(first)+1, len(rows))), l.lines+1, l.skipped+1
+	for part := range bytes.SplitSeq(bytes.TrimRight(first, blanks), []byte{l.delimiter}) {
+		l.widths = append(l.widths, len(part))
+	}
 	l.trims = l.trims || slices.ContainsFunc(l.names, func(name string) bool { return strings.HasSuffix(name, " ") })
 	return nil
 }
@@ -112,6 +127,14 @@ func (r *Reader) checkPadding(l *layout, rows []byte, final bool) *Error {
 	return &Error{Line: l.lines + 1, Column: l.name(kept), Cause: mayBePadded.Error()}
 }
 
+// rightAligned is a number, a date or a time, which sqlcmd pads on the left.
+var rightAligned = regexp.MustCompile(`^ +-?[\d.]([-+\d.:eE ]*[\d.])?$`)
+
+// padsLeft reports whether the spaces before a field's text are a report's. Those of a text value are its own.
+func (s *syntax) padsLeft(field int, raw []byte) bool {
+	return len(raw) > 0 && raw[0] == ' ' && (field >= len(s.widths) || len(raw) == s.widths[field]) && rightAligned.Match(raw)
+}
+
 var paddedNumber = regexp.MustCompile(`^ +(-?[\d.]+|NULL)$`)
 
 // crossedRuler is psql's, between the names and the values of several columns.
@@ -134,35 +157,74 @@ func (d *Dialect) heedsReports() bool {
 // mayBeOfReport is the quick test for a record that fits the file's columns, and yet is no row.
 func (r *Reader) mayBeOfReport(l *layout) bool {
 	record := r.split.data[r.split.start:r.split.end]
-	if l.hasRulers && record[0] == '-' {
-		return l.isRuler(record)
-	}
-	return l.doubtsLastWords && (isLastWords(record) || r.dialect.ReportLines == skipLines && len(bytes.Trim(record, blanks)) == 0)
+	return l.doubtsLastWords && (l.isLastWords(record) || r.dialect.ReportLines == skipLines && len(bytes.Trim(record, blanks)) == 0)
 }
 
-// passReport moves the splitter past its record if that is a ruler, or a count with the blank lines around it.
-// In a file of one column those would be rows.
+// passReport moves the splitter past its record if that is a later header with its ruler, or last words with the blank
+// lines around them. In a file of one column those would be rows.
 func (r *Reader) passReport(l *layout) (passed bool, _ outcome) {
 	s := &r.split
 	if r.dialect.ReportLines != skipLines {
 		return false, gotRecord
-	} else if l.hasRulers && l.isRuler(s.data[s.start:s.end]) {
-		return true, gotRecord
 	}
-	at, lines, isCount := s.start, 0, false
-	for {
+	if l.hasRulers && l.copies.match(s.fields, s.quote, r.top.charset) == sameHeader {
+		below, _, whole := bytes.Cut(s.data[s.end:], []byte{l.newline})
+		if !whole && !s.final {
+			return false, needMore
+		} else if passed = l.isRuler(below); passed {
+			s.skipTo(min(s.end+len(below)+1, len(s.data)))
+			s.breaks = 1
+		}
+		return passed, gotRecord
+	}
+	at, lines, found := s.start, 0, false
+	// isSure is set if the first of the last words can be no row, or is a count under a blank line.
+	isSure, mayEndFile := false, true
+	for at < len(s.data) || !s.final {
 		line, _, whole := bytes.Cut(s.data[at:], []byte{l.newline})
 		isBlank := len(bytes.Trim(line, blanks)) == 0
 		if !whole && !s.final && (lines > 0 || isBlank) {
 			return false, needMore
-		} else if at == len(s.data) || !isLastWords(line) && (!isBlank || lines > 0 && !isCount) {
+		} else if !l.isLastWords(line) && (!isBlank || lines > 0 && !found) {
 			break
 		}
-		at, lines, isCount = min(at+len(line)+1, len(s.data)), lines+1, isCount || !isBlank
+		if !isBlank && !found {
+			isSure = !l.mayBeRow(line) || lines > 0 && count.Match(line)
+			mayEndFile = len(l.slots) == 1 || count.Match(line)
+		} else if !isBlank && !isSure && count.Match(line) { // the rows end only here
+			return false, gotRecord
+		}
+		at, lines, found = min(at+len(line)+1, len(s.data)), lines+1, found || !isBlank
 	}
-	if isCount {
-		s.skipTo(at)
-		s.breaks = lines - 1
+	if !found || !isSure && (at < len(s.data) || !mayEndFile) {
+		return false, gotRecord
 	}
-	return isCount, gotRecord
+	s.skipTo(at)
+	s.breaks = lines - 1
+	return true, gotRecord
+}
+
+// mayBeRow reports whether last words have as many fields as a row, and their writer would not have quoted them as one.
+func (l *layout) mayBeRow(line []byte) bool {
+	return !l.headerIsQuoted && bytes.Count(line, []byte{l.delimiter})+1 == len(l.slots)
+}
+
+// checkReportLine refuses the splitter's record if it may be a report's, and passReport has left it.
+func (r *Reader) checkReportLine(l *layout, line int64) *Error {
+	s, d := &r.split, &r.dialect
+	switch record := s.data[s.start:s.end]; {
+	case d.ReportLines == skipLines && l.isLastWords(record):
+		return fatal(line, "%v", mayBeLastWords)
+	case l.doubtsLastWords && l.isLastWords(record):
+		return fatal(line, "%v", mayBeRowCount)
+	case r.endsReportBlank(l) && d.EmptyRows == "":
+		return fatal(line, "%v", mayBeBlankEnd)
+	}
+	return nil
+}
+
+// endsReportBlank reports whether the splitter's record is a blank line that ends a file of one column, as SQL*Plus leaves one with no count.
+func (r *Reader) endsReportBlank(l *layout) bool {
+	s := &r.split
+	return r.dialect.Exporter == Oracle && r.dialect.ReportLines == skipLines && len(l.slots) == 1 && s.final && s.end == len(s.data) && s.isEmptyRow()
 }

@@ -2,6 +2,7 @@ package format
 
 import (
 	"context"
+	"fmt"
 	"io"
 
 	"bulkhead/internal/bulk/content"
@@ -14,9 +15,64 @@ func (r *Reader) openText(ctx context.Context, piece Piece) (io.ReadCloser, erro
 	if err != nil {
 		return nil, err
 	}
+	r.sumOwn(file, piece)
+	return r.borrow(r.tap, piece, r.firstSpan(piece).Start, piece.End), nil
+}
+
+// openAll is openText for a first piece that has to read its whole object. That download checks itself.
+func (r *Reader) openAll(ctx context.Context, piece Piece) (io.ReadCloser, error) {
+	file, err := r.opener.Open(ctx, piece.Object, source.Span{End: piece.Object.Size})
+	if err != nil {
+		return nil, err
+	}
+	r.sumOwn(file, piece)
+	r.borrowed = nil
+	return r.tap, nil
+}
+
+func (r *Reader) sumOwn(file io.ReadCloser, piece Piece) {
 	own := source.Span{Start: piece.Start, End: piece.End}
 	r.share, r.tap = source.ShareOf(file, own), source.NewTap(file, r.firstSpan(piece).Start, own)
-	return r.tap, nil
+}
+
+// isShared reports whether the store's checksum of a piece's object is checked in shares.
+func (p Piece) isShared() bool {
+	return p.Object.Remote() && (p.Start > 0 || p.End < p.Object.Size)
+}
+
+// borrow notes what is read from a place on, for confirmBorrowed. The file's next byte is at offset.
+func (r *Reader) borrow(file io.ReadCloser, piece Piece, offset, from int64) io.ReadCloser {
+	if !piece.isShared() {
+		return file
+	}
+	tap := source.NewTap(file, offset, source.Span{Start: from, End: piece.Object.Size})
+	r.borrowed = append(r.borrowed, tap)
+	return tap
+}
+
+func (r *Reader) confirmBorrowed(ctx context.Context, o source.Object) error {
+	for _, used := range r.borrowed {
+		if err := r.opener.Confirm(ctx, o, used); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sightTop reports the sum of the top that a piece has parsed, which is cheaper than to confirm it. The first piece's is in its share.
+func (r *Reader) sightTop(piece Piece, top *source.Tap) {
+	if piece.isShared() {
+		_, sum := top.Passed()
+		r.sightings = append(r.sightings, Sighting{Usage: Usage{Convention: FileTop}, Piece: r.piece, Text: fmt.Sprintf("%x", sum.Digest())})
+	}
+}
+
+// tapTop takes a reader from a file's start. It sums as much as any piece reads of that.
+func tapTop(file io.ReadCloser, piece Piece) *source.Tap {
+	if !piece.isShared() {
+		return source.NewTap(file, 0, source.Span{})
+	}
+	return source.NewTap(file, 0, source.Span{End: windowSize})
 }
 
 // addShare gives the extent of a piece that has been read its share in the store's checksum. The shares are of the

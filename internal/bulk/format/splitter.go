@@ -104,7 +104,7 @@ func (s *splitter) next() outcome {
 		return noMoreRecords
 	}
 	for from := s.start; ; {
-		text, null, stop, result := s.field(from)
+		text, null, stop, result := s.field(len(s.fields), from)
 		if result != gotRecord {
 			return result
 		}
@@ -120,11 +120,11 @@ func (s *splitter) next() outcome {
 }
 
 // field reads the field at from. It returns the position of the delimiter or line break after it, or len(data).
-func (s *splitter) field(from int) (text []byte, null bool, stop int, result outcome) {
+func (s *splitter) field(column, from int) (text []byte, null bool, stop int, result outcome) {
 	if from < len(s.data) && s.data[from] == s.quote && s.quote != 0 {
 		return s.quotedField(from)
 	}
-	return s.unquotedField(from)
+	return s.unquotedField(column, from)
 }
 
 // endsRecord reports whether a field's stop is the record's, and if so sets end.
@@ -163,7 +163,7 @@ func withoutReturn(text []byte) []byte {
 	return text
 }
 
-func (s *splitter) unquotedField(from int) (field []byte, null bool, stop int, result outcome) {
+func (s *splitter) unquotedField(column, from int) (field []byte, null bool, stop int, result outcome) {
 	text := partial{from: from, copyStart: -1}
 	for {
 		stop = s.nextMark()
@@ -185,6 +185,9 @@ func (s *splitter) unquotedField(from int) (field []byte, null bool, stop int, r
 	}
 	raw := s.data[from:end]
 	if s.trims {
+		if text.copyStart < 0 && s.padsLeft(column, raw) {
+			text.from = end - len(bytes.TrimLeft(raw, " "))
+		}
 		end = text.from + len(bytes.TrimRight(s.data[text.from:end], " "))
 		raw = bytes.Trim(raw, " ") // a NULL stands to the right among numbers
 	}

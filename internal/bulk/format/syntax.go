@@ -12,8 +12,10 @@ type syntax struct {
 	keepReturns bool
 	// padded says that a space after a delimiter belongs to it.
 	padded bool
-	// trims takes the spaces off the end of an unquoted field, where a report pads it.
-	trims     bool
+	// trims takes the spaces off an unquoted field, where a report pads it.
+	trims bool
+	// widths are those of the columns of a report's ruler.
+	widths    []int
 	sequences sequences
 	nulls     nulls
 }

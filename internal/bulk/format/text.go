@@ -142,14 +142,33 @@ func (r *Reader) readTop(ctx context.Context, o source.Object, file io.Reader) e
 	return nil
 }
 
+// startFirstPiece opens a file and reads its top.
+func (r *Reader) startFirstPiece(ctx context.Context, piece Piece, open func(context.Context, Piece) (io.ReadCloser, error)) (*source.Tap, error) {
+	file, err := open(ctx, piece)
+	if err != nil {
+		return nil, err
+	}
+	top := tapTop(file, piece)
+	r.content.Expanded = content.Sum{}
+	if err := r.readTop(ctx, piece.Object, top); err != nil {
+		closeInput(top)
+		return nil, err
+	}
+	return top, nil
+}
+
 func (r *Reader) readFirstPiece(ctx context.Context, piece Piece, kind Kind) error {
-	file, err := r.openText(ctx, piece)
+	file, err := r.startFirstPiece(ctx, piece, r.openText)
+	if err == nil && r.top.whole && piece.isShared() {
+		closeInput(file)
+		file, err = r.startFirstPiece(ctx, piece, r.openAll)
+	}
 	if err != nil {
 		return err
 	}
 	defer closeInput(file)
-	if err := r.readTop(ctx, piece.Object, file); err != nil {
-		return err
+	if !r.top.whole {
+		r.sightTop(piece, file)
 	}
 	r.extent.Lines, r.extent.SkippedLines = r.top.lines, r.top.skipped
 	r.sightShape(&r.top.layout)
@@ -172,10 +191,11 @@ func (r *Reader) readFirstPiece(ctx context.Context, piece Piece, kind Kind) err
 func (r *Reader) readLaterPiece(ctx context.Context, piece Piece, kind Kind) error {
 	o := piece.Object
 	if r.top.object != o {
-		top, err := r.opener.Open(ctx, o, source.Span{End: windowSize + readPast})
+		file, err := r.opener.Open(ctx, o, source.Span{End: windowSize + readPast})
 		if err != nil {
 			return err
 		}
+		top := tapTop(r.borrow(file, piece, 0, windowSize), piece)
 		err = r.readTop(ctx, o, top)
 		r.content.Expanded = content.Sum{} // the first piece has all of that
 		closeInput(top)
@@ -184,10 +204,13 @@ func (r *Reader) readLaterPiece(ctx context.Context, piece Piece, kind Kind) err
 		}
 		if err != nil {
 			return err
+		} else if !r.top.whole { // or the piece has no rows, as its neighbour confirms
+			r.sightTop(piece, top)
 		}
 	}
 	switch {
 	case r.top.whole:
+		r.borrowed = nil
 		piece.Start, piece.Exact = o.Size, true
 	case piece.Start <= r.top.size:
 		piece.Start, piece.Exact = r.top.size, true

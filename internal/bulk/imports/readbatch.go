@@ -78,6 +78,7 @@ func (c *importing) readBatch(ctx context.Context, p *plan.Plan, guard *reloadGu
 	}
 	c.Progress.Update(func(progress *catalog.Progress) {
 		progress.BytesDone, progress.SkippedLines, progress.FilteredRows = p.Bytes, totals.SkippedLines, totals.Filtered
+		progress.Warn(totals.Unchecked)
 	})
 	c.Progress.Enter(job.PhaseBuild)
 	batch.Memory.ReleaseReader()

@@ -153,6 +153,7 @@ func fingerprints(spec plan.Spec, given map[string]string) (current, former stri
 		return hex.EncodeToString(hash[:])
 	}
 	spec.Options.ReusedNames = false // it changes no row, and a pipeline adds it at an upgrade
+	spec.Options.GivesPoint = false  // it only lets rows load that are otherwise refused
 	earlier := spec
 	earlier.Options.Dialect = spec.Options.Dialect.AsFormerlyDerived(given)
 	former = sum(earlier)

@@ -275,6 +275,7 @@ func (p *replay) snapshot(ctx context.Context, expired int64) (Table, error) {
 	}
 	p.presumeExpiredWriters()
 	files := make([]liveFile, len(p.live))
+	var zoneless []string
 	for i, add := range p.live {
 		file := liveFile{Named: source.Named{URL: p.urlOf(add.Path), Size: add.Size}}
 		file.age, file.written = p.added[file.URL].commit(), add.ModificationTime
@@ -282,6 +283,11 @@ func (p *replay) snapshot(ctx context.Context, expired int64) (Table, error) {
 		inUTC := p.writesUTC[p.added[file.URL].commit()]
 		if file.Partition, err = partitionOf(partitions, add.PartitionValues, inUTC); err != nil {
 			return Table{}, p.damaged("%s: %v", file.URL, err)
+		}
+		for _, c := range partitions {
+			if c.lacksZone(file.Partition[c.name]) && !slices.Contains(zoneless, c.name) {
+				zoneless = append(zoneless, c.name)
+			}
 		}
 		if add.DeletionVector != nil {
 			deletion, err := p.deletionOf(add.DeletionVector)
@@ -293,5 +299,7 @@ func (p *replay) snapshot(ctx context.Context, expired int64) (Table, error) {
 		files[i], p.live[i] = file, nil
 	}
 	doubtExpired(files, expired)
-	return p.table(ctx, p.metadata.ID, columns, files)
+	table, err := p.table(ctx, p.metadata.ID, columns, files)
+	table.Zoneless = zoneless
+	return table, err
 }

@@ -144,6 +144,15 @@ func partitionOf(columns []partitionColumn, values map[string]*string, inUTC boo
 	return partition, nil
 }
 
+// lacksZone is of a value that spell has returned.
+func (c partitionColumn) lacksZone(spelt []byte) bool {
+	if !c.isInstant() {
+		return false
+	}
+	_, err := time.Parse(time.DateTime, string(spelt))
+	return err == nil
+}
+
 // spell leaves an instant with no zone to the session's, unless it is known to be in UTC.
 func (c partitionColumn) spell(value string, inUTC bool) ([]byte, error) {
 	switch clock, err := time.Parse(time.DateTime, value); {

@@ -26,6 +26,8 @@ type Table struct {
 	// Unordered says why the log cannot tell which rows are older, if it cannot. That holds
 	// for the files up to the one with the URL LastUnordered. All rows of the others are newer.
 	Unordered, LastUnordered string
+	// Zoneless names the partition columns of which the log has some instant only as its writer's clocks showed it.
+	Zoneless []string
 }
 
 // Entry is what a table's log says of the rows of one file.

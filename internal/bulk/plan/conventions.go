@@ -29,15 +29,18 @@ type sighting struct {
 	files int
 	// likenesses joins those of a file's pieces.
 	likenesses format.Likenesses
+	// differs is set if a later piece has had another text.
+	differs bool
 }
 
 func (c *conventions) add(s format.Sighting, place Place) {
 	key := scope{Usage: s.Usage}
-	if s.Convention.IsDateOrder() || s.Convention == format.FirstBytes {
+	if s.Convention.IsDateOrder() || s.Convention == format.FirstBytes || s.Convention == format.FileTop {
 		key.file = place.File
 	}
 	if known := c.first[key]; known != nil {
 		known.files += s.Files
+		known.differs = known.differs || s.Text != known.text
 		if !known.likenesses.Settled() {
 			known.likenesses = slices.Concat(known.likenesses, s.Likenesses)
 		}
@@ -46,7 +49,7 @@ func (c *conventions) add(s format.Sighting, place Place) {
 	if c.first == nil {
 		c.first = map[scope]*sighting{}
 	}
-	c.first[key] = &sighting{key, place, s.Text, s.Files, s.Likenesses}
+	c.first[key] = &sighting{key, place, s.Text, s.Files, s.Likenesses, false}
 	c.all = append(c.all, c.first[key])
 }
 
@@ -94,9 +97,26 @@ func (c *conventions) doubt(s *sighting) string {
 		if doubt := s.likenesses.Doubt(); doubt != nil {
 			return s.text + " " + doubt.Error()
 		}
+	case format.FileTop:
+		if s.differs {
+			return "two downloads of its first bytes differ, so one was damaged on the way and would fail the store's checksum"
+		}
 	default:
 	}
 	return ""
+}
+
+// unchecked is the warning of objects that have loaded with no check, or empty.
+func (c *conventions) unchecked() string {
+	s := c.first[scope{Usage: format.Usage{Convention: format.NotChecked}}]
+	if s == nil {
+		return ""
+	}
+	which := s.place.File
+	if s.files > 1 {
+		which += fmt.Sprintf(" and %d more", s.files-1)
+	}
+	return "the store has withheld the checksum or the parts' sizes of " + which + ", so damage would go unnoticed"
 }
 
 // beside returns the sighting of another convention in the scope of s, or nil.

@@ -149,18 +149,34 @@ func (r *Recipe) Target() format.Target {
 	if r.Source() == nil {
 		_, _, target.Views = r.inputs()
 	}
-	for _, expression := range r.Transform.Expressions() {
-		target.Expressions += expression.Text
-	}
 	for _, name := range r.listedInputs {
 		target.Known = append(target.Known, name)
 	}
 	for _, f := range r.fields() {
 		column := r.targetColumn(f, r.storedIn(f))
 		column.Input, column.Computed = f.isInput, !f.isInput && f.position != convert.NoColumn && r.computes(f)
+		if f.isInput {
+			column.Expressions, column.FeedsInteger = r.expressionsReaching(f), r.feedsInteger(f)
+		}
 		target.Columns = append(target.Columns, column)
 	}
 	return target
+}
+
+// expressionsReaching joins the texts of those that read an input, or a column that SET has made from it.
+func (r *Recipe) expressionsReaching(f field) (texts string) {
+	for _, e := range r.Transform.Expressions() {
+		_, reads := r.Transform.Behind(e.Reads...)
+		if slices.ContainsFunc(reads, func(name string) bool { return strings.EqualFold(name, convert.InputPrefix+f.name) }) {
+			texts += e.Text
+		}
+	}
+	return texts
+}
+
+// feedsInteger reports whether SET computes the integer column of an input's own name from it.
+func (r *Recipe) feedsInteger(f field) bool {
+	return f.position != convert.NoColumn && r.Table.Columns[f.position].Type.Kind == schema.Int
 }
 
 func (r *Recipe) targetColumn(f field, position int) format.TargetColumn {

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/lake"
@@ -12,6 +13,12 @@ func (r *Recipe) TakeLake(table lake.Table) error {
 	r.Lake, r.LakeID = table.Columns, table.ID
 	if r.Options.OnDuplicate != "" {
 		r.Unordered, r.LastUnordered = table.Unordered, table.LastUnordered
+	}
+	for _, name := range table.Zoneless {
+		if strings.EqualFold(r.TimeZone, "SYSTEM") && fieldNamed(r.fields(), name) >= 0 {
+			return fault.New(fault.BadInput, "the table's log has the partition column %s as its writer's clocks showed it, with no zone: "+
+				"name that zone first, as in SET time_zone = '+00:00' or 'Europe/Oslo'", name)
+		}
 	}
 	return nil
 }

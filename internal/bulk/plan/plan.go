@@ -112,7 +112,7 @@ func (r *Recipe) Converter() (*convert.Converter, error) {
 	return convert.New(r.Table, positions, convert.Settings{
 		Transform: r.Transform, Inputs: inputs, FromTable: r.Source() != nil, LoadData: r.Options.Dialect.IsLoadData(),
 		TimeZone: r.TimeZone, Now: r.Now, DateFormat: r.Options.DateFormat, DecimalSeparator: r.Options.DecimalSeparator,
-		Exported: r.Exported, KeepZeroID: r.KeepZeroID,
+		GivesPoint: r.Options.GivesPoint, Exported: r.Exported, KeepZeroID: r.KeepZeroID,
 		Dialect: r.Options.Dialect, Connection: r.Connection, Required: r.required(),
 		Secret: r.Secret, Updates: r.updates(), Partial: r.Merges(),
 	})

@@ -236,6 +236,8 @@ type Totals struct {
 	BadRows      []Place
 	Failures     []Place
 	Unskippable  []Place
+	// Unchecked is the warning of objects whose store has not allowed their check, or empty.
+	Unchecked string
 }
 
 // Place is a spot in the input, and what is wrong there.
@@ -315,6 +317,7 @@ func (l *Results) Totals() Totals {
 		}
 		lines += r.Extent.Lines
 	}
+	t.Unchecked = seen.unchecked()
 	if t.Tasks == len(l.tasks) { // the last task may still remove a doubt
 		t.Failures = append(t.Failures, seen.conflicts()...)
 	}

@@ -110,6 +110,8 @@ func (s *Spec) Patterns() []string {
 type Options struct {
 	Dialect                      format.Dialect
 	DateFormat, DecimalSeparator string
+	// GivesPoint is set if the statement has a dialect and decimal_separator = '.', and so says that commas group thousands.
+	GivesPoint bool `cbor:",omitempty" since:"8"`
 
 	Label       string
 	DryRun      bool
@@ -171,7 +173,7 @@ func ParseOptions(given map[string]string) (Options, error) {
 	}
 	o := Options{Dialect: dialect}
 	if dialect.Exporter != "" {
-		o.DecimalSeparator = "."
+		o.DecimalSeparator, o.GivesPoint = ".", given["decimal_separator"] == "."
 	}
 	for _, name := range slices.Sorted(maps.Keys(rest)) {
 		if err := o.set(name, rest[name]); err != nil {

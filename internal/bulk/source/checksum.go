@@ -251,8 +251,8 @@ func (d *download) withStored(ctx context.Context, span Span, share Share) (Shar
 		}
 		return d.withWhole(ctx, share)
 	}
-	stored, err := d.storedChecksum(ctx)
-	if err != nil || !isListed && stored.value == nil {
+	stored, answered, err := d.storedChecksum(ctx)
+	if err != nil || !isListed && stored.value == nil && answered {
 		return Share{}, err
 	} else if stored.name != d.object.sharedCRC().name {
 		return d.withWhole(ctx, share)
@@ -295,18 +295,18 @@ func (d *download) withWhole(ctx context.Context, share Share) (Share, error) {
 }
 
 // storedChecksum takes a request of its own, since the reply for a range has no checksum. It is empty if the store refuses.
-func (d *download) storedChecksum(ctx context.Context) (stored checksum, err error) {
+func (d *download) storedChecksum(ctx context.Context) (stored checksum, answered bool, err error) {
 	_, key := splitURL(d.object.URL)
 	header := ifMatch(d.object)
 	askForChecksum(header)
 	err = d.askOptional(ctx, func(client *s3.Client, options func(*s3.Options)) error {
 		reply, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &d.bucket, Key: &key}, options, withHeader(header))
 		if err == nil {
-			stored = d.checksumIn(rawReply(reply.ResultMetadata).Header) //nolint:bodyclose // the SDK has closed it
+			stored, answered = d.checksumIn(rawReply(reply.ResultMetadata).Header), true //nolint:bodyclose // the SDK has closed it
 		}
 		return err
 	})
-	return stored, err
+	return stored, answered, err
 }
 
 // Add takes in the share of the span that follows those so far. Only PartSums depend on that order.

@@ -189,6 +189,8 @@ func (d *download) send(acceptGzip bool) error {
 		d.whole = summing{checksum: d.checksumIn(reply.Header), left: Span{End: o.Size}}
 		if d.whole.value != nil && o.Size > 0 {
 			d.whole.hash = d.whole.new()
+		} else if o.Checksum != "" && o.Size > 0 {
+			d.noteUnchecked()
 		}
 	}
 	// Not every server honours If-Match or Range, so the reply is checked too.

@@ -38,6 +38,9 @@ type taggedStore struct {
 	refusal, wholeDownloads atomic.Int64
 	// hidesParts makes it tell their sizes only among the attributes, as SeaweedFS does. It lists one at a time.
 	hidesParts atomic.Bool
+	// failures is how many requests fail in a row, from the next HEAD on.
+	failures  atomic.Int64
+	isFailing atomic.Bool
 }
 
 const always = 1000
@@ -68,7 +71,11 @@ func startTagged(t *testing.T, header map[string]string, partEnds ...int) *tagge
 	store := &taggedStore{object: source.Object{URL: "s3://bucket/a", Size: int64(len(content)), Version: etag}}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		assert.Equal(t, "/bucket/a", r.URL.Path)
-		if status := store.refusal.Load(); r.Method == http.MethodHead && status != 0 {
+		if store.failures.Load() > 0 && (r.Method == http.MethodHead || store.isFailing.Load()) {
+			store.isFailing.Store(store.failures.Add(-1) > 0)
+			refuseWith(w, http.StatusInternalServerError, "InternalError")
+			return
+		} else if status := store.refusal.Load(); r.Method == http.MethodHead && status != 0 {
 			w.WriteHeader(int(status))
 			return
 		} else if store.refusesMode.Load() && r.Header.Get("X-Amz-Checksum-Mode") != "" {
@@ -215,6 +222,14 @@ func TestAPublicBucketMayRefuseAQuestion(t *testing.T) {
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "")
 	store.refusal.Store(http.StatusForbidden)
 	require.Equal(t, allSound, store.verdicts(t, 0))
+}
+
+func TestAFailingStoreSwitchesNoCheckOff(t *testing.T) {
+	store := startTagged(t, nil, 1_000_000)
+	store.failures.Store(8)
+	store.damages.Store(always)
+	_, err := read(t, store.Sources, store.object, source.Span{End: store.object.Size})
+	require.ErrorContains(t, err, "MD5 checksum")
 }
 
 func TestARefusedQuestionFailsNoDownload(t *testing.T) {

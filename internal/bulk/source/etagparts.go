@@ -67,7 +67,7 @@ func (d *download) areETagPartsGuessed(ctx context.Context) (bool, error) {
 	if d.etagParts.hash == nil {
 		return false, nil
 	}
-	if stored, err := d.storedChecksum(ctx); err != nil || stored.presumedIn != "ETag" {
+	if stored, _, err := d.storedChecksum(ctx); err != nil || stored.presumedIn != "ETag" {
 		return false, err
 	}
 	ends, err := d.askPartEnds(ctx)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -76,6 +77,9 @@ func (d *download) assumeParts(ctx context.Context) ([]int64, error) {
 		}
 		d.parts.CompareAndSwap(nil, &ends)
 	}
+	if d.parts.areUnknown() {
+		d.noteUnchecked()
+	}
 	return *d.parts.Load(), nil
 }
 
@@ -93,10 +97,11 @@ func (d *download) askPart(ctx context.Context, number int32) (size, count int64
 	return size, count, err
 }
 
-// askOptional sends a request that the download can do without. It fails only if the store is out of reach or throttles.
-// Stores refuse what they lack with any status, also with those that otherwise pass, so these get only a few tries.
+// askOptional sends a request that the download can do without. Stores refuse what they lack with any status, also with
+// those that otherwise pass. So such a refusal counts only while the store serves the object, and only after some tries.
+// Otherwise the store is failing, and the request is tried again as any read is.
 func (d *download) askOptional(ctx context.Context, ask func(*s3.Client, func(*s3.Options)) error) error {
-	const tries = 3
+	const tries, triesOfServerError = 3, 8 // the pauses of the latter take about three seconds
 	refusals := 0
 	return retry(ctx, d.object.URL, func() error {
 		err := d.store.reads.do(ctx, d.object.URL, func() error { return d.call(ctx, ask) })
@@ -105,13 +110,26 @@ func (d *download) askOptional(ctx context.Context, ask func(*s3.Client, func(*s
 			return nil
 		} else if refused.status == 0 || refused.slowDown() {
 			return err
+		} else if !refused.transient() {
+			return nil
+		} else if err := d.probe(ctx); err != nil {
+			refusals = 0
+			return err
 		}
-		refusals++
-		if refused.transient() && refusals < tries {
+		if refusals++; refusals < tries || refused.status >= http.StatusInternalServerError && refusals < triesOfServerError {
 			return err
 		}
 		return nil
 	})
+}
+
+// probe asks once for the object's first byte.
+func (d *download) probe(ctx context.Context) error {
+	first := d.store.open(ctx, d.object, Span{End: 1})
+	defer first.Close()
+	first.mu.Lock()
+	defer first.mu.Unlock()
+	return first.request()
 }
 
 // askPartEnds returns where each part ends, or nothing if the store's answers do not add up to the object.
@@ -130,6 +148,7 @@ func (d *download) askPartEnds(ctx context.Context) ([]int64, error) {
 	}
 	if len(sizes) == 0 || slices.Min(sizes) <= 0 || end != d.object.Size {
 		d.partEnds = []int64{}
+		d.noteUnchecked()
 	}
 	return d.partEnds, nil
 }

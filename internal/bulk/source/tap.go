@@ -55,6 +55,17 @@ func (t *Tap) Head(size int64) uint64 {
 	return t.head.Sum64()
 }
 
+// Confirm is for bytes that were used, but are in no share of this download's. It fetches again what has passed the tap.
+// Two downloads that agree have the store's bytes, which another's share checks.
+func (p *Opener) Confirm(ctx context.Context, o Object, used *Tap) error {
+	span, sum := used.Passed()
+	again, err := p.Sum(ctx, o, span, nil)
+	if err == nil && again != sum {
+		return Damaged(o)
+	}
+	return err
+}
+
 // Sum reads a span only to sum it. It calls pace, unless that is nil, with the length of each read before it.
 func (p *Opener) Sum(ctx context.Context, o Object, span Span, pace func(bytes int) error) (sum content.Sum, _ error) {
 	if span.Start >= span.End {

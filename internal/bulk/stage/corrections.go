@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
@@ -165,8 +164,6 @@ func (l *Load) CountCorrections() {
 		p.Rows, p.ReplacedRows = int64(l.Totals.Rows.Count), found.Replaced
 		p.DuplicateRows = int64(draft.Dropped.Count + found.Skipped.Count)
 		p.DeletedRows = found.RemovedRows() - found.Replaced
-		if warning := l.Plan.WarningOfNewKeys(draft.Rows.Count, draft.NeedIDs); !strings.Contains(p.Doubt, warning) { // the job may have begun again
-			p.Doubt = strings.TrimPrefix(p.Doubt+"; "+warning, "; ")
-		}
+		p.Warn(l.Plan.WarningOfNewKeys(draft.Rows.Count, draft.NeedIDs))
 	})
 }

@@ -44,6 +44,7 @@ func (l *Load) Encode(ctx context.Context) error {
 		p.Rows, p.BytesDone = int64(l.Totals.Rows.Count), l.Plan.Bytes
 		p.SkippedRows, p.SkippedLines = int64(len(l.Totals.BadRows)), l.Totals.SkippedLines
 		p.FilteredRows = l.Totals.Filtered
+		p.Warn(l.Totals.Unchecked)
 	})
 	if l.Input != nil {
 		l.Input.Enter(ctx, l)

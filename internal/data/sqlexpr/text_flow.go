@@ -56,6 +56,8 @@ func ReadingOf(e sql.Expression, operand int) Reading {
 		return ReadingFor(c.typ)
 	case operand > 0 && strings.Contains(rest, "_"): // an interval of several fields
 		return AsText
+	case name == "extract" && slices.ContainsFunc([]string{"YEAR", "QUARTER", "MONTH", "WEEK", "DAY "}, func(unit string) bool { return strings.HasPrefix(rest, unit) }):
+		return AsDate
 	case operand < len(own):
 		return own[operand]
 	}

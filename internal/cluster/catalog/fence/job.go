@@ -2,6 +2,7 @@ package fence
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -292,4 +293,11 @@ func KeepFirstID(tx *kv.Tx, hold Hold, first uint64) (Job, error) {
 		tx.Put(activeKey(job.ID), job)
 	}
 	return job, err
+}
+
+// Warn adds to the job's warning, unless that has the text already: the job may have begun again.
+func (p *Progress) Warn(text string) {
+	if !strings.Contains(p.Doubt, text) {
+		p.Doubt = strings.TrimPrefix(p.Doubt+"; "+text, "; ")
+	}
 }
