@@ -33,6 +33,18 @@ Each try first took a new ticket, and the manual said that a file which is tried
 Now a file's ticket is stored before its first try. A batch with an old ticket is refused once a later removal has been accepted, so for a pipeline's file only unfinished removals count.
 To let no file pass another would have been simpler, but is one file a tick. `'skip'` does that where files share a key, since a ticket only lets the later file win. Restored rows have no tickets, so a file that was passed before a restore is set aside.
 
+A second tester found four more ways to break the order, so that design went. Files now have one order, and take turns in it under every `on_duplicate`.
+
+| Option | Outcome |
+|---|---|
+| No looks during the first sweep | Not built. The same race follows every pause. |
+| Order all waiting files by their times | Not built. A file that is moved in with an old time would pass those that were found before it. |
+| **Rounds: by time among what the polls find until each has caught up** | Chosen. |
+| Keep tickets, and let files under `'replace'` overtake | The later file replaces nothing, so its undo loses the earlier one's row. Tickets are left only for a RETRY. |
+| Compare the values of all unique keys | Not built. The value that a file frees is in the table, and not in the file. |
+
+Wrong guess: that a ticket from the moment of a failure lies below those of all later files with the same key. The reading of a bad file's keys stops at the bad row, so a later file had gone by. Under `'replace'` such a file now shares a key with every other.
+
 ## Finding new names
 
 | Option | Requests in a poll, ten million files of ten partners | Misses |

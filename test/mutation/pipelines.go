@@ -7,9 +7,10 @@ var pipelines = []Mutation{
 	{"pipeline-loads-what-was-undone", "bulk/loaded/verdict.go", "|| j.Once &&", "|| j.Once && !MUTATED &&"},
 	{"pipeline-loads-a-changed-file", "bulk/pipeline/file.go", "return f.wasLoaded() && !f.Forced", "return f.wasLoaded() && !f.Forced && !MUTATED"},
 	{"pipeline-blames-a-file", "bulk/pipeline/attempt.go", "isFinal := ", "isFinal := MUTATED || "},
-	{"pipeline-forgets-contents", "bulk/pipeline/contents.go", "err == nil && in.Once", "err == nil && in.Once && !MUTATED"},
-	{"pipeline-forgets-listed-files", "bulk/pipeline/contents.go", "|| !in.Listed {\n\t\t\treturn err", "|| !in.Listed || MUTATED {\n\t\t\treturn err"},
+	{"pipeline-forgets-contents", "bulk/pipeline/contents.go", "if in.Once {", "if in.Once && !MUTATED {"},
+	{"pipeline-forgets-listed-files", "bulk/pipeline/contents.go", "; in.Listed {", "; in.Listed && !MUTATED {"},
 	{"pipeline-passes-a-shared-key", "bulk/pipeline/turns.go", "&& holder != t", "&& holder != t && !MUTATED"},
 	{"pipeline-passes-a-setback", "bulk/pipeline/turns.go", "; !isSettled &&", "; !isSettled && !MUTATED &&"},
-	{"pipeline-keeps-no-ticket", "bulk/pipeline/tickets.go", "; f.Ticket == 0 {", "; f.Ticket == 0 || MUTATED {"},
+	{"pipeline-ends-a-round-early", "bulk/pipeline/line.go", "return !p.hasCaughtUp(", "return !MUTATED && !p.hasCaughtUp("},
+	{"pipeline-keeps-no-ticket", "bulk/pipeline/passed.go", "if f.Retried && (", "if f.Retried && (MUTATED || "},
 }

@@ -28,7 +28,8 @@ func TestEachGuardIsNeeded(t *testing.T) {
 		"pipeline-forgets-listed-files":  "TestAManifestsFilesLoadTogetherAndOnce",
 		"pipeline-passes-a-shared-key":   "TestUnderSkipOnlyFilesThatShareAKeyTakeTurns",
 		"pipeline-passes-a-setback":      "TestUnderSkipNoFilePassesOneThatIsSetBack",
-		"pipeline-keeps-no-ticket":       "TestAnOutageDoesNotChangeWhichCorrectionWins",
+		"pipeline-ends-a-round-early":    "TestTheQuickerListingDoesNotDecideTheOrder",
+		"pipeline-keeps-no-ticket":       "TestARetriedFileLeavesLaterCorrectionsAlone",
 	} {
 		t.Run(guard, func(t *testing.T) {
 			t.Parallel()

@@ -92,7 +92,10 @@ func TestNoFileIsLoadedAgainExceptByName(t *testing.T) {
 			c.holds(rows)
 		}
 		stays(30)
-		stays(30, "RETRY PIPELINE p FILE '$/1.csv'")
+		c.run("RETRY PIPELINE p FILE '$/1.csv'")
+		c.awaitFiles("1.csv|failed", all[1], all[2])
+		require.Contains(c, c.file("1.csv", "error"), "already loaded")
+		stays(30)
 		stays(20, "UNDO IMPORT JOB "+c.file("2.csv", "job_id"))
 		stays(30, "RETRY PIPELINE p FILE '$/2.csv'")
 		stays(20, "UNDO IMPORT JOB "+c.file("2.csv", "job_id"))
@@ -250,19 +253,17 @@ func TestAnOutageDoesNotChangeWhichCorrectionWins(t *testing.T) {
 	})
 }
 
-func TestACorrectionThatIsHeldUpWhileItsTableIsRestoredIsSetAside(t *testing.T) {
+func TestACorrectionThatIsHeldUpWhileItsTableIsRestoredKeepsItsPlace(t *testing.T) {
 	onVirtualClock(t, virtual.Config{}, func(c *client, cluster *virtual.Cluster) {
 		c.run("ALTER TABLE t ADD PRIMARY KEY (id)", create+" WITH on_duplicate = 'replace'")
 		cluster.StallObjects("in/slow", false, 20*time.Second)
-		c.put("slow/1.csv", "id,note\n1,earlier\n")
+		c.put("slow/1.csv", "id,note\n1,earlier\n2,own\n")
 		time.Sleep(3 * time.Second)
 		c.put("quick/2.csv", "id,note\n1,later\n")
-		c.await("SELECT note FROM t", "later")
+		time.Sleep(3 * time.Second)
 		c.run("PAUSE PIPELINE p", "BACKUP TABLE t TO 's3://files/backup'", "DROP TABLE t", "RESTORE TABLE t FROM 's3://files/backup'", "RESUME PIPELINE p")
-		c.awaitFiles("quick/2.csv|loaded", "slow/1.csv|failed")
-		require.Equal(c, []string{"later"}, c.run("SELECT note FROM t"))
-		c.run("RETRY PIPELINE p")
-		c.await("SELECT note FROM t", "earlier")
+		c.awaitFiles("quick/2.csv|loaded", "slow/1.csv|loaded")
+		require.Equal(c, []string{"later", "own"}, c.run("SELECT note FROM t ORDER BY id"))
 	})
 }
 

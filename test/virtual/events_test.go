@@ -195,6 +195,20 @@ func TestTasksSpreadOverNodesAndComeBackFromABackupPaused(t *testing.T) {
 	})
 }
 
+func TestANewScheduleLeavesAnEventsStatementItsZone(t *testing.T) {
+	t.Parallel()
+	Test(t, Config{Nodes: 1}, func(t *testing.T, c *Cluster) {
+		execute(t, c.Nodes[0].DB(""), "CREATE DATABASE d", "CREATE TABLE d.zones (zone TEXT)")
+		db := c.Nodes[0].DB("d")
+		db.SetMaxOpenConns(1)
+		const body = " DO INSERT INTO zones VALUES (@@time_zone)"
+		execute(t, db, "SET time_zone = '-08:00'", "CREATE EVENT e ON SCHEDULE EVERY 1 DAY STARTS '2230-01-01'"+body,
+			"SET time_zone = '+01:00'", "ALTER EVENT e ON SCHEDULE EVERY 1 DAY STARTS NOW() + INTERVAL 2 SECOND", "SELECT SLEEP(5)",
+			"ALTER EVENT e ON SCHEDULE EVERY 1 DAY STARTS NOW() + INTERVAL 2 SECOND"+body, "SELECT SLEEP(5)")
+		require.ElementsMatch(t, []string{"-08:00", "+01:00"}, lines(t, db, "SELECT zone FROM zones"))
+	})
+}
+
 // The answers are MySQL 8.4's.
 func TestEventsHaveMySQLsSyntax(t *testing.T) {
 	t.Parallel()

@@ -18,6 +18,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
 
 // Piped is what a pipeline adds to the import of one of its files.
@@ -33,9 +34,15 @@ type Piped struct {
 
 // Contents are those of some files of a pipeline's job.
 type Contents struct {
-	Digests []loaded.Digest
+	Files []Content
 	// Listed says that a manifest names the files, so that the job's receipt will not have them. Once is as in Piped.
 	Listed, Once bool
+}
+
+// Content has what a loaded.Read says of those.
+type Content struct {
+	Identity, Bare loaded.Digest
+	FolderValues   string
 }
 
 // tellPipeline comes once the files have been read.
@@ -45,18 +52,18 @@ func (g *reloadGuard) tellPipeline(ctx context.Context, in loaded.Files) error {
 	if job.Receipt.Key == "" {
 		return nil
 	}
-	var digests []loaded.Digest
+	var files []Content
 	for read := range in.Reads {
 		if read.Rows > 0 {
-			digests = append(digests, read.Identity())
+			files = append(files, Content{read.Identity(), read.Bare(), read.FolderValues})
 		}
 	}
 	isListed := g.Spec.Options.Manifest
-	if !isListed && len(digests) > 0 {
-		g.Progress.Update(func(p *catalog.Progress) { p.Content = digests[0] })
+	if !isListed && len(files) > 0 {
+		g.Progress.Update(func(p *catalog.Progress) { p.Content = files[0].Identity })
 	}
-	for some := range slices.Chunk(digests, atOnce) {
-		if err := g.service.Vouch(ctx, job, Contents{Digests: some, Listed: isListed, Once: g.attempt.Once}); err != nil {
+	for some := range slices.Chunk(files, atOnce) {
+		if err := g.service.Vouch(ctx, job, Contents{Files: some, Listed: isListed, Once: g.attempt.Once}); err != nil {
 			return err
 		}
 		g.Progress.Beat()
@@ -64,28 +71,43 @@ func (g *reloadGuard) tellPipeline(ctx context.Context, in loaded.Files) error {
 	return nil
 }
 
-// KeysOf reads a small file, and returns hashes of all primary keys that its import could store. It reports false if
-// it cannot tell, or if they are too many.
-func (s *Service) KeysOf(ctx context.Context, statement Import, file source.Object, most int) (keys []uint64, known bool) {
+// DependsOnlyOnKeys reports whether the import of a file is small, and needs no earlier one with other primary keys.
+// A correction may free a value of another unique key, and no file shows which.
+func (i Import) DependsOnlyOnKeys(file source.Object) bool {
+	options := i.ParsedOptions()
+	mayFree := options.OnDuplicate.Overwrites() && slices.ContainsFunc(i.Table.Indexes[1:], func(index schema.Index) bool { return index.Unique })
+	return !mayFree && format.Weight(file, options.Dialect) <= job.BatchBytes
+}
+
+// Keys are hashes of all primary keys that a file's import could store.
+type Keys struct {
+	Hashes []uint64
+	// Stopped says that they end at a bad row, which would fail the import.
+	Stopped bool
+}
+
+// KeysOf reads a file. It reports false if it cannot tell them, or if they are too many.
+func (s *Service) KeysOf(ctx context.Context, statement Import, file source.Object, most int) (keys Keys, known bool) {
 	_, recipe, err := statement.recipe()
 	if err != nil || recipe.FitExport([]source.Object{file}) != nil {
-		return nil, false
+		return keys, false
 	}
 	table, weight := codec.New(recipe.Table), format.Weight(file, recipe.Options.Dialect)
-	if !recipe.NeedsDraft() || table.HasOldKey() || recipe.Options.Manifest || weight > job.BatchBytes {
-		return nil, false
+	if !recipe.NeedsDraft() { // no two rows have one key
+		return keys, true
+	} else if table.HasOldKey() || recipe.Options.Manifest {
+		return keys, false
 	}
 	pieces, err := format.Cut(file, recipe.Options.Dialect, weight)
 	if err != nil {
-		return nil, false
+		return keys, false
 	}
 	reader, err := s.unrecorded.Reserve(ctx, 0)
 	if err != nil {
-		return nil, false
+		return keys, false
 	}
 	defer reader.Release()
 	whole := plan.Assignment{Task: plan.Task{Pieces: pieces, Files: make([]uint32, len(pieces))}}
-	// What stops the reading at a bad row would stop the import too.
 	result, err := job.AskSourceForStatement(ctx, file.URL, func(ctx context.Context, step func(func())) (plan.Result, error) {
 		var key []byte
 		var hashes []uint64
@@ -94,12 +116,13 @@ func (s *Service) KeysOf(ctx context.Context, statement Import, file source.Obje
 				key = columns.AppendEntry(key[:0], rows.Key(), i)
 				hashes = append(hashes, xxh3.Hash(key))
 			}
-			if step(func() { keys = hashes }); len(hashes) > most {
+			if step(func() { keys.Hashes = hashes }); len(hashes) > most {
 				return errUnsuited
 			}
 			return yield.Pause(ctx)
 		})
 	})
+	keys.Stopped = result.Failure != nil
 	return keys, err == nil && result.NeedIDs == 0
 }
 
@@ -136,7 +159,7 @@ func (s *Service) LoadedAsItIs(ctx context.Context, statement Import, file sourc
 		return nil, err
 	}
 	listed.Files = []source.Object{file}
-	if err := ledger.EachLoaded(ctx, listed, func(_ string, k loaded.Known) { known = &k }); known != nil || err != nil {
+	if err := ledger.EachLoaded(ctx, listed, func(_ string, k loaded.Known) { known = &k }); known != nil && !known.Reshaped || err != nil {
 		return known, err
 	}
 	if suspects, err := ledger.MayBeLoaded(ctx, listed.Files); len(suspects) == 0 || err != nil {
@@ -147,10 +170,10 @@ func (s *Service) LoadedAsItIs(ctx context.Context, statement Import, file sourc
 		return nil, err
 	}
 	urls, err := ledger.Recognize(ctx, []loaded.Read{read}, listed.Filters, false)
-	if urls[file.URL] {
-		known = &loaded.Known{Content: read.Identity()}
+	if !urls[file.URL] {
+		return nil, err
 	}
-	return known, err
+	return &loaded.Known{Content: read.Identity()}, err
 }
 
 func (s *Service) openListed(ctx context.Context, statement Import) (ledger loaded.Ledger, listed loaded.Listed, _ error) {
@@ -158,6 +181,9 @@ func (s *Service) openListed(ctx context.Context, statement Import) (ledger load
 	_, recipe, err := statement.recipe()
 	if err == nil {
 		listed.Filters, err = recipe.Filters()
+	}
+	if err == nil {
+		ledger.Shapes, err = recipe.Shapes()
 	}
 	if err == nil {
 		listed.State, err = ledger.Open(ctx)

@@ -205,6 +205,11 @@ func (g *reloadGuard) describe(ctx context.Context, contents iter.Seq[plan.FileC
 		if in.Reading, in.FormerReading, err = p.Readings(anyTyped); err != nil {
 			return none, err
 		}
+		shapes, err := p.Shapes()
+		if err != nil {
+			return none, err
+		}
+		in.Shape = shapes[0]
 	}
 	if p.GivesKeys(totals.NeedIDs > 0) {
 		in.FileReading = in.Reading

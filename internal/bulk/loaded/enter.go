@@ -47,8 +47,8 @@ type Files struct {
 	Rows map[schema.Origin]int64
 	// Reading is that of the rows with the job's origin, and FileReading that of those with their file's.
 	Reading, FileReading uint64
-	// FormerReading is as in a Load.
-	FormerReading uint64
+	// FormerReading and Shape are as in a Load.
+	FormerReading, Shape uint64
 	// Exported is set if they are the parts of an EXPORT.
 	Exported bool
 	// Listing is as in Listed.
@@ -116,6 +116,9 @@ func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (Verdict, e
 		return in.eachLoad(a, func(load Load) (err error) {
 			if twins.add(load); load.Holding.Reading != 0 && in.FormerReading != in.Reading {
 				load.FormerReading = in.FormerReading
+			}
+			if load.Holding.Origins != (schema.OriginRange{}) {
+				load.Shape = in.Shape
 			}
 			loads := []Load{load}
 			if a.Declares {

@@ -33,3 +33,9 @@ func (f folders) mayGiveSameRows(other folders) bool {
 		return slices.ContainsFunc(other.Values, func(value [2]uint32) bool { return own[0] == value[0] && own[1] != value[1] })
 	})
 }
+
+// MayGiveSameRows is mayGiveSameRows for the FolderValues of two Reads.
+func MayGiveSameRows(a, b string) bool { return foldersOf(a).mayGiveSameRows(foldersOf(b)) }
+
+// Bare is the Identity that a file would have if its folders gave no values. It is zero if they give none.
+func (r Read) Bare() Digest { return r.file().Bare }

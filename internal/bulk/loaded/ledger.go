@@ -53,6 +53,8 @@ type Ledger struct {
 	Stuck func()
 	// Basis, unless nil, is told of the marks that skip_loaded finds.
 	Basis *Basis
+	// Shapes, unless nil, are those under which a file must have been loaded to count as such.
+	Shapes []uint64
 	// guest is set for a member of a tick.
 	guest *guest
 }

@@ -25,6 +25,8 @@ type Load struct {
 	Former bool `cbor:"5,keyasint,omitempty"`
 	// FormerReading, unless 0, is what releases up to 0.8 had for the Holding's Reading.
 	FormerReading uint64 `cbor:"6,keyasint,omitempty" since:"8"`
+	// Shape stands for what the statement took of the files: see plan.Recipe.Shapes. It is 0 if they were only marked, or before 0.9.0.
+	Shape uint64 `cbor:"7,keyasint,omitempty" since:"8"`
 }
 
 // restate gives a mark of one of the Load's files the Load's Reading, if it has the former one.
@@ -156,17 +158,19 @@ type mark struct {
 	Folders folders `cbor:"7,keyasint,omitzero"`
 	// Content, under the digest of its version, is the File's identity. One with no rows has none.
 	Content Digest `cbor:"8,keyasint,omitzero"`
+	// Shape is the Load's, under the digests of version and content.
+	Shape uint64 `cbor:"9,keyasint,omitempty" since:"8"`
 }
 
 func (p probe) mark() mark {
 	m := mark{By: p.load.by, Holding: p.load.Holding}
 	switch p.likeness {
 	case sameVersion:
-		if m.Content = p.file.renews; len(p.file.Same) > 0 && !p.load.Former {
+		if m.Content, m.Shape = p.file.renews, p.load.Shape; len(p.file.Same) > 0 && !p.load.Former {
 			m.Content = p.file.Same[0]
 		}
 	case sameContent:
-		m.Name = p.file.nameHash()
+		m.Name, m.Shape = p.file.nameHash(), p.load.Shape
 	case bareContent:
 		m.Folders = p.file.Folders
 	case sameName:

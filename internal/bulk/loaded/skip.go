@@ -85,6 +85,12 @@ type Known struct {
 	// Content is the Identity of its Read. It is zero if the file is Empty of rows, or was loaded before 0.8.0.
 	Content Digest
 	Empty   bool
+	// Reshaped is set if it was loaded under none of the Ledger's Shapes.
+	Reshaped bool
+}
+
+func (l Ledger) takesShapeOf(m mark) bool {
+	return l.Shapes == nil || m.Shape == 0 || slices.Contains(l.Shapes, m.Shape)
 }
 
 // EachLoaded visits the files that Loaded would return.
@@ -100,9 +106,9 @@ func (l Ledger) EachLoaded(ctx context.Context, in Listed, visit func(url string
 		return nil
 	}
 	for i := range marks {
-		if at := slices.IndexFunc(marks[i], func(m mark) bool { return m.Holding.covers(in.Filters) }); at >= 0 {
-			m := marks[i][at]
-			visit(in.Files[i].URL, Known{m.Content, m.Content == Digest{} && m.Holding == Holding{Filter: m.Holding.Filter}})
+		if covering := slices.DeleteFunc(marks[i], func(m mark) bool { return !m.Holding.covers(in.Filters) }); len(covering) > 0 {
+			m, reshaped := covering[0], !slices.ContainsFunc(covering, l.takesShapeOf)
+			visit(in.Files[i].URL, Known{m.Content, m.Content == Digest{} && m.Holding == Holding{Filter: m.Holding.Filter}, reshaped})
 		}
 	}
 	return err
@@ -140,9 +146,10 @@ func (l Ledger) Recognize(ctx context.Context, reads []Read, filters []uint64, r
 	var renewed []*storedLoad
 	for i, file := range files {
 		for _, m := range slices.Backward(marks[i]) {
-			if m.Name == file.nameHash() && m.Holding.covers(filters) {
+			if m.Name == file.nameHash() && m.Holding.covers(filters) && l.takesShapeOf(m) {
 				urls[file.URL] = true
-				renewed = append(renewed, &storedLoad{By: m.By, Load: Load{Holding: m.Holding, Files: []File{{Version: file.Version, renews: file.identity()}}}})
+				version := File{Version: file.Version, renews: file.identity()}
+				renewed = append(renewed, &storedLoad{By: m.By, Load: Load{Holding: m.Holding, Shape: m.Shape, Files: []File{version}}})
 				break
 			}
 		}

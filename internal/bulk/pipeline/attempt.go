@@ -14,6 +14,7 @@ import (
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/imports"
 	"bulkhead/internal/bulk/loaded"
+	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -35,6 +36,9 @@ type outcome struct {
 	replaced *source.Object
 	// failure is the file's own fault. A setback is not, and has changed nothing.
 	failure, setback error
+	// These go with a failure. The last says that the table's ledger has refused the file.
+	ticket             Ticket
+	isPassed, isRepeat bool
 	// keepsSlot goes with a setback.
 	keepsSlot bool
 	// doubt says that the file may yet be published.
@@ -43,6 +47,9 @@ type outcome struct {
 
 var errGone = fault.New(fault.FilesMissing, "the file was deleted before it could be loaded")
 
+var errReshaped = fault.New(fault.BadInput, "another import has loaded the file with other columns, another SET or another on_duplicate. "+
+	"If that will do, import it with mark_loaded. If not, import it as this pipeline would, with reload. Then run RETRY PIPELINE")
+
 // apply may be repeated. Sent is the file as it was then.
 func (o outcome) apply(f *File, sent File) {
 	switch now := time.Now(); {
@@ -50,7 +57,7 @@ func (o outcome) apply(f *File, sent File) {
 		return
 	case o.load.Job != 0:
 		f.load(o.load, now)
-	case !bytes.Equal(f.Slot, sent.Slot) || f.Setbacks != sent.Setbacks:
+	case !bytes.Equal(f.Slot, sent.Slot) || f.Setbacks != sent.Setbacks || f.SeenAt != sent.SeenAt || edition(f.Object) != edition(o.tried):
 	case o.unwanted && f.wasLoaded():
 		f.Object = source.Object{URL: f.Object.URL}
 		f.settle(Loaded, nil)
@@ -59,13 +66,16 @@ func (o outcome) apply(f *File, sent File) {
 	case o.recognized != nil:
 		f.recognize(o.tried, *o.recognized, now)
 	case o.failure != nil:
-		f.fail(o.tried, o.failure)
+		forced := f.Forced && f.wasLoaded() && !o.isRepeat
+		f.settle(Failed, o.failure)
+		f.Forced, f.Ticket, f.Passed = forced, o.ticket, o.isPassed
 	case o.setback != nil:
 		if f.Error, f.Setbacks = fault.From(o.setback), f.Setbacks+1; !o.keepsSlot {
 			f.Slot = nil
 		}
 	case o.replaced.Version != "":
-		f.Object, f.Slot, f.Ticket = *o.replaced, nil, 0
+		f.Object = *o.replaced
+		f.goLast()
 	case f.onlyCompares():
 		f.Object = *o.replaced
 		f.settle(Loaded, nil)
@@ -81,17 +91,21 @@ func (o outcome) apply(f *File, sent File) {
 // attempt is one try at a file.
 type attempt struct {
 	*owner
-	File
+	flight
 	statement imports.Import
 	watch     *source.Watch
-	turn      *turn
+	// isReshaped is as in loaded.Known.
+	isReshaped bool
 }
 
 // outcome leaves a doubt after a panic.
 func (a attempt) outcome(ctx context.Context) outcome {
 	result, err := goroutines.Try("loading a pipeline's file", func() (outcome, error) { return a.try(ctx), nil })
 	table, by := a.statement.Table, a.run.Task.Creator
-	result.tried, result.keepsSlot, result.doubt = a.Object, a.serial, cmp.Or(err, result.doubt)
+	result.tried, result.keepsSlot, result.doubt = a.Object, a.ordered, cmp.Or(err, result.doubt)
+	if result.failure != nil {
+		result.ticket = a.ticketNow(ctx)
+	}
 	result.try = Try{Job: result.try.Job, Table: order.NameOf(table), User: by.User, Host: by.Address, AccountID: by.AccountID}
 	return result
 }
@@ -101,13 +115,20 @@ func (a attempt) try(ctx context.Context) outcome {
 		if a.onlyCompares() || a.Object.Version == "" {
 			return nil, true
 		}
-		return a.imports.KeysOf(ctx, a.statement, a.Object, most)
+		if !a.statement.DependsOnlyOnKeys(a.Object) {
+			return nil, false
+		}
+		// A bad file's ticket must lie between those of all files that have any of its keys.
+		keys, known := a.imports.KeysOf(ctx, a.statement, a.Object, most)
+		return keys.Hashes, known && (!keys.Stopped || a.onDuplicate != plan.Replace)
 	}
 	switch {
 	case a.turn != nil && !a.turn.await(ctx, readKeys):
 		return outcome{untried: true}
 	case a.Object.Version == "": // it had gone, and is being retried
 		return a.judge(ctx, errGone)
+	case a.isReshaped:
+		return outcome{failure: errReshaped}
 	case a.onlyCompares() && a.Load.Lost:
 		return outcome{failure: errLost}
 	case a.onlyCompares() && a.Load.Edition == edition(a.Object):
@@ -119,18 +140,25 @@ func (a attempt) try(ctx context.Context) outcome {
 	if err := a.watch.Vet(ctx, a.Object); err != nil {
 		return a.judge(ctx, err)
 	}
+	if a.ordered && a.Retried && a.Ticket.Number == 0 {
+		if err := a.checkPassers(ctx); err != nil {
+			judged := a.judge(ctx, err)
+			judged.isPassed = true
+			return judged
+		}
+	}
 	return a.load(ctx)
 }
 
 func (a attempt) load(ctx context.Context) outcome {
-	n := note{URL: a.Object.URL, Number: a.Load.Number + 1, Edition: edition(a.Object), Size: a.Object.Size, Cluster: a.imports.Catalog.Origins()}
+	n := note{URL: a.Object.URL, Number: a.Load.Number + 1, Edition: edition(a.Object), Size: a.Object.Size, Cluster: a.imports.Catalog.Origins(), Place: a.Place}
 	encoded, err := wire.Marshal(n)
 	if err != nil {
 		return outcome{setback: err}
 	}
 	statement := a.statement
 	statement.URLs, statement.Access = []string{a.Object.URL}, a.run.Access()
-	statement.Sent = []source.Object{a.Object}
+	statement.Sent, statement.Piped.Ticket = []source.Object{a.Object}, a.Ticket.Number
 	statement.Piped.Once, statement.Piped.Receipt = !a.Forced, fence.Receipt{Key: receiptKey(a.run.Task, n.URL), Note: encoded}
 	job, err := a.imports.Import(ctx, statement)
 	if isRefusal := fault.Has(err, fault.Overloaded) || fault.Is(err, fault.Conflict, fault.LockWait, fault.SchemaChanged,
@@ -196,16 +224,17 @@ func (a attempt) judge(ctx context.Context, cause error) outcome {
 	if t, found := view.Table(tried.Database, tried.Name); !found || t.ID != tried.ID || t.Generation != tried.Generation {
 		return outcome{setback: fault.New(fault.SchemaChanged, "its table has changed: %w", cause)}
 	}
-	if strings.Contains(cause.Error(), " reload") || strings.Contains(cause.Error(), " replace_where") {
+	isRepeat := strings.Contains(cause.Error(), " reload") || strings.Contains(cause.Error(), " replace_where")
+	if isRepeat {
 		cause = fault.New(fault.From(cause).Kind, "%w. Those options are for an IMPORT of your own. "+
 			"RETRY PIPELINE with FILE loads a file again once none of its rows is left", cause)
 	}
-	return outcome{failure: cause}
+	return outcome{failure: cause, isRepeat: isRepeat}
 }
 
 // recognize knows a file that was only touched or sent again, or that another import has loaded meanwhile.
 func (a attempt) recognize(ctx context.Context) (*loaded.Known, error) {
-	if a.statement.ParsedOptions().Manifest { // which has no rows to be known by
+	if a.Forced || a.statement.ParsedOptions().Manifest { // the one is wanted again, and the other has no rows to be known by
 		return nil, nil
 	}
 	mayBeSame := a.Load.Size == a.Object.Size || format.MayBePacked(a.Object.URL)
@@ -216,5 +245,20 @@ func (a attempt) recognize(ctx context.Context) (*loaded.Known, error) {
 			return &a.Load.Known, nil
 		}
 	}
-	return a.imports.LoadedAsItIs(ctx, a.statement, a.Object)
+	known, err := a.imports.LoadedAsItIs(ctx, a.statement, a.Object)
+	if known == nil || err != nil || !a.wasLoaded() || known.Content == a.Load.Known.Content {
+		return known, err
+	}
+	// The ledger still has an edition that the loaded one has superseded.
+	err = a.history.view(ctx, func(s *sheet) error {
+		urls, err := get[string](ctx, s, [][]byte{contentName(kindContent, known.Content)})
+		if err != nil || urls[0] == a.Object.URL {
+			known = nil
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return known, nil
 }

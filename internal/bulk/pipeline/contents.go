@@ -18,7 +18,8 @@ import (
 
 // vouch runs wherever a file's import does.
 func (s *Service) vouch(ctx context.Context, job catalog.Job, in imports.Contents) error {
-	if !in.Once && !in.Listed {
+	sought, claimed := traitsOf(in)
+	if !in.Once && len(claimed) == 0 {
 		return nil
 	}
 	t := tasks.Task{ID: job.Access.Task.ID}
@@ -41,72 +42,113 @@ func (s *Service) vouch(ctx context.Context, job catalog.Job, in imports.Content
 		return err
 	}
 	return h.(history).insist(ctx, func(sh *sheet) error {
-		claims, err := get[[]claim](ctx, sh, contentNames(kindListed, in.Digests))
-		if err == nil && in.Once {
-			err = sh.refuseLoaded(ctx, in.Digests, slices.Concat(claims...), pending)
+		if in.Once {
+			if err := sh.refuseLoaded(ctx, sought, pending); err != nil {
+				return err
+			}
 		}
-		if err != nil || !in.Listed {
-			return err
-		}
-		return sh.claim(ctx, in.Digests, claims, claim{URL: own.URL, Number: own.Number, Edition: own.Edition})
+		return sh.claim(ctx, claimed, claim{URL: own.URL, Number: own.Number, Edition: own.Edition})
 	})
 }
 
-// claim says that one load of a manifest has a content. It is written before that load is published, and counts from then on.
+// trait is a digest by which a file is known. If that leaves out the values which its folders give, folders spells them.
+type trait struct {
+	digest  loaded.Digest
+	folders string
+}
+
+// traitsOf returns all of some files, and those that a receipt will not have.
+func traitsOf(in imports.Contents) (all, unreceived []trait) {
+	for _, file := range in.Files {
+		if all = append(all, trait{digest: file.Identity}); in.Listed {
+			unreceived = append(unreceived, trait{digest: file.Identity})
+		}
+		if bare := (trait{file.Bare, file.FolderValues}); bare.folders != "" {
+			all, unreceived = append(all, bare), append(unreceived, bare)
+		}
+	}
+	return all, unreceived
+}
+
+// claim says that one load has a content which its receipt lacks. It is written before that load is published, and counts from then on.
 type claim struct {
 	_       struct{} `cbor:",toarray"`
 	URL     string
 	Number  int
 	Edition string
+	// Folders is as in a trait.
+	Folders string
 }
 
-// isMetBy errs towards yes once the manifest has been loaded again by name.
+// isMetBy errs towards yes once the file has been loaded again by name.
 func (c claim) isMetBy(l Load) bool {
 	return l.Number > c.Number || l.Number == c.Number && l.Edition == c.Edition
 }
 
-func contentNames(kind byte, contents []loaded.Digest) (names [][]byte) {
-	for _, content := range contents {
-		names = append(names, contentName(kind, content))
+func contentNames(kind byte, traits []trait) (names [][]byte) {
+	for _, t := range traits {
+		names = append(names, contentName(kind, t.digest))
 	}
 	return names
 }
 
-// claim adds one to the earlier claims of each content. It leaves the summary alone, and so is in no other change's way.
-func (s *sheet) claim(ctx context.Context, contents []loaded.Digest, earlier [][]claim, own claim) error {
-	for i, content := range contents {
-		if slices.Contains(earlier[i], own) {
-			continue
-		} else if err := s.put(contentName(kindListed, content), append(earlier[i], own)); err != nil {
-			return err
+// claim adds one to the earlier claims of each trait. It leaves the summary alone, and so is in no other change's way.
+func (s *sheet) claim(ctx context.Context, traits []trait, own claim) error {
+	if len(traits) == 0 {
+		return nil
+	}
+	names := contentNames(kindClaims, traits)
+	earlier, err := get[[]claim](ctx, s, names)
+	for i := 0; i < len(traits) && err == nil; i++ {
+		if own.Folders = traits[i].folders; !slices.Contains(earlier[i], own) {
+			err = s.put(names[i], append(earlier[i], own))
 		}
+	}
+	if err != nil {
+		return err
 	}
 	return s.tx.Commit(ctx)
 }
 
-func (s *sheet) refuseLoaded(ctx context.Context, contents []loaded.Digest, claims []claim, pending receipts) error {
+// claimsOn returns those whose files have the rows of any of some traits.
+func (s *sheet) claimsOn(ctx context.Context, traits []trait) (claims []claim, _ error) {
+	all, err := get[[]claim](ctx, s, contentNames(kindClaims, traits))
+	for i, t := range traits {
+		for _, c := range all[i] {
+			if t.folders+c.Folders == "" || loaded.MayGiveSameRows(t.folders, c.Folders) {
+				claims = append(claims, c)
+			}
+		}
+	}
+	return slices.Compact(claims), err
+}
+
+func (s *sheet) refuseLoaded(ctx context.Context, traits []trait, pending receipts) error {
 	refuse := func(url string) error {
 		return fault.New(fault.BadInput, "the pipeline has already loaded this content, as %s. "+
 			"RETRY PIPELINE with FILE loads it again, once none of those rows is left", url)
 	}
 	for url, load := range pending {
-		if slices.Contains(contents, load.Known.Content) {
+		if slices.ContainsFunc(traits, func(t trait) bool { return t.digest == load.Known.Content }) {
 			return refuse(url)
 		}
 	}
-	urls, err := get[string](ctx, s, contentNames(kindContent, contents))
+	urls, err := get[string](ctx, s, contentNames(kindContent, traits))
 	if i := slices.IndexFunc(urls, func(url string) bool { return url != "" }); i >= 0 {
 		return refuse(urls[i])
-	} else if err != nil || len(claims) == 0 {
+	} else if err != nil {
 		return err
 	}
-	claims, urls = slices.Compact(claims), nil
+	claims, err := s.claimsOn(ctx, traits)
+	if urls = nil; err != nil || len(claims) == 0 {
+		return err
+	}
 	for _, c := range claims {
 		urls = append(urls, c.URL)
 	}
-	manifests, err := s.files(ctx, urls)
+	claimants, err := s.files(ctx, urls)
 	for i, c := range claims {
-		if err == nil && (c.isMetBy(manifests[i].Load) || c.isMetBy(pending[c.URL])) {
+		if err == nil && (c.isMetBy(claimants[i].Load) || c.isMetBy(pending[c.URL])) {
 			return refuse("part of " + c.URL)
 		}
 	}

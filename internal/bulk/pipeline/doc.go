@@ -18,11 +18,8 @@
 //
 // # Order
 //
-// Under on_duplicate = 'replace' the file that was found later wins, even if an outage has held up the earlier. Those
-// that were there at the start count by their times. A held-up file fails if its table is restored or replaced after
-// later ones have loaded.
-//
-// Under any other on_duplicate, files that share a key load in the order in which they were found: see turns.go.
+// Under on_duplicate, files take effect in the order of their places (line.go). Those that cannot affect each other go side
+// by side (turns.go). Only a failed file is passed, and a RETRY does not let it undo what later ones did (passed.go).
 //
 // A loaded file has no job_id if another import or another cluster had loaded it. After an accepted loss, a file whose
 // rows it may have taken counts as failed.

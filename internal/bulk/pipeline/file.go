@@ -9,7 +9,6 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
-	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -33,7 +32,7 @@ type File struct {
 	SeenAt int64 `cbor:"4,keyasint"`
 	// Load is zero unless some edition has been loaded.
 	Load Load `cbor:"5,keyasint,omitzero"`
-	// Forced is set while a RETRY with FILE has it loaded as any import would.
+	// Forced is set while a RETRY with FILE has it loaded as any import would. It outlasts a failure that leaves that undone.
 	Forced bool `cbor:"6,keyasint,omitempty"`
 	// Setbacks counts the tries that have come to nothing since SeenAt.
 	Setbacks int `cbor:"7,keyasint,omitempty"`
@@ -41,10 +40,15 @@ type File struct {
 	Slot []byte `cbor:"8,keyasint,omitempty"`
 	// Try is that which met the Error.
 	Try Try `cbor:"9,keyasint,omitzero"`
-	// Ticket is its place among imports from its first try on, if that matters.
-	Ticket mvcc.Timestamp `cbor:"10,keyasint,omitempty"`
+	// Ticket is set once it has failed.
+	Ticket Ticket `cbor:"10,keyasint,omitzero"`
 	// Cluster is the one in which its Ticket and its Try mean something. A restore may have brought it to another.
 	Cluster schema.OriginSpace `cbor:"11,keyasint,omitempty"`
+	// Place is that of this edition. Retried is set if it has kept that through a failure, and so may have been passed.
+	Place   Place `cbor:"12,keyasint,omitzero"`
+	Retried bool  `cbor:"13,keyasint,omitempty"`
+	// Passed is set if it has failed for that reason.
+	Passed bool `cbor:"14,keyasint,omitempty"`
 }
 
 // Try has what decides who may read an error. It has no Job if it did not come to one.
@@ -70,7 +74,8 @@ type Load struct {
 	// Lost is set if an accepted loss may have taken some of its rows.
 	Lost bool
 	// At is in Unix microseconds.
-	At int64
+	At    int64
+	Place Place
 }
 
 // edition changes whenever a file's bytes may have.
@@ -83,11 +88,15 @@ func (f File) wasLoaded() bool { return f.Load.Size > 0 && !f.Load.Known.Empty }
 func (f File) onlyCompares() bool { return f.wasLoaded() && !f.Forced }
 
 func (f *File) settle(state State, cause error) {
-	f.State, f.Error, f.Forced, f.Setbacks, f.Slot, f.Ticket = state, fault.From(cause), false, 0, nil, 0
+	f.State, f.Error, f.Forced, f.Setbacks, f.Slot, f.Passed = state, fault.From(cause), false, 0, nil, false
 }
+
+// goLast has a waiting file count as found now.
+func (f *File) goLast() { f.Slot, f.Place, f.Ticket, f.Retried = nil, Place{}, Ticket{}, false }
 
 func (f *File) wait(now time.Time) {
 	f.settle(Waiting, nil)
+	f.goLast()
 	f.SeenAt = now.UnixMicro()
 }
 
@@ -98,7 +107,7 @@ func (f *File) see(o source.Object, now time.Time) {
 	}
 	switch f.Object = o; {
 	case f.State == Waiting:
-		f.Ticket = 0
+		f.goLast()
 	case f.Load.Edition == edition(o) && !f.Load.Lost:
 		f.settle(Loaded, nil)
 	default:
@@ -129,20 +138,18 @@ func (f *File) hold(l Load, now time.Time) {
 	}
 }
 
-// fail counts only if no later edition has been seen meanwhile.
-func (f *File) fail(tried source.Object, cause error) {
-	if f.Slot = nil; edition(tried) == edition(f.Object) {
-		f.settle(Failed, cause)
-	}
-}
-
-// retry is for the statement. Only one that names the file may load it a second time.
+// retry is for the statement. Only one that names the file may load it a second time, or over the files that have passed it.
 func (f *File) retry(named bool, now time.Time) {
-	if named && f.State == Waiting {
+	switch {
+	case named && f.State == Waiting:
 		f.Forced = f.Forced || f.wasLoaded()
-	} else if named || f.State == Failed {
+	case named && (f.State == Loaded || f.Passed):
 		f.wait(now)
-		f.Forced = named
+		f.Forced = true
+	case f.State == Failed:
+		forced := named || f.Forced
+		f.settle(Waiting, nil)
+		f.SeenAt, f.Forced, f.Retried = now.UnixMicro(), forced, true
 	}
 }
 
@@ -154,10 +161,11 @@ type note struct {
 	Edition string
 	Size    int64
 	Cluster schema.OriginSpace
+	Place   Place
 }
 
 func (n note) loadOf(r fence.Received) Load {
-	return Load{Number: n.Number, Edition: n.Edition, Size: n.Size, Job: r.Job, Rows: r.Rows, SkippedRows: r.SkippedRows,
+	return Load{Number: n.Number, Edition: n.Edition, Size: n.Size, Job: r.Job, Rows: r.Rows, SkippedRows: r.SkippedRows, Place: n.Place,
 		Cluster: n.Cluster, Known: loaded.Known{Content: r.Content, Empty: r.Rows == 0 && r.Content == loaded.Digest{}}, At: r.At.UnixMicro()}
 }
 
@@ -167,7 +175,7 @@ func (f File) in(cluster schema.OriginSpace) File {
 		f.Load.Job = 0
 	}
 	if f.Cluster != cluster {
-		f.Try.Job, f.Ticket = 0, 0
+		f.Try.Job, f.Ticket = 0, Ticket{}
 	}
 	return f
 }

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -17,7 +18,6 @@ import (
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/cluster/catalog/tasks"
 	"bulkhead/internal/data/codec"
-	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/txn"
 )
@@ -30,9 +30,10 @@ const (
 	kindSummary = 's'
 	kindFile    = 'f' // + a URL
 	kindFailed  = 'x' // + a URL
-	kindSlot    = 'w' // + a lane + when it is due + a URL
+	kindSlot    = 'w' // + a lane + a Place, or when it is due + a URL
+	kindLoaded  = 'o' // + the Place of a load + a URL
 	kindContent = 'c' // + that of a loaded file: its URL
-	kindListed  = 'l' // + the content of a file that a manifest lists: its claims
+	kindClaims  = 'l' // + a content that no receipt has: its claims
 	kindPlaces  = 'p' // + a hash of a pattern
 )
 
@@ -62,10 +63,12 @@ type summary struct {
 	Retries int64
 	// MendedFor is the time of the last loss after which the history was made whole, in Unix nanoseconds.
 	MendedFor int64
-	// Latest is the highest ticket of a loaded file. It and those of the waiting files were given for a Table of a Cluster.
-	Latest  mvcc.Timestamp
-	Table   schema.TableID
-	Cluster schema.OriginSpace
+	// Ordered is as in the owner.
+	Ordered bool
+	// Rounds counts those that have ended. RoundBegan is when the next got its first file, in Unix nanoseconds, or 0.
+	Rounds, RoundBegan int64
+	// Era rises whenever rows may be loaded whose tickets do not show the order of their files.
+	Era int64
 }
 
 func historyKey(t tasks.Task) string { return t.Key(tasks.Kept + "history") }
@@ -114,8 +117,8 @@ type sheet struct {
 	tx    *txn.Txn
 	table *codec.Table
 	summary
-	// place gives a file that begins to wait its Slot.
-	place func(File) []byte
+	// slotFor gives a file that begins to wait its Slot, unless order matters.
+	slotFor func(File) []byte
 }
 
 // view runs use on the latest snapshot, once.
@@ -244,7 +247,7 @@ func (s *sheet) edit(ctx context.Context, urls []string, change func(i int, f *F
 	for i := 0; i < len(files) && err == nil; i++ {
 		f := files[i]
 		if change(i, &f); f.State == Waiting && f.Slot == nil {
-			f.Slot = s.place(f)
+			s.enqueue(&f)
 		}
 		if !reflect.DeepEqual(f, files[i]) {
 			err = s.replace(files[i], f)
@@ -256,21 +259,12 @@ func (s *sheet) edit(ctx context.Context, urls []string, change func(i int, f *F
 func (s *sheet) replace(before, after File) error {
 	s.add(before.State, -1)
 	s.add(after.State, 1)
-	if after.Load.Number > before.Load.Number {
-		s.Latest = max(s.Latest, before.Ticket)
-	}
 	url := after.Object.URL
-	if old, fresh := before.listedAs(), after.listedAs(); string(old) != string(fresh) {
-		if old != nil {
-			if err := s.tx.Delete(s.key(old), nil); err != nil {
-				return err
-			}
-		}
-		if fresh != nil {
-			if err := s.put(fresh, after.SeenAt); err != nil {
-				return err
-			}
-		}
+	if err := s.relist(before.listedAs(), after.listedAs(), after.SeenAt); err != nil {
+		return err
+	}
+	if err := s.relist(before.loadedAs(), after.loadedAs(), after.Load.At); err != nil {
+		return err
 	}
 	if content := after.Load.Known.Content; content != before.Load.Known.Content && content != (loaded.Digest{}) {
 		if err := s.put(contentName(kindContent, content), url); err != nil {
@@ -283,6 +277,21 @@ func (s *sheet) replace(before, after File) error {
 	return s.put(named(kindFile, url), after)
 }
 
+// relist takes nil for a file that is not in the list.
+func (s *sheet) relist(old, fresh []byte, record int64) error {
+	if bytes.Equal(old, fresh) {
+		return nil
+	} else if old != nil {
+		if err := s.tx.Delete(s.key(old), nil); err != nil {
+			return err
+		}
+	}
+	if fresh == nil {
+		return nil
+	}
+	return s.put(fresh, record)
+}
+
 // listedAs is the name by which a file that is not loaded can be found. Its record is the file's SeenAt.
 func (f File) listedAs() []byte {
 	if f.State == Failed {
@@ -293,11 +302,11 @@ func (f File) listedAs() []byte {
 	return append(f.Slot[:len(f.Slot):len(f.Slot)], f.Object.URL...)
 }
 
-const slotLen = 2 + 8
+const slotLen = 2 + placeLen
 
-// slot orders a lane's files by when they are due, in Unix nanoseconds.
+// slot orders a lane's files by when they are due: in Unix nanoseconds, or in rounds if order matters.
 func slot(in laneID, due int64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{kindSlot, byte(in)}, uint64(due))
+	return Place{Round: due}.appendTo([]byte{kindSlot, byte(in)})
 }
 
 func dueOf(slot []byte) int64 { return int64(binary.BigEndian.Uint64(slot[2:])) }

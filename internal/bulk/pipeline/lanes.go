@@ -15,7 +15,6 @@ import (
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/data/schema"
 )
 
 // Files wait in lanes, each with its own room, so that neither a backlog nor a large file holds up those that arrive.
@@ -75,6 +74,8 @@ type flight struct {
 	sentAt time.Time
 	// turn is nil unless files take turns, and this one is to be tried.
 	turn *turn
+	// era is the summary's when it was taken.
+	era int64
 }
 
 // sender takes files from the lanes, and enters what becomes of them. It has one goroutine, and one for each flight.
@@ -92,8 +93,6 @@ type sender struct {
 	turns    *turns
 	// restUntil ends the pause after a setback that none may pass.
 	restUntil time.Time
-	// ticketed is the table for which the tickets are known to hold.
-	ticketed schema.TableID
 	// outcomes has room for all flights, so that none outlives the sender for long.
 	outcomes chan outcome
 	// entered are receipts that the catalog need no longer keep.
@@ -200,23 +199,19 @@ func (s *sender) caughtUp() time.Time {
 // fill sends as many files as are due and have room.
 func (s *sender) fill(ctx context.Context) error {
 	misfit := s.redefine(ctx)
-	if s.trouble(theStatement, misfit); misfit == nil {
-		if err := s.failPassed(ctx); err != nil {
-			return err
-		}
-	}
-	isListing := s.ordered && slices.ContainsFunc(s.pollers, (*poller).isInFirstSweep)
-	if isListing {
+	s.trouble(theStatement, misfit)
+	if s.ordered && slices.ContainsFunc(s.pollers, (*poller).isInFirstSweep) {
 		s.run.Moved()
 	}
 	if s.turns.isBroken() && len(s.flights) == 0 {
 		s.turns, s.lanes[freshLane].next = newTurns(), slot(freshLane, 0)
 	}
-	maySend := misfit == nil && !isListing && !s.turns.isBroken() && !time.Now().Before(s.restUntil)
+	maySend := misfit == nil && !s.turns.isBroken() && !time.Now().Before(s.restUntil)
 	var taken []flight
 	before, retries := s.lanes, s.retries
 	err := s.update(ctx, func(sh *sheet) error {
 		s.lanes, taken = before, nil
+		s.endRound(sh)
 		for id := range lanes {
 			l := &s.lanes[id]
 			if l.oldest = 0; sh.Retries != s.retries {
@@ -232,7 +227,8 @@ func (s *sender) fill(ctx context.Context) error {
 		}
 		retries = sh.Retries
 		s.run.Show(sh.Counts)
-		return s.giveTickets(ctx, sh, taken)
+		s.checkTickets(sh, taken)
+		return nil
 	})
 	if s.retries = retries; err != nil || len(taken) == 0 {
 		return err
@@ -263,6 +259,9 @@ func (s *sender) redefine(ctx context.Context) error {
 
 func (s *sender) take(ctx context.Context, sh *sheet, id laneID, maySend bool) (taken []flight, _ error) {
 	l, now := &s.lanes[id], s.tick()
+	if s.ordered {
+		now = sh.Rounds
+	}
 	var names [][]byte
 	var urls []string
 	err := scan(ctx, sh, l.next, slot(id+1, 0), func(name []byte, seenAt int64) bool {
@@ -306,20 +305,21 @@ func (s *sender) launch(ctx context.Context, taken []flight) error {
 		if by < 0 {
 			s.outcomes <- outcome{tried: f.Object, unwanted: true}
 			continue
-		} else if known := had[f.Object.URL]; known != nil && !f.Forced {
+		}
+		known := had[f.Object.URL]
+		if f.Forced || f.wasLoaded() {
+			known = nil
+		} else if known != nil && !known.Reshaped {
 			s.outcomes <- outcome{tried: f.Object, recognized: known}
 			continue
 		}
 		s.sent++
 		statement.Session, statement.Piped = s.sent|ownSessions, imports.Piped{InCompany: len(s.flights) > 2}
-		if s.ordered && !s.serial {
-			statement.Piped.Ticket = f.Ticket
-		}
-		if s.serial {
+		if s.ordered {
 			f.turn = s.turns.give(statement.Table, f.weight*keysInARoom*min(len(s.flights)-1, 1)) // a lone file's are of no use
 			s.flights[f.Object.URL] = f
 		}
-		a := attempt{owner: s.owner, File: f.File, turn: f.turn, statement: statement, watch: s.pollers[by].watch}
+		a := attempt{owner: s.owner, flight: f, isReshaped: known != nil, statement: statement, watch: s.pollers[by].watch}
 		go func() { s.outcomes <- a.outcome(ctx) }()
 	}
 	return nil

@@ -44,7 +44,7 @@ func (o *owner) mend(ctx context.Context, table schema.TableID) error {
 	if err != nil || lostAt == 0 {
 		return err
 	}
-	for _, kind := range []byte{kindSlot, kindFailed, kindPlaces} {
+	for _, kind := range []byte{kindSlot, kindFailed, kindLoaded, kindPlaces} {
 		err := inPieces(ctx, o, kind, func(s *sheet, name []byte, _ any) error { return s.tx.Delete(s.key(name), nil) })
 		if err != nil {
 			return err

@@ -63,10 +63,10 @@ type owner struct {
 	token   string
 	// sources are under the statement's profile.
 	sources *source.Sources
-	// ordered is set if it matters which of two files is the later. Where that one wins, tickets see to it.
-	// Otherwise serial is set too, and files take turns: see turns.go.
-	ordered, serial bool
-	// found is nudged when files have begun to wait.
+	// ordered is set if it matters which of two files is the later. They then take turns: see line.go and turns.go.
+	ordered     bool
+	onDuplicate plan.OnDuplicate
+	// found is nudged when files have begun to wait, or their round may have ended.
 	found chan struct{}
 
 	// writing is held for each change and each look at the lanes, so that no file takes a slot which has been passed.
@@ -88,8 +88,8 @@ func (s *Service) Run(ctx context.Context, run *standing.Run) error {
 		Service: s, run: run, found: make(chan struct{}, 1), troubles: map[string]error{},
 		token: fmt.Sprint(s.imports.Catalog.Origins(), " ", run.Task.ID, " ", run.Task.Epoch),
 	}
-	o.ordered = defined.Import.ParsedOptions().OnDuplicate != ""
-	o.serial = o.ordered && defined.Import.ParsedOptions().OnDuplicate != plan.Replace
+	o.onDuplicate = defined.Import.ParsedOptions().OnDuplicate
+	o.ordered = o.onDuplicate != ""
 	pollers := make([]*poller, len(defined.Import.URLs))
 	for i, pattern := range defined.Import.URLs {
 		if pollers[i], err = o.newPoller(pattern, defined.Every); err != nil {
@@ -136,11 +136,16 @@ func (o *owner) begin(ctx context.Context, table schema.TableID) error {
 		if err := o.run.Check(ctx); err != nil {
 			return err
 		}
-		s.Owner, s.place = o.token, o.placer(false)
+		if s.Owner, s.Ordered, s.slotFor = o.token, o.ordered, o.slotter(false); o.onDuplicate == plan.Update {
+			s.Era++ // an updated row keeps its ticket
+		}
 		return pending.enter(ctx, s)
 	})
 	if err == nil {
 		err = o.mend(ctx, table)
+	}
+	if err == nil {
+		err = o.lineUp(ctx)
 	}
 	if err != nil {
 		return err
@@ -166,7 +171,7 @@ func (o *owner) update(ctx context.Context, change func(*sheet) error) error {
 		if err := o.check(s); err != nil {
 			return err
 		}
-		s.place = o.placer(false)
+		s.slotFor = o.slotter(false)
 		return change(s)
 	})
 }
@@ -184,18 +189,9 @@ func (o *owner) tick() int64 {
 	return o.clock
 }
 
-// placer lets new files pass a backlog, unless their order matters. A file that has had setbacks waits longer after each.
-func (o *owner) placer(backlog bool) func(File) []byte {
-	return func(f File) []byte {
-		in, due := laneOf(f, backlog), o.tick()
-		if o.ordered {
-			in = freshLane
-		}
-		if o.ordered && backlog { // none is sent until all have their slots
-			due = min(max(f.Object.Modified, 1), due)
-		}
-		return slot(in, due+int64(pauseAfter(f.Setbacks)))
-	}
+// slotter lets new files pass a backlog. A file that has had setbacks waits longer after each.
+func (o *owner) slotter(backlog bool) func(File) []byte {
+	return func(f File) []byte { return slot(laneOf(f, backlog), o.tick()+int64(pauseAfter(f.Setbacks))) }
 }
 
 func pauseAfter(setbacks int) time.Duration {

@@ -61,6 +61,8 @@ type poller struct {
 	every   time.Duration
 	store   finder
 	watch   *source.Watch
+	// polled, if set, is nudged after each poll. That then leaves no burst of files to the next, since their order matters.
+	polled chan struct{}
 
 	mu sync.Mutex
 	places
@@ -72,6 +74,8 @@ type poller struct {
 	hurryUntil time.Time
 	// owed is when the oldest poll began that has not succeeded, or zero.
 	owed time.Time
+	// isInBurst is set while the sweep may be in the midst of new files.
+	isInBurst bool
 }
 
 func (o *owner) newPoller(pattern string, every time.Duration) (*poller, error) {
@@ -80,7 +84,9 @@ func (o *owner) newPoller(pattern string, every time.Duration) (*poller, error) 
 		return nil, err
 	}
 	p := newPoller(o, watch, pattern, watch.Top(), every)
-	p.watch = watch
+	if p.watch = watch; o.ordered {
+		p.polled = o.found
+	}
 	return p, nil
 }
 
@@ -95,6 +101,19 @@ func (p *poller) polledTo() time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return cmp.Or(p.owed, time.Now())
+}
+
+// hasCaughtUp reports whether all polls that had begun by a time have read to their ends.
+func (p *poller) hasCaughtUp(to time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.Pages > 0 && !p.isInBurst && (p.owed.IsZero() || p.owed.After(to))
+}
+
+func (p *poller) noteBurst(may bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.isInBurst = may && p.polled != nil
 }
 
 func (p *poller) isInFirstSweep() bool {
@@ -142,6 +161,7 @@ func (p *poller) repeat(ctx context.Context, part string, round func(context.Con
 		}
 		p.trouble(part, failure.error)
 		p.trouble(part+" is silent", nil)
+		wait.Nudge(p.polled)
 		if !wait.Sleep(ctx, p.every-time.Since(began)) {
 			return ctx.Err()
 		}
@@ -175,7 +195,7 @@ func (p *poller) sweep(ctx context.Context, alive func()) error {
 		share *= hurriedPages / sweptPages
 	}
 	p.mu.Unlock()
-	for pages := 0; isFirst || pages < max(share, 1); pages++ {
+	for pages := 0; isFirst || p.isInBurst || pages < max(share, 1); pages++ {
 		from := p.Sweep // which only this goroutine changes
 		page, err := p.store.Page(ctx, from, pageSize)
 		if alive(); err != nil {
@@ -186,9 +206,12 @@ func (p *poller) sweep(ctx context.Context, alive func()) error {
 			}
 			return storeError{err}
 		}
-		if _, err := p.take(ctx, page, nil, isFirst); err != nil {
+		p.noteBurst(true)
+		endsNew, err := p.take(ctx, page, nil, isFirst)
+		if err != nil {
 			return err
 		}
+		p.noteBurst(endsNew && page.Next != source.Position{})
 		if alive(); p.sweptTo(page) {
 			break
 		}
@@ -236,7 +259,7 @@ func (p *poller) lookAround(ctx context.Context, alive func()) error {
 // look reads on for as long as it finds new files, or has not left its series.
 func (p *poller) look(ctx context.Context, l look, alive func()) error {
 	from, size := source.Position{After: l.after}, l.size
-	for range pagesInALook {
+	for pages := 0; pages < pagesInALook || p.polled != nil; pages++ {
 		page, err := p.store.Page(ctx, from, size)
 		if alive(); fault.Is(err, fault.BadInput) { // some stores list only from the start. Any other cause stops the sweep too.
 			return nil

@@ -63,7 +63,7 @@ func (o *owner) see(ctx context.Context, objects []source.Object, backlog bool) 
 	news = slices.CompactFunc(news, func(a, b source.Object) bool { return a.URL == b.URL })
 	defer wait.Nudge(o.found)
 	return isNew, o.update(ctx, func(s *sheet) error {
-		s.place = o.placer(backlog)
+		s.slotFor = o.slotter(backlog)
 		return s.edit(ctx, urlsOf(news), func(i int, f *File) { f.see(news[i], time.Now()) })
 	})
 }

@@ -37,7 +37,7 @@ func (s *Service) read(ctx context.Context, t tasks.Task, use func(*sheet) error
 		return err
 	}
 	err = h.view(ctx, func(sh *sheet) error {
-		sh.place = placeNow
+		sh.slotFor = slotNow
 		if err := pending.enter(ctx, sh); err != nil {
 			return err
 		}
@@ -49,8 +49,8 @@ func (s *Service) read(ctx context.Context, t tasks.Task, use func(*sheet) error
 	return err
 }
 
-// placeNow uses the one lane that every pipeline has.
-func placeNow(File) []byte { return slot(freshLane, time.Now().UnixNano()) }
+// slotNow uses the one lane that every pipeline has.
+func slotNow(File) []byte { return slot(freshLane, time.Now().UnixNano()) }
 
 // lossOn returns the table that has a name, and whether the history awaits its mending. A loss pauses the pipeline, which
 // mends only when it is resumed. Until then nothing but the files' own records can be believed.
@@ -143,7 +143,7 @@ func (s *Service) Retry(ctx context.Context, t tasks.Task, url string, locks cat
 	retry := func(urls []string) (bool, error) {
 		return true, h.update(ctx, func(sh *sheet) error {
 			sh.tx.BeforeDecision(func(ctx context.Context) error { return s.imports.Catalog.CheckLocks(ctx, locks) })
-			sh.place = placeNow
+			sh.slotFor = slotNow
 			sh.Retries++
 			if err := pending.enter(ctx, sh); err != nil {
 				return err

@@ -12,7 +12,7 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// Where no ticket can settle which of two files has a key, the later must wait until the earlier has loaded or failed.
+// Of two files that have a key, the later must wait until the earlier has loaded or failed.
 // Files that have no key in common need not. So each is first read for its keys, and waits only for those that share one.
 // A file whose keys are unknown shares one with every other.
 

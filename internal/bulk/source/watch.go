@@ -165,11 +165,13 @@ func firstOr(objects []Object, url string) Object {
 	return objects[0]
 }
 
-// Vet judges one file as a wildcard's listing would: it is fault.FilesMissing until its writer has committed it,
+// Vet judges one file as a wildcard's listing would: it is fault.FilesMissing until its writer has committed it or left it alone,
 // and fault.BadInput if it is a table's or never will count. Most files cost no request.
 func (w *Watch) Vet(ctx context.Context, o Object) error {
 	folder, name := path.Split(o.URL)
 	switch {
+	case !IsRemote(o.URL) && !isLeftAlone(time.Unix(0, o.Modified)):
+		return fault.New(fault.FilesMissing, "%s is still being written", o.URL)
 	case !strings.ContainsAny(w.pattern, "*?"):
 		return nil
 	case IsExported(name):

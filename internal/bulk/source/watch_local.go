@@ -16,6 +16,8 @@ import (
 // settleTime is how long a local file must have been left alone. Unlike an object, it has its name before it is whole.
 const settleTime = 2 * time.Second
 
+func isLeftAlone(since time.Time) bool { return time.Since(since).Abs() >= settleTime }
+
 // tree pages through a local folder in the order of its paths, as a store does through its keys.
 type tree struct {
 	*walk
@@ -116,6 +118,6 @@ func (t *tree) entry(path string, isRegular bool) Entry {
 	if err != nil || !info.Mode().IsRegular() {
 		return unwanted
 	}
-	isSettled := time.Since(info.ModTime()).Abs() >= settleTime
+	isSettled := isLeftAlone(info.ModTime())
 	return Entry{Object: fileObject(path, info), Wanted: isSettled, Unsettled: !isSettled}
 }

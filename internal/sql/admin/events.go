@@ -251,12 +251,11 @@ func (a *Admin) alterEvent(call *statement.Call, named ast.TableName, as definer
 	if err != nil {
 		return err
 	}
-	// The statement goes on being read, and the schedule counted, as when each was written.
-	zone := altered.Session.TimeZone
+	// The statement goes on being read as when it was written. It shares one zone with the schedule, so that changes only with both.
 	if c.body == "" {
 		altered.Session = old.Session
 	}
-	if altered.Session.Database, altered.Session.TimeZone = altered.Database, zone; c.schedule == nil {
+	if altered.Session.Database = altered.Database; c.schedule == nil {
 		altered.Session.TimeZone = old.Session.TimeZone
 	}
 	return a.changeTask(call, tasks.Event, named, func(tx *kv.Tx, t tasks.Task) (err error) {

@@ -67,6 +67,8 @@ func (a *Admin) countFiles(call *statement.Call, status *standing.Status) error 
 type pipelineSpec struct {
 	Table      catalog.Name
 	AnsiQuotes bool
+	// Columns stand in for a list, if the files have no header and the text has none. The table's order may change.
+	Columns []string `cbor:",omitempty"`
 }
 
 func pipelineSpecOf(t tasks.Task) (spec pipelineSpec, _ error) {
@@ -88,7 +90,13 @@ func (a *Admin) readCreatePipeline(t *tokens, head taskHead) ast.Statement {
 		if schema.IsTemporary(table.Database) {
 			return statement.RefuseTemporary(table.Name)
 		}
-		_, err = a.createTask(call, head, text, pipelineSpec{catalog.Name{Database: table.Database, Table: table.Name}, t.options.AnsiQuotes}, nil)
+		spec := pipelineSpec{Table: catalog.Name{Database: table.Database, Table: table.Name}, AnsiQuotes: t.options.AnsiQuotes}
+		if len(requests[0].columns) == 0 && defined.Import.ParsedOptions().Dialect.NoHeader {
+			for _, position := range table.Writable() {
+				spec.Columns = append(spec.Columns, table.Columns[position].Name)
+			}
+		}
+		_, err = a.createTask(call, head, text, spec, nil)
 		return err
 	})
 }
@@ -106,6 +114,9 @@ func (a *Admin) defineRunning(ctx context.Context, run *standing.Run) (defined p
 		return defined, t.err
 	}
 	requests[0].table.DbQualifier = ast.NewTableIdent(spec.Table.Database)
+	if spec.Columns != nil {
+		requests[0].columns = spec.Columns
+	}
 	err = a.asCreator(ctx, run, func(call *statement.Call) (err error) {
 		defined, err = a.definePipeline(call, requests)
 		return err

@@ -64,8 +64,8 @@ func (j Job) checkNotOvertaken(tx *kv.Tx) error {
 	return nil
 }
 
-// isPiped reports whether the job brings a pipeline's file. That is always still wanted, and keeps its ticket however
-// often it is sent, so that it never overwrites a later file's rows. Only unfinished work is in its way.
+// isPiped reports whether the job brings a pipeline's file. That is always still wanted. After a RETRY it has
+// an old ticket, so that it never overwrites a later file's rows. Only unfinished work is in its way.
 func (j Job) isPiped() bool { return j.Receipt.Key != "" }
 
 // followers returns the tickets that were issued after a batch was Sent, and that must follow it.

@@ -1,0 +1,118 @@
+package pipeline
+
+import (
+	"context"
+	"slices"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/plan"
+	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// A failed file is the only one that later files pass. RETRY gives it back its Place, so it must not undo what those did.
+// Under 'replace' it goes with a ticket from when it failed, and so leaves the rows of all later imports alone.
+// Where the rows cannot show which are later, it goes only if no file that has passed it has any of its keys.
+
+// Ticket is a failed file's place among its table's imports. See order.NumberAt.
+type Ticket struct {
+	_      struct{} `cbor:",toarray"`
+	Number mvcc.Timestamp
+	// It holds for the rows of one Table, and for one Era of the summary.
+	Table schema.TableID
+	Era   int64
+}
+
+// ticketNow is for a file that has just failed. No later one with any of its keys has been sent yet.
+func (a attempt) ticketNow(ctx context.Context) Ticket {
+	if a.Retried || a.onDuplicate == plan.Update {
+		return a.Ticket
+	}
+	now, _, err := a.imports.Catalog.Now(ctx)
+	if err != nil {
+		return Ticket{}
+	}
+	return Ticket{Number: order.NumberAt(now), Table: a.statement.Table.ID, Era: a.era}
+}
+
+// checkTickets takes from some flights the tickets that no longer hold. A rewrite keeps those of the rows, but a restore does not.
+func (s *sender) checkTickets(sh *sheet, taken []flight) {
+	table := s.defined.Import.Table
+	for i := range taken {
+		f := &taken[i]
+		t := f.in(s.imports.Catalog.Origins()).Ticket
+		isForTable := t.Table == table.ID || slices.Contains(table.Lineage.FormerIDs, t.Table)
+		if f.Retried && (s.onDuplicate != plan.Replace || t.Number == 0 || t.Era != sh.Era || !isForTable) {
+			f.Ticket = Ticket{}
+			sh.Era++ // its rows will seem later than they are
+		}
+		f.era = sh.Era
+	}
+}
+
+const (
+	// mostPassers are read again for one file, which may have mostPassedKeys.
+	mostPassers, mostPassedKeys = 1000, 1 << 20
+	passedRemedy                = "To load it all the same, as the latest file, run RETRY PIPELINE with FILE"
+)
+
+// checkPassers is fault.BadInput if a retried file may have a key of a later one that is loaded.
+func (a attempt) checkPassers(ctx context.Context) error {
+	passers, err := a.passers(ctx)
+	if len(passers) == 0 || err != nil {
+		return err
+	}
+	if hasRows, err := a.imports.LedgerOf(a.statement.Table.ID).HasRows(ctx); !hasRows || err != nil {
+		return err
+	}
+	unknown := fault.New(fault.BadInput, "later files have been loaded since this one failed, and may have some of its keys: "+
+		"they are too many or too large to compare, or have gone or changed. %s", passedRemedy)
+	own, known := a.imports.KeysOf(ctx, a.statement, a.Object, mostPassedKeys)
+	if known && own.Stopped { // its import will say why
+		return nil
+	} else if !known || len(passers) > mostPassers {
+		return unknown
+	}
+	slices.Sort(own.Hashes)
+	for _, later := range passers {
+		keys, known := a.imports.KeysOf(ctx, a.statement, later.Object, mostPassedKeys)
+		if !known || keys.Stopped || later.Load.Edition != edition(later.Object) {
+			return unknown
+		}
+		for _, key := range keys.Hashes {
+			if _, isShared := slices.BinarySearch(own.Hashes, key); isShared {
+				return fault.New(fault.BadInput, "the later file %s has been loaded since this one failed, and has some of its keys. %s",
+					later.Object.URL, passedRemedy)
+			}
+		}
+	}
+	return nil
+}
+
+// passers returns the loaded files that have later Places, or one more than mostPassers.
+func (a attempt) passers(ctx context.Context) (files []File, _ error) {
+	err := a.history.view(ctx, func(s *sheet) error {
+		var urls []string
+		after := append(loadedName(a.Place, a.Object.URL), 0)
+		err := scan(ctx, s, after, []byte{kindLoaded + 1}, func(name []byte, _ int64) bool {
+			urls = append(urls, string(name[1+placeLen:]))
+			return len(urls) <= mostPassers
+		})
+		if err == nil {
+			files, err = s.files(ctx, urls)
+		}
+		return err
+	})
+	return files, err
+}
+
+func loadedName(p Place, url string) []byte { return append(p.appendTo([]byte{kindLoaded}), url...) }
+
+// loadedAs is the name by which a file whose rows the pipeline has brought can be found in its order.
+func (f File) loadedAs() []byte {
+	if f.Load.Number == 0 || !f.wasLoaded() {
+		return nil
+	}
+	return loadedName(f.Load.Place, f.Object.URL)
+}
