@@ -167,7 +167,11 @@ func (l load) store(m moment, input, removed []row) result {
 		}
 		added = append(added, r)
 	}
-	next := t.changed(change{m.step, removed, added}).edited(func(t *table) { t.records = append(t.records, l.records(m)...) })
+	next := t.changed(change{m.step, removed, added}).edited(func(t *table) {
+		t.records = append(t.records, l.records(m)...)
+		isQueried := func(r row) bool { return strings.HasPrefix(r.identity.source, queried) }
+		t.tookName = t.tookName || l.source != "" && m.read[l.source].tookName && slices.ContainsFunc(input, isQueried)
+	})
 	r := result{state: m.now.with(l.table, next), answer: loadAnswer(len(added), len(input)-len(added), len(removed))}
 	if l.again != "reload" && l.replaces == nil {
 		// A reload that ran at the same time may count as the second load, even if it was published first.

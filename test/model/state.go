@@ -79,7 +79,7 @@ type table struct {
 	birth *step
 	// keyed says that id is the primary key. Otherwise the table makes up its own.
 	keyed bool
-	// tookName is set once it has taken another table's.
+	// tookName is set once it has taken another table's, or copied the rows of a query from one that has.
 	tookName             bool
 	hasUnique, hasColumn bool
 	rows                 []row

@@ -94,6 +94,11 @@ func TestNightlySwapsAreNotRefused(t *testing.T) {
 		}
 		c.requireCount(15)
 	})
+	t.Run("a copy of a table with a key", func(t *testing.T) {
+		c := connect(t, shared.Get(t), notes, "CREATE TABLE fresh LIKE t", "CREATE TABLE archive (id INT, note TEXT)")
+		c.run(night(c, "t", 0), night(c, "fresh", 1), "RENAME TABLE t TO old, fresh TO t", "INSERT INTO archive SELECT * FROM old")
+		c.run("IMPORT INTO archive FROM TABLE t", night(c, "archive", 2))
+	})
 	t.Run("a new file, and then more", func(t *testing.T) {
 		c := connect(t, shared.Get(t), keyless)
 		for n := 0; n < 9; n += 3 {

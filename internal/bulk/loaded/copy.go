@@ -117,7 +117,7 @@ func (l Ledger) EnterCopy(ctx context.Context, a Attempt, in Copy) (verdict Verd
 			}
 			summary, err := quiet.of(in.From.ID).export(ctx, in.At, from, in.MayReplace, visit)
 			if len(origins) > 0 || in.MayReplace {
-				brought.Gap, brought.Converted = summary.Gap, summary.Converted && brought.Former
+				brought.Gap, brought.Converted = summary.copied(origins, in.At), summary.Converted && brought.Former
 			}
 			if err != nil {
 				return err

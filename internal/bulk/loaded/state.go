@@ -37,7 +37,7 @@ type event struct {
 	Undo     undo  `cbor:"6,keyasint,omitzero"`
 	// SuccessionSeen is as LossSeen, for the table's schema.Succession.
 	SuccessionSeen int64 `cbor:"7,keyasint,omitempty" since:"8"`
-	// At, with FoundEmpty, is when that was recorded.
+	// At is when it was recorded, if that was for FoundEmpty or for the first import since a succession. A rebuild has ended by then.
 	At mvcc.Timestamp `cbor:"8,keyasint,omitempty" since:"8"`
 }
 
@@ -55,10 +55,10 @@ type Gap struct {
 	UnknownUntil int64 `cbor:",omitempty"`
 	// Declared is set once a user has said, by mark_loaded, which files those are.
 	Declared bool `cbor:",omitempty"`
-	// QueriesSince, unless 0, says that only rows which queries have inserted since then can be theirs. Space is that
-	// of their cluster, or 0 for any.
-	QueriesSince mvcc.Timestamp     `cbor:",omitempty" since:"8"`
-	Space        schema.OriginSpace `cbor:",omitempty" since:"8"`
+	// QueriesSince, unless 0, says that only rows which queries have inserted since then can be theirs, and not
+	// after QueriesUntil if that is set. Space is that of their cluster, or 0 for any.
+	QueriesSince, QueriesUntil mvcc.Timestamp     `cbor:",omitempty" since:"8"`
+	Space                      schema.OriginSpace `cbor:",omitempty" since:"8"`
 }
 
 // hides reports whether a file that was last written at a time may be in the table.
@@ -76,7 +76,10 @@ func (g Gap) join(other Gap) Gap {
 	case other == Gap{}:
 		return g
 	}
-	joined := Gap{max(g.UnknownUntil, other.UnknownUntil), g.Declared && other.Declared, min(g.QueriesSince, other.QueriesSince), g.Space}
+	joined := Gap{max(g.UnknownUntil, other.UnknownUntil), g.Declared && other.Declared, min(g.QueriesSince, other.QueriesSince), 0, g.Space}
+	if g.QueriesUntil != 0 && other.QueriesUntil != 0 {
+		joined.QueriesUntil = max(g.QueriesUntil, other.QueriesUntil)
+	}
 	if g.Space != other.Space {
 		joined.Space = 0
 	}
@@ -88,7 +91,20 @@ func (g Gap) queries() schema.OriginSet {
 	if g.Space == 0 {
 		return g.Space.QueriesSince(0)
 	}
-	return g.Space.OwnQueriesSince(g.QueriesSince)
+	return g.Space.QueriesBetween(g.QueriesSince, g.QueriesUntil)
+}
+
+// isGrowing reports whether the next query would add to the Gap.
+func (g Gap) isGrowing() bool { return g.QueriesSince != 0 && g.QueriesUntil == 0 }
+
+// copied returns what a copy of some rows at a timestamp has of the Gap.
+func (g Gap) copied(origins schema.OriginSet, at mvcc.Timestamp) Gap {
+	if g.QueriesSince != 0 && !g.queries().Overlaps(origins) {
+		return Gap{}
+	} else if g.isGrowing() {
+		g.QueriesUntil = at
+	}
+	return g
 }
 
 // Summary is what a ledger knows beside its Loads.
@@ -152,6 +168,9 @@ func (s *State) apply(e event, r *reader) {
 	}
 	s.seeLoss(e.LossSeen)
 	s.seeSuccession(e.SuccessionSeen, r)
+	if s.isGrowing() {
+		s.QueriesUntil = e.At
+	}
 	if e.FoundEmpty {
 		s.Gap, s.ended = Gap{}, append(s.ended, endedGap{s.Gap, e})
 	}

@@ -67,9 +67,10 @@ func (s OriginSpace) QueriesSince(at mvcc.Timestamp) OriginSet {
 	return Origins(append(s.RepeatsSince(at), OriginRange{firstQuery, s.Query(0, false) - 1}, OriginRange{s.Query(at, false), firstRepeat - 1})...)
 }
 
-// OwnQueriesSince leaves out those of other clusters too.
-func (s OriginSpace) OwnQueriesSince(at mvcc.Timestamp) OriginSet {
-	return Origins(OriginRange{s.Query(at, false), s.Query(reach, false)}, OriginRange{s.Query(at, true), s.Query(reach, true)})
+// QueriesBetween returns the origins of this cluster's queries from one timestamp to another, or from then on if that is 0.
+func (s OriginSpace) QueriesBetween(since, until mvcc.Timestamp) OriginSet {
+	until = cmp.Or(until, reach)
+	return Origins(OriginRange{s.Query(since, false), s.Query(until, false)}, OriginRange{s.Query(since, true), s.Query(until, true)})
 }
 
 // RepeatsSince is QueriesSince for those that have read their own tables.

@@ -1,0 +1,70 @@
+package sources_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"bulkhead/test/knownbug"
+)
+
+// Each scenario returns an import that stores rows which t still holds, or has deleted on purpose.
+func TestRepeatsThatTheGuardStillMisses(t *testing.T) {
+	for bug, scenario := range map[string]func(c *client) string{
+		"renumbered-night-in-another-order-loads-twice": func(c *client) string {
+			rows := linesOf(0, 1000, "%d,parcel")
+			c.run(notes, importOf(c.write("a.csv", "id,note\n"+strings.Join(rows, "")), ""), "UPDATE t SET id = id + 5000")
+			return importOf(c.write("a.csv", "id,note\n"+strings.Join(slices.Concat(rows[70:], rows[:70]), "")), "")
+		},
+		"grown-file-under-another-set-loads-twice": func(c *client) string {
+			c.run(keyless, importOf(c.write("a.csv", numbered(0, 9)), ""), "ALTER TABLE t ADD hub INT")
+			return "IMPORT INTO t SET hub = 1 FROM '" + c.write("a.csv", numbered(0, 12)) + "' WITH reused_names"
+		},
+		"grown-parquet-file-loads-twice-after-a-migration": func(c *client) string {
+			type row struct {
+				ID  int64  `parquet:"id"`
+				Hub string `parquet:"hub"`
+			}
+			rows := []row{{1, "a"}, {2, "a"}, {3, "a"}, {4, "a"}, {5, "a"}}
+			const options = "reused_names, ignore_unknown_columns"
+			c.run(keyless, importOf(c.write("a.parquet", parquetOf(t, rows[:4])), options), "ALTER TABLE t ADD hub TEXT")
+			return importOf(c.write("a.parquet", parquetOf(t, rows)), options)
+		},
+		"rebuilt-table-with-a-key-loads-an-expired-night": func(c *client) string {
+			night := importOf(c.write("a.csv", numbered(0, 2)), "skip_loaded")
+			c.run(notes, night, importOf(c.write("b.csv", numbered(2, 4)), ""), "DELETE FROM t WHERE id < 2")
+			c.run("CREATE TABLE fresh LIKE t", "INSERT INTO fresh SELECT * FROM t", "RENAME TABLE t TO old, fresh TO t")
+			return night
+		},
+		"table-refilled-by-a-query-loads-its-files-twice": func(c *client) string {
+			night := importOf(c.write("a.csv", numbered(0, 2)), "skip_loaded")
+			c.run(keyless, night, "CREATE TABLE spare LIKE t", "INSERT INTO spare SELECT * FROM t", "TRUNCATE t", "INSERT INTO t SELECT * FROM spare")
+			return night
+		},
+		"night-renumbered-through-another-table-loads-twice": func(c *client) string {
+			night := importOf(c.write("a.csv", numbered(0, 2)), "")
+			c.run(notes, night, "CREATE TABLE spare LIKE t", "INSERT INTO spare SELECT * FROM t", "DELETE FROM t", "INSERT INTO t SELECT id + 100, note FROM spare")
+			return night
+		},
+		"undo-doubles-a-file-of-an-emptied-dump": func(c *client) string {
+			c.restore(generatedKey, "INSERT INTO t (id, note) VALUES (0, 'parcel 0')")
+			removal := c.load(c.write("none.csv", "id\n"), "replace_where = 'id < 10'")["job_id"]
+			c.load(c.write("a.csv", numbered(0, 1)), "")
+			return "UNDO IMPORT JOB " + removal
+		},
+	} {
+		t.Run(bug, func(t *testing.T) {
+			c := connect(t, shared.Get(t))
+			repeat := scenario(c)
+			before := c.lines("SELECT COUNT(*) FROM t")
+			_, _ = c.query(repeat) // a refusal is as right as to skip the file
+			knownbug.Open(t, bug, func() error {
+				if after := c.lines("SELECT COUNT(*) FROM t"); !slices.Equal(before, after) {
+					return fmt.Errorf("%s rows have become %s", before, after)
+				}
+				return nil
+			})
+		})
+	}
+}
