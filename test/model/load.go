@@ -217,8 +217,13 @@ func (l load) records(m moment) []record {
 // mayRepeatRows reports whether an import may be refused for lack of reload.
 func (l load) mayRepeatRows(m moment) bool {
 	t := m.now[l.table]
-	if l.again == "reload" || l.replaces != nil {
+	if l.again == "reload" {
 		return false
+	} else if l.replaces != nil { // which spares a later import's rows, and must not repeat them
+		return l.source == "" && slices.ContainsFunc(t.rows, func(kept row) bool {
+			isRepeated := func(r row) bool { return r.sharesSource(kept) }
+			return kept.importer != nil && !kept.importer.precedes(m.step) && slices.ContainsFunc(l.input(m), isRepeated)
+		})
 	}
 	if l.again == "skip_loaded" && t.knows(l.batch.name) != never {
 		return true // it never guesses
