@@ -8,6 +8,6 @@
 
 **Fix.** If a table has another unique key, files under `'replace'` and `'update'` load one at a time.
 
-**Cost.** Such a `'replace'` pipeline loads only a few files a second.
+**Cost.** Such a `'replace'` pipeline loads 25 one-row files a second in place of 379, on one node of a busy machine (one run each). Without another unique key it is as quick as before.
 
 **Tests.** `TestAFileTakesTheUniqueValueThatTheOneBeforeFrees`.

@@ -12,5 +12,6 @@ var pipelines = []Mutation{
 	{"pipeline-passes-a-shared-key", "bulk/pipeline/turns.go", "&& holder != t", "&& holder != t && !MUTATED"},
 	{"pipeline-passes-a-setback", "bulk/pipeline/turns.go", "; !isSettled &&", "; !isSettled && !MUTATED &&"},
 	{"pipeline-ends-a-round-early", "bulk/pipeline/line.go", "return !p.hasCaughtUp(", "return !MUTATED && !p.hasCaughtUp("},
+	{"pipeline-passes-a-freed-value", "bulk/imports/piped.go", "mayFree := ", "mayFree := !MUTATED && "},
 	{"pipeline-keeps-no-ticket", "bulk/pipeline/passed.go", "if f.Retried && (", "if f.Retried && (MUTATED || "},
 }

@@ -29,6 +29,7 @@ func TestEachGuardIsNeeded(t *testing.T) {
 		"pipeline-passes-a-shared-key":   "TestUnderSkipOnlyFilesThatShareAKeyTakeTurns",
 		"pipeline-passes-a-setback":      "TestUnderSkipNoFilePassesOneThatIsSetBack",
 		"pipeline-ends-a-round-early":    "TestTheQuickerListingDoesNotDecideTheOrder",
+		"pipeline-passes-a-freed-value":  "TestAFileTakesTheUniqueValueThatTheOneBeforeFrees",
 		"pipeline-keeps-no-ticket":       "TestARetriedFileLeavesLaterCorrectionsAlone",
 	} {
 		t.Run(guard, func(t *testing.T) {

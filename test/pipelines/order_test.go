@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/test/knownbug"
 	"bulkhead/test/virtual"
 )
@@ -71,7 +72,12 @@ func TestAFileTakesTheUniqueValueThatTheOneBeforeFrees(t *testing.T) {
 			c.put(fmt.Sprintf("%02da.csv", i), fmt.Sprintf("id,note\n%d,other %[1]d\n", i))
 			c.put(fmt.Sprintf("%02db.csv", i), fmt.Sprintf("id,note\n%d,wanted %d\n", 100+i, i))
 		}
+		release := testhook.Set("before-noting-files")
 		c.run(create + under(mode))
+		time.Sleep(idle)
+		// Until the outcome of the first is noted, no other may be tried.
+		require.Equal(c, []string{"0"}, c.run("SELECT id FROM t WHERE id >= 100 OR note LIKE 'other%'"))
+		release()
 		c.await("SELECT COUNT(*) FROM t", fmt.Sprint(2*pairs))
 		c.await(unsettled, "0")
 	})
