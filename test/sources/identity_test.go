@@ -39,6 +39,16 @@ func TestAnEditionUnderAnotherNameIsFoundByItsOtherRows(t *testing.T) {
 	}
 }
 
+func TestSkipLoadedKnowsAnExpiredNightInAnotherOrder(t *testing.T) {
+	c, rows := connect(t, shared.Get(t), notes), linesOf(1000, 2000, "%d,parcel")
+	standing := func(rows ...[]string) string {
+		return importOf(c.write("a.csv", "id,note\n"+strings.Join(slices.Concat(rows...), "")), "skip_loaded")
+	}
+	c.run(standing(rows), "DELETE FROM t")
+	c.refused(standing(rows[70:], rows[:70]), "grown or changed")
+	c.run(standing(linesOf(2000, 3000, "%d,parcel")))
+}
+
 func TestNightsOfAFewKindsOfRowAreNoEditions(t *testing.T) {
 	c := connect(t, shared.Get(t), generatedKey)
 	for night := 1; night <= 3; night++ {

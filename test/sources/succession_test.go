@@ -98,6 +98,7 @@ func TestNightlySwapsAreNotRefused(t *testing.T) {
 		c := connect(t, shared.Get(t), notes, "CREATE TABLE fresh LIKE t", "CREATE TABLE archive (id INT, note TEXT)")
 		c.run(night(c, "t", 0), night(c, "fresh", 1), "RENAME TABLE t TO old, fresh TO t", "INSERT INTO archive SELECT * FROM old")
 		c.run("IMPORT INTO archive FROM TABLE t", night(c, "archive", 2))
+		c.run(night(c, "t", 3), "INSERT INTO t SELECT 999, ''", "IMPORT INTO archive FROM TABLE t WHERE id = 999", night(c, "archive", 4))
 	})
 	t.Run("a new file, and then more", func(t *testing.T) {
 		c := connect(t, shared.Get(t), keyless)

@@ -19,7 +19,7 @@ func TestRepeatsThatTheGuardStillMisses(t *testing.T) {
 		},
 		"grown-file-under-another-set-loads-twice": func(c *client) string {
 			c.run(keyless, importOf(c.write("a.csv", numbered(0, 9)), ""), "ALTER TABLE t ADD hub INT")
-			return "IMPORT INTO t SET hub = 1 FROM '" + c.write("a.csv", numbered(0, 12)) + "' WITH reused_names"
+			return "IMPORT INTO t SET hub = 1 FROM '" + c.write("b.csv", numbered(0, 12)) + "'"
 		},
 		"grown-parquet-file-loads-twice-after-a-migration": func(c *client) string {
 			type row struct {

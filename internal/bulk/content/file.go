@@ -22,6 +22,8 @@ type File struct {
 	Repeat uint32
 	// RowSum adds up all the hashes that Sample was given, each spread over 64 bits.
 	RowSum uint64
+	// Found has those of some sought hashes that its rows have. Only a file that is inspected whole has any.
+	Found []uint32
 	// FromFolders has a bit for each of the target's columns that some row took from a folder's name: see FolderBit.
 	FromFolders uint64
 	// Head is the hash of its first HeadBytes, by which earlier releases knew it. It is 0 unless those were read in order, or the file is local.

@@ -3,6 +3,7 @@ package encode
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/yield"
@@ -13,15 +14,26 @@ import (
 	"bulkhead/internal/data/codec"
 )
 
-// Inspect reads a file only to learn what it holds, and calls pace with the bytes that it has got through.
+// Inspect reads a file only to learn what it holds, and calls pace with the bytes that it has got through. Sought are
+// hashes of rows, in rising order.
 // The table may have changed since it loaded that file, so one that it could no longer take is sought by its stored bytes.
 // mark_loaded may record those only of a plain file that is broken further down, since no import would know it by more.
-func Inspect(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, o source.Object, pace func(bytes int) error) (content.File, error) {
+func Inspect(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, o source.Object, sought []uint32, pace func(bytes int) error) (content.File, error) {
 	sources = sources.Under(recipe.Options.Profile)
 	dialect, target := recipe.Options.Dialect, recipe.Target()
 	dialect.IgnoreUnknownColumns, target.IsRow, target.SamplesAllRows = true, rowTest(recipe), !recipe.GivesKeys(true)
 	for i := range target.Columns {
 		target.Columns[i].Required = false
+	}
+	var found []uint32
+	if len(sought) > 0 {
+		target.SamplesAllRows, target.Sampled = true, func(rows []uint32) {
+			for _, row := range rows {
+				if _, isSought := slices.BinarySearch(sought, row); isSought && !slices.Contains(found, row) {
+					found = append(found, row)
+				}
+			}
+		}
 	}
 	pieces, err := format.Cut(o, dialect, format.Weight(o, dialect))
 	if err != nil {
@@ -41,7 +53,7 @@ func Inspect(ctx context.Context, sources *source.Sources, recipe *plan.Recipe, 
 		return file, err
 	}
 	file = sink.reader.Contents().Joined()
-	file.Rows += sink.badRows
+	file.Rows, file.Found = file.Rows+sink.badRows, found
 	return file, err
 }
 

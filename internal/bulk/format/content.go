@@ -89,7 +89,9 @@ func (r *Reader) sampleRows(first, end int) {
 			}
 		}
 	}
-	r.content.AddRows(hashes[:end-first])
+	if r.content.AddRows(hashes[:end-first]); r.columns.Sampled != nil {
+		r.columns.Sampled(slices.Clone(hashes[:end-first])) // which keeps them on the stack otherwise
+	}
 }
 
 // sampleOwnEnds is sample for the grid's rows as the file has them, whichever of their fields the table takes.

@@ -83,6 +83,8 @@ type Target struct {
 	SkipsBadRows bool
 	// SamplesAllRows lets any row into a file's content.Sample, and not only those at its ends. That costs a hash of each field.
 	SamplesAllRows bool
+	// Sampled, unless nil, is also given the hashes of those rows.
+	Sampled func([]uint32)
 	// DefaultBytes is what the sink may add to each row, which so counts towards a batch's size.
 	DefaultBytes int
 	// Lake has the columns of the table that the files belong to, if they do. Their folders' names then say nothing.

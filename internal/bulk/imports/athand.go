@@ -98,7 +98,7 @@ func (h *atHand) read(ctx context.Context, file source.Object, summed bool) (non
 		}
 	}
 	found, err := job.AskSourceForStatement(ctx, file.URL, func(ctx context.Context, step func(func())) (content.File, error) {
-		return encode.Inspect(ctx, h.sources, &h.recipe, file, func(int) error {
+		return encode.Inspect(ctx, h.sources, &h.recipe, file, nil, func(int) error {
 			step(func() {})
 			return nil
 		})

@@ -68,8 +68,19 @@ func readApart[Call, Reply any](ctx context.Context, c *importing, method wire.M
 
 // inspect reads files only to learn what they hold.
 func (c *importing) inspect(ctx context.Context, recipe *plan.Recipe, objects []source.Object) ([]plan.FileContent, error) {
+	return c.inspectFor(ctx, recipe, objects, nil)
+}
+
+// inspectFor also looks in each, by its URL, for some rows.
+func (c *importing) inspectFor(ctx context.Context, recipe *plan.Recipe, objects []source.Object, sought map[string][]uint32) ([]plan.FileContent, error) {
 	calls := deal(objects, func(o source.Object) int64 { return o.Size }, func(some []source.Object, paced bool) worker.InspectRequest {
-		return worker.InspectRequest{Job: c.Hold.Job, Recipe: *recipe, Objects: some, Paced: paced}
+		own := map[string][]uint32{}
+		for _, o := range some {
+			if rows := sought[o.URL]; rows != nil {
+				own[o.URL] = rows
+			}
+		}
+		return worker.InspectRequest{Job: c.Hold.Job, Recipe: *recipe, Objects: some, Paced: paced, Sought: own}
 	})
 	found := map[string]content.File{}
 	err := readApart(ctx, c, worker.Inspect, calls, func(call worker.InspectRequest, files []content.File) {

@@ -76,7 +76,13 @@ func (s skipping) byContent(ctx context.Context, objects []source.Object) (map[s
 	if err != nil || len(suspects) == 0 {
 		return skipped, err
 	}
-	contents, err := s.inspect(ctx, s.recipe, suspects)
+	var namesakes loaded.Namesakes
+	if s.recipe.GivesKeys(true) && !s.recipe.NeedsDraft() {
+		if namesakes, err = s.ledger.NamesakesOf(ctx, suspects); err != nil {
+			return nil, err
+		}
+	}
+	contents, err := s.inspectFor(ctx, s.recipe, suspects, namesakes.Ends())
 	if err != nil {
 		return nil, err
 	}
@@ -90,6 +96,11 @@ func (s skipping) byContent(ctx context.Context, objects []source.Object) (map[s
 	}
 	known, err := s.ledger.Recognize(ctx, slices.Collect(reads), filters, !s.Spec.Options.DryRun)
 	maps.Copy(skipped, known)
+	for _, file := range contents {
+		if err == nil && !known[file.Object.URL] {
+			err = namesakes.RefuseEdition(s.recipe.Table, file.Object.URL, file.Found)
+		}
+	}
 	return skipped, err
 }
 

@@ -125,7 +125,7 @@ func (l Ledger) EnterCopy(ctx context.Context, a Attempt, in Copy) (verdict Verd
 			return label.finish(in, Moment{Space: space, Job: a.Job.ID, At: in.At})
 		})
 		if err == nil {
-			err = quiet.noteEvent(ctx, a, brought)
+			err = quiet.noteEvent(ctx, a, brought, false)
 		}
 		if err != nil || a.Reloads {
 			return err

@@ -136,7 +136,7 @@ func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (Verdict, e
 	if err == nil {
 		// Rows that it adds beside any of a query would refuse it. So once it is published, the table has none.
 		a.Occupied = a.Occupied && (!j.seeksQueries || len(in.Rows) == 0)
-		err = l.noteEvent(ctx, a, Summary{})
+		err = l.noteEvent(ctx, a, Summary{}, a.State.isGrowing())
 	}
 	if err != nil || a.Reloads {
 		return j.verdict, err
@@ -179,15 +179,20 @@ func (l Ledger) sparingKnown(ctx context.Context, loads []Load) (spared []Load, 
 }
 
 // noteEvent is for the few jobs that change a ledger's State. Brought is the Summary of a copy's source.
-func (l Ledger) noteEvent(ctx context.Context, a Attempt, brought Summary) error {
+func (l Ledger) noteEvent(ctx context.Context, a Attempt, brought Summary, endsRebuild bool) error {
 	hasGap := a.State.Gap != Gap{}
 	e := event{Job: a.Job.ID, Summary: brought, Declares: a.Declares && (hasGap || a.State.Converted), FoundEmpty: hasGap && !a.Occupied}
 	isKnown := brought.Gap == Gap{} || !e.FoundEmpty && a.State.join(brought.Gap) == a.State.Gap
 	isKnown = isKnown && (a.State.Former || !brought.Former) && (a.State.Converted || !brought.Converted)
-	if a.DryRun || isKnown && !e.Declares && !e.FoundEmpty {
+	if a.DryRun || isKnown && !e.Declares && !e.FoundEmpty && !endsRebuild {
 		return nil
 	}
-	return l.update(ctx, func(r *reader) error { return r.putEvent(e) })
+	return l.update(ctx, func(r *reader) error {
+		if e.FoundEmpty || endsRebuild {
+			e.At = r.tx.ReadAt()
+		}
+		return r.putEvent(e)
+	})
 }
 
 // doubtUnknown is for files that may be in the table although its ledger cannot say so.

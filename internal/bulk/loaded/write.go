@@ -389,8 +389,5 @@ func (r *reader) putEvent(e event) error {
 	if e.LossSeen = r.lossAt(); e.Job != 0 {
 		e.SuccessionSeen = r.table.Lineage.Succession.At
 	}
-	if e.FoundEmpty {
-		e.At = r.tx.ReadAt()
-	}
 	return r.put(r.jobKey(kindEvent, e.Job), e)
 }

@@ -24,6 +24,8 @@ type InspectRequest struct {
 	Recipe  plan.Recipe
 	Objects []source.Object
 	Paced   bool
+	// Sought, by URL, is as in encode.Inspect.
+	Sought map[string][]uint32 `cbor:",omitempty"`
 }
 
 // readEach makes something of each of some things, as a job's work.
@@ -56,6 +58,6 @@ func (w *Worker) hash(ctx context.Context, req HashRequest) ([]uint64, error) {
 
 func (w *Worker) inspect(ctx context.Context, req InspectRequest) ([]content.File, error) {
 	return readEach(ctx, w, req.Job, req.Paced, req.Objects, func(ctx context.Context, o source.Object, pace func(int) error) (content.File, error) {
-		return encode.Inspect(ctx, w.Sources, &req.Recipe, o, pace)
+		return encode.Inspect(ctx, w.Sources, &req.Recipe, o, req.Sought[o.URL], pace)
 	})
 }

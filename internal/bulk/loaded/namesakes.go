@@ -1,0 +1,53 @@
+package loaded
+
+import (
+	"context"
+	"slices"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/schema"
+)
+
+// A table with a key samples only the ends of its files, which another order changes. Nor does the key notice rows that
+// have expired or been renumbered. But skip_loaded reads a file with a loaded one's name and size anyway, and so can look
+// for that one's ends anywhere in it.
+
+// Namesakes has, by URL, the marks of the loaded files with the names of some others.
+type Namesakes map[string][]mark
+
+// NamesakesOf leaves out those that were undone.
+func (l Ledger) NamesakesOf(ctx context.Context, files []source.Object) (Namesakes, error) {
+	marks, err := l.lookUp(ctx, len(files), func(i int) []Digest { return []Digest{byName(files[i])} })
+	namesakes := Namesakes{}
+	for i, file := range files {
+		namesakes[file.URL] = slices.DeleteFunc(standing(marks[i]), func(m mark) bool {
+			return len(m.Sample.First) == 0 || m.Holding.Origins == schema.OriginRange{}
+		})
+	}
+	return namesakes, unlessGone(err)
+}
+
+func (m mark) ends() []uint32 { return slices.Concat(m.Sample.First, m.Sample.Last) }
+
+// Ends returns the hashes of their first and last rows, in rising order.
+func (n Namesakes) Ends() map[string][]uint32 {
+	ends := map[string][]uint32{}
+	for url, marks := range n {
+		for _, m := range marks {
+			ends[url] = append(ends[url], m.ends()...)
+		}
+		slices.Sort(ends[url])
+	}
+	return ends
+}
+
+// RefuseEdition takes those of the Ends that a file has. A few may match by chance, so it asks for all of one namesake's.
+func (n Namesakes) RefuseEdition(into *schema.Table, url string, found []uint32) error {
+	for _, m := range n[url] {
+		if !slices.ContainsFunc(m.ends(), func(row uint32) bool { return !slices.Contains(found, row) }) {
+			return fault.New(fault.BadInput, "%s", Verdict{}.explain(Doubt{Cause: otherEdition, What: url, Job: m.Holding.Since.Job}, into))
+		}
+	}
+	return nil
+}
