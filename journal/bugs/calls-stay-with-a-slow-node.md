@@ -15,7 +15,7 @@ changes nothing if it fails. A slow replica gets a stream only if a majority nee
 
 | Seed 33, 24 runs each | Load average | Least | Median | Most |
 |---|--:|--:|--:|--:|
-| Before | 15 to over 100 | 6.9 s | 17.5 s | 28.8 s |
+| Before | 15 to 100 | 6.9 s | 17.5 s | 28.8 s |
 | After | 104 to 237 | 4.3 s | 5.8 s | 9.5 s |
 
 The parts were not measured one by one.

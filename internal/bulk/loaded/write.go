@@ -9,6 +9,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
+	"bulkhead/internal/base/memory"
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog"
@@ -132,7 +133,7 @@ func (w *writer) flush(ctx context.Context, gathered batch) error {
 
 func (w *writer) enterAll(ctx context.Context, batches []batch) error {
 	group, ctx := goroutines.NewGroup(ctx)
-	group.SetLimit(batchesAtOnce)
+	group.SetLimit(batchesWithin(memory.Total()))
 	for _, b := range batches {
 		b.first, w.begun = !w.begun && w.job.ID != 0, true
 		group.Go(func() error { return w.enterBatch(ctx, b) })
@@ -140,8 +141,15 @@ func (w *writer) enterAll(ctx context.Context, batches []batch) error {
 	return group.Wait()
 }
 
+// batchesWithin says how many transactions fit in a node's memory, where 0 is no limit. No budget counts them.
+func batchesWithin(total int64) int {
+	const forEach = 128 << 20
+	return int(min(cmp.Or(total/forEach, batchesAtOnce), batchesAtOnce))
+}
+
 func (w *writer) enterBatch(ctx context.Context, b batch) error {
 	defer w.progressed()
+	memory.AwaitCollector()
 	marked := make([]probe, 0, len(b.probes))
 	var sought []probe
 	for _, p := range b.probes {
