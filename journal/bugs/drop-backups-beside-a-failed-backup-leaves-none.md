@@ -6,8 +6,8 @@
 
 **Cause:** The drop relied on a manifest that its job could still withdraw.
 
-**Fix:** The drop marks the backup that it relies on and then looks for a mark of withdrawal, and the job does the reverse. One that is marked as kept stays, and it is whole. Asking the catalog was dropped, since the backup may be another cluster's, and a conditional create, since some stores ignore the condition.
+**Fix:** A backup has a mark that lets its job withdraw it. The drop removes that mark from the backup that it relies on, and then looks for a mark of withdrawal. The job does the reverse. A backup without the first mark stays, and it is whole. At first the drop wrote a mark, and a second tester (a model) found that it then freed nothing on a full disk. Asking the catalog was dropped, since the backup may be another cluster's, and a conditional create, since some stores ignore the condition.
 
-**Cost:** A drop makes one more write and two more reads for each scope. A failed job's backup may stay. The backup format is now 4.
+**Cost:** A backup makes one more write, and a drop a removal and two reads for each scope. A failed job's backup may stay. The backup format is now 4.
 
-**Test:** `TestADropBesideAFailedBackupLeavesOne`.
+**Test:** `TestADropBesideAFailedBackupLeavesOne`, `TestADropMakesRoomOnAFullDisk`.

@@ -6,7 +6,7 @@
 
 **Cause:** The list of folders to remove was only in memory.
 
-**Fix:** Each manifest is copied to `dropping/` before it is removed. Every drop finishes what it finds there.
+**Fix:** Each manifest is copied to `dropping/` before it is removed. Every drop finishes what it finds there. On a full disk it goes on without the copy.
 
 **Cost:** One more write and removal for each dropped backup.
 

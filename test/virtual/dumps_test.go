@@ -37,7 +37,7 @@ func TestTheHelpTablesAreEmpty(t *testing.T) {
 var viewsOfTwoTables = []string{
 	"SELECT id FROM parcels WHERE EXISTS (SELECT 1 FROM scans WHERE scans.id = parcels.id AND status = 1)",
 	"SELECT id, scan FROM parcels NATURAL JOIN scans",
-	"SELECT scan, status FROM parcels p JOIN scans s ON s.id = p.id",
+	"SELECT scan, status FROM parcels p JOIN scans s FORCE INDEX (PRIMARY) ON s.id = p.id",
 	"SELECT d.scans.scan, status FROM parcels JOIN d.scans USING (id)",
 	"SELECT id FROM parcels WHERE id IN (SELECT id FROM scans)",
 }
@@ -48,7 +48,7 @@ func withViews(t *testing.T, queries []string, play func(t *testing.T, c *Cluste
 		for _, name := range []string{"d", "restored"} {
 			execute(t, c.Nodes[0].DB(""), "CREATE DATABASE "+name)
 			execute(t, c.Nodes[0].DB(name), "CREATE TABLE parcels (id INT PRIMARY KEY, status INT)", "INSERT INTO parcels VALUES (1, 1), (2, 0), (3, 1)",
-				"CREATE TABLE scans (scan INT PRIMARY KEY, id INT)", "INSERT INTO scans VALUES (10, 1), (20, 2)")
+				"CREATE TABLE scans (scan INT PRIMARY KEY, id INT, note INT)", "INSERT INTO scans VALUES (10, 1, 0), (20, 2, 0)")
 		}
 		db := c.Nodes[0].DB("d")
 		for i, query := range queries {
@@ -71,7 +71,7 @@ func TestAViewWhoseColumnIsGoneReadsNoOther(t *testing.T) {
 func TestADumpedViewGivesTheSameRowsInAnotherDatabase(t *testing.T) {
 	queries := append(viewsOfTwoTables, "WITH parcels AS (SELECT * FROM parcels) SELECT * FROM parcels", "SELECT HEX('a\r\nb\\\\\r\n') h")
 	withViews(t, queries, func(t *testing.T, c *Cluster, db *sql.DB) {
-		execute(t, db, "ALTER TABLE scans ADD status INT DEFAULT 1", "ALTER TABLE restored.scans ADD status INT DEFAULT 1")
+		execute(t, db, "ALTER TABLE scans ADD status INT DEFAULT 1, DROP note", "ALTER TABLE restored.scans ADD status INT DEFAULT 1, DROP note")
 		var want [][]string
 		for i := range queries {
 			var text, ignored string

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"time"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
 )
 
@@ -31,15 +31,18 @@ func Drop(ctx context.Context, place source.Place, before time.Time, dropLast bo
 		return nil, err
 	}
 	// Newest first, every backup that is left at any moment is whole.
+	var unnoted []Manifest
 	for _, m := range slices.Backward(dropped) {
-		if err := m.putIn(ctx, place, droppingFolder); err != nil {
+		if err := m.putIn(ctx, place, droppingFolder); fault.Is(err, fault.NoSpace, fault.Denied) { // a drop is the way to make room
+			unnoted = append(unnoted, m)
+		} else if err != nil {
 			return nil, err
 		}
 		if err := place.Remove(ctx, m.listed.name); err != nil {
 			return nil, err
 		}
 	}
-	return finishDrops(ctx, place)
+	return finishDrops(ctx, place, unnoted)
 }
 
 // choose returns those to drop. It makes sure of each backup that it spares as the last, since its job may have failed.
@@ -69,9 +72,9 @@ func choose(ctx context.Context, place source.Place, manifests []Manifest, befor
 
 // finishDrops removes the files of the backups that have lost their manifests to this drop or an interrupted one, and
 // returns them. It puts back those that a backup needs which has ended meanwhile.
-func finishDrops(ctx context.Context, place source.Place) ([]Manifest, error) {
+func finishDrops(ctx context.Context, place source.Place, unnoted []Manifest) ([]Manifest, error) {
 	names, err := listManifestsIn(ctx, place, droppingFolder)
-	if err != nil || len(names) == 0 {
+	if err != nil || len(names)+len(unnoted) == 0 {
 		return nil, err
 	}
 	removed, err := readManifests(ctx, place, names, listed.readIfWhole)
@@ -82,6 +85,8 @@ func finishDrops(ctx context.Context, place source.Place) ([]Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
+	removed = append(removed, unnoted...)
+	slices.SortStableFunc(removed, func(a, b Manifest) int { return a.TakenAt.Compare(b.TakenAt) })
 	removed = slices.DeleteFunc(removed, func(m Manifest) bool {
 		return m.listed.token == "" || slices.ContainsFunc(remaining, func(r Manifest) bool { return r.listed.token == m.listed.token })
 	})
@@ -90,12 +95,10 @@ func finishDrops(ctx context.Context, place source.Place) ([]Manifest, error) {
 		return nil, err
 	}
 	for _, m := range needed {
-		note := m.listed.name
-		m.listed.name = strings.TrimPrefix(note, droppingFolder)
 		if err := m.put(ctx, place); err != nil {
 			return nil, err
 		}
-		if err := place.Remove(ctx, note); err != nil {
+		if err := place.Remove(ctx, droppingFolder+m.listed.base()); err != nil {
 			return nil, err
 		}
 	}
@@ -103,7 +106,7 @@ func finishDrops(ctx context.Context, place source.Place) ([]Manifest, error) {
 		if err := Discard(ctx, place, m.listed.token); err != nil {
 			return dropped, err
 		}
-		if err := cmp.Or(place.Remove(ctx, m.listed.token.keptMark()), place.Remove(ctx, m.listed.name)); err != nil {
+		if err := cmp.Or(place.Remove(ctx, m.listed.token.openMark()), place.Remove(ctx, droppingFolder+m.listed.base())); err != nil {
 			return dropped, err
 		}
 	}

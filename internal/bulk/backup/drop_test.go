@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/backup"
 	"bulkhead/internal/bulk/source"
 )
@@ -35,11 +36,15 @@ func (w watched) Remove(ctx context.Context, name string) error {
 	return w.Place.Remove(ctx, name)
 }
 
-func commitAt(t *testing.T, place source.Place, id uint64) *backup.Writer {
-	w := writerAt(t, place, backup.NewToken())
-	_, err := w.Commit(t.Context(), id, backup.Contents{TakenAt: time.Unix(int64(id), 0)})
+// commitAt adds a backup that was taken at some second, and has that for its id.
+func commitAt(t *testing.T, place source.Place, second int64) backup.Token {
+	token := backup.NewToken()
+	w := writerAt(t, place, token)
+	id, err := w.ClaimID(t.Context())
 	require.NoError(t, err)
-	return w
+	_, err = w.Commit(t.Context(), id, backup.Contents{TakenAt: time.Unix(second, 0)})
+	require.NoError(t, err)
+	return token
 }
 
 func TestADropBesideAFailedBackupLeavesOne(t *testing.T) {
@@ -47,9 +52,7 @@ func TestADropBesideAFailedBackupLeavesOne(t *testing.T) {
 		for step, wasMet := 0, true; wasMet; step++ {
 			place, _ := localPlace(t)
 			commitAt(t, place, 1)
-			token := backup.NewToken()
-			_, err := writerAt(t, place, token).Commit(t.Context(), 2, backup.Contents{TakenAt: time.Unix(2, 0)})
-			require.NoError(t, err)
+			token := commitAt(t, place, 2)
 			outer := func(place source.Place) error { return writerAt(t, place, token).Withdraw(t.Context(), 2) }
 			inner := func(place source.Place) error {
 				_, err := backup.Drop(t.Context(), place, time.Now(), false, nil)
@@ -88,7 +91,24 @@ func TestTheNextDropFinishesOneThatWasInterrupted(t *testing.T) {
 	dropped, err := backup.Drop(t.Context(), place, time.Now(), true, nil)
 	require.NoError(t, err)
 	require.Len(t, dropped, 2)
-	left, err := filepath.Glob(root + "/*/*")
+	left, err := filepath.Glob(root + "/[^i]*/*") // ids stay taken
 	require.NoError(t, err)
 	require.Empty(t, left)
+}
+
+// full is a store that takes no new file.
+type full struct{ source.Place }
+
+func (full) Put(context.Context, string, *io.SectionReader) error {
+	return fault.New(fault.NoSpace, "full")
+}
+
+func TestADropMakesRoomOnAFullDisk(t *testing.T) {
+	place, root := localPlace(t)
+	old := commitAt(t, place, 1)
+	commitAt(t, place, 2)
+	dropped, err := backup.Drop(t.Context(), full{place}, time.Now(), false, nil)
+	require.NoError(t, err)
+	require.Len(t, dropped, 1)
+	require.NoDirExists(t, filepath.Join(root, "data", string(old)))
 }

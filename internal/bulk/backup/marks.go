@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 
 	"bulkhead/internal/base/fault"
@@ -8,12 +9,13 @@ import (
 )
 
 // A job that fails takes its manifest back, and a drop may be relying on that manifest as the last backup. The two may
-// be in different clusters, and not every store can decide between two writes. So each leaves a mark and then looks for
-// the other's, and at least one of them gives way.
+// be in different clusters, and not every store can decide between two writes. So each changes a mark and then reads
+// the other's, and at least one of them gives way. The drop's change is a removal, which works on a full disk.
 
 const marksFolder = "marks/"
 
-func (t Token) keptMark() string      { return marksFolder + string(t) + ".kept" }
+// The open mark is there from before the manifest, until a drop relies on that.
+func (t Token) openMark() string      { return marksFolder + string(t) + ".open" }
 func (t Token) withdrawnMark() string { return marksFolder + string(t) + ".withdrawn" }
 
 func exists(ctx context.Context, place source.Place, name string) (bool, error) {
@@ -26,7 +28,7 @@ func exists(ctx context.Context, place source.Place, name string) (bool, error) 
 
 // keep reports whether a backup is there to stay, whatever becomes of its job.
 func (l listed) keep(ctx context.Context, place source.Place) (bool, error) {
-	if err := place.Put(ctx, l.token.keptMark(), source.Content([]byte(l.name))); err != nil {
+	if err := place.Remove(ctx, l.token.openMark()); err != nil {
 		return false, err
 	}
 	// Its job removes the manifest before its own mark, so they are read in the other order.
@@ -43,12 +45,12 @@ func (w *Writer) Withdraw(ctx context.Context, id uint64) error {
 	if err := w.place.Put(ctx, w.token.withdrawnMark(), source.Content([]byte(manifest))); err != nil {
 		return err
 	}
-	kept, err := exists(ctx, w.place, w.token.keptMark())
-	if err == nil && !kept {
+	isOpen, err := exists(ctx, w.place, w.token.openMark())
+	if isOpen {
 		err = w.place.Remove(ctx, manifest)
 	}
 	if err != nil {
 		return err
 	}
-	return w.place.Remove(ctx, w.token.withdrawnMark())
+	return cmp.Or(w.place.Remove(ctx, w.token.openMark()), w.place.Remove(ctx, w.token.withdrawnMark()))
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"path"
 	"regexp"
 	"slices"
 	"strconv"
@@ -33,6 +34,8 @@ type listed struct {
 	id    uint64
 	token Token
 }
+
+func (l listed) base() string { return path.Base(l.name) }
 
 // listManifests is in the order of their ids.
 func listManifests(ctx context.Context, place source.Place) ([]listed, error) {

@@ -156,7 +156,7 @@ func (m Manifest) putIn(ctx context.Context, place source.Place, folder string) 
 	if err != nil {
 		return err
 	}
-	return place.Put(ctx, folder+m.listed.name, source.Content(text))
+	return place.Put(ctx, folder+m.listed.base(), source.Content(text))
 }
 
 // confirmBase takes a new manifest back if its base has been dropped. Drop does the same in the other order, so of
@@ -190,6 +190,9 @@ func (w *Writer) ClaimID(ctx context.Context) (uint64, error) {
 			return m.id, nil
 		}
 		id = m.id
+	}
+	if err := w.place.Put(ctx, w.token.openMark(), source.Content([]byte(w.token))); err != nil {
+		return 0, err
 	}
 	for {
 		id++

@@ -7,26 +7,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
-	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/catalog/catalogtest"
-	"bulkhead/internal/cluster/catalog/kv"
-	"bulkhead/internal/cluster/catalog/metarpc"
 )
 
 func TestAJobThatLacksRoomLeavesThePast(t *testing.T) {
 	t.Parallel()
-	meta := catalogtest.Start(t, catalogtest.Options{})
-	cat, client := meta.Connect(t), wire.NewClient(meta.TLS)
-	defer client.Close()
+	cat := catalogtest.Start(t, catalogtest.Options{}).Connect(t)
 	isGivenUp := func() bool {
-		query := metarpc.Request[kv.Query]{Body: kv.Query{Span: kv.Span{Key: "past-short"}}}
-		reply, err := metarpc.Read.Call(t.Context(), client, meta.Addr, query)
+		shortage, err := cat.LastShortage(t.Context())
 		require.NoError(t, err)
-		return len(reply.Body.Entries) > 0
+		return shortage.Until != 0
 	}
 	c := &Coordinator{Service: &Service{Config: Config{Catalog: cat}}, Log: slog.New(slog.DiscardHandler), Progress: new(Progress)}
 	c.Abort(t.Context(), fault.New(fault.NoSpace, "the import needs about 1 PiB"))
 	require.False(t, isGivenUp())
-	require.NoError(t, cat.NoteShortDisk(t.Context()))
+	require.NoError(t, cat.NoteShortage(t.Context(), "node-1", 1))
 	require.True(t, isGivenUp())
 }

@@ -109,8 +109,8 @@ func (c *Catalog) EarliestTime(ctx context.Context) (time.Time, error) {
 }
 
 // NoteShortage has the past given up until a timestamp, as far as no transaction or job needs it.
-func (c *Catalog) NoteShortage(ctx context.Context, until mvcc.Timestamp) error {
-	shortage := past.Shortage{Until: until, Node: c.member.Load().Name, Noted: time.Now()}
+func (c *Catalog) NoteShortage(ctx context.Context, node string, until mvcc.Timestamp) error {
+	shortage := past.Shortage{Until: until, Node: node, Noted: time.Now()}
 	return c.update(ctx, func(tx *kv.Tx) error {
 		past.NoteShortage(tx, shortage)
 		return nil

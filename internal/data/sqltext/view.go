@@ -176,3 +176,18 @@ func EscapeCarriageReturns(query string) string {
 	escapes := strings.NewReplacer(`\\`, `\\`, "\\\r", `\r`, "\r", `\r`)
 	return Replace(query, places, func(_ int, text string) string { return escapes.Replace(text) })
 }
+
+// WithoutIndexHints leaves out each USE, FORCE or IGNORE INDEX, with its list.
+func WithoutIndexHints(query string) string {
+	var hints []Reference
+	var last Token
+	for t := range Tokens(query, sqlparser.ParserOptions{}) {
+		if last.isAny("use force ignore") && t.isAny("index key") {
+			hints = append(hints, Reference{At: last.At})
+		} else if n := len(hints) - 1; n >= 0 && hints[n].End == 0 && t.Text == ")" {
+			hints[n].End = t.At + 1
+		}
+		last = t
+	}
+	return Replace(query, hints, func(int, string) string { return "" })
+}

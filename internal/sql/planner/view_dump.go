@@ -19,23 +19,22 @@ func ForDump(v *schema.View, defined *catalog.View) *schema.View {
 	words := sqltext.BareNames(text)
 	narrowed := func(names []string) []string {
 		name := catalog.Name{Database: names[0], Table: names[1]}
-		known := v.ColumnsOf(name.Database, name.Table)
-		mayTakeOver := func(column string) bool {
-			return !v.Knows(name.Database, name.Table, column) && (words[strings.ToLower(column)] || words["natural"])
+		isNew := func(column string) bool { return !v.Knows(name.Database, name.Table, column) }
+		mayTakeOver := func(column string) bool { return isNew(column) && (words[strings.ToLower(column)] || words["natural"]) }
+		if columns := columnsOf(defined, name); slices.ContainsFunc(columns, mayTakeOver) {
+			return slices.DeleteFunc(slices.Clone(columns), isNew)
 		}
-		if !slices.ContainsFunc(columnsOf(defined, name), mayTakeOver) {
-			return nil
-		}
-		return known
+		return nil
 	}
-	places := sqltext.References(text)
+	places, isNarrowed := sqltext.References(text), false
 	text = sqltext.Replace(text, places, func(n int, own string) string {
 		r := places[n]
-		if r.Kind == sqltext.StarReference || len(r.Names) < 2 || narrowed(r.Names) == nil {
+		if r.Kind == sqltext.StarReference || len(r.Names) < 2 || len(narrowed(r.Names)) == 0 {
 			return own
 		} else if r.Kind == sqltext.ColumnReference { // a derived table has no database
 			return text[r.Rest:r.End]
 		}
+		isNarrowed = true
 		var columns []string
 		for _, column := range narrowed(r.Names) {
 			columns = append(columns, sqlexpr.QuoteName(column))
@@ -46,6 +45,9 @@ func ForDump(v *schema.View, defined *catalog.View) *schema.View {
 		}
 		return derived
 	})
+	if isNarrowed { // a derived table takes none, and they change no answer
+		text = sqltext.WithoutIndexHints(text)
+	}
 	dumped := *v
 	dumped.Query = cutAtDatabase(text, v.Database)
 	return &dumped

@@ -41,7 +41,8 @@ func (s *collector) giveUpHistory(ctx context.Context) error {
 	givenUp := max(last.Until, s.catalog.SafePoints().Lowest())
 	relics = slices.DeleteFunc(relics, func(r shard.Relic) bool { return r.Ended < givenUp })
 	if until := worthGivingUp(relics, free, lacking); until != 0 {
-		return s.catalog.NoteShortage(ctx, until)
+		layout, _ := s.catalog.Map()
+		return s.catalog.NoteShortage(ctx, layout.Nodes[s.node].Name, until)
 	}
 	return nil
 }
