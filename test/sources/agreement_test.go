@@ -21,7 +21,7 @@ func TestAFieldMeansTheSameInAColumnInSetAndInWhere(t *testing.T) {
 		{"DATETIME", []string{"05-JAN-27 01.05.06.000000 PM", "2027-01-05-13.05.06", "2027-01-05 13:05:06 America/Lima"},
 			[]string{"DATE(?)", "CAST(TRIM(?) AS DATETIME)", "EXTRACT(DAY_HOUR FROM ?)", "HOUR(?)"}},
 		{"TIME", []string{"13.05.06", "1:05 PM", "4:05"}, []string{"HOUR(?)", "CAST(? AS TIME)"}},
-		{"DECIMAL(9,3)", []string{"1,125", "1.125"}, []string{"CAST(? AS DECIMAL(9,3))"}},
+		{"DECIMAL(9,3)", []string{"1,125", "1.125", "1,234.50", "(12.50)"}, []string{"CAST(? AS DECIMAL(9,3))"}},
 		{"YEAR", []string{"65", "0", "1999"}, nil},
 	} {
 		t.Run(kind.column, func(t *testing.T) {

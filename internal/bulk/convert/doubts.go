@@ -16,13 +16,15 @@ import (
 )
 
 // doubted stands where an expression reads a file's text as a number, and no option gives the decimal separator.
-// It changes no value. As a column would, it refuses a text with two readings, and notes the conventions of the others.
+// As a column would, it refuses a text with two readings, notes the conventions of the others, and reads a field that SQL cannot.
 type doubted struct {
 	sql.Expression
 	t *transformer
 	// to is what keeps the number: a column's type or a cast's.
 	to      schema.Type
 	sources []*column
+	// field is as in respelt.
+	field int
 }
 
 // sourcesOf returns the inputs and columns that a text is made of.
@@ -36,8 +38,8 @@ func (t *transformer) sourcesOf(origin sql.Expression) (sources []*column) {
 	return sources
 }
 
-func (t *transformer) doubt(result, origin sql.Expression, to sql.Type) sql.Expression {
-	d := &doubted{Expression: result, t: t, sources: t.sourcesOf(origin)}
+func (t *transformer) doubt(result, origin sql.Expression, to sql.Type, field int) sql.Expression {
+	d := &doubted{Expression: result, t: t, sources: t.sourcesOf(origin), field: field}
 	var err error
 	if d.to, err = sqltype.FromEngine(to); err != nil {
 		d.to = schema.Type{Kind: schema.Float}
@@ -74,6 +76,18 @@ func (d *doubted) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		case n.shown != 0 && from.Same == nil:
 			d.t.converter.sight(col, n.shown, from, d.t.row)
 		}
+	}
+	if d.field == NoField || d.t.batch == nil || d.t.isTyped(d.field) {
+		return value, nil
+	} else if _, isSQLs := LeadingNumeral(schema.Decimal, []byte(text)); isSQLs {
+		return value, nil
+	}
+	n := newNumerals(d.to, 0)
+	switch x, err := n.read(&format.Field{Text: []byte(text), Delimiter: d.t.batch.Columns[d.field].Delimiter}); {
+	case err == nil:
+		return x.inSQL(), nil
+	case errors.Is(err, format.TwoNumbers), errors.Is(err, errComma):
+		return nil, fault.New(fault.BadInput, "%s %v", quote([]byte(text)), err)
 	}
 	return value, nil
 }

@@ -62,7 +62,7 @@ func (t *transformer) respell(result, origin sql.Expression, as sqlexpr.Reading,
 	if !slices.ContainsFunc(sqltype.FieldsOf(t.session, origin), t.holdsText) {
 		return result
 	} else if as == sqlexpr.AsNumber && t.spelling.point == 0 && !isYear {
-		return t.doubt(result, origin, to)
+		return t.doubt(result, origin, to, r.field)
 	}
 	return r
 }
@@ -163,18 +163,22 @@ func (s spelling) respellNumber(text string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	return x.inSQL(), nil
+}
+
+func (x number) inSQL() string {
 	sign := "-"[:oneIf(x.negative)]
 	switch zeros := func(n int) []byte { return bytes.Repeat([]byte("0"), n) }; {
 	case len(x.digits) == 0:
-		return sign + "0", nil
+		return sign + "0"
 	case max(x.magnitude, -x.magnitude) > spell.MaxDecimalDigits:
-		return fmt.Sprintf("%s0.%se%d", sign, x.digits, x.magnitude), nil
+		return fmt.Sprintf("%s0.%se%d", sign, x.digits, x.magnitude)
 	case x.magnitude <= 0:
-		return fmt.Sprintf("%s0.%s%s", sign, zeros(-x.magnitude), x.digits), nil
+		return fmt.Sprintf("%s0.%s%s", sign, zeros(-x.magnitude), x.digits)
 	case x.magnitude >= len(x.digits):
-		return fmt.Sprintf("%s%s%s", sign, x.digits, zeros(x.magnitude-len(x.digits))), nil
+		return fmt.Sprintf("%s%s%s", sign, x.digits, zeros(x.magnitude-len(x.digits)))
 	default:
-		return fmt.Sprintf("%s%s.%s", sign, x.digits[:x.magnitude], x.digits[x.magnitude:]), nil
+		return fmt.Sprintf("%s%s.%s", sign, x.digits[:x.magnitude], x.digits[x.magnitude:])
 	}
 }
 
