@@ -83,11 +83,11 @@ func (d *doubted) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return value, nil
 	}
 	n := newNumerals(d.to, 0)
-	switch x, err := n.read(&format.Field{Text: []byte(text), Delimiter: d.t.batch.Columns[d.field].Delimiter}); {
-	case err == nil:
+	switch x, refusal := n.read(&format.Field{Text: []byte(text), Delimiter: d.t.batch.Columns[d.field].Delimiter}); {
+	case refusal == nil:
 		return x.inSQL(), nil
-	case errors.Is(err, format.TwoNumbers), errors.Is(err, errComma):
-		return nil, fault.New(fault.BadInput, "%s %v", quote([]byte(text)), err)
+	case errors.Is(refusal, format.TwoNumbers), errors.Is(refusal, errComma):
+		return nil, fault.New(fault.BadInput, "%s %v", quote([]byte(text)), refusal)
 	}
 	return value, nil
 }
