@@ -6,7 +6,7 @@
 
 **Cause:** Every placeholder was described as bytes, so the driver sent whole numbers as DOUBLEs.
 
-**Fix:** Planning without values notes the kind that a text parameter would take in each place, and the reply to the PREPARE gives it. Seventeen statements were compared with MySQL 8.4. Arithmetic, comparisons and choices among numbers agree. Arguments of functions, LIMIT, rows and the bare values of an INSERT are still described as bytes, and a whole DOUBLE is exact there.
+**Fix:** Planning without values notes the kind that a text parameter would take in each place, and the reply to the PREPARE gives it. Seventeen statements were compared with MySQL 8.4. Arithmetic, comparisons and choices among numbers agree. A second tester (a model) found two that did not, a CASE without ELSE and `? / ?`, which are mended. Arguments of functions, LIMIT, rows and the bare values of an INSERT are still described as bytes, and a whole DOUBLE is exact there.
 
 **Cost:** None measured.
 

@@ -103,15 +103,15 @@ func TestAJobWhoseLastFileHasArrivedSucceeds(t *testing.T) {
 
 func TestABackupThatHasFailedIsNotListed(t *testing.T) {
 	t.Parallel()
-	var removals atomic.Int64
+	var withdrawals atomic.Int64
 	c, failing := withLastFileUnanswered(t, func(r *http.Request) bool {
-		if r.Method == http.MethodDelete {
-			removals.Add(1)
+		if strings.HasSuffix(r.URL.Path, ".withdrawn") {
+			withdrawals.Add(1)
 		}
 		return true
 	})
 	c.refuses("BACKUP TABLE t TO 's3://backups/b'", "AccessDenied")
-	require.Eventually(t, func() bool { return removals.Load() > 0 }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return withdrawals.Load() > 0 }, time.Minute, 10*time.Millisecond)
 	failing.Store(false)
 	knownbug.Open(t, "failed-backup-stays-listed", func() error {
 		if listed := c.lines("SHOW BACKUPS IN 's3://backups/b'"); len(listed) > 0 {

@@ -115,13 +115,13 @@ func TestWhatTheGuardsOfAStatementStop(t *testing.T) {
 			_ = f.try(f.importing(updating, night(2, 1, 21, "new")))
 			return f.lines("SELECT COUNT(*) FROM t")
 		}},
-		{"no-wait-for-takers", "delete-as-job", "[later]", "[]", func(f *fixture) any {
+		{"no-wait-for-takers", "delete-as-job", "0 [later]", "1213 [old]", func(f *fixture) any { // the record of skips then refuses the DELETE
 			var finish func() string
-			require.NoError(f.t, f.racing("DELETE FROM t", "before-claim", func(f *fixture) {
+			err := f.racing("DELETE FROM t", "before-claim", func(f *fixture) {
 				_, finish = f.sendBatch("on_duplicate = 'skip'", night(1, 1, 2, "later"))
-			}))
+			})
 			finish()
-			return f.lines("SELECT note FROM t")
+			return fmt.Sprint(testcluster.ErrorCode(err), " ", f.lines("SELECT note FROM t"))
 		}},
 		{"no-order-of-ids", "job-is-quicker", "[1 2 9]", "[9 10 11]", func(f *fixture) any {
 			f.exec("DROP TABLE t")

@@ -64,7 +64,7 @@ var examples = map[string]string{
 	"CREATE CHANGEFEED": "CREATE CHANGEFEED f FOR TABLE d.t INTO 'file://f'",
 
 	"CHECK TABLE": "CHECK TABLE d.t", "SHOW BACKUPS": "SHOW BACKUPS IN 'file://b'", "SHOW CLUSTER STATUS": "SHOW CLUSTER STATUS",
-	"SHOW GRANTS": "SHOW GRANTS FOR root", "SHOW IMPORT ERRORS": "SHOW IMPORT ERRORS 1", "SHOW IMPORT JOB": "SHOW IMPORT JOB 1",
+	"SHOW CLUSTER REVISION": "SHOW CLUSTER REVISION", "SHOW GRANTS": "SHOW GRANTS FOR root", "SHOW IMPORT ERRORS": "SHOW IMPORT ERRORS 1", "SHOW IMPORT JOB": "SHOW IMPORT JOB 1",
 	"SHOW IMPORT JOBS": "SHOW IMPORT JOBS", "SHOW IMPORT QUEUE": "SHOW IMPORT QUEUE",
 	"SHOW INDEX": "SHOW INDEX FROM d.t WHERE Key_name <> ''", "SHOW LOSSES": "SHOW LOSSES", "SHOW CREATE VIEW": "SHOW CREATE VIEW d.v",
 	"CREATE EVENT": "CREATE EVENT d.e ON SCHEDULE EVERY 1 DAY DO SELECT 1", "ALTER EVENT": "ALTER EVENT d.e DISABLE",
@@ -88,6 +88,8 @@ func TestEachStatementIsDeniedAndAuditedAsItDeclares(t *testing.T) {
 		switch {
 		case text == "":
 			continue
+		case name == "SHOW CLUSTER REVISION": // a counter, which any account's import command needs
+			require.Len(t, resultOf(t, nobody, text).Lines("", ""), 1)
 		case declared.Global == nil && !declared.ByTarget:
 			require.Empty(t, resultOf(t, nobody, text).Lines("", ""), text)
 		default:

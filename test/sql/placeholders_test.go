@@ -13,6 +13,7 @@ func TestAPlaceholderAmongNumbersIsDescribedAsTheirKind(t *testing.T) {
 	w := connect(t, "CREATE TABLE t (i BIGINT, d DECIMAL(10,2), f DOUBLE, s VARCHAR(10))").wire()
 	for statement, want := range map[string][]byte{
 		"UPDATE t SET i = ROUND(i * ? / 100), d = ? * ? WHERE s = ?":         {integer, decimal, decimal, bytes},
+		"UPDATE t SET i = i + CASE i WHEN ? THEN ? END, i = ? / ?":           {integer, integer, double, double},
 		"SELECT (? + ?) * i, f + ?, COALESCE(i, ?), ? FROM t":                {integer, integer, double, integer, bytes},
 		"DELETE FROM t WHERE i IN (?, ?) OR i BETWEEN ? AND 5 OR ? = d":      {integer, integer, integer, decimal},
 		"INSERT INTO t (i, s) VALUES (ROUND(? * ? / 100), ?), (? + ?, NULL)": {integer, integer, bytes, integer, integer},

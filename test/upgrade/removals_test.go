@@ -51,3 +51,24 @@ func TestTheLastReleasesRowsAreRemovedBesideALaterBatch(t *testing.T) {
 	expect(t, db, "SELECT COUNT(*) FROM nights", 4)
 	require.Equal(t, "OK", query(t, db, "CHECK TABLE nights").Records("")[0]["Msg_text"])
 }
+
+func TestATableIsCheckedBesideARetirementThatKeptNoReason(t *testing.T) {
+	t.Parallel()
+	c := &rolling{Cluster: testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Binary: testcluster.Release(t, "6e1913a7")}), t: t}
+	text := []byte("id,night\n")
+	for id := range 200_000 {
+		text = fmt.Appendf(text, "%d,%d\n", id, id/150_000)
+	}
+	query(t, c.DB(1), "CREATE TABLE nights (id INT PRIMARY KEY, night INT NOT NULL)")
+	query(t, c.DB(1), "IMPORT INTO nights FROM '"+c.WriteFile("nights.csv", text)+"'")
+	query(t, c.DB(1), "DELETE FROM nights WHERE night = 0")
+	c.Stop(names(c.Cluster)...)
+	for _, name := range names(c.Cluster) {
+		c.Member(name).Binary = testcluster.Binary(t)
+	}
+	c.Restart(names(c.Cluster)...)
+	out, err := c.cli("status", "--wait", "1m")
+	require.NoError(t, err, out)
+	expect(t, c.DB(1), "SELECT COUNT(*) FROM nights", 50_000)
+	require.Equal(t, "OK", query(t, c.DB(1), "CHECK TABLE nights").Records("")[0]["Msg_text"])
+}

@@ -56,3 +56,19 @@ func TestAFullDiskGivesUpEachKindOfPast(t *testing.T) {
 		})
 	}
 }
+
+func TestAShortDiskGivesUpNoMoreWhileTheFirstOfThePastIsOnItsWay(t *testing.T) {
+	withMeetings(t, func(k *ticking) {
+		for _, name := range []string{"first", "second"} {
+			execute(k.T, k.db, "CREATE TABLE "+name+" SELECT 1 n UNION SELECT 2", "DROP TABLE "+name)
+			time.Sleep(25 * time.Second)
+		}
+		release := testhook.Set("disk-lacks-a-byte")
+		time.Sleep(100 * time.Second)
+		release()
+		time.Sleep(5 * time.Minute)
+		_, err := k.db.Exec("UNDROP TABLE first")
+		require.Error(k, err)
+		execute(k.T, k.db, "UNDROP TABLE second")
+	})
+}

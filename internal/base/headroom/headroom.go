@@ -70,6 +70,8 @@ func (r Reserve) Shortfall(dir string) (free, lacking uint64, err error) {
 	free, reserve := disk.Bavail*uint64(disk.Bsize), min(r.bytes, disk.Blocks*uint64(disk.Bsize)/r.oneIn)
 	if testhook.On("disk-short") {
 		free = reserve / 2
+	} else if testhook.On("disk-lacks-a-byte") {
+		return 0, 1, nil
 	} else if testhook.On("disk-full") {
 		free = 0
 	}

@@ -41,6 +41,9 @@ func (c *checker) checkRetirements(history *catalog.Catalog) error {
 	}
 	var all, old []*retiredRows
 	for _, retirement := range retirements {
+		if len(retirement.Reason) == 0 { // 0.8.0 kept no condition to judge it by
+			continue
+		}
 		r, err := c.newRetiredRows(retirement)
 		if err != nil {
 			return err

@@ -80,13 +80,15 @@ func isUnbound(e sql.Expression) bool {
 	if isA[*expression.BindVar](e) {
 		return true
 	}
-	sources := unboundSources(e)
-	for _, source := range slices.Backward(sources) { // a long sum is deep on its left
-		if !isUnbound(source) {
-			return false
+	found := false
+	for _, source := range slices.Backward(unboundSources(e)) { // a long sum is deep on its left
+		if literal, ok := source.(*expression.Literal); ok && literal.Value() == nil { // as a CASE without ELSE has
+			continue
+		} else if found = isUnbound(source); !found {
+			break
 		}
 	}
-	return sources != nil
+	return found
 }
 
 // unboundSources also looks through the conversions that a placeholder has been given for want of a type.
@@ -99,6 +101,9 @@ func unboundSources(e sql.Expression) []sql.Expression {
 }
 
 func (p Placeholders) note(e sql.Expression, kind sql.Type) {
+	if a, ok := e.(*arithmetic); ok && a.Op == "/" && types.IsInteger(kind) { // MySQL takes no integers for a quotient of placeholders
+		kind = types.Float64
+	}
 	if placeholder, ok := e.(*expression.BindVar); ok && kind != nil {
 		number, _ := strconv.Atoi(strings.TrimPrefix(placeholder.Name, "v")) // the parser has named them
 		p[number-1] = kind

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bulkhead/internal/cluster/catalog/past"
+	"bulkhead/internal/data/mvcc"
 )
 
 // collector follows the cluster's safe points.
@@ -15,8 +16,9 @@ type collector struct {
 	seen past.SafePoints
 	// done has the shards that were found clean at those safe points.
 	done map[int]bool
-	// measuredPast is when the disk was last found short.
-	measuredPast time.Time
+	// measuredPast is when the disk was last found short, and lastSafePoint the highest then, or 0 once it is not.
+	measuredPast  time.Time
+	lastSafePoint mvcc.Timestamp
 }
 
 func (s *collector) refresh(ctx context.Context) (err error) {

@@ -26,6 +26,7 @@ func (s *collector) giveUpHistory(ctx context.Context) error {
 	}
 	free, lacking, err := headroom.ForHistory().Shortfall(s.dir)
 	if lacking == 0 || err != nil {
+		s.lastSafePoint = 0
 		return err
 	}
 	s.measuredPast = time.Now()
@@ -37,9 +38,16 @@ func (s *collector) giveUpHistory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// What has been given up and is still here may be kept by a reader, so it must not count as room.
-	givenUp := max(last.Until, s.catalog.SafePoints().Lowest())
-	relics = slices.DeleteFunc(relics, func(r shard.Relic) bool { return r.Ended < givenUp })
+	// What has been given up counts as room until it has had a round in which to go. After that a reader must be keeping it.
+	points := s.catalog.SafePoints()
+	givenUp, overdue := max(last.Until, points.Lowest()), cmp.Or(s.lastSafePoint, points.Highest())
+	s.lastSafePoint = points.Highest()
+	relics = slices.DeleteFunc(relics, func(r shard.Relic) bool {
+		if overdue <= r.Ended && r.Ended < givenUp {
+			lacking -= min(lacking, r.Bytes)
+		}
+		return r.Ended < givenUp
+	})
 	if until := worthGivingUp(relics, free, lacking); until != 0 {
 		layout, _ := s.catalog.Map()
 		return s.catalog.NoteShortage(ctx, layout.Nodes[s.node].Name, until)
@@ -80,7 +88,7 @@ func worthGivingUp(relics []shard.Relic, free, lacking uint64) mvcc.Timestamp {
 	for _, r := range relics {
 		total += r.Bytes
 	}
-	if total <= free/little {
+	if total <= free/little || lacking == 0 {
 		return 0
 	}
 	slices.SortFunc(relics, func(a, b shard.Relic) int { return cmp.Compare(a.Ended, b.Ended) })
