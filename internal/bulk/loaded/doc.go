@@ -18,10 +18,10 @@
 //   - A file that was renamed, touched, uploaded or compressed again counts as the loaded file.
 //   - A file that has a loaded file's content, in other folders counts as the loaded file, unless the folders of both
 //     fill one column, with different values.
-//   - A file that begins or ends with the same four different rows as a loaded one, under the same SET and folders'
-//     values, is an edition of that file, which is judged as it is but never skipped. Where the table generates its
-//     keys, so is one whose six rows with the least hashes are the same, unless those recur. A text's rows are compared
-//     both by the fields that the table takes and by all that they have.
+//   - A file that begins with the same four different rows as a loaded one, under the same SET and folders'
+//     values, is an edition of that file, which is judged as it is but never skipped. Where no key would notice, so
+//     is one that ends alike, or whose six rows with the least hashes are the same and do not recur. A text's rows are
+//     compared both by the fields that the table takes and by all that they have.
 //   - A file that has a loaded file's name, and one of its sampled rows is an edition too. The sample is four rows at
 //     each end, and eight more where the table generates its keys. A name keeps the samples of its last 16 files.
 //   - A file that has only a loaded file's name is an edition too, since a correction may have changed every row. It is

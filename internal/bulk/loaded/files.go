@@ -110,11 +110,13 @@ func (r Read) file() File {
 		}
 	}
 	addTrait(r.Sample.Beginning())
-	if len(r.OwnEnds.First) == 0 {
-		addTrait(r.Sample.Ending())
-	} else {
-		addTrait(r.OwnEnds.Beginning())
-		addTrait(r.OwnEnds.Ending())
+	ends := r.Sample
+	if len(r.OwnEnds.First) > 0 {
+		ends = r.OwnEnds
+		addTrait(ends.Beginning())
+	}
+	if last, known := ends.Ending(); known && r.Rows > content.EndRows {
+		f.Ending = byRows(last, r.FolderValues, r.Set)
 	}
 	if r.SamplesAll {
 		addTrait(r.Core())

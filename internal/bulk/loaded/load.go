@@ -57,8 +57,10 @@ type File struct {
 	Name      Digest         `cbor:"5,keyasint,omitzero"`
 	Beginning Digest         `cbor:"6,keyasint,omitzero"`
 	Sample    content.Sample `cbor:"7,keyasint,omitzero"`
-	// Traits find them as Beginning does: by its last rows, by its least, and by its ends whatever the table takes of those.
+	// Traits find them as Beginning does: by its least rows, and by its first whatever the table takes of those.
 	Traits []Digest `cbor:"14,keyasint,omitempty" since:"8"`
+	// Ending does so too, unless a key would notice. There it would cost each batch a write for little.
+	Ending Digest `cbor:"15,keyasint,omitzero" since:"8"`
 	// Size is that of its text, or -1 if it is compressed. For a label it counts rows.
 	Size int64 `cbor:"8,keyasint,omitempty"`
 	// URL names it in messages, and is compared with the patterns of earlier releases' jobs.
@@ -90,7 +92,7 @@ const (
 	bareContent
 	formerContent
 	sameName
-	// sameRun is for a Beginning or one of the Traits.
+	// sameRun is for a Beginning, an Ending or one of the Traits.
 	sameRun
 	// alias is for a digest that is only marked.
 	alias
@@ -133,6 +135,9 @@ func (f *File) eachProbe(load *entry, visit func(probe)) {
 	add(sameName, true, f.Name)
 	add(sameRun, true, f.Beginning)
 	add(sameRun, true, f.Traits...)
+	if !load.keysNotice {
+		add(sameRun, true, f.Ending)
+	}
 	add(alias, true, f.Aliases...)
 }
 

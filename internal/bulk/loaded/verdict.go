@@ -291,7 +291,7 @@ func (s *twinSearch) add(load Load) {
 	}
 	file := load.Files[0]
 	s.names = append(s.names, file.URL)
-	for _, d := range append([]Digest{file.identity(), file.Beginning, file.Bare}, file.Traits...) {
+	for _, d := range append([]Digest{file.identity(), file.Beginning, file.Ending, file.Bare}, file.Traits...) {
 		if d == (Digest{}) {
 			continue
 		}
