@@ -56,6 +56,8 @@ func TestWhatTheGuardsOfBackupsAndUndosStop(t *testing.T) {
 		"no-undo-behind-a-restored-label": func(c client, first map[string]string) bool {
 			later := load(c, "later", "1,0\n2,0\n") + " WITH on_duplicate = 'skip', label = 'night'"
 			c.do(later, undo(first), backUp, "DROP TABLE t", "RESTORE TABLE t FROM 'file://$db'")
+			// While the file is there, the check of a label's files refuses it too.
+			require.NoError(c.t, os.Remove(strings.TrimPrefix(c.URL(c.database+"later.csv"), "file://")))
 			return passes(c, later)
 		},
 	} {

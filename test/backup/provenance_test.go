@@ -187,7 +187,9 @@ func TestNewRowsGetTheOriginOfTheirJobFileOrStatement(t *testing.T) {
 	assert.Equal(t, []string{"abd", "c", "e"}, alike("numbered"))
 	assert.Equal(t, []string{"abc", "de", "fg", "h", "A"}, alike("keyless"))
 	assert.Equal(t, []string{"Aabcdefgh"}, alike("made"))
-	assert.Greater(t, c.provenanceOf("made")["a"].origin, c.provenanceOf("keyless")["A"].origin)
+	const ownTable = 1 << 61 // what a query adds by reading it
+	made, repeated := c.provenanceOf("made")["a"].origin, c.provenanceOf("keyless")["A"].origin
+	assert.IsIncreasing(t, []int64{int64(repeated - ownTable), int64(made), int64(repeated)})
 }
 
 // The stored rows change after the draft has inherited from them, and before it guards their keys.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"bulkhead/internal/base/admission"
@@ -53,6 +54,7 @@ func (s *Service) awaitInput(ctx context.Context, statement Import, earlier cata
 		earlier, err = s.Catalog.Await(ctx, earlier.ID)
 		return earlier, nil, err
 	}
+	filesAtHand := sync.OnceValues(func() (*atHand, error) { return s.filesAtHand(ctx, statement) })
 	for pauses := (wait.Backoff{First: 10 * time.Millisecond, Longest: time.Second}); ; {
 		stored, err := s.Catalog.Plan(ctx, earlier.ID)
 		if err == nil {
@@ -63,6 +65,12 @@ func (s *Service) awaitInput(ctx context.Context, statement Import, earlier cata
 		} else if stored != nil {
 			planned, err := plan.Decode(stored)
 			return earlier, planned, err
+		}
+		// A job saves its plan only as it asks for its table, but reports its bytes once it has listed. It fails if one of those files goes.
+		if p := earlier.Progress; p.Bytes > 0 && p.SkippedFiles == 0 {
+			if files, err := filesAtHand(); err != nil || couldBeAllOf(p, files.listed) {
+				return earlier, nil, err
+			}
 		}
 		if admission.StepAside(ctx); !pauses.Sleep(ctx) {
 			return earlier, nil, context.Cause(ctx)
