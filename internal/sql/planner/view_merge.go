@@ -81,7 +81,7 @@ func (b *binder) merge(s *scope, e *ast.Select, names []string) *source {
 		if name, isColumn := bare(value).(*ast.ColName); isColumn {
 			c = inner.column(name)
 		}
-		if c == nil || slices.Contains(shown, c) {
+		if c == nil || c.isGone || slices.Contains(shown, c) {
 			raw := b.raw(inner, value)
 			c = b.like("", b.finish(nil, raw))
 			c.source, c.block, c.stands = t, s.block, raw
