@@ -74,7 +74,9 @@ func TestAMissingCutOrChangedFileFailsTheRestoreByName(t *testing.T) {
 	c.do("CREATE TABLE a (id INT)", "INSERT INTO a VALUES (1)", "CREATE TABLE b "+parcels, "IMPORT INTO b FROM '"+url+"' WITH label = 'x'",
 		"BACKUP DATABASE $db TO 'file://$db'")
 	const restore = "RESTORE DATABASE $db AS $db_again FROM 'file://$db'"
-	files := slices.DeleteFunc(c.files("$db"), func(path string) bool { return filepath.Base(filepath.Dir(path)) == "ids" })
+	files := slices.DeleteFunc(c.files("$db"), func(path string) bool { // a restore reads neither
+		return slices.Contains([]string{"ids", "marks"}, filepath.Base(filepath.Dir(path)))
+	})
 	require.GreaterOrEqual(t, len(files), 8)
 	for _, path := range files {
 		whole, err := os.ReadFile(path)
