@@ -39,11 +39,11 @@ var nextRelease = []struct{ file, old, new string }{
 	{"storage/shard/command.go", "// Encode returns", `
 		func (c Command) IsNext() bool { return ` + isNext + ` || text.Contains(c.Encode(), []byte("` + UngatedValue + `")) }
 		// Encode returns`},
-	{"storage/store/store.go", "if err := s.catalog.Permit(", `
+	{"storage/store/store.go", "if err := s.mayLog(", `
 		if p.Command.Next = p.Command.IsNext(); p.Command.Next {
 			println("next release: a new command")
 		}
-		if err := s.catalog.Permit(`},
+		if err := s.mayLog(`},
 	{"cluster/catalog/access/settings.go", "type Settings struct {", "type Settings struct {\nNext bool " + nextTag},
 	{"cluster/catalog/settings.go", "import (", importCompat},
 	{"cluster/catalog/settings.go", "access.ChangeSettings(tx, edit)", `
