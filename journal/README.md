@@ -30,6 +30,9 @@ Each entry records one design decision: the problem, the options with their figu
 
 ## The order of jobs
 
+- [Making a missed wait harmless](a-missed-wait-is-harmless.md)
+- [A place on arrival](a-place-on-arrival.md)
+- [A removal asks the gateways for earlier batches](removals-ask-the-gateways.md)
 - [The fence](fence.md)
 - [The commit point](commit-point.md)
 - [How a reader knows whether it sees a load](load-visibility.md)
@@ -47,6 +50,7 @@ Each entry records one design decision: the problem, the options with their figu
 
 ## Loading each file once
 
+- [What a file is, and what a name hands on](files-and-names.md)
 - [A ledger of files, and one check](a-ledger-of-files.md)
 - [Whether an input is already in a table](is-it-already-loaded.md)
 - [Complete listings, and files that are loaded once](listings-and-loaded-files.md)
@@ -104,6 +108,7 @@ Each entry records one design decision: the problem, the options with their figu
 
 ## Batches and overload
 
+- [Recovering from a backlog of batches](recovering-from-a-backlog.md)
 - [Gateways route, relays carry, and the loader orders](relays.md)
 - [One loader and one tick for each table](ticks.md)
 - [Loading waiting batches as one](batches-as-one.md)
@@ -189,6 +194,8 @@ Each entry records one design decision: the problem, the options with their figu
 
 ## Members and faults
 
+- [Cluster version 8](cluster-version-8.md)
+- [How near the tests come to their limits](margins.md)
 - [What a statement waits for beside a lost zone](waits-beside-a-lost-zone.md)
 - [A restart while a member is away](a-second-fault.md)
 - [Starting 1,000 nodes against small metas](busy-metas.md)

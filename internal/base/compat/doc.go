@@ -31,8 +31,10 @@
 //     dialects.
 //   - Version 8 (0.9.0): views, standing tasks, and the databases of temporary tables. Imports that amend rows, and
 //     their drafts of partial rows. Imports' bad rows. A retirement's reason. The global values of three session
-//     variables. BIT, FLOAT(M,D), and the collations of utf8mb3 and ascii. In a plan: an object store's profile, and
-//     an export's past time.
+//     variables. BIT, FLOAT(M,D), and the collations of utf8mb3 and ascii. In a plan: an object store's profile,
+//     an export's past time, and what a copy spares or an undo looks for. The past that a short disk has given up. A
+//     table's predecessors under its name. In the ledger: a file's traits, ending and shape, and the rows that a
+//     correction met. The index of labels by job, which earlier members ignore.
 //
 // Version 5 adds:
 //
