@@ -47,6 +47,11 @@ func TestRepeatsThatTheGuardStillMisses(t *testing.T) {
 			c.run(notes, night, "CREATE TABLE spare LIKE t", "INSERT INTO spare SELECT * FROM t", "DELETE FROM t", "INSERT INTO t SELECT id + 100, note FROM spare")
 			return night
 		},
+		"correction-of-a-row-that-is-renumbered-twice-loads-twice": func(c *client) string {
+			correction := importOf(c.write("b.csv", "id,note\n100,mended\n"), "on_duplicate = 'update'")
+			c.run(notes, importOf(c.write("a.csv", numbered(0, 1)), ""), "UPDATE t SET id = 100", correction, "UPDATE t SET id = 200")
+			return correction
+		},
 		"undo-doubles-a-file-of-an-emptied-dump": func(c *client) string {
 			c.restore(generatedKey, "INSERT INTO t (id, note) VALUES (0, 'parcel 0')")
 			removal := c.load(c.write("none.csv", "id\n"), "replace_where = 'id < 10'")["job_id"]

@@ -28,6 +28,7 @@ func (s *Service) NewFleet() *schedule.Fleet {
 
 // Participants are a job's nodes as they were at its start, which is when the exchange must know them.
 type Participants struct {
+	// Active is empty if no node had a lease then, as after a pause of the metas. So it may size work, but never decide whether there is any.
 	Active []placement.NodeID
 	// Workers is how many tasks they run at once.
 	Workers int

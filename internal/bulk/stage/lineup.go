@@ -120,7 +120,7 @@ func (l *Load) join(ctx context.Context, rows worker.Lineup, join lineup.Join) (
 	if testhook.On("many-join-parts") {
 		wanted = mostParts
 	}
-	parts := make([]int, min(wanted, mostParts, len(l.Participants.Active)))
+	parts := make([]int, min(wanted, mostParts, max(len(l.Participants.Active), 1)))
 	for i := range parts {
 		parts[i] = i
 	}
