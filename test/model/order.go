@@ -3,6 +3,8 @@ package model
 import (
 	"slices"
 	"strings"
+
+	"bulkhead/internal/base/testhook"
 )
 
 // This file has the rules for the order of a table's work. The later import wins: nothing removes or overwrites
@@ -30,6 +32,13 @@ type place struct {
 
 // precedes reports whether s surely had its place before other was sent.
 func (s *step) precedes(other *step) bool { return s.placed < other.sent }
+
+// mayWaitWithoutPlace reports whether the step is an import that overwrites nothing, in a cluster whose nodes have lines.
+// It gets its place at its turn, and only its reply shows that it has had that.
+func (s *step) mayWaitWithoutPlace() bool {
+	overwrites := strings.Contains(s.text, "on_duplicate") || s.place.onDuplicate == "replace" || s.place.removes != ""
+	return testhook.On("few-turns") && len(s.place.imports) > 0 && !overwrites
+}
 
 // skips reports whether the step is an import that leaves out the rows whose keys are stored.
 func (s *step) skips() bool {
