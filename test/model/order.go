@@ -1,6 +1,7 @@
 package model
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -40,6 +41,24 @@ func (s *step) mayWaitWithoutPlace() bool {
 	return testhook.On("few-turns") && len(s.place.imports) > 0 && !overwrites
 }
 
+// mayWaitWithPlace reports whether the step is a correction that may have its place while it waits in such a line, and no record.
+func (s *step) mayWaitWithPlace() bool {
+	corrects := s.place.onDuplicate == "replace" || s.place.onDuplicate == "skip"
+	return testhook.On("few-turns") && strings.HasPrefix(s.text, "IMPORT ") && corrects && s.place.removes == ""
+}
+
+// wasOvertakenInLine reports whether the step was refused as such a correction, which a statement has passed that should follow it.
+func (s *step) wasOvertakenInLine() bool {
+	return s.outcome == refused && s.mayWaitWithPlace() && strings.Contains(s.err.Error(), "rows of the table has gone ahead")
+}
+
+var followsCorrections = regexp.MustCompile(`^(DELETE|UPDATE|UNDO) |replace_where|on_duplicate = 'update'`)
+
+// mayBeOvertakenBy reports whether other justifies that.
+func (s *step) mayBeOvertakenBy(other *step) bool {
+	return followsCorrections.MatchString(other.text) && slices.Contains(other.tables, s.tables[0]) && !other.precedes(s) && other.sent <= s.ended
+}
+
 // skips reports whether the step is an import that leaves out the rows whose keys are stored.
 func (s *step) skips() bool {
 	return strings.Contains(s.text, "'skip'") || strings.Contains(s.text, " IGNORE INTO ")
@@ -61,7 +80,7 @@ func (s *step) mayLoseItsTableTo(other *step) bool {
 	takes := func(name string) bool {
 		return slices.Contains(other.place.empties, name) || strings.HasPrefix(other.text, "UNDROP TABLE "+name+" ")
 	}
-	return s.mayHaveNoRecord() && !other.precedes(s) && other.sent <= s.ended && slices.ContainsFunc(s.place.imports, takes)
+	return (s.mayHaveNoRecord() || s.mayWaitWithPlace()) && !other.precedes(s) && other.sent <= s.ended && slices.ContainsFunc(s.place.imports, takes)
 }
 
 // takesSkipped reports whether an unqueued removal picks a row whose key a later import has skipped.
