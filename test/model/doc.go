@@ -27,7 +27,8 @@
 // An import counts as later if it was sent 0.2 s after the other statement. Under a fault it must have been sent after
 // that one's reply, and so it must if that is a plain import which may wait in its node's line. Tables have a few hundred
 // rows, so hooks make statements run as jobs, and nothing spills. With -v the test prints how often each pair of operations
-// has overlapped on one table. It plays each pair that was missed by itself, and fails if one still never overlaps.
+// has overlapped on one table. It plays each pair that was missed by itself, with up to four seeds, and fails if one
+// still never overlaps.
 //
 // A seed is skipped as undecided if one round has too many orders to try. About one in 40 is, and the test fails if
 // over one in eight are. A failed seed prints its round and the statements that fit no order, and keeps the members'

@@ -15,7 +15,7 @@ import (
 	"bulkhead/test/virtual"
 )
 
-const defaultSeeds, defaultRounds = 48, 16
+const defaultSeeds, defaultRounds, seedsForAPair = 48, 16, 4
 
 var (
 	firstSeed  = flag.Uint64("seed", 1, "the first seed")
@@ -56,11 +56,14 @@ func TestEveryOperationBesideEveryOther(t *testing.T) {
 	})
 	if *seeds**rounds >= defaultSeeds*defaultRounds && *chosen == "" && !t.Failed() {
 		// Two quick statements rarely meet by chance. A child has counted no overlap, and so finds its pair here too.
-		t.Run("pair", func(t *testing.T) {
-			for _, pair := range total.missedPairs(played) {
-				start(t, pair[0].name+"+"+pair[1].name, settings{seed: *firstSeed, rounds: defaultRounds, operations: pair[:]})
-			}
-		})
+		// A game that is undecided counts for nothing, so its pair is played again with the next seed.
+		for seed := *firstSeed; seed < *firstSeed+seedsForAPair; seed++ {
+			t.Run(fmt.Sprint("pair-", seed), func(t *testing.T) {
+				for _, pair := range total.missedPairs(played) {
+					start(t, pair[0].name+"+"+pair[1].name, settings{seed: seed, rounds: defaultRounds, operations: pair[:]})
+				}
+			})
+		}
 		assert.Empty(t, total.gaps(played))
 	}
 	t.Logf("%d seeds are undecided\n%s", undecided, total.table(played))
