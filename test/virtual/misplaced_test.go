@@ -1,0 +1,86 @@
+//go:build testhooks
+
+package virtual
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/testhook"
+	"bulkhead/test/knownbug"
+)
+
+// leaves is the check of a known bug that gives t the wrong rows.
+func (k *ticking) leaves(wrong string) func() error {
+	return func() error {
+		if rows := k.rows(); rows != wrong {
+			k.Log("the rows are", rows)
+			return nil
+		}
+		return fmt.Errorf("the rows are %s", wrong)
+	}
+}
+
+func TestACorrectionWhoseNodeStallsBrieflySparesALaterBatch(t *testing.T) {
+	withHooks(t, func(k *ticking) {
+		k.load("1,a,5", "")
+		k.Pause(k.Nodes[0])
+		correction := k.send(0, k.batch("9,fix,5", "replace_where = 'n = 5'"))
+		later := k.send(1, k.batch("2,b,5", ""))
+		time.Sleep(3 * moment)
+		k.Heal()
+		k.succeeds(correction)
+		k.succeeds(later)
+		knownbug.Open(k.T, "briefly-stalled-removal-takes-a-later-batch", k.leaves("9,fix,5"))
+	})
+}
+
+func TestAnUploadInABusyNodesLineSparesALaterBatch(t *testing.T) {
+	withFewTurns(t, func(k *ticking) {
+		execute(k.T, k.db, "CREATE TABLE other LIKE t")
+		k.WriteFile("slow/rows.csv", "id\n1\n")
+		k.StallObjects("slow", false, 3*time.Second)
+		k.send(0, "IMPORT INTO other FROM 's3://files/slow/rows.csv'")
+		pipe("1\tearly\t5\n")
+		upload := k.run("LOAD DATA LOCAL INFILE 'Reader::pipe' REPLACE INTO TABLE t")
+		time.Sleep(moment)
+		k.succeeds(k.send(1, k.batch("1,late,5", replacing)))
+		require.NoError(k, <-upload)
+		knownbug.Open(k.T, "waiting-upload-replaces-a-later-batch", k.leaves("1,early,5"))
+	})
+}
+
+func TestASmallDeleteThatRunsAgainTakesNoHalfOfATransaction(t *testing.T) {
+	withHooks(t, func(k *ticking) {
+		k.load("1,a,5", "")
+		release := testhook.Set("before-prewrite")
+		deletion := k.run("DELETE FROM t WHERE n = 5")
+		time.Sleep(moment)
+		testhook.LetOthersPass("before-prewrite")
+		execute(k.T, k.db, "UPDATE t SET code = 'changed' WHERE id = 1") // so the first try loses
+		k.load("2,whole,5", "")
+		clerk := k.Nodes[1].DB("d")
+		clerk.SetMaxOpenConns(1)
+		execute(k.T, clerk, "BEGIN", "UPDATE t SET code = 'part' WHERE id = 2", "INSERT INTO t VALUES (3, 'rest', 5)", "COMMIT")
+		release()
+		require.NoError(k, <-deletion)
+		knownbug.Open(k.T, "repeated-delete-takes-half-of-a-transaction", k.leaves("2,part,5"))
+	})
+}
+
+func TestAReplacingCopyAndALaterCopyStoreTheirSourceOnce(t *testing.T) {
+	withHooks(t, func(k *ticking) {
+		execute(k.T, k.db, "CREATE TABLE staging (n INT)", "DROP TABLE t", "CREATE TABLE t (id INT, code VARCHAR(8), n INT)")
+		k.WriteFile("night.csv", "n\n5\n")
+		execute(k.T, k.db, "IMPORT INTO staging FROM 'file://night.csv'")
+		earlier := k.send(0, k.slowBatch("9,z,9", "replace_where = 'n = 9'", 5*time.Second))
+		const copying = "IMPORT INTO t SET id = 1 FROM TABLE staging"
+		replacement := k.send(1, copying+" WITH replace_where = 'n = 5'")
+		later := k.send(2, copying)
+		k.allSucceed([]outcome{earlier, replacement, later})
+		knownbug.Open(k.T, "replacing-copy-doubles-a-later-copy", k.leaves("1,5 1,5 9,z,9"))
+	})
+}
