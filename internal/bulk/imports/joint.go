@@ -52,6 +52,7 @@ func (s *Service) withFreedLabel(ctx context.Context, parts []Import) ([]Import,
 			return nil, errLabelFreed
 		}
 		parts[i].Table, parts[i].From = heirOf(view, part.Table), heirOf(view, part.From)
+		parts[i].Number = 0 // it follows whatever has freed the label
 	}
 	return parts, nil
 }

@@ -58,13 +58,14 @@ func (c *importing) joinTick(ctx context.Context, p *plan.Plan, guard *reloadGua
 	new(goroutines.Group).Go(func() error { return c.watchFellows(waiting, p.Table.ID) })
 	batch := &loader.Input{Ticket: c.Job.Ticket, SentAt: time.Now()}
 	batch.Member.Hold, batch.Patience = c.Hold, jobsPatience
-	if batch.Memory, err = c.service.recorded.Reserve(ctx, weightOf(p)); err != nil {
-		return false, err
+	if batch.Memory = c.service.reserveForJob(ctx, p); batch.Memory == nil {
+		return false, context.Cause(ctx)
 	}
 	defer batch.Memory.Release()
 	if c.readBatch(ctx, p, guard, batch) != nil { // it is read again, by the steps that know what to do about each failure
 		return false, ctx.Err()
 	}
+	defer c.service.delivering.enter(p.Table.ID)()
 	answer, _ := c.service.loader.Deliver(ctx, batch) // which fails only as ctx ends
 	return answer.Outcome == loader.Published || errors.Is(context.Cause(ctx), job.ErrPublished), context.Cause(ctx)
 }

@@ -15,6 +15,7 @@ import (
 	"bulkhead/internal/bulk/stage"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/schema"
 )
 
 // Service is one node's part in imports.
@@ -25,13 +26,16 @@ type Service struct {
 	loader *loader.Service
 	// These have the batches that this node reads for a loader.
 	unrecorded, recorded *loader.Memory
+	delivering           deliveries
 }
 
 // New registers the node's loader on its server.
 func New(runner *job.Service) *Service {
 	const unrecordedShare, recordedShare = 4, 8
 	l := loader.New(runner)
-	return &Service{Service: runner, loader: l, unrecorded: l.NewMemory(unrecordedShare), recorded: l.NewMemory(recordedShare)}
+	s := &Service{Service: runner, loader: l, unrecorded: l.NewMemory(unrecordedShare), recorded: l.NewMemory(recordedShare)}
+	s.delivering.counts = map[schema.TableID]int{}
+	return s
 }
 
 // importing is an import or a dry run under one coordinator.

@@ -58,8 +58,10 @@ type Import struct {
 	Former *Import
 	// Piped is set for a pipeline's file.
 	Piped Piped
-	// Number, unless 0, is the ticket that a correction took before it waited for its node: see order.NumberAt.
+	// Number, unless 0, is the ticket that it took before it waited for its node: see order.NumberAt.
 	Number mvcc.Timestamp
+	// InLine, unless nil, has announced it since then. Import ends that.
+	InLine *job.Pending
 
 	// pending is set while removals must ask this node about it.
 	pending *job.Pending
@@ -71,6 +73,7 @@ type Import struct {
 // A mistake in the URL, options or columns is refused here, and makes no job. If an earlier job holds the label,
 // Import returns that one as Attached, or fault.BadInput if it had another source, columns or options.
 func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, error) {
+	defer statement.InLine.End()
 	record, spec, err := statement.job()
 	if err != nil {
 		return record, err

@@ -60,8 +60,11 @@ func (p *Pending) Number(sent mvcc.Timestamp) {
 	p.sent = sent
 }
 
-// End comes once the catalog has the import, or never will.
+// End comes once the catalog has the import, or never will. It may be repeated, and does nothing to nil.
 func (p *Pending) End() {
+	if p == nil {
+		return
+	}
 	p.among.mu.Lock()
 	defer p.among.mu.Unlock()
 	delete(p.among.all, p)
@@ -86,6 +89,7 @@ func (c *Coordinator) awaitUnrecorded(ctx context.Context) error {
 	}
 	layout, _ := c.Catalog.Map()
 	asked, heardAt := layout.Addrs(func(n placement.Node) bool { return n.Live }), map[placement.NodeID]time.Time{}
+	isListing := c.Job.Kind == catalog.Import
 	for began := time.Now(); time.Since(began) < longestUnrecorded; {
 		answers, isHeldUp := wire.SurveyMany(ctx, c.Client, hasEarlierCall, asked, own), false
 		layout, _ = c.Catalog.Map()
@@ -97,6 +101,12 @@ func (c *Coordinator) awaitUnrecorded(ctx context.Context) error {
 			}
 			return !layout.Nodes[node].Live || min(time.Since(began), time.Since(heardAt[node])) > longestSilence
 		})
+		if isListing && len(asked) > 0 { // or later migrations would pass it while it waits
+			if err := c.Catalog.EndListing(ctx, c.Hold); err != nil {
+				return err
+			}
+			isListing = false
+		}
 		switch limit := c.LockWait(); {
 		case len(asked) == 0:
 			return nil

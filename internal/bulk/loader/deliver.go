@@ -99,7 +99,8 @@ func (s *Service) send(ctx context.Context, in *Input, to placement.Node) (Answe
 // sendOnce encloses only a few entries. Others stay here until their tick, so that a backlog costs its loader nothing.
 func (s *Service) sendOnce(ctx context.Context, in *Input, to placement.Node) (Answer, error) {
 	entries, relays := &in.routing.routed, s.relaysOf(in.Table, in.Shards, to.ID)
-	isEnclosed := entries.Size <= enclosedBytes && !testhook.On("always-relay")
+	isFew := entries.Size <= enclosedBytes || len(relays) == 1 && entries.Size <= enclosedBytesWithoutRelays
+	isEnclosed := isFew && !testhook.On("always-relay")
 	if !isEnclosed {
 		defer s.depot.offer(entries)()
 		if len(relays) > 1 {

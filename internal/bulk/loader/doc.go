@@ -47,7 +47,8 @@
 //   - From 16 nodes on, each group of about √N has a relay (loader/relay.go), so that no machine carries all rows or
 //     calls all nodes. One that lacks a batch's entries fetches them, and the loader stands in for one that cannot, or
 //     is lost. The smallest batches bring their entries to the loader. In a smaller cluster it is the only relay, and
-//     fetches the others' as their tick begins.
+//     fetches the others' as their tick begins. A tick waits 5 s for that. The batches of a slower gateway then board
+//     only once their entries have come (tardy.go).
 //   - On a node of one or two cores, other bulk work stays back (yield/ahead.go) while a batch is read, routed or
 //     packed.
 //   - A tick is a hidden job with an ordinary ticket and claim, and has ids in reserve for its members. Their rows get
@@ -73,6 +74,7 @@
 //     behind any, or if the waiting batches times the seconds of each of two ticks in a row pass 768. So is one that
 //     would become a job while its table has 128, or 32 if only its source is slow.
 //   - Any other waits for up to 60 s, whatever delays it, and is then refused (deliver.go). A job is never refused.
+//   - A job stages its own rows if slow downloads or other tables keep its node's memory for 4 s (imports/memory.go).
 //   - Batches that stage their own rows take turns, so that a node has about 256 of their shards at once. See
 //     imports/member.go.
 package loader

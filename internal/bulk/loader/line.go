@@ -49,6 +49,8 @@ type line struct {
 	coming  int
 	waiting []*member
 	arrived chan struct{}
+	// fetching has the tardy gateways from which entries are on their way.
+	fetching map[string]bool
 	// linked are the ticks that only wait to be settled.
 	linked []uint64
 }
@@ -56,7 +58,7 @@ type line struct {
 func (s *Service) newLine(first *member) *line {
 	return &line{
 		Service: s, table: first.Table, room: s.room(first.Shards), pace: paceFor(first.Shards), cut: cut{load: firstLoad},
-		arrived: make(chan struct{}, 1), ended: make(chan *tick, mostTicks),
+		arrived: make(chan struct{}, 1), ended: make(chan *tick, mostTicks), fetching: map[string]bool{},
 	}
 }
 
@@ -71,15 +73,16 @@ func (l *line) isFull() bool {
 		took = max(took, time.Since(l.busySince))
 	}
 	took = min(took, l.lastTook)
-	if batches := len(l.waiting) + l.coming; batches >= fewBatches && time.Duration(batches)*took > allWaits {
+	waiting := slices.DeleteFunc(slices.Clone(l.waiting), l.awaitsEntries) // which are in nobody's way
+	if batches := len(waiting) + l.coming; batches >= fewBatches && time.Duration(batches)*took > allWaits {
 		return true
 	}
-	load := l.load(l.waiting) + float64(l.coming)*l.usualLoad
+	load := l.load(waiting) + float64(l.coming)*l.usualLoad
 	expected := time.Duration(load / l.cut.load * float64(took))
 	if load < fewTicks {
 		return expected > LongestWait/2
 	}
-	return expected > shortWait || len(l.waiting) > 0 && time.Since(l.waiting[0].arrivedAt) > shortWait
+	return expected > shortWait || len(waiting) > 0 && time.Since(waiting[0].arrivedAt) > shortWait
 }
 
 // review is for a loader whose tick is slow.
@@ -146,7 +149,7 @@ func (l *line) ready() []*member {
 	defer l.mu.Unlock()
 	l.waiting = slices.DeleteFunc(l.waiting, func(m *member) bool {
 		switch {
-		case m.callers.Load() == 0, m.Routed.Parts == nil && l.Client.Liveness(m.Routed.Gateway).Silent(): // which would fail the tick
+		case m.callers.Load() == 0, m.isUnfetched, m.Routed.Parts == nil && l.Client.Liveness(m.Routed.Gateway).Silent(): // which would fail the tick
 			m.sendAway(unlucky)
 		case m.isLateAfter(time.Since(m.arrivedAt)):
 			m.sendAway(full)
@@ -155,7 +158,8 @@ func (l *line) ready() []*member {
 		}
 		return m.isAnswered
 	})
-	return slices.DeleteFunc(slices.Clone(l.waiting), func(m *member) bool { return m.behind != nil })
+	l.fetchAhead()
+	return slices.DeleteFunc(slices.Clone(l.waiting), func(m *member) bool { return m.behind != nil || l.awaitsEntries(m) })
 }
 
 // start takes the earliest batches that fit. Those that are jobs get in first, since a migration waits for their claims.
@@ -258,6 +262,16 @@ func (l *line) close(ctx context.Context, failure error) bool {
 		l.closeStandbys(ctx)
 	}()
 	return true
+}
+
+// heldBytes is about the memory of the waiting batches.
+func (l *line) heldBytes() (bytes int64) {
+	for _, m := range l.waiting {
+		if bytes += enclosedBytes; m.Routed.Size <= enclosedBytesWithoutRelays {
+			bytes += max(m.Routed.Size-enclosedBytes, 0)
+		}
+	}
+	return bytes
 }
 
 func (l *line) add(m *member) {

@@ -25,11 +25,14 @@ type Service struct {
 	replies map[string]*reply
 	// fullUntil has the tables whose loaders have just turned this node away.
 	fullUntil map[schema.TableID]time.Time
+	// tardyUntil has gateways by their addresses: see tardy.go.
+	tardyUntil map[string]time.Time
 }
 
 // New registers its calls on the node's server.
 func New(runner *job.Service) *Service {
 	s := &Service{Service: runner, lines: map[schema.TableID]*line{}, replies: map[string]*reply{}, fullUntil: map[schema.TableID]time.Time{}}
+	s.tardyUntil = map[string]time.Time{}
 	s.repeaters.at = map[schema.TableID][2]time.Time{}
 	s.successions.known = map[post]succession{}
 	s.depot.parcels, s.depot.sending = map[string]parcel{}, map[string]*routed{}
@@ -117,7 +120,7 @@ func (s *Service) join(b batch) *reply {
 	}
 	if m.isJob() {
 		slog.Info("waiting for a tick", "job", m.Member.Hold.Job)
-	} else if !b.WasExpected && l.isFull() || len(l.waiting) > int(s.Memory/(4*enclosedBytes)) {
+	} else if !b.WasExpected && l.isFull() || l.heldBytes() > s.Memory/4 {
 		m.sendAway(full)
 		return m.reply
 	}

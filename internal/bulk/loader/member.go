@@ -29,6 +29,9 @@ type member struct {
 	isUrgent bool
 	// behind is a tick that has one of its keys, until that has ended.
 	behind *claims
+	// fetched and isUnfetched are the outcome of a fetch from a tardy gateway. Service.mu guards them.
+	fetched     []part
+	isUnfetched bool
 }
 
 // reply outlives its member, for repeats of the call. Its answer and doubt are set once answered is closed.

@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/pool"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 )
 
@@ -133,7 +134,8 @@ func (s *Service) takeDeposit(_ context.Context, in deposit) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-func (s *Service) serveFetch(_ context.Context, req fetchRequest) (parcel, error) {
+func (s *Service) serveFetch(ctx context.Context, req fetchRequest) (parcel, error) {
+	testhook.Wait(ctx, "before-sending-entries")
 	var r *routed
 	if s.depot.locked(func() { r = s.depot.sending[req.Routing] }); r == nil {
 		return nil, fault.New(fault.Unavailable, "a batch has left its tick")

@@ -37,6 +37,8 @@ const (
 	leastRelayed = 16
 	// A batch with up to enclosedBytes of entries brings them to its loader, which costs less than further calls.
 	enclosedBytes = 64 << 10
+	// A loader that is the only relay gets all entries anyway. This limit only bounds the memory of its backlog.
+	enclosedBytesWithoutRelays = 256 << 10
 )
 
 // relay has the shards that its group should lead.
@@ -115,7 +117,9 @@ type source struct {
 func (s *Service) relayStage(ctx context.Context, req relayRequest) (stageResult, error) {
 	ctx, began := s.Store.Gate().Ahead(ctx), time.Now()
 	parts := make([][]part, len(req.Sources))
-	gathering, gatherCtx := goroutines.NewGroup(ctx)
+	limited, cancel := context.WithTimeout(ctx, fetchPatience)
+	defer cancel()
+	gathering, gatherCtx := goroutines.NewGroup(limited)
 	for i, from := range req.Sources {
 		gathering.Go(func() (err error) {
 			parts[i], err = s.partsOf(gatherCtx, from, req.Shards)
@@ -123,7 +127,13 @@ func (s *Service) relayStage(ctx context.Context, req relayRequest) (stageResult
 		})
 	}
 	if err := gathering.Wait(); errors.Is(err, errUnfetched) {
-		return stageResult{Unfetched: true}, nil
+		result := stageResult{Unfetched: true}
+		for i, from := range req.Sources {
+			if parts[i] == nil && from.Gateway != "" && time.Since(began) >= fetchPatience {
+				result.Tardy = append(result.Tardy, from.Gateway)
+			}
+		}
+		return result, nil
 	} else if err != nil {
 		return stageResult{}, err
 	}
@@ -156,7 +166,10 @@ func (s *Service) stageThrough(ctx context.Context, to placement.Node, req relay
 	if result.Unfetched && to.ID != s.Node {
 		result, err = s.relayStage(ctx, req)
 	}
-	if result.Unfetched {
+	if len(result.Tardy) > 0 {
+		s.noteTardy(result.Tardy...)
+		return result, errSpoiled
+	} else if result.Unfetched {
 		return result, errUnfetched
 	}
 	return result, err

@@ -54,7 +54,9 @@ type stageResult struct {
 	Blame             blame
 	// Unfetched is set by a relay that has staged nothing, for want of some rows.
 	Unfetched bool `cbor:",omitempty"`
-	Slowest   stageTimes
+	// Tardy then has the gateways that have not sent theirs in time.
+	Tardy   []string `cbor:",omitempty"`
+	Slowest stageTimes
 	// Committed says where the shards have logged their parts.
 	Committed placement.Positions `cbor:",omitempty"`
 }

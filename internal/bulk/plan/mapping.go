@@ -67,6 +67,11 @@ func (s *Spec) checkOrder(t *schema.Table) error {
 	return s.checkColumns(t)
 }
 
+// predatesColumnsOf reports whether the table has gained columns since an import with no header found it. The files lack those.
+func (s *Spec) predatesColumnsOf(t *schema.Table) bool {
+	return len(s.Columns) == 0 && len(s.Order) > 0 && s.FoundIn == t.FirstID() && len(t.Writable()) > len(s.Order)
+}
+
 // checkColumns fails if one that the import fills or reads has been renamed or dropped. Columns keep their positions.
 func (s *Spec) checkColumns(t *schema.Table) error {
 	byHeader := len(s.Columns) == 0 && !s.Options.Dialect.NoHeader // which says for itself what it fills

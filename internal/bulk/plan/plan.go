@@ -88,7 +88,11 @@ func NewRecipe(spec Spec, t *schema.Table, now time.Time) (Recipe, error) {
 		return r, err
 	}
 	r.Transform, r.Listed = spec.Transform, spec.Transform != nil && len(spec.Columns) > 0
-	if r.Columns, err = mapColumns(t, spec.Columns); err == nil && spec.From == nil { // a copy is judged with its source
+	r.Columns, err = mapColumns(t, spec.Columns)
+	if spec.predatesColumnsOf(t) {
+		r.Columns, r.Options.Dialect.ColumnsAdded = r.Columns[:len(spec.Order)], true
+	}
+	if err == nil && spec.From == nil { // a copy is judged with its source
 		_, err = r.Converter()
 	}
 	if err != nil {

@@ -118,6 +118,11 @@ func (c *Catalog) Restamp(ctx context.Context, hold Hold) (job Job, err error) {
 	return job, err
 }
 
+// EndListing is fence.EndListing.
+func (c *Catalog) EndListing(ctx context.Context, hold Hold) error {
+	return c.updateRehearsed(ctx, func(tx *kv.Tx) error { return fence.EndListing(tx, hold) })
+}
+
 // Report records a job's progress. It wakes no watcher.
 func (c *Catalog) Report(ctx context.Context, hold Hold, p Progress, phases ...PhaseStart) error {
 	return c.updateInLine(ctx, c.reporting, func(tx *kv.Tx) error { return fence.Report(tx, hold, p, time.Now(), phases...) })

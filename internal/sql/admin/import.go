@@ -73,10 +73,12 @@ func (a *Admin) runImport(call *statement.Call, requests []importRequest) (_ []c
 	return a.awaitImport(call, parts[0], jobs, func() bool { return false })
 }
 
-// keepArrival keeps an import that has been held up from overwriting the rows of later ones. Sent files have their place already.
+// keepArrival keeps an import that has been held up from overwriting the rows of later ones, and one that has been in
+// line from following later removals. Sent files have their place already.
 func keepArrival(call *statement.Call, parts []imports.Import) error {
+	parts[0].InLine = clientOf(call).inLine
 	for i, part := range parts {
-		if !plan.Overwrites(part.Options) || source.AreLocal(part.URLs) {
+		if part.InLine == nil && !plan.Overwrites(part.Options) || source.AreLocal(part.URLs) {
 			continue
 		}
 		if drawn := session.Of(call.Context).DrawnEarly(); drawn != 0 && len(parts) == 1 && part.Removes == nil {
@@ -155,6 +157,9 @@ func (a *Admin) submitImport(call *statement.Call, parts []imports.Import) ([]ca
 
 // awaitImport waits for the jobs unless they are detached. See statement.Await for cancels.
 func (a *Admin) awaitImport(call *statement.Call, first imports.Import, submitted []catalog.Job, cancels func() bool) ([]catalog.Job, error) {
+	if first.Removes != nil || strings.EqualFold(first.Options["on_duplicate"], string(plan.Update)) {
+		admission.StepAside(call) // it may wait for imports that are in this node's line
+	}
 	if first.Access.Detached {
 		go a.keepTurn(admission.Pass(a.Bulk.Life, call), submitted[0].ID, admission.Prolong(call))
 		return submitted, nil

@@ -13,6 +13,7 @@ import (
 
 	"bulkhead/internal/base/admission"
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/upload"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -34,6 +35,8 @@ type Client struct {
 	// places are those of the files in sent, until the connection writes to a table.
 	places  map[string]sentPlace
 	heardAt atomic.Pointer[time.Time]
+	// inLine is set from EnterLine to LeaveLine.
+	inLine *job.Pending
 }
 
 type clientKey struct{}

@@ -116,6 +116,7 @@ func (c *connection) inTurn(text string, isRest bool, run func(*sql.Context) err
 			return err
 		}
 		defer func() { turn.End(c.alive.Err() != nil) }()
+		defer c.files.LeaveLine()
 		if err := c.await(ctx, text, turn); err != nil {
 			return err
 		}
@@ -143,7 +144,7 @@ func (c *connection) await(ctx *sql.Context, text string, turn *admission.Turn) 
 	account := session.Of(ctx).Account()
 	account.SetIdle(true)
 	defer account.SetIdle(false)
-	if sqltext.MayOverwrite(text) {
+	if !c.files.EnterLine(listed, text) && sqltext.MayOverwrite(text) {
 		session.Of(ctx).DrawLineEarly(listed)
 	}
 	return turn.Await(listed)

@@ -130,3 +130,16 @@ func (j Job) checkTableNotTaken(tx *kv.Tx, table schema.TableID, awaitedFrom mvc
 	}
 	return nil
 }
+
+// EndListing is for an import that has its plan, and must wait for such batches before it asks for its turn.
+// Later migrations then wait for it. It is Fenced once the hold is over.
+func EndListing(tx *kv.Tx, hold Hold) error {
+	if _, err := held(tx, hold); err != nil {
+		return err
+	}
+	if ticket, found := getTicket(tx, hold.Ticket()); found && ticket.Stage == order.Listing {
+		ticket.Enter(order.Planning, tx.Revision())
+		putTicket(tx, ticket)
+	}
+	return nil
+}
