@@ -98,7 +98,7 @@ func (s skipping) byContent(ctx context.Context, objects []source.Object) (map[s
 	maps.Copy(skipped, known)
 	for _, file := range contents {
 		if err == nil && !known[file.Object.URL] {
-			err = namesakes.RefuseEdition(s.recipe.Table, file.Object.URL, file.Found)
+			err = namesakes.RefuseEdition(s.recipe.Table, file.Object.URL, file.File)
 		}
 	}
 	return skipped, err

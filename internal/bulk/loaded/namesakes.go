@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/data/schema"
 )
@@ -42,10 +43,12 @@ func (n Namesakes) Ends() map[string][]uint32 {
 	return ends
 }
 
-// RefuseEdition takes those of the Ends that a file has. A few may match by chance, so it asks for all of one namesake's.
-func (n Namesakes) RefuseEdition(into *schema.Table, url string, found []uint32) error {
+// RefuseEdition takes a file in which the Ends were sought. A few may match by chance, so it asks for all of one namesake's.
+// A namesake whose sample the file shares is left to the Verdict, which meets it too and knows the cause.
+func (n Namesakes) RefuseEdition(into *schema.Table, url string, file content.File) error {
 	for _, m := range n[url] {
-		if !slices.ContainsFunc(m.ends(), func(row uint32) bool { return !slices.Contains(found, row) }) {
+		lacks := func(row uint32) bool { return !slices.Contains(file.Found, row) }
+		if !m.Sample.Overlaps(file.Sample) && !slices.ContainsFunc(m.ends(), lacks) {
 			return fault.New(fault.BadInput, "%s", Verdict{}.explain(Doubt{Cause: otherEdition, What: url, Job: m.Holding.Since.Job}, into))
 		}
 	}
