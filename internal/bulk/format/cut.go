@@ -33,7 +33,7 @@ func Cut(o source.Object, dialect Dialect, size int64) ([]Piece, error) {
 	}
 	count := int64(1)
 	if compression == "" && (part > 0 || !o.IsCheckedWhole()) && (dialect.Encoding == "" || kind == Parquet || kind == Avro) {
-		count = max((Weight(o, dialect)+size/2)/size, 1)
+		count = max((Weight(o, dialect)+size/2)/max(size, 1), 1)
 	}
 	step := o.Size / count
 	if part > 0 && count > 1 {
