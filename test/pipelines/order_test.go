@@ -160,3 +160,45 @@ func TestUndoOfACorrectionBringsBackTheRowOfAFileThatWasRetriedAfterIt(t *testin
 		})
 	})
 }
+
+func TestAFileThatFailedBeforeOrderMatteredLeavesLaterOnesAlone(t *testing.T) {
+	onVirtualClock(t, virtual.Config{}, func(c *client, cluster *virtual.Cluster) {
+		cluster.StallObjects("in/0", false, 10*time.Second)
+		c.put("0/1.csv", "id,note\n1,earlier\n")
+		c.put("2.csv", "id,note\n1,later\n")
+		c.run(keyed, create)
+		c.awaitFiles("0/1.csv|failed", "2.csv|loaded")
+		c.run("CREATE OR REPLACE PIPELINE p AS IMPORT INTO t FROM '$/**.csv'"+under("replace"), "RETRY PIPELINE p")
+		c.awaitFiles("0/1.csv|failed", "2.csv|loaded")
+		require.Contains(c, c.file("0/1.csv", "error"), "the later file $/2.csv")
+		require.Equal(c, []string{"later"}, c.run("SELECT note FROM t"))
+	})
+}
+
+func TestARetriedFileLeavesALaterOneAloneThatAnotherImportLoaded(t *testing.T) {
+	inEachMode(t, []string{"replace", "update"}, func(c *client, _ *virtual.Cluster, mode string) {
+		c.put("1.csv", "id,note\n1,first\n2,far too long\n")
+		c.put("2.csv", "id,note\n3,far too long\n")
+		c.put("3.csv", "id,note\n1,later\n")
+		c.run("DROP TABLE t", "CREATE TABLE t (id INT PRIMARY KEY, note VARCHAR(5))", "IMPORT INTO t FROM '$/3.csv'"+under(mode), create+under(mode))
+		c.awaitFiles("1.csv|failed", "2.csv|failed", "3.csv|loaded")
+		c.run("ALTER TABLE t MODIFY note VARCHAR(50)", "RETRY PIPELINE p")
+		c.awaitFiles("1.csv|failed", "2.csv|loaded", "3.csv|loaded")
+		require.Equal(c, []string{"1|later", "3|far too long"}, c.run("SELECT * FROM t ORDER BY id"))
+	})
+}
+
+func TestAWaitingFileLeavesALaterOneAloneThatAnotherImportLoaded(t *testing.T) {
+	onVirtualClock(t, virtual.Config{}, func(c *client, _ *virtual.Cluster) {
+		c.put("1.csv", "id,note\n1,first\n")
+		c.put("2.csv", "id,note\n1,later\n")
+		c.run(keyed, "IMPORT INTO t FROM '$/2.csv'"+under("replace"), create+under("replace"))
+		c.await("SELECT COUNT(*) FROM information_schema.pipeline_files WHERE state <> 'waiting'", "2")
+		knownbug.Open(c.T, "pipeline-overwrites-a-later-file-of-another-import", func() error {
+			if note := c.run("SELECT note FROM t")[0]; note != "later" {
+				return fmt.Errorf("the row is %s, and 2.csv is %s", note, c.file("2.csv", "state"))
+			}
+			return nil
+		})
+	})
+}

@@ -3,6 +3,7 @@
 package pipelines_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/knownbug"
 	"bulkhead/test/virtual"
 )
 
@@ -43,10 +45,7 @@ func TestAFileThatGoesBackToAnEarlierEditionHasChanged(t *testing.T) {
 
 func TestARetryWaitsForALocalFileThatIsBeingWritten(t *testing.T) {
 	onVirtualClock(t, virtual.Config{}, func(c *client, cluster *virtual.Cluster) {
-		write := func(content string) {
-			cluster.WriteFile("in/1.csv", content)
-			require.NoError(c, os.Chtimes(filepath.Join(cluster.Files, "in/1.csv"), time.Now(), time.Now()))
-		}
+		write := func(content string) { c.putLocal(cluster, "in/1.csv", content) }
 		const state = "SELECT state FROM information_schema.pipeline_files"
 		write("id,note\nbad,row\n")
 		c.run("CREATE PIPELINE p AS IMPORT INTO t FROM 'file://in/*.csv'")
@@ -105,5 +104,78 @@ func TestFilesWithNoHeaderKeepTheirColumnsWhenOneIsMoved(t *testing.T) {
 		c.await("SELECT kg, charge, twice FROM t", "2|30|60")
 		c.run("CREATE TABLE u LIKE t", "CREATE PIPELINE q AS IMPORT INTO u SET twice = 2 * charge FROM '$/*.csv' WITH header = false")
 		c.await("SELECT kg, charge, twice FROM u", "30|2|4")
+	})
+}
+
+func TestFilesWithNoHeaderMayLeaveOutWhatSetFills(t *testing.T) {
+	onVirtualClock(t, virtual.Config{}, func(c *client, _ *virtual.Cluster) {
+		c.put("1.csv", "1\n")
+		c.run("CREATE PIPELINE p AS IMPORT INTO t SET note = 'oslo' FROM '$/*.csv' WITH header = false")
+		c.awaitFiles("1.csv|loaded")
+		c.run("ALTER TABLE t ADD kg INT FIRST")
+		c.put("2.csv", "2\n")
+		c.await("SELECT * FROM t ORDER BY id", "NULL|1|oslo", "NULL|2|oslo")
+	})
+}
+
+func (c *client) rebuild() {
+	c.run("CREATE TABLE fresh LIKE t", "INSERT INTO fresh SELECT * FROM t", "RENAME TABLE t TO old, fresh TO t")
+}
+
+// putLocal writes a file that has the present time, which the store's objects lack.
+func (c *client) putLocal(cluster *virtual.Cluster, name, content string) {
+	cluster.WriteFile(name, content)
+	require.NoError(c, os.Chtimes(filepath.Join(cluster.Files, name), time.Now(), time.Now()))
+}
+
+const (
+	createLocal = "CREATE PIPELINE p AS IMPORT INTO t FROM 'file://in/*.csv'"
+	states      = "SELECT state FROM information_schema.pipeline_files ORDER BY url"
+)
+
+func TestAPipelineRepeatsNoFileOfATableThatAQueryRebuilt(t *testing.T) {
+	onVirtualClock(t, virtual.Config{}, func(c *client, cluster *virtual.Cluster) {
+		c.putLocal(cluster, "in/1.csv", tens(1))
+		c.putLocal(cluster, "history/2.csv", tens(2))
+		c.run("IMPORT INTO t FROM 'file://history/2.csv'", createLocal)
+		c.await(states, "loaded")
+		c.rebuild()
+		time.Sleep(idle)
+		c.putLocal(cluster, "in/2-again.csv", tens(2))
+		c.putLocal(cluster, "in/3-grown.csv", tens(1)+"99,more\n")
+		c.putLocal(cluster, "in/4.csv", tens(4))
+		c.await(states, "loaded", "failed", "failed", "failed")
+		c.holds(20)
+
+		c.run("IMPORT INTO t FROM 'file://in/1.csv', 'file://history/2.csv' WITH mark_loaded", "RETRY PIPELINE p")
+		c.await(states, "loaded", "failed", "failed", "loaded")
+		c.holds(30)
+	})
+}
+
+func TestAFileThatCameDuringARebuildLoads(t *testing.T) {
+	onVirtualClock(t, virtual.Config{}, func(c *client, cluster *virtual.Cluster) {
+		c.putLocal(cluster, "in/1.csv", tens(1))
+		c.run(createLocal)
+		c.await(states, "loaded")
+		c.run("PAUSE PIPELINE p")
+		c.putLocal(cluster, "in/2.csv", tens(2))
+		time.Sleep(idle)
+		c.rebuild()
+		c.run("RESUME PIPELINE p")
+		c.await("SELECT COUNT(*) FROM information_schema.pipeline_files WHERE state <> 'waiting'", "2")
+		failure := c.run("SELECT error FROM information_schema.pipeline_files WHERE state = 'failed'")
+		if len(failure) > 0 {
+			require.Contains(c, failure[0], "After it, run RETRY PIPELINE")
+			c.run("IMPORT INTO t FROM 'file://in/2.csv' WITH reload", "RETRY PIPELINE p")
+			c.await(states, "loaded", "loaded")
+		}
+		c.holds(20)
+		knownbug.Open(c.T, "pipeline-fails-new-files-after-a-rebuild", func() error {
+			if len(failure) > 0 {
+				return errors.New(failure[0])
+			}
+			return nil
+		})
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/go-sql-driver/mysql"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/test/testcluster"
@@ -176,22 +175,4 @@ func TestACorrectionCountsTheRowsOfALaterJobThatItMet(t *testing.T) {
 	require.Equal(t, "1", c.ended(id)["duplicate_rows"])
 	c.run("UPDATE t SET id = id + 100")
 	c.refused(correction, "already loaded")
-}
-
-func TestAPipelineGoesOnAfterAQueryHasRebuiltItsTable(t *testing.T) {
-	c := connect(t, shared.Get(t), keyless)
-	await := func(states ...string) {
-		require.EventuallyWithT(t, func(now *assert.CollectT) {
-			assert.Equal(now, states, c.lines("SELECT state FROM information_schema.pipeline_files WHERE url LIKE '%s%%' ORDER BY url", c.url("in")))
-		}, 2*time.Minute, 50*time.Millisecond)
-	}
-	c.writeAt(-time.Hour, "in/1.csv", numbered(0, 5))
-	c.run("CREATE PIPELINE p AS " + importOf(c.url("in/*.csv"), ""))
-	await("loaded")
-	c.run("CREATE TABLE fresh LIKE t", "INSERT INTO fresh SELECT * FROM t", "RENAME TABLE t TO old, fresh TO t")
-	c.writeAt(0, "in/2.csv", numbered(5, 10))
-	c.writeAt(0, "in/again.csv", numbered(0, 5))
-	await("loaded", "loaded", "failed")
-	c.run("DROP PIPELINE p")
-	c.requireCount(10)
 }

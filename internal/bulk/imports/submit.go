@@ -30,6 +30,8 @@ const CodeNotSent = 1017
 type Import struct {
 	Table   *schema.Table
 	Columns []string
+	// ColumnsImplied is as in plan.Spec.
+	ColumnsImplied bool
 	// The rows come from the files at URLs, or From a table.
 	URLs []string
 	From *schema.Table
@@ -126,7 +128,7 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	if err != nil {
 		return catalog.Job{}, plan.Spec{}, err
 	}
-	spec.IsLoadData = i.IsLoadData
+	spec.IsLoadData, spec.ColumnsImplied = i.IsLoadData, i.ColumnsImplied
 	spec.TimeZone, spec.LockWait, spec.KeepZeroID = i.TimeZone, i.LockWait, i.KeepZeroID
 	spec.Removes, spec.Connection, spec.Rules = i.Removes, i.Connection, job.Rules()
 	if spec.Sent = i.Sent; spec.IsLoadData {

@@ -202,8 +202,6 @@ func (j *judge) doubtUnknown(ctx context.Context, files []source.Object) error {
 		return nil
 	}
 	gap := j.State.Gap
-	// A pipeline has its own record of contents, which a swap leaves alone. That knows an old file with a new time.
-	gap.Declared = gap.Declared || j.Once && gap.QueriesSince != 0
 	if i := slices.IndexFunc(files, func(o source.Object) bool { return gap.hides(o.Modified) }); i >= 0 && gap.QueriesSince == 0 {
 		j.verdict.Unknown = predatesLedger(j.Into, files[i].URL, gap)
 		return nil

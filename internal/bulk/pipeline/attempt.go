@@ -140,7 +140,7 @@ func (a attempt) try(ctx context.Context) outcome {
 	if err := a.watch.Vet(ctx, a.Object); err != nil {
 		return a.judge(ctx, err)
 	}
-	if a.ordered && a.Retried && a.Ticket.Number == 0 {
+	if a.ordered && a.Retried {
 		if err := a.checkPassers(ctx); err != nil {
 			judged := a.judge(ctx, err)
 			judged.isPassed = true
@@ -225,7 +225,9 @@ func (a attempt) judge(ctx context.Context, cause error) outcome {
 		return outcome{setback: fault.New(fault.SchemaChanged, "its table has changed: %w", cause)}
 	}
 	isRepeat := strings.Contains(cause.Error(), " reload") || strings.Contains(cause.Error(), " replace_where")
-	if isRepeat {
+	if isRepeat && strings.Contains(cause.Error(), " may already hold ") { // no RETRY ends a loaded.Gap
+		cause = fault.New(fault.From(cause).Kind, "%w. Those options are for an IMPORT of your own. After it, run RETRY PIPELINE", cause)
+	} else if isRepeat {
 		cause = fault.New(fault.From(cause).Kind, "%w. Those options are for an IMPORT of your own. "+
 			"RETRY PIPELINE with FILE loads a file again once none of its rows is left", cause)
 	}

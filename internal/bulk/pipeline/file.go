@@ -125,6 +125,9 @@ func (f *File) load(l Load, now time.Time) {
 // recognize is for an edition that the table has had.
 func (f *File) recognize(o source.Object, known loaded.Known, now time.Time) {
 	l := f.Load
+	if !f.wasLoaded() {
+		l.Place, l.At = f.Place, 0
+	}
 	l.Edition, l.Size, l.Known, l.Lost = edition(o), o.Size, known, false
 	f.hold(l, now)
 }

@@ -14,6 +14,7 @@ import (
 // A failed file is the only one that later files pass. RETRY gives it back its Place, so it must not undo what those did.
 // Under 'replace' it goes with a ticket from when it failed, and so leaves the rows of all later imports alone.
 // Where the rows cannot show which are later, it goes only if no file that has passed it has any of its keys.
+// They never can for a file that another import has loaded, since that took no turn.
 
 // Ticket is a failed file's place among its table's imports. See order.NumberAt.
 type Ticket struct {
@@ -24,9 +25,9 @@ type Ticket struct {
 	Era   int64
 }
 
-// ticketNow is for a file that has just failed. No later one with any of its keys has been sent yet.
+// ticketNow is for a file that has just failed. Only under 'replace' has no later one with any of its keys been sent yet.
 func (a attempt) ticketNow(ctx context.Context) Ticket {
-	if a.Retried || a.onDuplicate == plan.Update {
+	if a.Retried || a.onDuplicate != plan.Replace {
 		return a.Ticket
 	}
 	now, _, err := a.imports.Catalog.Now(ctx)
@@ -91,12 +92,15 @@ func (a attempt) checkPassers(ctx context.Context) error {
 }
 
 // passers returns the loaded files that have later Places, or one more than mostPassers.
+// It leaves out those that the Ticket allows for. Those are the pipeline's own loads, which alone are listed with a time.
 func (a attempt) passers(ctx context.Context) (files []File, _ error) {
 	err := a.history.view(ctx, func(s *sheet) error {
 		var urls []string
 		after := append(loadedName(a.Place, a.Object.URL), 0)
-		err := scan(ctx, s, after, []byte{kindLoaded + 1}, func(name []byte, _ int64) bool {
-			urls = append(urls, string(name[1+placeLen:]))
+		err := scan(ctx, s, after, []byte{kindLoaded + 1}, func(name []byte, loadedAt int64) bool {
+			if a.Ticket.Number == 0 || loadedAt == 0 {
+				urls = append(urls, string(name[1+placeLen:]))
+			}
 			return len(urls) <= mostPassers
 		})
 		if err == nil {
@@ -109,9 +113,9 @@ func (a attempt) passers(ctx context.Context) (files []File, _ error) {
 
 func loadedName(p Place, url string) []byte { return append(p.appendTo([]byte{kindLoaded}), url...) }
 
-// loadedAs is the name by which a file whose rows the pipeline has brought can be found in its order.
+// loadedAs is the name by which a loaded file can be found in its order.
 func (f File) loadedAs() []byte {
-	if f.Load.Number == 0 || !f.wasLoaded() {
+	if !f.wasLoaded() {
 		return nil
 	}
 	return loadedName(f.Load.Place, f.Object.URL)

@@ -87,7 +87,7 @@ func NewRecipe(spec Spec, t *schema.Table, now time.Time) (Recipe, error) {
 	if err != nil {
 		return r, err
 	}
-	r.Transform, r.Listed = spec.Transform, spec.Transform != nil && len(spec.Columns) > 0
+	r.Transform, r.Listed = spec.Transform, spec.Transform != nil && len(spec.Columns) > 0 && !spec.ColumnsImplied
 	r.Columns, err = mapColumns(t, spec.Columns)
 	if spec.predatesColumnsOf(t) {
 		r.Columns, r.Options.Dialect.ColumnsAdded = r.Columns[:len(spec.Order)], true

@@ -58,6 +58,8 @@ type Spec struct {
 	URLs []string `cbor:",omitempty"`
 	// Sent has the files of those URLs if the client has sent them, or a batch has listed them before it became a job.
 	Sent []source.Object `cbor:",omitempty"`
+	// ColumnsImplied is set if Columns only stand in for the table's own order, so that a file may leave out those that SET fills.
+	ColumnsImplied bool `cbor:",omitempty" since:"8"`
 	// Original sums the file of a LOAD DATA as its client has it. Originals and OriginalHead did so under 0.7.0.
 	Original     *content.Sum    `cbor:",omitempty" since:"7"`
 	Originals    []source.Object `cbor:",omitempty" since:"6"`

@@ -121,6 +121,7 @@ func (a *Admin) defineRunning(ctx context.Context, run *standing.Run) (defined p
 		defined, err = a.definePipeline(call, requests)
 		return err
 	})
+	defined.Import.ColumnsImplied = spec.Columns != nil
 	return defined, err
 }
 

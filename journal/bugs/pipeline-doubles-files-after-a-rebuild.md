@@ -1,0 +1,13 @@
+# A pipeline doubled files after a query had rebuilt its table
+
+**Found by** two testers (models), who tried to break the fixes.
+
+**Showed.** After INSERT … SELECT and RENAME, a pipeline loaded a file that an IMPORT had loaded, a grown copy of one of its own, and one from before its CREATE.
+
+**Cause.** A shortcut took the table's files for declared whenever a pipeline asked. But a pipeline's record has only whole contents, and only of its own files.
+
+**Fix.** The shortcut is deleted, so a pipeline meets the same doubt as any import. Its error no longer advises RETRY with FILE there.
+
+**Cost.** If no key would notice repeated rows, new files fail after such a rebuild until the old ones are marked. Those from before the RENAME need an import with `reload`. To spare them, the ledger of the old table would have to be asked.
+
+**Tests.** `TestAPipelineRepeatsNoFileOfATableThatAQueryRebuilt`. `TestAFileThatCameDuringARebuildLoads` shows the cost, as an open bug.
