@@ -1,7 +1,6 @@
 package model
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
@@ -41,22 +40,10 @@ func (s *step) mayWaitWithoutPlace() bool {
 	return testhook.On("few-turns") && len(s.place.imports) > 0 && !overwrites
 }
 
-// mayWaitWithPlace reports whether the step is a correction that may have its place while it waits in such a line, and no record.
+// mayWaitWithPlace reports whether the step imports files into one table, and may have its place but no record while it waits in such a line.
 func (s *step) mayWaitWithPlace() bool {
-	corrects := s.place.onDuplicate == "replace" || s.place.onDuplicate == "skip"
-	return testhook.On("few-turns") && strings.HasPrefix(s.text, "IMPORT ") && corrects && s.place.removes == ""
-}
-
-// wasOvertakenInLine reports whether the step was refused as such a correction, which a statement has passed that should follow it.
-func (s *step) wasOvertakenInLine() bool {
-	return s.outcome == refused && s.mayWaitWithPlace() && strings.Contains(s.err.Error(), "rows of the table has gone ahead")
-}
-
-var followsCorrections = regexp.MustCompile(`^(DELETE|UPDATE|UNDO) |replace_where|on_duplicate = 'update'`)
-
-// mayBeOvertakenBy reports whether other justifies that.
-func (s *step) mayBeOvertakenBy(other *step) bool {
-	return followsCorrections.MatchString(other.text) && slices.Contains(other.tables, s.tables[0]) && !other.precedes(s) && other.sent <= s.ended
+	skipsLine := s.place.onDuplicate == "update" || s.place.removes != ""
+	return testhook.On("few-turns") && strings.HasPrefix(s.text, "IMPORT ") && len(s.tables) == 1 && !skipsLine
 }
 
 // skips reports whether the step is an import that leaves out the rows whose keys are stored.

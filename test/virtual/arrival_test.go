@@ -56,28 +56,18 @@ func TestACorrectionInABusyNodesLineSparesALaterBatch(t *testing.T) {
 	}
 }
 
-func TestACorrectionInABusyNodesLineIsRefusedOnceAFollowerHasPassed(t *testing.T) {
-	for name, follower := range map[string]func(*ticking) (rows string){
-		"has gone ahead": func(k *ticking) string {
-			k.succeeds(k.send(1, k.batch("1,late,5", "on_duplicate = 'update'")))
-			return "1,late,5"
-		},
-		"a later TRUNCATE": func(k *ticking) string {
-			execute(k.T, k.db, "TRUNCATE t")
-			return ""
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
+func TestAnImportInABusyNodesLineIsRefusedOnceATruncateHasPassed(t *testing.T) {
+	for _, options := range []string{"detached", replacing + ", detached"} {
+		t.Run(options, func(t *testing.T) {
 			withFewTurns(t, func(k *ticking) {
-				k.load("1,a,5", "")
 				execute(k.T, k.db, "CREATE TABLE other LIKE t")
 				k.WriteFile("slow/rows.csv", "id\n1\n")
 				k.StallObjects("slow", false, time.Second)
 				k.send(0, "IMPORT INTO other FROM 's3://files/slow/rows.csv'")
-				waiting := k.send(0, k.batch("1,early,5", replacing+", detached"))
-				want := follower(k)
-				k.fails(waiting, name)
-				require.Equal(k, want, k.rows())
+				waiting := k.send(0, k.batch("1,early,5", options))
+				execute(k.T, k.db, "TRUNCATE t")
+				k.fails(waiting, "a later TRUNCATE")
+				require.Empty(k, k.rows())
 			})
 		})
 	}
