@@ -8,6 +8,6 @@
 
 **Fix.** A passing refusal counts only while the store serves the object's first byte, and a server error only after about three seconds. Otherwise the question is retried as any read is. An object that stays unchecked gives the job a warning.
 
-**Cost.** A store that always answers such questions with 500 costs three seconds for each.
+**Cost.** A store that always answers such questions with 500 costs three seconds a minute on each node. At first it cost that for each object: a tester (a model) saw 60 small files take 52 s, against 1.5 s on 0.8.0. So a node remembers for a minute, or until an answer, that a bucket has outlasted all tries of a question, and gives it three meanwhile.
 
-**Test.** `TestAFailingStoreSwitchesNoCheckOff`, `TestAnObjectThatCannotBeCheckedLoadsWithAWarning`.
+**Test.** `TestAFailingStoreSwitchesNoCheckOff`, `TestOnlyTheFirstObjectWaitsOutAQuestionThatAlwaysFails`, `TestAnObjectThatCannotBeCheckedLoadsWithAWarning`.

@@ -299,7 +299,7 @@ func (d *download) storedChecksum(ctx context.Context) (stored checksum, answere
 	_, key := splitURL(d.object.URL)
 	header := ifMatch(d.object)
 	askForChecksum(header)
-	err = d.askOptional(ctx, func(client *s3.Client, options func(*s3.Options)) error {
+	err = d.askOptional(ctx, "checksum", func(client *s3.Client, options func(*s3.Options)) error {
 		reply, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &d.bucket, Key: &key}, options, withHeader(header))
 		if err == nil {
 			stored, answered = d.checksumIn(rawReply(reply.ResultMetadata).Header), true //nolint:bodyclose // the SDK has closed it

@@ -41,6 +41,7 @@ type taggedStore struct {
 	// failures is how many requests fail in a row, from the next HEAD on.
 	failures  atomic.Int64
 	isFailing atomic.Bool
+	refusals  atomic.Int64
 }
 
 const always = 1000
@@ -76,6 +77,7 @@ func startTagged(t *testing.T, header map[string]string, partEnds ...int) *tagge
 			refuseWith(w, http.StatusInternalServerError, "InternalError")
 			return
 		} else if status := store.refusal.Load(); r.Method == http.MethodHead && status != 0 {
+			store.refusals.Add(1)
 			w.WriteHeader(int(status))
 			return
 		} else if store.refusesMode.Load() && r.Header.Get("X-Amz-Checksum-Mode") != "" {
@@ -230,6 +232,20 @@ func TestAFailingStoreSwitchesNoCheckOff(t *testing.T) {
 	store.damages.Store(always)
 	_, err := read(t, store.Sources, store.object, source.Span{End: store.object.Size})
 	require.ErrorContains(t, err, "MD5 checksum")
+}
+
+func TestOnlyTheFirstObjectWaitsOutAQuestionThatAlwaysFails(t *testing.T) {
+	store := startTagged(t, nil, 1_000_000)
+	refusalsAt := func(status int64) int64 {
+		store.refusal.Store(status)
+		_, err := read(t, store.Sources, store.object, source.Span{End: store.object.Size})
+		require.NoError(t, err)
+		return store.refusals.Swap(0)
+	}
+	require.EqualValues(t, 8, refusalsAt(http.StatusInternalServerError))
+	require.EqualValues(t, 3, refusalsAt(http.StatusInternalServerError))
+	require.Zero(t, refusalsAt(0))
+	require.EqualValues(t, 8, refusalsAt(http.StatusInternalServerError), "a store that has answered is waited for again")
 }
 
 func TestARefusedQuestionFailsNoDownload(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -93,20 +94,33 @@ func (d *download) askPart(ctx context.Context, number int32) (size, count int64
 		}
 		return err
 	}
-	err = d.askOptional(ctx, ask)
+	err = d.askOptional(ctx, "part", ask)
 	return size, count, err
+}
+
+// question is a kind of request to a bucket.
+type question struct{ bucket, about string }
+
+// isLacking reports whether a question has just outlasted all its tries, so that each object need not wait as long again.
+func (s *objectStore) isLacking(q question) bool {
+	at, _ := s.lacks.Load(q)
+	givenUp, found := at.(time.Time)
+	return found && time.Since(givenUp) < time.Minute
 }
 
 // askOptional sends a request that the download can do without. Stores refuse what they lack with any status, also with
 // those that otherwise pass. So such a refusal counts only while the store serves the object, and only after some tries.
 // Otherwise the store is failing, and the request is tried again as any read is.
-func (d *download) askOptional(ctx context.Context, ask func(*s3.Client, func(*s3.Options)) error) error {
+func (d *download) askOptional(ctx context.Context, about string, ask func(*s3.Client, func(*s3.Options)) error) error {
 	const tries, triesOfServerError = 3, 8 // the pauses of the latter take about three seconds
-	refusals := 0
+	refusals, q := 0, question{d.bucket, about}
 	return retry(ctx, d.object.URL, func() error {
 		err := d.store.reads.do(ctx, d.object.URL, func() error { return d.call(ctx, ask) })
 		refused := refusalIn(err)
-		if errors.Is(err, errNotPublic) { // the downloads will show whether it is so
+		if err == nil {
+			d.store.lacks.Delete(q)
+			return nil
+		} else if errors.Is(err, errNotPublic) { // the downloads will show whether it is so
 			return nil
 		} else if refused.status == 0 || refused.slowDown() {
 			return err
@@ -116,9 +130,14 @@ func (d *download) askOptional(ctx context.Context, ask func(*s3.Client, func(*s
 			refusals = 0
 			return err
 		}
-		if refusals++; refusals < tries || refused.status >= http.StatusInternalServerError && refusals < triesOfServerError {
+		if refusals++; refusals < tries {
+			return err
+		} else if refused.status < http.StatusInternalServerError || d.store.isLacking(q) {
+			return nil
+		} else if refusals < triesOfServerError {
 			return err
 		}
+		d.store.lacks.Store(q, time.Now())
 		return nil
 	})
 }
@@ -182,7 +201,7 @@ func (d *download) listPartSizes(ctx context.Context, count int64) (sizes []int6
 	query := &s3.GetObjectAttributesInput{Bucket: &d.bucket, Key: &key, ObjectAttributes: []types.ObjectAttributes{types.ObjectAttributesObjectParts}}
 	for int64(len(sizes)) < count {
 		var listed types.GetObjectAttributesParts
-		err := d.askOptional(ctx, func(client *s3.Client, options func(*s3.Options)) error {
+		err := d.askOptional(ctx, "attributes", func(client *s3.Client, options func(*s3.Options)) error {
 			reply, err := client.GetObjectAttributes(ctx, query, options)
 			if err == nil && reply.ObjectParts != nil {
 				listed = *reply.ObjectParts

@@ -51,6 +51,8 @@ type objectStore struct {
 	hasOpaqueETags func(bucket string) bool
 	// prefersCRC has the buckets that have taken a CRC of an upload, and refused its Content-MD5.
 	prefersCRC sync.Map
+	// lacks has the time at which each question was last given up after server errors, unless it has been answered since.
+	lacks sync.Map
 	// acceptGzip says how the last object was read. See download.request.
 	acceptGzip atomic.Bool
 	reads      throttle
