@@ -39,7 +39,7 @@ func (s spelling) cluesOf(p parser) *clues {
 
 // Sightings returns the conventions that Batch has met.
 func (c *Converter) Sightings() []format.Sighting {
-	return slices.Concat(c.sightings, c.withFirstBytes())
+	return slices.Concat(c.sightings, c.withFirstBytes(), c.misread)
 }
 
 // sightScanned looks at the plain numbers that a scanner took, until they can show nothing new.

@@ -75,6 +75,7 @@ type Converter struct {
 	// batch is the one being converted.
 	batch     *format.Batch
 	sightings []format.Sighting
+	misread   []format.Sighting
 	// firstBytes has those of the pieces that have ended, and doubtsFile is set if a whole file is among them.
 	firstBytes []format.Sighting
 	doubtsFile bool

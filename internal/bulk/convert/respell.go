@@ -32,6 +32,9 @@ type respelt struct {
 	field int
 	// isYear is set if the number is a YEAR's, whose two digits follow two_digit_years.
 	isYear bool
+	// sources and isSighted are for sightMisread.
+	sources   []*column
+	isSighted bool
 }
 
 // respell leaves a result as it is unless its origin may have a file's own spelling.
@@ -55,7 +58,7 @@ func (t *transformer) respell(result, origin sql.Expression, as sqlexpr.Reading,
 	if sqlexpr.ReadingFor(origin.Type(t.session)) != sqlexpr.AsText { // SQL has printed it
 		return result
 	}
-	r := &respelt{Expression: result, t: t, as: as, field: NoField, isYear: isYear}
+	r := &respelt{Expression: result, t: t, as: as, field: NoField, isYear: isYear, sources: t.sourcesOf(origin)}
 	if read, ok := origin.(*expression.GetField); ok {
 		r.field = t.fieldAt(read.Index())
 	}
@@ -96,6 +99,7 @@ func (r *respelt) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	} else if spelt == text {
 		return value, nil
 	}
+	r.sightMisread(text, spelt)
 	return spelt, nil
 }
 

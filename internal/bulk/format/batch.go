@@ -138,6 +138,8 @@ type grid struct {
 	delimiter byte
 	// factors are for sampleOwnEnds, if the text is delimited.
 	factors []uint64
+	// paddings are those that its cells have.
+	paddings []leftPadding
 }
 
 // start begins an empty batch of records in w.
@@ -146,7 +148,7 @@ func (g *grid) start(w *window, slots []int, delimiter byte) {
 	columns.Resize(&g.cells, len(slots))
 	clear(columns.Resize(&g.traited, len(slots)))
 	clear(columns.Resize(&g.traits, len(slots)))
-	g.lines, g.size = g.lines[:0], 0
+	g.lines, g.size, g.paddings = g.lines[:0], 0, g.paddings[:0]
 }
 
 // cellOf copies text only if it is not in the window, or if the grid's text has outgrown that and no longer shows what is written there.
@@ -250,6 +252,7 @@ func (r *Reader) send(lines []int64) error {
 	}
 	r.batch.Piece, r.batch.Lines = r.piece, lines
 	r.sample()
+	r.dropPadding()
 	if err := r.sink.Rows(&r.batch); err != nil {
 		return sinkError{err}
 	}

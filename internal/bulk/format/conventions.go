@@ -38,6 +38,10 @@ const (
 	FileTop
 	// NotChecked is an object whose store has not allowed the check of its checksum.
 	NotChecked
+
+	// PaddingDropped is a field whose spaces releases up to 0.8 kept, and OnceMisread one to which their expressions gave another value.
+	PaddingDropped
+	OnceMisread
 )
 
 // IsDateOrder reports whether c is DayFirst, MonthFirst or YearFirst.

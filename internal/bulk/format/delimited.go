@@ -95,7 +95,7 @@ func (r *Reader) sendRecords(l *layout, cutter *cutter, end int64) (outcome, err
 		var err error
 		if s.nextCells(g, cutter) && (r.screen.passes(s) || r.isUsual(l)) && (!hasUnnamed || r.unnamedAreEmpty(l)) {
 			r.noteHeldRows(l, line)
-			err = r.addRow(line, s.end-s.start)
+			err = r.addRecord(line)
 		} else {
 			s.rewind(start)
 			g.text = g.text[:copied]
@@ -229,7 +229,7 @@ func (r *Reader) sendUnusual(l *layout, line int64) error {
 	for i := range s.fields {
 		r.grid.set(i, &s.fields[i])
 	}
-	return r.addRow(line, s.end-s.start)
+	return r.addRecord(line)
 }
 
 func (r *Reader) wrongWidth(got int, l *layout) string {

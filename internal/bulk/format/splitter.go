@@ -44,6 +44,8 @@ type splitter struct {
 	unescaped []byte
 	// marked has the last record's doubted markers.
 	marked []markedField
+	// paddings are the last record's.
+	paddings []leftPadding
 
 	// found has the marks of the stretch at data[base], of which so many have been visited.
 	base, visited int
@@ -54,7 +56,7 @@ type splitter struct {
 
 func (s *splitter) reset(syntax syntax, data []byte, final bool) {
 	s.syntax, s.data, s.final = syntax, data, final
-	s.start, s.end, s.strayQuotes, s.unpadded = 0, 0, 0, 0
+	s.start, s.end, s.strayQuotes, s.unpadded, s.paddings = 0, 0, 0, 0, s.paddings[:0]
 	s.skipTo(0)
 }
 
@@ -121,6 +123,9 @@ func (s *splitter) next() outcome {
 
 // field reads the field at from. It returns the position of the delimiter or line break after it, or len(data).
 func (s *splitter) field(column, from int) (text []byte, null bool, stop int, result outcome) {
+	if column == 0 {
+		s.paddings = s.paddings[:0]
+	}
 	if from < len(s.data) && s.data[from] == s.quote && s.quote != 0 {
 		return s.quotedField(from)
 	}
@@ -187,6 +192,9 @@ func (s *splitter) unquotedField(column, from int) (field []byte, null bool, sto
 	if s.trims {
 		if text.copyStart < 0 && s.padsLeft(column, raw) {
 			text.from = end - len(bytes.TrimLeft(raw, " "))
+			if column <= MaxFields {
+				s.paddings = append(s.paddings, leftPadding{column: column, spaces: text.from - from})
+			}
 		}
 		end = text.from + len(bytes.TrimRight(s.data[text.from:end], " "))
 		raw = bytes.Trim(raw, " ") // a NULL stands to the right among numbers

@@ -202,7 +202,7 @@ func (g *reloadGuard) describe(ctx context.Context, contents iter.Seq[plan.FileC
 		}
 	}
 	if !p.Options.MarkLoaded { // nothing is known of how those files were read
-		if in.Reading, in.FormerReading, err = p.Readings(anyTyped); err != nil {
+		if in.Reading, in.FormerReading, err = p.Readings(anyTyped, totals.Reread); err != nil {
 			return none, err
 		}
 		shapes, err := p.Shapes()

@@ -119,6 +119,15 @@ func (c *conventions) unchecked() string {
 	return "the store has withheld the checksum or the parts' sizes of " + which + ", so damage would go unnoticed"
 }
 
+func (c *conventions) reread() (fields []format.Usage) {
+	for _, s := range c.all {
+		if s.Convention == format.PaddingDropped || s.Convention == format.OnceMisread {
+			fields = append(fields, s.Usage)
+		}
+	}
+	return fields
+}
+
 // beside returns the sighting of another convention in the scope of s, or nil.
 func (c *conventions) beside(s *sighting, convention format.Convention) *sighting {
 	key := s.scope

@@ -11,18 +11,20 @@ import (
 
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/convert"
+	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/data/schema"
 )
 
 // Readings stand for all that decides which primary keys the rows of a given input get: the first as tables store it now,
 // and the other as releases up to 0.8 did, which took in more. They are 0 if the input does not decide the keys.
-// A typed input has instants, which a text column spells in the session's zone.
-func (r *Recipe) Readings(typed bool) (current, former uint64, _ error) {
+// A typed input has instants, which a text column spells in the session's zone. The former is also 0 if those releases
+// made other keys of these files: reread is as in Totals.
+func (r *Recipe) Readings(typed bool, reread []format.Usage) (current, former uint64, _ error) {
 	if !r.GivesKeys(false) {
 		return 0, 0, nil
 	}
 	columns := r.Table.Indexes[0].Columns
-	rules, definitions := FollowedRules(r.Rules), r.definitionsBehind(namesOf(r.Table, columns)...)
+	rules, definitions := r.rulesOfKeys(), r.definitionsBehind(namesOf(r.Table, columns)...)
 	dialect := r.Options.Dialect
 	dialect.IgnoreUnknownColumns = false
 	settings := map[string]any{"rules": rules, "dialect": dialect, "zero id": r.KeepZeroID}
@@ -62,7 +64,14 @@ func (r *Recipe) Readings(typed bool) (current, former uint64, _ error) {
 		}
 		settings["zone"], settings["connection"] = r.sessionBehind(reads, assignments)
 	}
+	mayDiffer, differs := r.keysDiffer(reread)
+	if mayDiffer {
+		settings["rules"] = max(rules, Rules.At(8))
+	}
 	current, err := hashOfSettings(settings)
+	if differs {
+		return current, 0, err
+	}
 	former, formerErr := hashOfSettings(formerly)
 	return current, former, cmp.Or(err, formerErr)
 }

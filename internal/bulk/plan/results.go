@@ -238,6 +238,8 @@ type Totals struct {
 	Unskippable  []Place
 	// Unchecked is the warning of objects whose store has not allowed their check, or empty.
 	Unchecked string
+	// Reread has the fields that releases up to 0.8 read otherwise.
+	Reread []format.Usage
 }
 
 // Place is a spot in the input, and what is wrong there.
@@ -317,7 +319,7 @@ func (l *Results) Totals() Totals {
 		}
 		lines += r.Extent.Lines
 	}
-	t.Unchecked = seen.unchecked()
+	t.Unchecked, t.Reread = seen.unchecked(), seen.reread()
 	if t.Tasks == len(l.tasks) { // the last task may still remove a doubt
 		t.Failures = append(t.Failures, seen.conflicts()...)
 	}
