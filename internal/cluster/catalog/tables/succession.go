@@ -23,6 +23,8 @@ func vacancyKey(name order.Name) string { return vacancyPrefix + nameKey(name) }
 type vacancy struct {
 	Identity   int64
 	LastChange mvcc.Timestamp
+	// MayBeStaging is set if that table has taken another's place. One that is created under the name then starts afresh.
+	MayBeStaging bool `cbor:",omitempty"`
 }
 
 func vacancyOf(t *schema.Table, name order.Name) vacancy {
@@ -34,7 +36,7 @@ func vacancyOf(t *schema.Table, name order.Name) vacancy {
 	if !hasLoaded && t.Lineage.Succession.Name != fullName(name) {
 		return vacancy{}
 	}
-	return vacancy{t.Identity(), t.Lineage.LastChange}
+	return vacancy{Identity: t.Identity(), LastChange: t.Lineage.LastChange}
 }
 
 func keepsSuccessions(tx *kv.Tx) bool {
@@ -49,6 +51,14 @@ func takeVacancy(tx *kv.Tx, name order.Name) (v vacancy) {
 		tx.Delete(vacancyKey(name))
 	}
 	return v
+}
+
+// lineageOfNew is that of a table which is created.
+func lineageOfNew(tx *kv.Tx, t *schema.Table) schema.Lineage {
+	if v := takeVacancy(tx, order.NameOf(t)); !v.MayBeStaging {
+		return v.succeed(t, order.NameOf(t))
+	}
+	return t.Lineage
 }
 
 // succeed returns the lineage of a table that fills a vacancy.
@@ -86,16 +96,21 @@ func (s *successions) move(tx *kv.Tx, t *schema.Table, move Move) schema.Lineage
 	if !keepsSuccessions(tx) {
 		return t.Lineage
 	}
+	freedAt := tx.WrittenAt(vacancyKey(move.To))
 	taken := takeVacancy(tx, move.To)
 	isSwap := slices.ContainsFunc(s.vacated, func(name order.Name) bool { return name.Overlaps(move.To) })
-	if record, _, err := LastDropped(tx, move.To); taken == (vacancy{}) && !isSwap && err == nil {
+	if record, droppedAt, err := LastDropped(tx, move.To); taken == (vacancy{}) && !isSwap && err == nil {
+		freedAt = max(freedAt, droppedAt)
 		for _, dropped := range Dropped(tx, []schema.TableID{record.ID}) {
 			taken = vacancyOf(dropped, move.To)
 		}
 	}
 	// A table that takes another's place leaves only a staging name, which the next night may well use for other files.
-	if left := vacancyOf(t, move.From); left != (vacancy{}) && !isSwap && taken == (vacancy{}) {
-		tx.Put(vacancyKey(move.From), left)
+	// If that other had no files under its name, it shows only in the name having been freed since this one's last load.
+	// An archive's name may be freed so too, but not by a table that has been rebuilt under its own before.
+	if left := vacancyOf(t, move.From); !isSwap && taken == (vacancy{}) {
+		left.MayBeStaging = left != (vacancy{}) && freedAt > t.LastLoad.Revision() && t.Lineage.Succession.Name != fullName(move.From)
+		tx.Put(vacancyKey(move.From), left) // even a zero one says when the name was freed
 	}
 	s.vacated = append(s.vacated, move.From)
 	return taken.succeed(t, move.To)

@@ -42,7 +42,7 @@ func CreateDatabase(tx *kv.Tx, db Database) error {
 func Create(tx *kv.Tx, t *schema.Table) (schema.TableID, error) {
 	t, err := New(tx, t)
 	if err == nil {
-		t.OldRows, t.Lineage = 0, takeVacancy(tx, order.NameOf(t)).succeed(t, order.NameOf(t))
+		t.OldRows, t.Lineage = 0, lineageOfNew(tx, t)
 		err = TakeName(tx, t)
 	}
 	if err != nil {
