@@ -232,7 +232,7 @@ type rowsNode struct {
 	schema sql.Schema
 	// shown, if set, is a child for the engine to look at. It is never run.
 	shown sql.Node
-	// tables, for the query of an INSERT, are those that it reads.
+	// tables, for the query of an INSERT, are those whose rows it may hand on.
 	tables []*backend.Table
 }
 
