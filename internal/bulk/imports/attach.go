@@ -125,7 +125,8 @@ func (s *Service) checkInputIn(ctx context.Context, ledger loaded.Ledger, statem
 		return err
 	}
 	labelled := loaded.Labelled{Job: earlier, State: state, Sent: time.Unix(0, 0)}
-	if couldBeAllOf(earlier.Progress, files.listed) { // a file that was moved here later may have an old time too
+	older := slices.DeleteFunc(slices.Clone(files.listed), func(o source.Object) bool { return o.Modified > earlier.Created.UnixNano() })
+	if couldBeAllOf(earlier.Progress, files.listed) || couldBeAllOf(earlier.Progress, older) { // a file that was moved here later may have an old time too
 		labelled.Sent = earlier.Created
 	}
 	if labelled.Filters, err = files.filters(); err != nil {

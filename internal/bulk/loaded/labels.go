@@ -97,7 +97,8 @@ type Labelled struct {
 	// State and Filters are as in an Attempt.
 	State   State
 	Filters []uint64
-	// Sent, beside a Gap, is a time by which any file that the statement lists is one that the job has read.
+	// Sent is a time by which any file that the statement lists seems to be one that the job has listed. That counts
+	// beside a Gap, or if the table has had the file.
 	Sent time.Time
 }
 
@@ -126,10 +127,16 @@ func (l Ledger) NeverLoaded(ctx context.Context, in Labelled, files []source.Obj
 	if err != nil || len(marks[len(files)]) > 0 {
 		return nil, err
 	}
+	// A restored job has another id than its marks, and the Filter of one WHERE changes with the clock or a column's type.
+	mayPrecede := func(m mark) bool {
+		since := m.Holding.Since
+		return !m.Holding.Undone && !m.Holding.Partial && (since.Space != l.Catalog.Origins() || since.Job < in.Job.ID)
+	}
 	anyCrowded := false
 	for i, file := range files {
-		isInGap := file.Modified != 0 && file.Modified <= min(in.State.UnknownUntil, in.Sent.UnixNano())
-		if !isInGap && !slices.ContainsFunc(marks[i], in.vouches) {
+		wasListed := file.Modified != 0 && file.Modified <= in.Sent.UnixNano()
+		wasTaken := wasListed && (file.Modified <= in.State.UnknownUntil || slices.ContainsFunc(marks[i], mayPrecede))
+		if !wasTaken && !slices.ContainsFunc(marks[i], in.vouches) {
 			never, anyCrowded = append(never, file), anyCrowded || len(marks[i]) >= maxMarks
 		}
 	}
