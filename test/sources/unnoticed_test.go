@@ -11,6 +11,14 @@ import (
 
 // Each scenario returns an import that stores rows which t still holds, or has deleted on purpose.
 func TestRepeatsThatTheGuardStillMisses(t *testing.T) {
+	const away, like, fill = "RENAME TABLE t TO old", "CREATE TABLE t LIKE old", "INSERT INTO t SELECT * FROM old"
+	rebuiltBy := func(statements ...string) func(c *client) string {
+		return func(c *client) string {
+			night := importOf(c.write("a.csv", numbered(0, 2)), "skip_loaded")
+			c.run(append([]string{keyless, night}, statements...)...)
+			return night
+		}
+	}
 	for bug, scenario := range map[string]func(c *client) string{
 		"renumbered-night-in-another-order-loads-twice": func(c *client) string {
 			rows := linesOf(0, 1000, "%d,parcel")
@@ -42,6 +50,20 @@ func TestRepeatsThatTheGuardStillMisses(t *testing.T) {
 			c.run(keyless, night, "CREATE TABLE spare LIKE t", "INSERT INTO spare SELECT * FROM t", "TRUNCATE t", "INSERT INTO t SELECT * FROM spare")
 			return night
 		},
+		"table-rebuilt-by-create-as-select-loads-its-files-twice":  rebuiltBy(away, "CREATE TABLE t AS SELECT * FROM old"),
+		"table-truncated-during-its-rebuild-loads-its-files-twice": rebuiltBy(away, like, "TRUNCATE t", fill),
+		"table-dropped-during-its-rebuild-loads-its-files-twice":   rebuiltBy(away, like, "DROP TABLE t", like, fill),
+		"table-rebuilt-after-a-rename-loads-its-files-twice": func(c *client) string {
+			night := "IMPORT INTO %s FROM '" + c.write("a.csv", numbered(0, 2)) + "' WITH skip_loaded"
+			c.run("CREATE TABLE draft (id INT, note TEXT)", fmt.Sprintf(night, "draft"), "RENAME TABLE draft TO t", away, like, fill)
+			return fmt.Sprintf(night, "t")
+		},
+		"table-filled-after-its-first-import-loads-its-files-twice": func(c *client) string {
+			night := rebuiltBy(away, like)(c)
+			c.run(importOf(c.write("b.csv", numbered(2, 4)), ""), fill)
+			return night
+		},
+		"table-renamed-to-a-name-just-dropped-loads-its-files-twice": rebuiltBy("CREATE TABLE old LIKE t", "DROP TABLE old", away, like, fill),
 		"night-renumbered-through-another-table-loads-twice": func(c *client) string {
 			night := importOf(c.write("a.csv", numbered(0, 2)), "")
 			c.run(notes, night, "CREATE TABLE spare LIKE t", "INSERT INTO spare SELECT * FROM t", "DELETE FROM t", "INSERT INTO t SELECT id + 100, note FROM spare")

@@ -22,6 +22,8 @@ type File struct {
 	Repeat uint32
 	// RowSum adds up all the hashes that Sample was given, each spread over 64 bits.
 	RowSum uint64
+	// SkipsColumns is set for a Parquet file of which some were not read, so that RowSum does not stand for all that it holds.
+	SkipsColumns bool
 	// Found has those of some sought hashes that its rows have. Only a file that is inspected whole has any.
 	Found []uint32
 	// FromFolders has a bit for each of the target's columns that some row took from a folder's name: see FolderBit.
@@ -46,7 +48,7 @@ func (f *File) Append(next File) {
 	f.Rows += next.Rows
 	f.Repeat = max(f.Repeat, next.Repeat, ^f.Sample.Append(next.Sample))
 	f.OwnEnds.Append(next.OwnEnds)
-	f.RowSum += next.RowSum
+	f.RowSum, f.SkipsColumns = f.RowSum+next.RowSum, f.SkipsColumns || next.SkipsColumns
 	f.FromFolders, f.Head = f.FromFolders|next.FromFolders, cmp.Or(f.Head, next.Head)
 }
 

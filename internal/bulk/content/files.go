@@ -13,7 +13,9 @@ type Files []byte
 func (l *Files) Add(f File) {
 	b := binary.LittleEndian.AppendUint64(f.Expanded.pack(f.Stored.pack(*l)), f.Head)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(f.Rows)), f.FromFolders)
-	b = binary.LittleEndian.AppendUint64(b, f.RowSum)
+	if b = append(binary.LittleEndian.AppendUint64(b, f.RowSum), 0); f.SkipsColumns {
+		b[len(b)-1] = 1
+	}
 	*l = f.OwnEnds.pack(f.Sample.pack(binary.AppendUvarint(b, uint64(f.Repeat))))
 }
 
@@ -39,7 +41,7 @@ func (l Files) All(yield func(int, File) bool) {
 	for i := 0; len(l) > 0; i++ {
 		f := File{Stored: l.takeSum(), Expanded: l.takeSum(), Head: binary.LittleEndian.Uint64(l.take(8))}
 		f.Rows, f.FromFolders = int64(l.takeNumber()), l.takeNumber()
-		f.RowSum, f.Repeat = binary.LittleEndian.Uint64(l.take(8)), uint32(l.takeNumber())
+		f.RowSum, f.SkipsColumns, f.Repeat = binary.LittleEndian.Uint64(l.take(8)), l.take(1)[0] != 0, uint32(l.takeNumber())
 		f.Sample, f.OwnEnds = l.takeSample(), l.takeSample()
 		if !yield(i, f) {
 			return

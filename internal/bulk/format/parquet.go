@@ -45,6 +45,8 @@ func (r *Reader) readParquet(ctx context.Context, piece Piece) error {
 				positions, slots = append(positions, position), append(slots, slot)
 				types = append(types, r.columns.column(slot).spelling())
 			}
+		} else {
+			r.content.SkipsColumns = true
 		}
 	}
 	rows, err := file.Select(positions, types)

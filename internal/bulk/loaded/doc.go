@@ -13,7 +13,8 @@
 //
 // A table remembers its files until TRUNCATE or DROP. It knows each by its decompressed content, and by the values that
 // its rows store of its folders. Nothing else of the table, the statement or the session enters into that. Files with no
-// rows don't count. A Parquet file's content is its bytes, and also its rows where the table generates its keys.
+// rows don't count. A Parquet file's content is its bytes, and also its rows where the table generates its keys
+// and takes all of its columns.
 //
 //   - A file that was renamed, touched, uploaded or compressed again counts as the loaded file.
 //   - A file that has a loaded file's content, in other folders counts as the loaded file, unless the folders of both
@@ -21,7 +22,8 @@
 //   - A file that begins with the same four different rows as a loaded one, under the same SET and folders'
 //     values, is an edition of that file, which is judged as it is but never skipped. Where no key would notice, so
 //     is one that ends alike, or whose six rows with the least hashes are the same and do not recur. A text's rows are
-//     compared both by the fields that the table takes and by all that they have.
+//     compared both by the fields that the table takes and by all that they have. Its last rows don't count if a key would
+//     notice, or under WHERE, max_bad_rows or a SET that reads SOURCE_FILE().
 //   - A file that has a loaded file's name, and one of its sampled rows is an edition too. The sample is four rows at
 //     each end, and eight more where the table generates its keys. A name keeps the samples of its last 16 files.
 //   - A file that has only a loaded file's name is an edition too, since a correction may have changed every row. It is
@@ -35,7 +37,7 @@
 //
 // If two loads of a file have no keys to compare, because the table generates them or the options or the key's types
 // differ, any row left of the first refuses the second. So does any row that an INSERT … SELECT has added since, if the
-// table generates its keys, or if the query has read that table and the import has no on_duplicate.
+// table generates its keys, or if the query hands on rows of that table and the import has no on_duplicate.
 //
 // # Gaps
 //

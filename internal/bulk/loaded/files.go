@@ -24,6 +24,8 @@ type Read struct {
 	SamplesAll bool
 	// IsColumnar is set if it has no text that would outlast another compression.
 	IsColumnar bool
+	// MayEndAlike is set if another file could have its last lines, and yet none of the rows that it stores.
+	MayEndAlike bool
 	// FolderValues spells those that its rows store, of its folders. Set stands for the statement's SET, or is 0.
 	FolderValues string
 	Set          uint64
@@ -98,7 +100,7 @@ func (r Read) file() File {
 	if r.Original != nil && r.Original.Digest() != held {
 		f.Same = append(f.Same, byContent(r.Original.Digest(), ""))
 	}
-	if r.IsColumnar && r.SamplesAll && !f.isRepetitive {
+	if r.IsColumnar && !r.SkipsColumns && r.SamplesAll && !f.isRepetitive {
 		f.Same, f.Size = append(f.Same, digestOf(fmt.Sprint("rows ", r.Rows, r.RowSum, r.Set, r.FolderValues), 0)), -1
 	}
 	if first, known := r.Sample.Beginning(); known {
@@ -115,7 +117,7 @@ func (r Read) file() File {
 		ends = r.OwnEnds
 		addTrait(ends.Beginning())
 	}
-	if last, known := ends.Ending(); known && r.Rows > content.EndRows {
+	if last, known := ends.Ending(); known && r.Rows > content.EndRows && !r.MayEndAlike {
 		f.Ending = byRows(last, r.FolderValues, r.Set)
 	}
 	if r.SamplesAll {

@@ -54,10 +54,11 @@ func (r *Recipe) Reads(contents iter.Seq[FileContent], original *content.Sum) (i
 		return nil, err
 	}
 	target, constants, stored, samplesAll := r.Target(), r.constantsAsFolders(), r.storedFields(), !r.GivesKeys(true)
+	mayEndAlike := r.mayEndAlike()
 	return func(yield func(loaded.Read) bool) {
 		for file := range contents {
 			read := loaded.Read{
-				Object: file.Object, File: file.File, Number: file.Number, SamplesAll: samplesAll, Original: original,
+				Object: file.Object, File: file.File, Number: file.Number, SamplesAll: samplesAll, MayEndAlike: mayEndAlike, Original: original,
 				FolderValues: target.ValuesTaken(file.Object.URL, file.FromFolders&stored, true), Set: set,
 				FormerValues: target.ValuesTaken(file.Object.URL, file.FromFolders, false), FormerSet: formerSet, SetValues: constants,
 			}
@@ -66,6 +67,12 @@ func (r *Recipe) Reads(contents iter.Seq[FileContent], original *content.Sum) (i
 			}
 		}
 	}, nil
+}
+
+// mayEndAlike reports whether a file's last lines may be a footer, be dropped by WHERE, or be stored with its name.
+func (r *Recipe) mayEndAlike() bool {
+	storesName := func(a convert.Assignment) bool { return isAmong(a.Value.Reads, convert.SourceFile) }
+	return r.Options.MaxBadRows != 0 || r.Transform != nil && (r.Transform.Where != nil || slices.ContainsFunc(r.Transform.Set, storesName))
 }
 
 // sets stand for the statement's SET, or are 0: the first as tables store it now, and the other as 0.8 did.
