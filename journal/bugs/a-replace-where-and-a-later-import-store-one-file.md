@@ -10,6 +10,4 @@
 
 **Cost:** For a file that the table knows, one look at each shard, which the bounds of tickets nearly always end at once.
 
-**Left:** A copy with `replace_where` does not look for a later copy of the same source.
-
 **Test:** `TestAReplaceWhereRepeatsNoFileOfALaterImport`.

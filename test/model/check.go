@@ -293,6 +293,9 @@ func (s *search) try(next *step) (afters []state, objections []string) {
 		}
 		return nil, []string{"no later statement can have taken its table"}
 	}
+	if next.wasOvertakenInLine() && slices.ContainsFunc(s.steps, next.mayBeOvertakenBy) {
+		return []state{s.now()}, nil
+	}
 	for _, read := range s.snapshots(next) {
 		m := moment{next, read, now}
 		if next.outcome == refused {

@@ -220,7 +220,7 @@ func (l load) mayRepeatRows(m moment) bool {
 	if l.again == "reload" {
 		return false
 	} else if l.replaces != nil { // which spares a later import's rows, and must not repeat them
-		return l.source == "" && slices.ContainsFunc(t.rows, func(kept row) bool {
+		return l.source != l.table && slices.ContainsFunc(t.rows, func(kept row) bool {
 			isRepeated := func(r row) bool { return r.sharesSource(kept) }
 			return kept.importer != nil && !kept.importer.precedes(m.step) && slices.ContainsFunc(l.input(m), isRepeated)
 		})

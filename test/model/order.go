@@ -1,6 +1,7 @@
 package model
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -46,6 +47,23 @@ func (s *step) mayWaitWithPlace() bool {
 	return testhook.On("few-turns") && strings.HasPrefix(s.text, "IMPORT ") && len(s.tables) == 1 && !skipsLine
 }
 
+// isReplacingUpload reports whether the step is a LOAD DATA REPLACE that may wait in such a line. It has its number then, but nobody waits for it.
+func (s *step) isReplacingUpload() bool {
+	return testhook.On("few-turns") && strings.HasPrefix(s.text, "LOAD DATA ") && s.place.onDuplicate == "replace"
+}
+
+// wasOvertakenInLine reports whether the step was refused as such an upload, which a statement has passed that should follow it.
+func (s *step) wasOvertakenInLine() bool {
+	return s.outcome == refused && s.isReplacingUpload() && strings.Contains(s.err.Error(), "rows of the table has gone ahead")
+}
+
+var followsCorrections = regexp.MustCompile(`^(DELETE|UPDATE|UNDO) |replace_where|on_duplicate = 'update'`)
+
+// mayBeOvertakenBy reports whether other justifies that.
+func (s *step) mayBeOvertakenBy(other *step) bool {
+	return followsCorrections.MatchString(other.text) && slices.Contains(other.tables, s.tables[0]) && !other.precedes(s) && other.sent <= s.ended
+}
+
 // skips reports whether the step is an import that leaves out the rows whose keys are stored.
 func (s *step) skips() bool {
 	return strings.Contains(s.text, "'skip'") || strings.Contains(s.text, " IGNORE INTO ")
@@ -67,7 +85,8 @@ func (s *step) mayLoseItsTableTo(other *step) bool {
 	takes := func(name string) bool {
 		return slices.Contains(other.place.empties, name) || strings.HasPrefix(other.text, "UNDROP TABLE "+name+" ")
 	}
-	return (s.mayHaveNoRecord() || s.mayWaitWithPlace()) && !other.precedes(s) && other.sent <= s.ended && slices.ContainsFunc(s.place.imports, takes)
+	isUnqueued := s.mayHaveNoRecord() || s.mayWaitWithPlace() || s.isReplacingUpload()
+	return isUnqueued && !other.precedes(s) && other.sent <= s.ended && slices.ContainsFunc(s.place.imports, takes)
 }
 
 // takesSkipped reports whether an unqueued removal picks a row whose key a later import has skipped.

@@ -122,14 +122,18 @@ func (m *Member) DBAs(user, password, database string) *sql.DB {
 	return sql.OpenDB(m.connector(user, password, database))
 }
 
-func (m *Member) connector(user, password, database string) driver.Connector {
+func (m *Member) clientConfig(user, password, database string) *mysql.Config {
 	config := mysql.NewConfig()
 	config.User, config.Passwd, config.Addr, config.DBName = user, password, m.addr(sqlPort), database
 	config.TLSConfig, config.Logger = "skip-verify", new(mysql.NopLogger)
 	config.DialFunc = func(ctx context.Context, _, addr string) (net.Conn, error) {
 		return m.cluster.clients.Dial(ctx, &net.Dialer{Timeout: 3 * time.Second}, addr)
 	}
-	connector, err := mysql.NewConnector(config)
+	return config
+}
+
+func (m *Member) connector(user, password, database string) driver.Connector {
+	connector, err := mysql.NewConnector(m.clientConfig(user, password, database))
 	assert.NoError(m.cluster.t, err)
 	return connector
 }

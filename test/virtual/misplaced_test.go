@@ -49,7 +49,7 @@ func TestAnUploadInABusyNodesLineSparesALaterBatch(t *testing.T) {
 		time.Sleep(moment)
 		k.succeeds(k.send(1, k.batch("1,late,5", replacing)))
 		require.NoError(k, <-upload)
-		knownbug.Open(k.T, "waiting-upload-replaces-a-later-batch", k.leaves("1,early,5"))
+		require.Equal(k, "1,late,5", k.rows())
 	})
 }
 
@@ -80,7 +80,8 @@ func TestAReplacingCopyAndALaterCopyStoreTheirSourceOnce(t *testing.T) {
 		const copying = "IMPORT INTO t SET id = 1 FROM TABLE staging"
 		replacement := k.send(1, copying+" WITH replace_where = 'n = 5'")
 		later := k.send(2, copying)
-		k.allSucceed([]outcome{earlier, replacement, later})
-		knownbug.Open(k.T, "replacing-copy-doubles-a-later-copy", k.leaves("1,5 1,5 9,z,9"))
+		k.allSucceed([]outcome{earlier, later})
+		k.fails(replacement, "reload")
+		require.Equal(k, "1,5 9,z,9", k.rows())
 	})
 }

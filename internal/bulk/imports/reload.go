@@ -80,12 +80,12 @@ func (g *reloadGuard) startOpening(ctx context.Context) {
 }
 
 func (g *reloadGuard) open(ctx context.Context, job catalog.Job) (err error) {
-	options := g.plan.Options
+	options, from := g.plan.Options, g.plan.Source()
 	a := loaded.Attempt{
 		Job: job, Into: g.plan.Table, DryRun: options.DryRun, AllowsTwins: options.Reload || options.MarkLoaded, Declares: options.MarkLoaded,
 		Reloads: options.Reload || options.MarkLoaded || g.plan.Removes != nil, SkipsLoaded: options.SkipLoaded || options.Once,
 		ResolvesDuplicates: g.plan.NeedsDraft(), ReusesNames: options.ReusedNames || options.Reload, Once: options.Once,
-		Replaces: g.plan.Removes != nil && !options.Reload && g.plan.Source() == nil,
+		Replaces: g.plan.Removes != nil && !options.Reload && (from == nil || from.Table.ID != g.plan.Table.ID),
 	}
 	if a.Filters, err = g.plan.Filters(); err != nil {
 		return err
@@ -93,7 +93,7 @@ func (g *reloadGuard) open(ctx context.Context, job catalog.Job) (err error) {
 	if a.State, err = g.ledger.Open(ctx); err != nil {
 		return err
 	}
-	if a.State.Gap != (loaded.Gap{}) || a.State.Converted || g.plan.Source() != nil {
+	if a.State.Gap != (loaded.Gap{}) || a.State.Converted || from != nil {
 		if a.Occupied, err = g.ledger.HasRows(ctx); err != nil {
 			return err
 		}

@@ -127,7 +127,7 @@ func (l Ledger) EnterCopy(ctx context.Context, a Attempt, in Copy) (verdict Verd
 		if err == nil {
 			err = quiet.noteEvent(ctx, a, brought, false)
 		}
-		if err != nil || a.Reloads {
+		if err != nil || a.Reloads && !a.Replaces {
 			return err
 		}
 		if brought.Former { // an import that began before the event seeks no such digests until it has met a rival
@@ -137,7 +137,7 @@ func (l Ledger) EnterCopy(ctx context.Context, a Attempt, in Copy) (verdict Verd
 			}
 			j.verdict.Rivals = append(j.verdict.Rivals, sharers...)
 		}
-		if bringsFiles && a.State.Gap != (Gap{}) {
+		if bringsFiles && !a.Replaces && a.State.Gap != (Gap{}) {
 			j.State.Converted = false // its files' names are not known
 			if err := j.doubtUnknown(ctx, []source.Object{aFileOf(in.From)}); err != nil {
 				return err
@@ -147,7 +147,7 @@ func (l Ledger) EnterCopy(ctx context.Context, a Attempt, in Copy) (verdict Verd
 			j.verdict.Doubts = append(j.verdict.Doubts, sameRows(j.from, origins))
 		}
 		// Releases before 0.7 did not always record that they had copied or restored one table into another.
-		if own := a.Into.OldOrigin(); own != 0 && !schema.IsDrawn(int64(own)) && !a.KeysNotice {
+		if own := a.Into.OldOrigin(); own != 0 && !schema.IsDrawn(int64(own)) && !a.KeysNotice && !a.Replaces {
 			others := schema.Origins(schema.OriginRange{First: 0, Last: own - 1}, schema.OriginRange{First: own + 1, Last: schema.LeastDrawnIdentity - 1})
 			if origins.Overlaps(others) {
 				relation := lineup.Relation{Added: others, Stored: schema.Origins(schema.OriginRange{First: own, Last: own})}

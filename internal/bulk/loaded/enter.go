@@ -27,7 +27,7 @@ type Attempt struct {
 	KeysNotice bool
 	// These are its options. Reloads is also set by those that imply it.
 	DryRun, Reloads, AllowsTwins, Declares, SkipsLoaded, ResolvesDuplicates, ReusesNames bool
-	// Replaces is set for files that Reloads only by replace_where. That spares later imports' rows, so it must not repeat those.
+	// Replaces is set for an input that Reloads only by replace_where. That spares later imports' rows, so it must not repeat those.
 	Replaces bool
 	// Once, beside SkipsLoaded, also refuses a file whose load was undone.
 	Once bool

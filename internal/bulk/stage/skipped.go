@@ -3,6 +3,9 @@ package stage
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
+	"slices"
 
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -10,6 +13,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/store/remote"
 	"bulkhead/internal/storage/txn"
 )
 
@@ -44,11 +48,11 @@ func (c *Pipeline) CheckUnskipped(ctx context.Context, t *schema.Table) error {
 	if err != nil {
 		return err
 	}
-	lo, hi := selection.Span(0)
-	for _, r := range skipped.Unlisted {
-		overlaps := bytes.Compare(codec.WithoutShard(lo), r.Keys.Most) <= 0 && bytes.Compare(r.Keys.Least, codec.WithoutShard(hi)) < 0
-		if r.Keys.HasEntries() || overlaps && mayFree(0) {
-			return skips.ErrSkipped
+	if slices.ContainsFunc(skipped.Unlisted, func(r skips.Record) bool { return r.Keys.HasEntries() }) {
+		return skips.ErrSkipped
+	} else if mayFree(0) {
+		if err := c.checkTakesNoneOf(ctx, table.Schema, selection, skipped.Unlisted); err != nil {
+			return err
 		}
 	}
 	var keys [][]byte
@@ -61,12 +65,56 @@ func (c *Pipeline) CheckUnskipped(ctx context.Context, t *schema.Table) error {
 		if !row.Found {
 			return nil
 		}
-		takes, err := selection.Has(key, row.Value)
-		if takes {
-			return skips.ErrSkipped
-		}
-		return err
+		return checkSpares(selection, key, row.Value)
 	})
+}
+
+func checkSpares(selection *encode.Selection, key, payload []byte) error {
+	takes, err := selection.Has(key, payload)
+	if takes {
+		return skips.ErrSkipped
+	}
+	return err
+}
+
+// checkTakesNoneOf judges the rows within the bounds of imports that have skipped too many to list.
+func (c *Pipeline) checkTakesNoneOf(ctx context.Context, t *schema.Table, selection *encode.Selection, unlisted []skips.Record) error {
+	spans := spansOf(selection, unlisted)
+	if len(spans) == 0 {
+		return nil
+	}
+	tx, err := c.Txns.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback()
+	rows := tx.Scan(txn.Range{Table: t.ID, Index: schema.PrimaryID, Shards: t.ShardIDs(), Spans: spans, Fields: selection.Fields(nil)})
+	for {
+		key, payload, err := rows.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		} else if err := checkSpares(selection, key, payload); err != nil {
+			return err
+		}
+	}
+}
+
+// spansOf joins the records' bounds, and leaves out what the selection cannot reach.
+func spansOf(selection *encode.Selection, unlisted []skips.Record) (spans []remote.Span) {
+	lo, hi := selection.Span(0)
+	prefix := len(codec.WithoutShard(lo[:codec.PrefixLen]))
+	lo, hi = codec.WithoutShard(lo), codec.WithoutShard(hi)
+	byLeast := func(a, b skips.Record) int { return bytes.Compare(a.Keys.Least, b.Keys.Least) }
+	for _, r := range slices.SortedFunc(slices.Values(unlisted), byLeast) {
+		from := slices.MaxFunc([][]byte{lo, r.Keys.Least}, bytes.Compare)
+		to := slices.MinFunc([][]byte{hi, append(slices.Clip(r.Keys.Most), 0)}, bytes.Compare)
+		if bytes.Compare(from, to) < 0 {
+			spans, lo = append(spans, remote.Span{Lo: from[prefix:], Hi: to[prefix:]}), to
+		}
+	}
+	return spans
 }
 
 // eachHolder visits the rows that have some primary or unique keys now.

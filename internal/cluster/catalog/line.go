@@ -56,3 +56,9 @@ func (c *Catalog) LineKnownAt(at time.Time) mvcc.Timestamp {
 func (c *Catalog) MayHaveImportSince(ctx context.Context, table Name, line mvcc.Timestamp) (bool, error) {
 	return result(ctx, c, func(tx *kv.Tx) (bool, error) { return fence.MayHaveImportSince(tx, table, line) })
 }
+
+// CheckNotPassed is fence.CheckNotPassed.
+func (c *Catalog) CheckNotPassed(ctx context.Context, place fence.Place, line mvcc.Timestamp) error {
+	_, err := result(ctx, c, func(tx *kv.Tx) (struct{}, error) { return struct{}{}, fence.CheckNotPassed(tx, place, line) })
+	return err
+}

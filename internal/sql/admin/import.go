@@ -73,12 +73,17 @@ func (a *Admin) runImport(call *statement.Call, requests []importRequest) (_ []c
 	return a.awaitImport(call, parts[0], jobs, func() bool { return false })
 }
 
-// keepArrival keeps an import that has been held up from overwriting the rows of later ones, and one that has been in
-// line from following later removals. Sent files have their place already.
+// keepArrival keeps an import that has been held up from overwriting the rows of later ones, and any other
+// from following later removals. Sent files have their place already.
 func keepArrival(call *statement.Call, parts []imports.Import) error {
 	parts[0].InLine = clientOf(call).inLine
 	for i, part := range parts {
-		if part.InLine == nil && !plan.Overwrites(part.Options) || source.AreLocal(part.URLs) {
+		if isDry, _ := strconv.ParseBool(part.Options["dry_run"]); isDry || source.AreLocal(part.URLs) {
+			continue
+		} else if place, overwrites := placeFor(part); part.InLine == nil && !overwrites {
+			if err := session.CheckNotPassed(call.Context, place); err != nil {
+				return err
+			}
 			continue
 		}
 		if drawn := session.Of(call.Context).DrawnEarly(); drawn != 0 && len(parts) == 1 && part.Removes == nil {

@@ -134,11 +134,14 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 	if err != nil {
 		return none, err
 	}
-	place, _ := placeFor(prepared)
+	place, overwrites := placeFor(prepared)
 	if !place.Replaces { // which no loader takes
 		if err := l.admin.Bulk.Imports.CheckRoom(call, prepared.Table); err != nil {
 			return none, err
 		}
+	}
+	if place, err = PlaceOf(call).onArrival(call, place, overwrites); err != nil {
+		return none, err
 	}
 	if err := PlaceOf(call).takeForUpload(call, place); err != nil {
 		return none, err

@@ -45,7 +45,10 @@ func (l *Load) TakePlace() ast.Statement {
 			return err
 		}
 		place := PlaceOf(call)
-		if err := place.Take(call, fence.Place{Kind: fence.Import, Name: name, Corrects: l.ignores || l.replaces}); err != nil {
+		wanted, err := place.onArrival(call, fence.Place{Kind: fence.Import, Name: name, Corrects: l.ignores || l.replaces}, l.replaces)
+		if err != nil {
+			return err
+		} else if err := place.Take(call, wanted); err != nil {
 			return err
 		}
 		l.ticket = place.number

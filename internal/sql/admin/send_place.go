@@ -17,6 +17,7 @@ import (
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
 
@@ -39,6 +40,22 @@ func placeFor(part imports.Import) (_ fence.Place, overwrites bool) {
 		place.Corrects, place.Replaces, place.Removes = options.OnDuplicate != "", part.Removes != nil, part.Removes
 	}
 	return place, place.Replaces || place.Corrects && options.OnDuplicate.Overwrites()
+}
+
+// onArrival readies the place of a LOAD DATA, which may have been held up since it was sent.
+func (p *Place) onArrival(call *statement.Call, place fence.Place, overwrites bool) (fence.Place, error) {
+	switch drawn := session.Of(call.Context).DrawnEarly(); {
+	case p.IsTaken():
+	case drawn != 0 && place.Replaces: // later imports have looked for earlier removals already
+		return place, session.CheckNoImportSinceDrawn(call.Context, place.Name)
+	case drawn != 0:
+		place.Sent = order.NumberAt(drawn)
+	case overwrites:
+		return place, session.CheckOnTime(call.Context, place.Name)
+	default:
+		return place, session.CheckNotPassed(call.Context, place)
+	}
+	return place, nil
 }
 
 // takeForUpload is Take, after which no job may take a new place: not even if an upgrade ends during the upload.

@@ -32,6 +32,8 @@ func (r *Runner) changeDatabase(call *statement.Call, stmt *ast.DBDDL) error {
 	}
 	if stmt.Action == ast.CreateStr {
 		return r.createDatabase(call, stmt)
+	} else if err := session.CheckOnTime(call.Context, statement.Name{Database: stmt.DBName}); err != nil {
+		return err
 	}
 	err := r.migrate(call, fence.DropDatabase(stmt.DBName, time.Now()), session.LockWait(call.Context))
 	if err == nil && strings.EqualFold(call.GetCurrentDatabase(), stmt.DBName) {

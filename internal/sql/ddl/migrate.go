@@ -156,6 +156,8 @@ func (r *Runner) truncate(call *statement.Call, table ast.TableName) error {
 	name, err := call.AuthorizeAny(table, sql.PrivilegeType_Drop)
 	if err != nil {
 		return err
+	} else if err := session.CheckOnTime(call.Context, name); err != nil {
+		return err
 	}
 	return r.migrate(call, fence.Truncate(name), session.LockWait(call.Context))
 }
@@ -179,7 +181,9 @@ func (r *Runner) dropTables(call *statement.Call, stmt *ast.DDL) error {
 		}
 	}
 	if err == nil && len(names) > 0 && !stmt.Temporary {
-		err = r.migrate(call, fence.DropTables(names, absent), session.LockWait(call.Context))
+		if err = session.CheckOnTime(call.Context, names...); err == nil {
+			err = r.migrate(call, fence.DropTables(names, absent), session.LockWait(call.Context))
+		}
 	}
 	for i := 0; i < len(temporary) && err == nil; i++ {
 		session.Of(call.Context).DropTemporary(temporary[i])

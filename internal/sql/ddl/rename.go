@@ -36,6 +36,8 @@ func (r *Runner) rename(call *statement.Call, stmt *ast.DDL) error {
 	allowsStale, err := call.GetSessionVariable(call.Context, allowStaleCopy)
 	if err != nil {
 		return err
+	} else if err := session.CheckOnTime(call.Context, tables.NamesOf(moves)...); err != nil {
+		return err
 	}
 	wait := session.LockWait(call.Context)
 	testhook.Wait(call, "before-migration")

@@ -9,6 +9,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/txn"
@@ -48,8 +49,19 @@ func (s *Session) Arrive(silence func() time.Duration) {
 	s.arrival.read, s.arrival.silence = time.Now(), silence
 }
 
-// Depart must follow Arrive.
-func (s *Session) Depart() { s.arrival, s.first = arrival{departed: time.Now()}, firstSnapshot{} }
+// Depart must follow Arrive. What was sent together with a statement that lay in the socket has lain there too.
+func (s *Session) Depart() {
+	departed := s.arrival.departed
+	if !s.arrival.layInSocket() {
+		departed = time.Now()
+	}
+	s.arrival, s.first = arrival{departed: departed}, firstSnapshot{}
+}
+
+// layInSocket reports whether the node was late to read a statement, although the connection had no other running.
+func (a arrival) layInSocket() bool {
+	return !a.read.IsZero() && a.read.Sub(a.departed) > lateAfter && a.silence()-time.Since(a.read) > lateAfter
+}
 
 // knownIfLate is 0 unless the statement arrived too long ago. It is then the line that the node knew of at that time.
 func (s *Session) knownIfLate() mvcc.Timestamp {
@@ -76,9 +88,31 @@ func (s *Session) DrawLineEarly(ctx context.Context) {
 // DrawnEarly returns the timestamp of an import that has had DrawLineEarly, or 0.
 func (s *Session) DrawnEarly() mvcc.Timestamp { return s.first.at }
 
-// CheckOnTime is for an import that overwrites rows of a table, and is about to take its place.
-func CheckOnTime(ctx *sql.Context, table catalog.Name) error {
-	return Of(ctx).checkNoImportSince(ctx, table, Of(ctx).knownIfLate())
+// CheckOnTime is for a statement that overwrites rows of some tables or takes them away, and is about to take its place.
+func CheckOnTime(ctx *sql.Context, tables ...catalog.Name) error {
+	known := Of(ctx).knownIfLate()
+	for _, table := range tables {
+		// The statement says best what a missing table means.
+		if err := Of(ctx).checkNoImportSince(ctx, table, known); err != nil && !fault.Is(err, fault.NotFound) {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckNoImportSinceDrawn is CheckOnTime for a statement that has had DrawLineEarly, but must take a new place.
+func CheckNoImportSinceDrawn(ctx *sql.Context, table catalog.Name) error {
+	return Of(ctx).checkNoImportSince(ctx, table, Of(ctx).Line())
+}
+
+// CheckNotPassed is for an import that overwrites nothing. If it has lain in the socket, it must not land behind a
+// statement that was to take its rows.
+func CheckNotPassed(ctx *sql.Context, place fence.Place) error {
+	known := Of(ctx).knownIfLate()
+	if known == 0 || !Of(ctx).arrival.layInSocket() {
+		return nil
+	}
+	return Of(ctx).catalog.CheckNotPassed(ctx, place, known)
 }
 
 // checkNoImportSince passes the line 0.

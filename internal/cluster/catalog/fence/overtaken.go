@@ -1,6 +1,8 @@
 package fence
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -8,6 +10,7 @@ import (
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/receipts"
+	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -142,4 +145,33 @@ func EndListing(tx *kv.Tx, hold Hold) error {
 		putTicket(tx, ticket)
 	}
 	return nil
+}
+
+// asBatch describes an import that was sent at some number, and has had no place in the queue since.
+func (p Place) asBatch(sent mvcc.Timestamp) Job {
+	return Job{Kind: Import, Database: p.Name.Database, TableName: p.Name.Table, Corrects: p.Corrects, Replaces: p.Replaces, Sent: sent}
+}
+
+// checkNothingPassed is both checks of a batch, before it has a job.
+func (j Job) checkNothingPassed(tx *kv.Tx) error {
+	table, err := tables.Named(tx, j.Name())
+	if err != nil {
+		return err
+	}
+	j.Table = table.ID
+	return cmp.Or(j.checkTableNotTaken(tx, table.ID, order.Last), j.checkNotOvertaken(tx))
+}
+
+// CheckNotPassed is for an import that was sent at some time after a line, and is about to take a new place.
+// No statement that would have to follow it may have come since.
+func CheckNotPassed(tx *kv.Tx, p Place, line mvcc.Timestamp) error {
+	batch := p.asBatch(line)
+	if len(batch.followers(tx)) > 0 {
+		return ErrOvertaken
+	}
+	err := batch.checkNothingPassed(tx)
+	if errors.Is(err, ErrTableTaken) { // which would say that the other was later, and that is not known
+		return ErrOvertaken
+	}
+	return err
 }

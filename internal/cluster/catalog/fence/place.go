@@ -23,6 +23,8 @@ type Place struct {
 	// Corrects, Replaces and Removes are as in the write's Job.
 	Corrects, Replaces bool
 	Removes            *schema.Condition
+	// Sent, unless 0, is the number that an import took before it waited for its node. It enters the queue's past, as a batch does.
+	Sent mvcc.Timestamp
 }
 
 // Names are all its tables.
@@ -57,7 +59,12 @@ func Join(tx *kv.Tx, r Request, p Place) (mvcc.Timestamp, error) {
 		return 0, err
 	}
 	if ticket.Number == order.Last {
-		ticket.Number = nextNumber(tx)
+		if ticket.Number = p.Sent; p.Sent == 0 {
+			ticket.Number = nextNumber(tx)
+		} else if err := p.asBatch(p.Sent).checkNothingPassed(tx); err != nil {
+			return 0, err
+		}
+		p.asBatch(p.Sent).alertFollowers(tx)
 		p.enter(tx, ticket)
 		putTicket(tx, ticket)
 		if p.Kind == Import {

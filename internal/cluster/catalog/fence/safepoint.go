@@ -25,8 +25,10 @@ func AdvanceSafePoint(tx *kv.Tx, limits past.Limits, members *placement.Map) mvc
 // OldSkips is skips.Old for the writes that began after the floor, or that are in the queue.
 func OldSkips(tx *kv.Tx, floor mvcc.Timestamp) []string {
 	for _, ticket := range peekQueue(tx) {
-		if ticket.Role == order.Remove && ticket.Removes != nil {
+		if ticket.Role.IsRemoval() && ticket.Removes != nil {
 			floor = min(floor, ticket.Removes.Line)
+		} else if ticket.Role == order.Replace { // its condition is long, or has yet to be sent
+			floor = min(floor, ticket.Number)
 		}
 	}
 	return skips.Old(tx, floor)

@@ -41,7 +41,9 @@
 //
 //   - A write that waits for a busy node takes its line first. If that comes over a second after the statement reached
 //     the machine, as while the node is paused or cut off, the write is refused where it would take a row that was
-//     imported meanwhile. A job or a correction is then refused if the table has had any import.
+//     imported meanwhile. A job, a correction, TRUNCATE, DROP or RENAME is then refused if the table has had any
+//     import. After a pause any other import is too, if a statement has come that would have had to follow it.
+//     A statement that was sent behind another counts from the end of that, unless both lay in a paused node's socket.
 //   - A DELETE's or UPDATE's subquery on the same table does not see a later import's row either, unless that has
 //     replaced a row that the table had when the statement was sent. Other tables are read as they are.
 //   - The later import waits if one of its keys belongs to a stored row that an earlier removal may take. For UNDO and

@@ -65,3 +65,32 @@ func TestWhatIsForgottenCountsAsSkipped(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, set.Listed, 2)
 }
+
+func TestWhatIsRecordedAfterTheBoundIsLeftOut(t *testing.T) {
+	store, table := new(kv.Memory), &schema.Table{ID: 1}
+	update := func(transition func(*kv.Tx)) {
+		_, err := kv.Update(t.Context(), store, func(tx *kv.Tx) error { transition(tx); return nil })
+		require.NoError(t, err)
+	}
+	var recordedAt []int64
+	tickets := []byte{3, 1, 4, 2} // imports end in any order
+	for _, n := range tickets {
+		var keys Keys
+		keys.Add(keyOf(n), MostBytes)
+		update(func(tx *kv.Tx) { Put(tx, table, mvcc.Timestamp(n), keys) })
+		update(func(tx *kv.Tx) {
+			recordedAt = append(recordedAt, tx.WrittenAt(recordsOf(table)+kv.Number(mvcc.Timestamp(n))))
+		})
+	}
+	want := map[string]mvcc.Timestamp{}
+	for i, n := range tickets {
+		if n > 1 {
+			want[string(keyOf(n))] = mvcc.Timestamp(n)
+		}
+		update(func(tx *kv.Tx) {
+			set, err := Since(tx, table, 1, mvcc.At(recordedAt[i], 0))
+			require.NoError(t, err)
+			require.Equal(t, want, set.Listed)
+		})
+	}
+}
