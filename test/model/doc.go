@@ -25,7 +25,7 @@
 //   - Reloads. No row is stored twice without reload. skip_loaded and labels go by what the table has had.
 //
 // An import counts as later if it was sent 0.2 s after the other statement. Under a fault it must have been sent after
-// that one's reply, and so it must if that is a plain import which may wait in its node's line. Tables have a few hundred
+// that one's reply, and so it must if that is a plain upload or copy which may wait in its node's line. Tables have a few hundred
 // rows, so hooks make statements run as jobs, and nothing spills. With -v the test prints how often each pair of operations
 // has overlapped on one table. It plays each pair that was missed by itself, with up to four seeds, and fails if one
 // still never overlaps.

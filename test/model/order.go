@@ -34,11 +34,11 @@ type place struct {
 // precedes reports whether s surely had its place before other was sent.
 func (s *step) precedes(other *step) bool { return s.placed < other.sent }
 
-// mayWaitWithoutPlace reports whether the step is an import that overwrites nothing, in a cluster whose nodes have lines.
-// It gets its place at its turn, and only its reply shows that it has had that.
+// mayWaitWithoutPlace reports whether the step is an upload, a copy or an import into several tables that overwrites
+// nothing, in a cluster whose nodes have lines. It gets its place at its turn, and only its reply shows that it has had that.
 func (s *step) mayWaitWithoutPlace() bool {
 	overwrites := strings.Contains(s.text, "on_duplicate") || s.place.onDuplicate == "replace" || s.place.removes != ""
-	return testhook.On("few-turns") && len(s.place.imports) > 0 && !overwrites
+	return testhook.On("few-turns") && len(s.place.imports) > 0 && !overwrites && !s.mayWaitWithPlace()
 }
 
 // mayWaitWithPlace reports whether the step imports files into one table, and may have its place but no record while it waits in such a line.

@@ -4,6 +4,7 @@ package order
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -61,19 +62,25 @@ func (f *fixture) lapse(statement string) {
 	f.AwaitServing()
 }
 
+// If the import has skipped the DELETE's own row, that is noticed before the lapse.
 func TestADeleteWhosePlaceLapsesInItsLastTryChangesNothing(t *testing.T) {
-	runWith(t, nil, func(f *fixture) {
-		correction, publish := f.holdCorrection()
-		goOn := testhook.Set("after-meeting-a-job")
-		deletion := f.send("DELETE FROM t WHERE id = 0 AND SLEEP(40) = 0")
-		time.Sleep(40 * time.Second)
-		publish()
-		f.await(correction)
-		goOn()
-		time.Sleep(time.Second)
-		f.lapse("IMPORT INTO t FROM " + f.file(1, 2) + " WITH on_duplicate = 'skip', reload")
-		require.Equal(f.t, 1297, testcluster.ErrorCode(<-deletion))
-	})
+	for firstSkipped, code := range []int{1213, 1297} {
+		t.Run(strconv.Itoa(code), func(t *testing.T) {
+			runWith(t, nil, func(f *fixture) {
+				correction, publish := f.holdCorrection()
+				goOn := testhook.Set("after-meeting-a-job")
+				deletion := f.send("DELETE FROM t WHERE id = 0 AND SLEEP(40) = 0")
+				time.Sleep(40 * time.Second)
+				publish()
+				f.await(correction)
+				goOn()
+				time.Sleep(time.Second)
+				f.lapse("IMPORT INTO t FROM " + f.file(firstSkipped, 2) + " WITH on_duplicate = 'skip', reload")
+				require.Equal(f.t, code, testcluster.ErrorCode(<-deletion))
+				require.Len(f.t, f.rows("SELECT id FROM t WHERE id = 0"), 1)
+			})
+		})
+	}
 }
 
 func TestALoadWhosePlaceLapsesInItsLastTryChangesNothing(t *testing.T) {
