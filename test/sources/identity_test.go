@@ -49,6 +49,18 @@ func TestSkipLoadedKnowsAnExpiredNightInAnotherOrder(t *testing.T) {
 	c.run(standing(linesOf(2000, 3000, "%d,parcel")))
 }
 
+// In some nights, a row at an end is among those with the least hashes too.
+func TestSkipLoadedKnowsEveryExpiredNightInAnotherOrder(t *testing.T) {
+	for night := range 30 {
+		c, rows := connect(t, shared.Get(t), notes), linesOf(1000*night, 1000*night+1000, "%d,parcel")
+		standing := func(rows ...[]string) string {
+			return importOf(c.write("a.csv", "id,note\n"+strings.Join(slices.Concat(rows...), "")), "skip_loaded")
+		}
+		c.run(standing(rows), "DELETE FROM t")
+		c.refused(standing(rows[500:], rows[:500]), "grown or changed")
+	}
+}
+
 func TestNightsOfAFewKindsOfRowAreNoEditions(t *testing.T) {
 	c := connect(t, shared.Get(t), generatedKey)
 	for night := 1; night <= 3; night++ {

@@ -1,6 +1,7 @@
 package sources_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -97,4 +99,19 @@ func TestMarkLoadedRefusesAFileThatItCannotRead(t *testing.T) {
 	url := c.write("a.csv", strings.TrimPrefix(numbered(0, 9), "id,note\n"))
 	c.refused(importOf(url, "mark_loaded"), "mark_loaded cannot read", "a.csv")
 	c.run("IMPORT INTO t (id, note) FROM '" + url + "' WITH mark_loaded, header = false")
+}
+
+func TestALabelDoesNotAttachOverAFileThatAnotherWhereLoaded(t *testing.T) {
+	c := connect(t, shared.Get(t), notes)
+	c.write("a.csv", "id,note\n11,x\n12,y\n")
+	c.run("IMPORT INTO t FROM '" + c.write("b.csv", "id,note\n21,x\n22,y\n") + "' WHERE note = 'x'")
+	labelled := "IMPORT INTO t FROM '" + c.write("list.txt", "a.csv") + "' WHERE note = 'y' WITH manifest, label = 'night'"
+	c.run(labelled)
+	c.write("list.txt", "b.csv")
+	knownbug.Open(t, "label-attaches-over-a-file-loaded-under-another-where", func() error {
+		if _, err := c.query(labelled); err == nil && len(c.lines("SELECT id FROM t WHERE id = 22")) == 0 {
+			return errors.New("the label has attached, and row 22 is missing")
+		}
+		return nil
+	})
 }

@@ -69,6 +69,12 @@ func TestRepeatsThatTheGuardStillMisses(t *testing.T) {
 			c.run(notes, night, "CREATE TABLE spare LIKE t", "INSERT INTO spare SELECT * FROM t", "DELETE FROM t", "INSERT INTO t SELECT id + 100, note FROM spare")
 			return night
 		},
+		"night-renumbered-through-a-subquery-loads-twice": func(c *client) string {
+			night := importOf(c.write("a.csv", numbered(0, 2)), "")
+			c.run(notes, night, "CREATE TABLE ids (old INT, new INT)", "INSERT INTO ids VALUES (0, 100), (1, 101)")
+			c.run("INSERT INTO t SELECT new, (SELECT note FROM t AS was WHERE was.id = old) FROM ids", "DELETE FROM t WHERE id < 100")
+			return night
+		},
 		"correction-of-a-row-that-is-renumbered-twice-loads-twice": func(c *client) string {
 			correction := importOf(c.write("b.csv", "id,note\n100,mended\n"), "on_duplicate = 'update'")
 			c.run(notes, importOf(c.write("a.csv", numbered(0, 1)), ""), "UPDATE t SET id = 100", correction, "UPDATE t SET id = 200")

@@ -48,11 +48,17 @@ func newConn(owner *endpoint, addr *net.TCPAddr) *conn {
 func (c *conn) LocalAddr() net.Addr  { return c.addr }
 func (c *conn) RemoteAddr() net.Addr { return c.peer.addr }
 
-// Silence is for network.Silence.
+// Silence is for network.Silence. As in the kernel, bytes that are still unread end it too.
 func (c *conn) Silence() time.Duration {
 	c.owner.mu.Lock()
 	defer c.owner.mu.Unlock()
-	return time.Since(c.lastArrival)
+	last := c.lastArrival
+	for _, p := range c.inbox {
+		if p.bytes != nil && !p.arrives.After(time.Now()) {
+			last = p.arrives
+		}
+	}
+	return time.Since(last)
 }
 
 func (c *conn) Write(p []byte) (int, error) {

@@ -3,10 +3,15 @@
 package virtual
 
 import (
+	"context"
+	"database/sql/driver"
 	"fmt"
+	"net"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/testhook"
@@ -83,5 +88,60 @@ func TestAReplacingCopyAndALaterCopyStoreTheirSourceOnce(t *testing.T) {
 		k.allSucceed([]outcome{earlier, later})
 		k.fails(replacement, "reload")
 		require.Equal(k, "1,5 9,z,9", k.rows())
+	})
+}
+
+func TestANightAtACutOffNodeDoesNotLandBesideItsReplacement(t *testing.T) {
+	withHooks(t, func(k *ticking) {
+		session, err := k.db.Conn(k.Context())
+		require.NoError(k, err)
+		for _, other := range append(slices.Clone(k.Nodes[1:]), k.Meta) {
+			k.Cut(k.Nodes[0], other)
+		}
+		night := make(chan error)
+		go func() {
+			_, err := session.ExecContext(k.Context(), k.batch("1,first,5", ""))
+			night <- err
+		}()
+		time.Sleep(2 * time.Second)
+		k.succeeds(k.send(1, k.batch("2,second,5", "replace_where = 'n = 5'")))
+		k.Heal()
+		<-night // a refusal would be right
+		knownbug.Open(k.T, "night-at-a-cut-off-node-lands-beside-its-replacement", k.leaves("1,first,5 2,second,5"))
+	})
+}
+
+func TestADeleteOnAPausedNodeSparesALaterBatchIfItsClientSendsMore(t *testing.T) {
+	withHooks(t, func(k *ticking) {
+		k.load("1,a,5", "")
+		var socket net.Conn
+		config := k.Nodes[0].clientConfig("root", k.password, "d")
+		dial := config.DialFunc
+		config.DialFunc = func(ctx context.Context, network, addr string) (_ net.Conn, err error) {
+			socket, err = dial(ctx, network, addr)
+			return socket, err
+		}
+		connector, err := mysql.NewConnector(config)
+		require.NoError(k, err)
+		session, err := connector.Connect(k.Context())
+		require.NoError(k, err)
+		defer session.Close()
+		time.Sleep(2 * time.Second)
+		k.pauseFirst()
+		ended := make(chan error)
+		go func() {
+			_, err := session.(driver.ExecerContext).ExecContext(k.Context(), "DELETE FROM t WHERE n = 5", nil)
+			ended <- err
+		}()
+		time.Sleep(2 * time.Second)
+		later := k.send(1, k.batch("2,b,5", ""))
+		time.Sleep(8 * time.Second)
+		_, err = socket.Write([]byte{23}) // the first byte of another TLS record
+		require.NoError(k, err)
+		time.Sleep(moment)
+		k.Heal()
+		k.succeeds(later)
+		k.Log("the DELETE gave", <-ended) // a refusal would be right
+		knownbug.Open(k.T, "paused-node-takes-a-later-batch-if-its-client-sends-more", k.leaves(""))
 	})
 }

@@ -29,14 +29,14 @@ func (l Ledger) NamesakesOf(ctx context.Context, files []source.Object) (Namesak
 	return namesakes, unlessGone(err)
 }
 
-func (m mark) ends() []uint32 { return slices.Concat(m.Sample.First, m.Sample.Last) }
+func endsOf(s content.Sample) []uint32 { return slices.Concat(s.First, s.Last) }
 
 // Ends returns the hashes of their first and last rows, in rising order.
 func (n Namesakes) Ends() map[string][]uint32 {
 	ends := map[string][]uint32{}
 	for url, marks := range n {
 		for _, m := range marks {
-			ends[url] = append(ends[url], m.ends()...)
+			ends[url] = append(ends[url], endsOf(m.Sample)...)
 		}
 		slices.Sort(ends[url])
 	}
@@ -44,11 +44,11 @@ func (n Namesakes) Ends() map[string][]uint32 {
 }
 
 // RefuseEdition takes a file in which the Ends were sought. A few may match by chance, so it asks for all of one namesake's.
-// A namesake whose sample the file shares is left to the Verdict, which meets it too and knows the cause.
+// A namesake with the file's own ends is left to the Verdict, which meets it too and knows the cause.
 func (n Namesakes) RefuseEdition(into *schema.Table, url string, file content.File) error {
 	for _, m := range n[url] {
 		lacks := func(row uint32) bool { return !slices.Contains(file.Found, row) }
-		if !m.Sample.Overlaps(file.Sample) && !slices.ContainsFunc(m.ends(), lacks) {
+		if !slices.Equal(endsOf(m.Sample), endsOf(file.Sample)) && !slices.ContainsFunc(endsOf(m.Sample), lacks) {
 			return fault.New(fault.BadInput, "%s", Verdict{}.explain(Doubt{Cause: otherEdition, What: url, Job: m.Holding.Since.Job}, into))
 		}
 	}
