@@ -106,7 +106,7 @@ func TestANightAtACutOffNodeDoesNotLandBesideItsReplacement(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		k.succeeds(k.send(1, k.batch("2,second,5", "replace_where = 'n = 5'")))
 		k.Heal()
-		<-night // a refusal would be right
+		k.Log("the night gave", <-night) // a refusal would be right
 		knownbug.Open(k.T, "night-at-a-cut-off-node-lands-beside-its-replacement", k.leaves("1,first,5 2,second,5"))
 	})
 }
