@@ -100,7 +100,7 @@ func (s *Service) send(ctx context.Context, in *Input, to placement.Node) (Answe
 func (s *Service) sendOnce(ctx context.Context, in *Input, to placement.Node) (Answer, error) {
 	entries, relays := &in.routing.routed, s.relaysOf(in.Table, in.Shards, to.ID)
 	isFew := entries.Size <= enclosedBytes || len(relays) == 1 && entries.Size <= enclosedBytesWithoutRelays
-	isEnclosed := isFew && !testhook.On("always-relay")
+	isEnclosed, began := isFew && !testhook.On("always-relay"), time.Now()
 	if !isEnclosed {
 		defer s.depot.offer(entries)()
 		if len(relays) > 1 {
@@ -119,6 +119,7 @@ func (s *Service) sendOnce(ctx context.Context, in *Input, to placement.Node) (A
 		s.whileAtWork(ctx, &b, to.ID)
 		return nil
 	})
+	defer in.logWait(began, time.Now())
 	return loadCall.Call(ctx, s.Client, to.Addr, b)
 }
 

@@ -42,6 +42,7 @@ type Input struct {
 	routing     *routing
 	failure     error
 	routings    int
+	routingTook time.Duration
 	wasOutdated bool
 	wasExpected atomic.Bool
 }

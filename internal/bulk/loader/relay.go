@@ -154,7 +154,10 @@ func (s *Service) relayStage(ctx context.Context, req relayRequest) (stageResult
 			return err
 		}
 		result, err := stageCall.Call(ctx, s.Client, addr, own)
-		result.Slowest.Addr, result.Slowest.Gather, result.Slowest.Call = addr, gathered.Sub(began), time.Since(gathered)
+		for i := range result.Times {
+			t := &result.Times[i]
+			t.Addr, t.Gather, t.Call = addr, gathered.Sub(began), time.Since(gathered)
+		}
 		return all.add(result, err)
 	})
 	return all.sum, err

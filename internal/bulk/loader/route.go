@@ -64,6 +64,7 @@ type routing struct {
 func (s *Service) Route(ctx context.Context, in *Input) {
 	ctx, cancel := in.Bound(ctx)
 	defer cancel()
+	defer func(began time.Time) { in.routingTook += time.Since(began) }(time.Now())
 	in.failure = s.route(ctx, in)
 	if errors.Is(in.failure, errNeedsRoom) {
 		if in.failure = in.Memory.takeExcess(ctx, s.room(in.Shards)); in.failure == nil {

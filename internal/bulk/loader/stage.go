@@ -2,7 +2,6 @@ package loader
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -55,31 +54,15 @@ type stageResult struct {
 	// Unfetched is set by a relay that has staged nothing, for want of some rows.
 	Unfetched bool `cbor:",omitempty"`
 	// Tardy then has the gateways that have not sent theirs in time.
-	Tardy   []string `cbor:",omitempty"`
-	Slowest stageTimes
+	Tardy []string `cbor:",omitempty"`
+	// Times has one for each node.
+	Times []stageTimes
 	// Committed says where the shards have logged their parts.
 	Committed placement.Positions `cbor:",omitempty"`
 }
 
-// stageTimes says what one node's call has taken. A tick waits for the slowest.
-type stageTimes struct {
-	_    struct{} `cbor:",toarray"`
-	Addr string
-	// Call is as its relay has timed it, and Gather is how long that had waited for the rows.
-	Gather, Call, Pack, Prepare, Check time.Duration
-}
-
-func (t stageTimes) log(tick uint64) {
-	if t.Gather+t.Call > overlapAfter/2 {
-		slog.Info("a tick has waited for a node", "log", "timeline", "job", tick, "node", t.Addr, "gather_ms", t.Gather.Milliseconds(),
-			"call_ms", t.Call.Milliseconds(), "pack_ms", t.Pack.Milliseconds(), "prepare_ms", t.Prepare.Milliseconds(), "check_ms", t.Check.Milliseconds())
-	}
-}
-
 func (r *stageResult) merge(other stageResult) {
-	if other.Slowest.Gather+other.Slowest.Call > r.Slowest.Gather+r.Slowest.Call {
-		r.Slowest = other.Slowest
-	}
+	r.Times = append(r.Times, other.Times...)
 	if r.Committed == nil {
 		r.Committed = placement.Positions{}
 	}
@@ -150,7 +133,7 @@ func (s *Service) stage(ctx context.Context, req stageRequest) (all stageResult,
 		all.merge(packers[i].result)
 		all.Committed.Raise(req.Shards[i], s.Store.Committed(req.Shards[i]))
 	}
-	all.Slowest = stageTimes{Pack: packed.Sub(began), Prepare: prepared.Sub(packed), Check: time.Since(prepared)}
+	all.Times = []stageTimes{{Pack: packed.Sub(began), Prepare: prepared.Sub(packed), Check: time.Since(prepared)}}
 	return all, err
 }
 

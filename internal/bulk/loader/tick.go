@@ -204,6 +204,7 @@ func (t *tick) keep(stays func(*member) bool) {
 func (t *tick) stageAll(ctx context.Context, a *assembly, relays []relay) (stageResult, error) {
 	defer timeline.Begin(ctx, "stage")()
 	var all stageResults
+	var trips relayTimes
 	calls, ctx := goroutines.NewGroup(ctx)
 	for _, r := range relays {
 		req := a.requestFor(r.shards)
@@ -212,11 +213,16 @@ func (t *tick) stageAll(ctx context.Context, a *assembly, relays []relay) (stage
 		}
 		req.Order = stageOrder{Hold: t.job.Hold(), Version: t.job.Version, Table: t.table, Generation: t.job.Generation, Reads: a.reads}
 		t.staged = append(t.staged, relay{r.node, req.Shards})
-		calls.Go(func() error { return all.add(t.stageThrough(ctx, r.node, req)) })
+		calls.Go(func() error {
+			began := time.Now()
+			result, err := t.stageThrough(ctx, r.node, req)
+			trips.note(time.Since(began), result.Times)
+			return all.add(result, err)
+		})
 	}
 	err := calls.Wait()
-	all.sum.Slowest.log(t.job.ID)
-	if err == nil {
+	if logWaits(t.job.ID, all.sum.Times, &trips); err == nil {
+		defer timeline.Begin(ctx, "announce")()
 		err = t.Catalog.AnnounceLoad(all.sum.Committed)
 	}
 	return all.sum, err
@@ -307,7 +313,7 @@ func (t *tick) publish(ctx context.Context, a *assembly) (err error) {
 	if err != nil {
 		return err
 	}
-	slog.Info("loaded as one", "job", t.job.ID, "members", len(t.members))
+	slog.Info("loaded as one", "job", t.job.ID, "members", len(t.members), "took_ms", time.Since(t.began).Milliseconds())
 	t.standby, t.isPublished = done.Next, true
 	t.link(t.Life, t.job, t.staged)
 	return nil
