@@ -3,7 +3,7 @@
 #include "../lanes/avx512.h"
 
 // func read512(a *Alphabet, raw []byte, cells []Cell, back, n uint64, values, marks []int64)
-TEXT ·read512(SB), NOSPLIT, $128-120
+TEXT ·read512(SB), NOSPLIT, $64-120
 	SCRATCH
 	MOVQ            a+0(FP), BX
 	VBROADCASTI32X4 Alphabet_spelling(BX), Z0
@@ -47,7 +47,7 @@ TEXT ·read512(SB), NOSPLIT, $128-120
 	MOVQ marks_base+96(FP), R9
 	XORQ BX, BX
 
-#define PAIR(cell, x) MOVL (8*cell)(R13), AX; VMOVQ (R8)(AX*1), x; MOVL (8*cell+8)(R13), AX; VMOVHPS (R8)(AX*1), x, x
+#define PAIR(cell, x) MOVL (4*cell)(R13), AX; VMOVQ (R8)(AX*1), x; MOVL (4*cell+4)(R13), AX; VMOVHPS (R8)(AX*1), x, x
 
 loop:
 	VMOVDQU64    (SI)(BX*8), Z12
@@ -56,7 +56,7 @@ loop:
 	VPCMPUQ      $5, Z8, Z13, K1         // the cells that are long enough
 	VPSUBD       Z9, Z12, Z12
 	VPMINUD      Z10, Z12, Z12
-	VMOVDQA64    Z12, (R13)
+	SPILL(Z12)
 	PAIR(0, X15)
 	PAIR(2, X12)
 	PAIR(4, X13)
@@ -94,7 +94,7 @@ DATA reversed<>+8(SB)/8, $0x08090A0B0C0D0E0F
 GLOBL reversed<>(SB), RODATA|NOPTR, $16
 
 // func ranks512(text []byte, cells []Cell) (least, most int64, done int)
-TEXT ·ranks512(SB), NOSPLIT, $128-72
+TEXT ·ranks512(SB), NOSPLIT, $64-72
 	SCRATCH
 	MOVQ            text_base+0(FP), R8
 	MOVQ            cells_base+24(FP), SI

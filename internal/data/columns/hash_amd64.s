@@ -118,7 +118,7 @@ from9:
 #define XOR_SHIFTED(by) VPSRLQ $by, Z3, Z4; VPXORQ Z4, Z3, Z3
 
 // func hash512(hashes []uint64, text []byte, cells []Cell) (done int)
-TEXT ·hash512(SB), NOSPLIT, $128-80
+TEXT ·hash512(SB), NOSPLIT, $64-80
 	SCRATCH
 	MOVQ hashes_base+0(FP), DI
 	MOVQ text_base+24(FP), R8

@@ -3,7 +3,7 @@
 #include "../lanes/avx512.h"
 
 // func addEnds512(s sums, text []byte, cells []columns.Cell, a, b uint64) (done int)
-TEXT ·addEnds512(SB), NOSPLIT, $128-96
+TEXT ·addEnds512(SB), NOSPLIT, $64-96
 	SCRATCH
 	MOVQ s_base+0(FP), DI
 	MOVQ text_base+24(FP), R8

@@ -1,21 +1,25 @@
 // Macros for the routines that take eight cells at a time. They may change AX and Z26 to Z31.
 // The go command does not see that other packages include this file: after a change, build with -a.
 
-// SCRATCH points R13 at 64 aligned bytes of a frame that has 128.
-#define SCRATCH LEAQ 63(SP), R13; ANDQ $-64, R13
+// SCRATCH points R13 at 32 aligned bytes of a frame that has 64.
+#define SCRATCH LEAQ 31(SP), R13; ANDQ $-32, R13
+
+// SPILL puts eight places there, in 32 bits each. On Intel's cores a load from the upper half of a store of 64 bytes
+// waits until that has reached the cache.
+#define SPILL(places) VPMOVQD places, Y31; VMOVDQA64 Y31, (R13)
 
 // EACH fills z with a constant of 64 bits.
 #define EACH(value, z) MOVQ value, AX; VPBROADCASTQ AX, z
 
-#define INSERT(cell, text, z) MOVL (8*cell)(R13), AX; VINSERTI64X2 $(cell/2), (text)(AX*1), z, z
+#define INSERT(cell, text, z) MOVL (4*cell)(R13), AX; VINSERTI64X2 $(cell/2), (text)(AX*1), z, z
 
 // WINDOWS loads the 16 bytes at each of eight places in text: the even ones into Z30, and the odd ones into Z31.
 // Eight loads are faster than a gather.
 #define WINDOWS(places, text) \
-	VMOVDQA64 places, (R13)     \
+	SPILL(places)               \
 	MOVL      (R13), AX         \
 	VMOVDQU64 (text)(AX*1), X30 \
-	MOVL      8(R13), AX        \
+	MOVL      4(R13), AX        \
 	VMOVDQU64 (text)(AX*1), X31 \
 	INSERT(2, text, Z30)        \
 	INSERT(3, text, Z31)        \

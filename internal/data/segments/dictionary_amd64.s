@@ -71,7 +71,7 @@ DATA counting<>+8(SB)/8, $0x0007000600050004
 GLOBL counting<>(SB), RODATA|NOPTR, $16
 
 // func codeFirst512(codes []int64, text []byte, cells []columns.Cell, slots []slot, missed *[512]uint16) (n int)
-TEXT ·codeFirst512(SB), NOSPLIT, $128-112
+TEXT ·codeFirst512(SB), NOSPLIT, $64-112
 	SCRATCH
 	MOVQ         codes_base+0(FP), DI
 	MOVQ         text_base+24(FP), R8
