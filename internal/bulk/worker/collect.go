@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bulkhead/internal/base/idle"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wait"
@@ -110,7 +111,7 @@ func (c *collector) run(ctx context.Context, peers []placement.NodeID) {
 		c.callAll(ctx, peers, pullsAtOnce, nil, c.connect)
 	}
 	var lull <-chan struct{}
-	for last, meter := int64(0), newIdleMeter(); !c.stopped.Load() && !c.inbox.Full(); {
+	for last, meter := int64(0), idle.NewMeter(); !c.stopped.Load() && !c.inbox.Full(); {
 		select {
 		case <-c.ending:
 		case <-lull:
@@ -130,7 +131,7 @@ func (c *collector) run(ctx context.Context, peers []placement.NodeID) {
 		if !isDue && (!isFleet || sealed-last < max(round/earlyBy, int64(len(peers))*earlyPull)) {
 			continue
 		}
-		begins := isFleet && isDue || meter.idleShare() >= spareShare
+		begins := isFleet && isDue || meter.Share() >= spareShare
 		if isDue || begins {
 			last = sealed
 		}

@@ -20,6 +20,7 @@ const proposalCopies = 8
 func (s *Store) serve(server *wire.Server) {
 	handle(s, server, remote.GetCall, s.get)
 	handle(s, server, remote.GetLedCall, s.getSinceLead)
+	handle(s, server, remote.GetOneCall, s.getOne)
 	handle(s, server, remote.DumpCall, s.getForDump)
 	handle(s, server, remote.ScanCall, s.page)
 	handle(s, server, remote.ValidateCall, s.validate)

@@ -82,6 +82,7 @@ type Store struct {
 	outcomes  loadOutcomes
 	idleTimes idleTimes
 	barriers  barriers
+	heat      *heat
 
 	// life ends when Close begins. users counts all that may touch the machine.
 	life    context.Context
@@ -103,6 +104,7 @@ func Open(c Config) (*Store, error) {
 	}
 	s.longRows, s.cursors = semaphore.NewWeighted(c.Memory), semaphore.NewWeighted(max(c.Memory/codec.MaxRowSize, 2))
 	s.life, s.stop = context.WithCancel(context.Background())
+	s.heat = s.newHeat()
 	opened := make(chan struct{})
 	options := mvcc.StoreOptions(c.Memory * 3 / 4)
 	disk := budgetedFS{cmp.Or(c.Disk, options.FS), s.life, s.gate}

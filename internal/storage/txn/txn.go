@@ -261,7 +261,9 @@ func (t *Txn) getBeside(ctx context.Context, keys [][]byte, own []*write, fields
 		}
 		t.tracked.noteKey(key)
 		lastChange := t.lastChange(snapshot.At, codec.TableOf(key), codec.ShardOf(key))
-		asked = append(asked, remote.Key{Key: key, Snapshot: snapshot, LastChange: lastChange, LastLead: lastLead, Fields: fields})
+		asked = append(asked, remote.Key{
+			Key: key, Snapshot: snapshot, LastChange: lastChange, LastLead: lastLead, Fields: fields, MayWait: !t.Records(),
+		})
 		positions = append(positions, i)
 	}
 	answers, err := t.fetch(ctx, asked)

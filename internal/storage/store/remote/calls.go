@@ -63,6 +63,8 @@ type Key struct {
 	Fields pages.Fields
 	// LastLead is that of catalog.Catalog, or 0. It travels in LedKeys, since 0.7.0 takes no longer Key.
 	LastLead mvcc.Timestamp `cbor:"-"`
+	// MayWait lets the read of a hot key go through a relay. A write's read must not, or it would lose to others more often.
+	MayWait bool `cbor:"-"`
 }
 
 // LedKeys are keys with their LastLead, which is 0 until the cluster has version 7.
@@ -113,6 +115,8 @@ func (c *Client) Get(ctx context.Context, keys []Key) ([]Item, error) {
 	}
 	if len(positions) == 0 {
 		return items, ctx.Err()
+	} else if len(keys) == 1 && keys[0].MayWait && c.hasRelays(keys[0].Key) {
+		return c.getOne(ctx, keys[0])
 	}
 	return items, c.OnShards(ctx, slices.Collect(maps.Keys(positions)), func(ctx context.Context, addr string, shards []int) error {
 		var asked []int

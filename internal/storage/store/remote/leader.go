@@ -84,6 +84,7 @@ func forwarding[Req, Resp any](method wire.Method[Req, Led[Resp]]) wire.Method[f
 func (c *Client) Forward(server *wire.Server) {
 	forward(c, server, ProposeCall)
 	forward(c, server, StatusCall)
+	relayCall.Handle(server, c.relay)
 }
 
 func forward[Req, Resp any](c *Client, server *wire.Server, method wire.Method[Req, Led[Resp]]) {

@@ -44,6 +44,7 @@ type Client struct {
 	directory Directory
 	wire      *wire.Client
 	inquiries singleflight.Group
+	hot       hotKeys
 
 	mu      sync.Mutex
 	leaders map[int]placement.NodeID
