@@ -6,7 +6,7 @@
 
 **Cause.** The ledger knew a load's WHERE, but not what else it had taken of the file.
 
-**Fix.** Each load records a hash of its SET, its fields and whether it skipped duplicates. A pipeline fails a file that was loaded in another shape. Files that were marked, or loaded before 0.9.0, have no shape and count as loaded.
+**Fix.** Each load records a hash of its SET, its fields and whether it skipped duplicates. A pipeline fails a file that was loaded in another shape. Files that were marked count as loaded. For those of earlier releases, see [the next bug](pipeline-takes-an-old-file-for-loaded-whatever-its-columns.md).
 
 **Cost.** About 20 bytes for each file in the ledger.
 

@@ -10,4 +10,4 @@
 
 **Cost.** Such a retry fails if the two may share a key, until RETRY with FILE. Under `'replace'` too, each retried file now scans the names of the later ones.
 
-**Tests.** `TestAFileThatFailedBeforeOrderMatteredLeavesLaterOnesAlone`, `TestARetriedFileLeavesALaterOneAloneThatAnotherImportLoaded`. An older file that never fails still overwrites the other import's rows: `TestAWaitingFileLeavesALaterOneAloneThatAnotherImportLoaded` is an open bug.
+**Tests.** `TestAFileThatFailedBeforeOrderMatteredLeavesLaterOnesAlone`, `TestARetriedFileLeavesALaterOneAloneThatAnotherImportLoaded`. An older file that never fails was [another bug](pipeline-overwrites-a-later-file-of-another-import.md).

@@ -31,6 +31,9 @@ func TestEachGuardIsNeeded(t *testing.T) {
 		"pipeline-ends-a-round-early":    "TestTheQuickerListingDoesNotDecideTheOrder",
 		"pipeline-passes-a-freed-value":  "TestAFileTakesTheUniqueValueThatTheOneBeforeFrees",
 		"pipeline-keeps-no-ticket":       "TestARetriedFileLeavesLaterCorrectionsAlone",
+		"pipeline-forgets-runs":          "TestAGrownCopyBringsNoRowBackAfterATruncate",
+		"pipeline-surveys-once":          "TestAHeldUpFileLeavesALaterOneAloneThatIsImportedMeanwhile",
+		"undo-takes-a-yielded-key":       "TestAnUndoTakesNoRowThatARetriedFileHasLeftOut",
 	} {
 		t.Run(guard, func(t *testing.T) {
 			t.Parallel()

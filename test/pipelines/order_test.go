@@ -4,13 +4,14 @@ package pipelines_test
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/testhook"
-	"bulkhead/test/knownbug"
 	"bulkhead/test/virtual"
 )
 
@@ -146,18 +147,50 @@ func TestFilesThatWaitWhenOrderBeginsToMatterJoinTheLine(t *testing.T) {
 	})
 }
 
-func TestUndoOfACorrectionBringsBackTheRowOfAFileThatWasRetriedAfterIt(t *testing.T) {
-	onVirtualClock(t, virtual.Config{}, func(c *client, _ *virtual.Cluster) {
+func TestAnUndoTakesNoRowThatARetriedFileHasLeftOut(t *testing.T) {
+	inEachMode(t, []string{"alone", "tick"}, func(c *client, _ *virtual.Cluster, mode string) {
+		if mode == "tick" {
+			defer testhook.Set("always-group")()
+		}
+		undo := func(name string) string { return "UNDO IMPORT JOB " + c.file(name, "job_id") }
 		c.failAndPass("replace")
+		c.put("4.csv", "id,note\n1,last\n")
+		c.put("5.csv", "id,note\n5,other\n")
+		c.await("SELECT note FROM t ORDER BY id", "last", "other")
 		c.run("RETRY PIPELINE p")
 		c.await(unsettled, "0")
-		knownbug.Open(c.T, "undo-after-a-retry-loses-the-retried-files-row", func() error {
-			_, refusal := c.query("UNDO IMPORT JOB " + c.file("3.csv", "job_id"))
-			if refusal == nil && len(c.run("SELECT note FROM t WHERE id = 1")) == 0 {
-				return fmt.Errorf("1.csv is %s without its first row", c.file("1.csv", "state"))
+		c.run(undo("5.csv"), undo("4.csv"))
+		c.refused(undo("3.csv"), "job "+c.file("1.csv", "job_id")+", which counts as earlier")
+		require.Equal(c, []string{"later"}, c.run("SELECT note FROM t WHERE id = 1"))
+		c.run(undo("1.csv"), undo("3.csv"), "RETRY PIPELINE p FILE '$/1.csv'")
+		c.await("SELECT note FROM t WHERE id = 1", "first")
+	})
+}
+
+// The first has too many keys to list.
+func TestAnUndoTakesNoRowThatAnOvertakenImportHasLeftOut(t *testing.T) {
+	inEachMode(t, []string{"8000", "1"}, func(c *client, cluster *virtual.Cluster, count string) {
+		rows, _ := strconv.Atoi(count)
+		for _, name := range []string{"night", "fix"} {
+			content := []string{"id,note"}
+			for id := range rows {
+				content = append(content, fmt.Sprint(id, ",", name))
 			}
-			return nil
-		})
+			c.put(name+"/1.csv", strings.Join(content, "\n"))
+		}
+		c.run(keyed)
+		cluster.StallObjects("in/night", false, 10*time.Second)
+		night := make(chan error, 1)
+		go func() {
+			_, err := c.query("IMPORT INTO t FROM '$/night/*.csv'" + under("replace"))
+			night <- err
+		}()
+		time.Sleep(time.Second)
+		fix, _, _ := strings.Cut(c.run("IMPORT INTO t FROM '$/fix/*.csv'" + under("replace"))[0], "|")
+		require.Empty(c, night)
+		require.NoError(c, <-night)
+		c.refused("UNDO IMPORT JOB "+fix, "which counts as earlier")
+		c.holds(rows)
 	})
 }
 
@@ -189,16 +222,46 @@ func TestARetriedFileLeavesALaterOneAloneThatAnotherImportLoaded(t *testing.T) {
 }
 
 func TestAWaitingFileLeavesALaterOneAloneThatAnotherImportLoaded(t *testing.T) {
-	onVirtualClock(t, virtual.Config{}, func(c *client, _ *virtual.Cluster) {
+	inEachMode(t, []string{"replace", "update"}, func(c *client, _ *virtual.Cluster, mode string) {
+		c.put("0.csv", "id,note\n2,apart\n")
 		c.put("1.csv", "id,note\n1,first\n")
+		for i := range 12 { // more than a lane has room for
+			c.put(fmt.Sprintf("2/%02d.csv", i), tens(i+1))
+		}
+		c.put("3.csv", "id,note\n1,later\n3,later\n")
+		c.put("4.csv", "id,note\n3,last\n")
+		c.run(keyed, "IMPORT INTO t FROM '$/3.csv'"+under(mode), create+under(mode))
+		c.await("SELECT state, COUNT(*) FROM information_schema.pipeline_files GROUP BY 1 ORDER BY 1", "failed|1", "loaded|15")
+		require.Contains(c, c.file("1.csv", "error"), "the later file $/3.csv")
+		require.Equal(c, []string{"later", "apart", "last"}, c.run("SELECT note FROM t WHERE id < 10 ORDER BY id"))
+		c.run("RETRY PIPELINE p FILE '$/1.csv'")
+		c.await("SELECT note FROM t WHERE id = 1", "first")
+	})
+}
+
+func TestAHeldUpFileLeavesALaterOneAloneThatIsImportedMeanwhile(t *testing.T) {
+	inEachMode(t, []string{"replace", "update"}, func(c *client, cluster *virtual.Cluster, mode string) {
+		cluster.StallObjects("in/1", false, 20*time.Second)
+		c.put("0.csv", "id,note\n3,quick\n")
+		c.put("1/1.csv", "id,note\n2,slow\n")
+		c.put("2.csv", "id,note\n1,first\n")
+		c.put("3.csv", "id,note\n1,later\n")
+		c.run(keyed, create+under(mode))
+		c.awaitFiles("0.csv|loaded", "1/1.csv|waiting", "2.csv|waiting", "3.csv|waiting")
+		c.run("IMPORT INTO t FROM '$/3.csv'" + under(mode))
+		c.awaitFiles("0.csv|loaded", "1/1.csv|loaded", "2.csv|failed", "3.csv|loaded")
+		require.Equal(c, []string{"later"}, c.run("SELECT note FROM t WHERE id = 1"))
+	})
+}
+
+func TestARetriedFileLeavesALaterOneAloneThatFailedAndWasImported(t *testing.T) {
+	onVirtualClock(t, virtual.Config{}, func(c *client, _ *virtual.Cluster) {
+		c.put("1.csv", "id,note\n1,earlier\n")
 		c.put("2.csv", "id,note\n1,later\n")
-		c.run(keyed, "IMPORT INTO t FROM '$/2.csv'"+under("replace"), create+under("replace"))
-		c.await("SELECT COUNT(*) FROM information_schema.pipeline_files WHERE state <> 'waiting'", "2")
-		knownbug.Open(c.T, "pipeline-overwrites-a-later-file-of-another-import", func() error {
-			if note := c.run("SELECT note FROM t")[0]; note != "later" {
-				return fmt.Errorf("the row is %s, and 2.csv is %s", note, c.file("2.csv", "state"))
-			}
-			return nil
-		})
+		c.run("DROP TABLE t", "CREATE TABLE t (id INT PRIMARY KEY, note VARCHAR(2))", create+under("update"))
+		c.awaitFiles("1.csv|failed", "2.csv|failed")
+		c.run("ALTER TABLE t MODIFY note VARCHAR(50)", "IMPORT INTO t FROM '$/2.csv'"+under("update"), "RETRY PIPELINE p FILE '$/1.csv'")
+		c.awaitFiles("1.csv|failed", "2.csv|failed")
+		require.Equal(c, []string{"later"}, c.run("SELECT note FROM t"))
 	})
 }

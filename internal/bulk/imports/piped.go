@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/yield"
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/job"
@@ -37,12 +38,16 @@ type Contents struct {
 	Files []Content
 	// Listed says that a manifest names the files, so that the job's receipt will not have them. Once is as in Piped.
 	Listed, Once bool
+	// ResolvesDuplicates is as in a loaded.Attempt, and so is Into.
+	ResolvesDuplicates bool
+	Into               *schema.Table
 }
 
 // Content has what a loaded.Read says of those.
 type Content struct {
 	Identity, Bare loaded.Digest
 	FolderValues   string
+	Runs           loaded.Runs
 }
 
 // tellPipeline comes once the files have been read.
@@ -55,15 +60,16 @@ func (g *reloadGuard) tellPipeline(ctx context.Context, in loaded.Files) error {
 	var files []Content
 	for read := range in.Reads {
 		if read.Rows > 0 {
-			files = append(files, Content{read.Identity(), read.Bare(), read.FolderValues})
+			files = append(files, Content{read.Identity(), read.Bare(), read.FolderValues, read.Runs()})
 		}
 	}
 	isListed := g.Spec.Options.Manifest
 	if !isListed && len(files) > 0 {
-		g.Progress.Update(func(p *catalog.Progress) { p.Content = files[0].Identity })
+		g.Progress.Update(func(p *catalog.Progress) { p.Content, p.Runs = files[0].Identity, string(files[0].Runs) })
 	}
 	for some := range slices.Chunk(files, atOnce) {
-		if err := g.service.Vouch(ctx, job, Contents{Files: some, Listed: isListed, Once: g.attempt.Once}); err != nil {
+		contents := Contents{Files: some, Listed: isListed, Once: g.attempt.Once, ResolvesDuplicates: g.attempt.ResolvesDuplicates, Into: g.attempt.Into}
+		if err := g.service.Vouch(ctx, job, contents); err != nil {
 			return err
 		}
 		g.Progress.Beat()
@@ -149,20 +155,51 @@ func (s *Service) Loaded(ctx context.Context, statement Import, files []source.O
 	}
 	listed.Files = files
 	known := map[string]*loaded.Known{}
-	return known, ledger.EachLoaded(ctx, listed, func(url string, k loaded.Known) { known[url] = &k })
+	if err := ledger.EachLoaded(ctx, listed, func(url string, k loaded.Known) { known[url] = &k }); err != nil || len(known) == 0 {
+		return nil, err
+	}
+	files = slices.DeleteFunc(slices.Clone(files), func(file source.Object) bool { return known[file.URL] == nil })
+	return known, addRuns(ctx, ledger, statement, files, known)
+}
+
+// addRuns makes those of loaded files from their samples, so that none need be read.
+func addRuns(ctx context.Context, ledger loaded.Ledger, statement Import, files []source.Object, known map[string]*loaded.Known) error {
+	_, recipe, err := statement.recipe()
+	if err != nil {
+		return err
+	}
+	samples, err := ledger.Samples(ctx, files)
+	if err != nil {
+		return err
+	}
+	contents := make([]plan.FileContent, len(files))
+	for i, sample := range samples {
+		contents[i].Object = files[i]
+		contents[i].File = content.File{Sample: sample, Rows: int64(len(sample.First) + len(sample.Last)), FromFolders: content.AllFolders}
+	}
+	reads, err := recipe.Reads(slices.Values(contents), nil)
+	if err != nil {
+		return err
+	}
+	for read := range reads {
+		known[read.Object.URL].Runs = read.Runs()
+	}
+	return nil
 }
 
 // LoadedAsItIs is nil unless the table has had a file under its name and with its content. It reads the file only if that may be so.
-func (s *Service) LoadedAsItIs(ctx context.Context, statement Import, file source.Object) (known *loaded.Known, _ error) {
+func (s *Service) LoadedAsItIs(ctx context.Context, statement Import, file source.Object) (*loaded.Known, error) {
+	files := []source.Object{file}
+	if had, err := s.Loaded(ctx, statement, files); err != nil {
+		return nil, err
+	} else if known := had[file.URL]; known != nil && !known.Reshaped {
+		return known, nil
+	}
 	ledger, listed, err := s.openListed(ctx, statement)
 	if err != nil {
 		return nil, err
 	}
-	listed.Files = []source.Object{file}
-	if err := ledger.EachLoaded(ctx, listed, func(_ string, k loaded.Known) { known = &k }); known != nil && !known.Reshaped || err != nil {
-		return known, err
-	}
-	if suspects, err := ledger.MayBeLoaded(ctx, listed.Files); len(suspects) == 0 || err != nil {
+	if suspects, err := ledger.MayBeLoaded(ctx, files); len(suspects) == 0 || err != nil {
 		return nil, err
 	}
 	read, err := s.readAtHand(ctx, statement, file, listed.State.Former)
@@ -173,7 +210,7 @@ func (s *Service) LoadedAsItIs(ctx context.Context, statement Import, file sourc
 	if !urls[file.URL] {
 		return nil, err
 	}
-	return &loaded.Known{Content: read.Identity()}, err
+	return &loaded.Known{Content: read.Identity(), Runs: read.Runs()}, err
 }
 
 func (s *Service) openListed(ctx context.Context, statement Import) (ledger loaded.Ledger, listed loaded.Listed, _ error) {

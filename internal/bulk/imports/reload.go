@@ -201,7 +201,7 @@ func (g *reloadGuard) describe(ctx context.Context, contents iter.Seq[plan.FileC
 			return none, err
 		}
 	}
-	if !p.Options.MarkLoaded { // nothing is known of how those files were read
+	if in.Shape = loaded.AnyShape; !p.Options.MarkLoaded { // nothing is known of how those files were read
 		if in.Reading, in.FormerReading, err = p.Readings(anyTyped, totals.Reread); err != nil {
 			return none, err
 		}

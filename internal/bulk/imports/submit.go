@@ -139,7 +139,7 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	sent := fingerprintOfBytes(i.Sent)
 	job.Fingerprint, job.FormerFingerprint = current+sent, former+sent
 	job.Removes, job.Corrects, job.Amends = spec.Removes, options.OnDuplicate != "", options.OnDuplicate == plan.Update
-	job.Lender = i.Lender
+	job.Lender, job.Overwrites = i.Lender, options.OnDuplicate.Overwrites()
 	job.Sent, job.Receipt, spec.Options.Once = cmp.Or(i.Piped.Ticket, i.Number), i.Piped.Receipt, i.Piped.Once
 	job.Replaces = spec.Removes != nil && !options.DryRun
 	if options.DryRun {

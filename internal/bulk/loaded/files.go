@@ -126,6 +126,28 @@ func (r Read) file() File {
 	return f
 }
 
+// Runs joins the digests by which a file is known under another name once it has grown, shrunk or been mended.
+type Runs string
+
+// Runs has none if the file has too few different rows.
+func (r Read) Runs() (runs Runs) {
+	f := r.file()
+	for _, d := range append(f.Traits, f.Beginning, f.Ending) {
+		if d != (Digest{}) {
+			runs += Runs(d[:])
+		}
+	}
+	return runs
+}
+
+// Digests splits them.
+func (r Runs) Digests() (digests []Digest) {
+	for d := range slices.Chunk([]byte(r), len(Digest{})) {
+		digests = append(digests, Digest(d))
+	}
+	return digests
+}
+
 // byRows takes a digest of some rows. Snapshots of a slowly changing table have many in common, and are other rows if a folder or SET tells them apart.
 func byRows(rows Digest, values string, set uint64) Digest {
 	return digestOf("beginning "+string(rows[:])+values, int64(set))

@@ -25,9 +25,12 @@ type Load struct {
 	Former bool `cbor:"5,keyasint,omitempty"`
 	// FormerReading, unless 0, is what releases up to 0.8 had for the Holding's Reading.
 	FormerReading uint64 `cbor:"6,keyasint,omitempty" since:"8"`
-	// Shape stands for what the statement took of the files: see plan.Recipe.Shapes. It is 0 if they were only marked, or before 0.9.0.
+	// Shape stands for what the statement took of the files: see plan.Recipe.Shapes. It is 0 if they gave no row, or before 0.9.0.
 	Shape uint64 `cbor:"7,keyasint,omitempty" since:"8"`
 }
+
+// AnyShape is that of files which were only marked.
+const AnyShape = 1
 
 // restate gives a mark of one of the Load's files the Load's Reading, if it has the former one.
 func (load Load) restate(m mark) mark {

@@ -7,8 +7,10 @@ import (
 	"sync"
 
 	"bulkhead/internal/base/goroutines"
+	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/schema"
 )
 
 // skip_loaded leaves out the files that were loaded with the same name and content, and whole or under the same WHERE.
@@ -85,12 +87,14 @@ type Known struct {
 	// Content is the Identity of its Read. It is zero if the file is Empty of rows, or was loaded before 0.8.0.
 	Content Digest
 	Empty   bool
-	// Reshaped is set if it was loaded under none of the Ledger's Shapes.
+	// Reshaped is set unless it was loaded under one of the Ledger's Shapes. Before 0.9.0 none was recorded.
 	Reshaped bool
+	// Runs are those of its Read. EachLoaded leaves them out: see Samples.
+	Runs Runs
 }
 
 func (l Ledger) takesShapeOf(m mark) bool {
-	return l.Shapes == nil || m.Shape == 0 || slices.Contains(l.Shapes, m.Shape)
+	return l.Shapes == nil || m.Shape == AnyShape || m.Holding.Origins == schema.OriginRange{} || slices.Contains(l.Shapes, m.Shape)
 }
 
 // EachLoaded visits the files that Loaded would return.
@@ -108,10 +112,22 @@ func (l Ledger) EachLoaded(ctx context.Context, in Listed, visit func(url string
 	for i := range marks {
 		if covering := slices.DeleteFunc(marks[i], func(m mark) bool { return !m.Holding.covers(in.Filters) }); len(covering) > 0 {
 			m, reshaped := covering[0], !slices.ContainsFunc(covering, l.takesShapeOf)
-			visit(in.Files[i].URL, Known{m.Content, m.Content == Digest{} && m.Holding == Holding{Filter: m.Holding.Filter}, reshaped})
+			visit(in.Files[i].URL, Known{Content: m.Content, Empty: m.Content == Digest{} && m.Holding == Holding{Filter: m.Holding.Filter}, Reshaped: reshaped})
 		}
 	}
 	return err
+}
+
+// Samples returns that of the latest file which was loaded under each one's name.
+func (l Ledger) Samples(ctx context.Context, files []source.Object) ([]content.Sample, error) {
+	marks, err := l.lookUp(ctx, len(files), func(i int) []Digest { return []Digest{byName(files[i])} })
+	samples := make([]content.Sample, len(files))
+	for i := range marks {
+		if kept := standing(marks[i]); len(kept) > 0 {
+			samples[i] = kept[len(kept)-1].Sample
+		}
+	}
+	return samples, unlessGone(err)
 }
 
 // MayBeLoaded returns the files that have the name of a loaded one, and that may only have been touched, sent or compressed again.

@@ -19,11 +19,13 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/data/schema"
 )
 
 // outcome is what has become of one try at a file. One of the fields after try is set.
 type outcome struct {
 	tried source.Object
+	table schema.TableID
 	try   Try
 	load  Load
 	// unwanted says that the pipeline has been replaced by one whose patterns do not match it.
@@ -47,8 +49,9 @@ type outcome struct {
 
 var errGone = fault.New(fault.FilesMissing, "the file was deleted before it could be loaded")
 
-var errReshaped = fault.New(fault.BadInput, "another import has loaded the file with other columns, another SET or another on_duplicate. "+
-	"If that will do, import it with mark_loaded. If not, import it as this pipeline would, with reload. Then run RETRY PIPELINE")
+var errReshaped = fault.New(fault.BadInput, "another import has loaded the file with other columns, another SET or another on_duplicate, "+
+	"or before 0.9.0, which did not record those. If that will do, import it with mark_loaded. "+
+	"If not, import it as this pipeline would, with reload. Then run RETRY PIPELINE")
 
 // apply may be repeated. Sent is the file as it was then.
 func (o outcome) apply(f *File, sent File) {
@@ -64,7 +67,7 @@ func (o outcome) apply(f *File, sent File) {
 	case o.unwanted:
 		*f = File{Object: f.Object}
 	case o.recognized != nil:
-		f.recognize(o.tried, *o.recognized, now)
+		f.recognize(o.tried, *o.recognized, o.table, now)
 	case o.failure != nil:
 		forced := f.Forced && f.wasLoaded() && !o.isRepeat
 		f.settle(Failed, o.failure)
@@ -102,7 +105,7 @@ type attempt struct {
 func (a attempt) outcome(ctx context.Context) outcome {
 	result, err := goroutines.Try("loading a pipeline's file", func() (outcome, error) { return a.try(ctx), nil })
 	table, by := a.statement.Table, a.run.Task.Creator
-	result.tried, result.keepsSlot, result.doubt = a.Object, a.ordered, cmp.Or(err, result.doubt)
+	result.tried, result.table, result.keepsSlot, result.doubt = a.Object, table.ID, a.ordered, cmp.Or(err, result.doubt)
 	if result.failure != nil {
 		result.ticket = a.ticketNow(ctx)
 	}
@@ -140,7 +143,7 @@ func (a attempt) try(ctx context.Context) outcome {
 	if err := a.watch.Vet(ctx, a.Object); err != nil {
 		return a.judge(ctx, err)
 	}
-	if a.ordered && a.Retried {
+	if a.ordered && a.Retried || a.onDuplicate.Overwrites() {
 		if err := a.checkPassers(ctx); err != nil {
 			judged := a.judge(ctx, err)
 			judged.isPassed = true

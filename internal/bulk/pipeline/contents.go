@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/tasks"
+	"bulkhead/internal/data/schema"
 )
 
 // A table's ledger knows a file under any name, but goes with a TRUNCATE or a swap. So the history has the contents too.
@@ -19,6 +20,10 @@ import (
 // vouch runs wherever a file's import does.
 func (s *Service) vouch(ctx context.Context, job catalog.Job, in imports.Contents) error {
 	sought, claimed := traitsOf(in)
+	runs := runsOf(in)
+	if in.Listed {
+		claimed = append(claimed, runs...)
+	}
 	if !in.Once && len(claimed) == 0 {
 		return nil
 	}
@@ -45,9 +50,11 @@ func (s *Service) vouch(ctx context.Context, job catalog.Job, in imports.Content
 		if in.Once {
 			if err := sh.refuseLoaded(ctx, sought, pending); err != nil {
 				return err
+			} else if err := sh.refuseEditions(ctx, runs, in.Into, pending); err != nil {
+				return err
 			}
 		}
-		return sh.claim(ctx, claimed, claim{URL: own.URL, Number: own.Number, Edition: own.Edition})
+		return sh.claim(ctx, claimed, claim{URL: own.URL, Number: own.Number, Edition: own.Edition, Table: in.Into.ID})
 	})
 }
 
@@ -76,8 +83,9 @@ type claim struct {
 	URL     string
 	Number  int
 	Edition string
-	// Folders is as in a trait.
+	// Folders is as in a trait, and Table as in a Load.
 	Folders string
+	Table   schema.TableID
 }
 
 // isMetBy errs towards yes once the file has been loaded again by name.
@@ -139,20 +147,30 @@ func (s *sheet) refuseLoaded(ctx context.Context, traits []trait, pending receip
 	} else if err != nil {
 		return err
 	}
-	claims, err := s.claimsOn(ctx, traits)
-	if urls = nil; err != nil || len(claims) == 0 {
-		return err
+	claims, err := s.metClaims(ctx, traits, pending)
+	if len(claims) > 0 {
+		return refuse("part of " + claims[0].URL)
 	}
+	return err
+}
+
+// metClaims is claimsOn for the loads that have been published.
+func (s *sheet) metClaims(ctx context.Context, traits []trait, pending receipts) (met []claim, _ error) {
+	claims, err := s.claimsOn(ctx, traits)
+	if err != nil || len(claims) == 0 {
+		return nil, err
+	}
+	var urls []string
 	for _, c := range claims {
 		urls = append(urls, c.URL)
 	}
 	claimants, err := s.files(ctx, urls)
 	for i, c := range claims {
 		if err == nil && (c.isMetBy(claimants[i].Load) || c.isMetBy(pending[c.URL])) {
-			return refuse("part of " + c.URL)
+			met = append(met, c)
 		}
 	}
-	return err
+	return met, err
 }
 
 func (o *owner) enterReceipts(ctx context.Context) error {

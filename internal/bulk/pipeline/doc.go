@@ -19,7 +19,8 @@
 // # Order
 //
 // Under on_duplicate, files take effect in the order of their places (line.go). Those that cannot affect each other go side
-// by side (turns.go). Only a failed file is passed, and a RETRY does not let it undo what later ones did (passed.go).
+// by side (turns.go). Only a failed file is passed, or one that waits while another import loads a later one (survey.go).
+// Neither may undo what the later ones did (passed.go).
 //
 // A loaded file has no job_id if another import or another cluster had loaded it. After an accepted loss, a file whose
 // rows it may have taken counts as failed.

@@ -71,6 +71,8 @@ type Load struct {
 	// Cluster is that of the Job.
 	Cluster schema.OriginSpace
 	Known   loaded.Known
+	// Table is the one whose ledger has had it.
+	Table schema.TableID
 	// Lost is set if an accepted loss may have taken some of its rows.
 	Lost bool
 	// At is in Unix microseconds.
@@ -123,10 +125,10 @@ func (f *File) load(l Load, now time.Time) {
 }
 
 // recognize is for an edition that the table has had.
-func (f *File) recognize(o source.Object, known loaded.Known, now time.Time) {
+func (f *File) recognize(o source.Object, known loaded.Known, table schema.TableID, now time.Time) {
 	l := f.Load
 	if !f.wasLoaded() {
-		l.Place, l.At = f.Place, 0
+		l.Place, l.At, l.Table = f.Place, 0, table
 	}
 	l.Edition, l.Size, l.Known, l.Lost = edition(o), o.Size, known, false
 	f.hold(l, now)
@@ -168,8 +170,9 @@ type note struct {
 }
 
 func (n note) loadOf(r fence.Received) Load {
+	known := loaded.Known{Content: r.Content, Runs: loaded.Runs(r.Runs), Empty: r.Rows == 0 && r.Content == loaded.Digest{}}
 	return Load{Number: n.Number, Edition: n.Edition, Size: n.Size, Job: r.Job, Rows: r.Rows, SkippedRows: r.SkippedRows, Place: n.Place,
-		Cluster: n.Cluster, Known: loaded.Known{Content: r.Content, Empty: r.Rows == 0 && r.Content == loaded.Digest{}}, At: r.At.UnixMicro()}
+		Cluster: n.Cluster, Known: known, Table: r.Table, At: r.At.UnixMicro()}
 }
 
 // in returns a file without the numbers of another cluster's jobs, which this one gives to others.

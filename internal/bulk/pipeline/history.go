@@ -33,7 +33,8 @@ const (
 	kindSlot    = 'w' // + a lane + a Place, or when it is due + a URL
 	kindLoaded  = 'o' // + the Place of a load + a URL
 	kindContent = 'c' // + that of a loaded file: its URL
-	kindClaims  = 'l' // + a content that no receipt has: its claims
+	kindRun     = 'r' // + one of the Runs of a loaded file: an original
+	kindClaims  = 'l' // + a content or run that no receipt has: its claims
 	kindPlaces  = 'p' // + a hash of a pattern
 )
 
@@ -269,6 +270,13 @@ func (s *sheet) replace(before, after File) error {
 	if content := after.Load.Known.Content; content != before.Load.Known.Content && content != (loaded.Digest{}) {
 		if err := s.put(contentName(kindContent, content), url); err != nil {
 			return err
+		}
+	}
+	if load := after.Load; load.Known.Runs != before.Load.Known.Runs || load.Table != before.Load.Table {
+		for _, run := range load.Known.Runs.Digests() {
+			if err := s.put(contentName(kindRun, run), original{URL: url, Table: load.Table}); err != nil {
+				return err
+			}
 		}
 	}
 	if after.Object.URL = ""; after.State == "" {

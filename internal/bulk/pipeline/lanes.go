@@ -310,7 +310,7 @@ func (s *sender) launch(ctx context.Context, taken []flight) error {
 		if f.Forced || f.wasLoaded() {
 			known = nil
 		} else if known != nil && !known.Reshaped {
-			s.outcomes <- outcome{tried: f.Object, recognized: known}
+			s.outcomes <- outcome{tried: f.Object, table: statement.Table.ID, recognized: known}
 			continue
 		}
 		s.sent++

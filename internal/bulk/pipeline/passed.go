@@ -11,10 +11,10 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// A failed file is the only one that later files pass. RETRY gives it back its Place, so it must not undo what those did.
+// A failed file is the only one that the pipeline's later files pass. RETRY gives it back its Place, so it must not undo what those did.
 // Under 'replace' it goes with a ticket from when it failed, and so leaves the rows of all later imports alone.
 // Where the rows cannot show which are later, it goes only if no file that has passed it has any of its keys.
-// They never can for a file that another import has loaded, since that took no turn.
+// They never can for a file that another import has loaded, since that took no turn. Such a file can pass any other: see survey.go.
 
 // Ticket is a failed file's place among its table's imports. See order.NumberAt.
 type Ticket struct {
@@ -58,7 +58,7 @@ const (
 	passedRemedy                = "To load it all the same, as the latest file, run RETRY PIPELINE with FILE"
 )
 
-// checkPassers is fault.BadInput if a retried file may have a key of a later one that is loaded.
+// checkPassers is fault.BadInput if a file may have a key of a later one that is loaded.
 func (a attempt) checkPassers(ctx context.Context) error {
 	passers, err := a.passers(ctx)
 	if len(passers) == 0 || err != nil {
@@ -67,23 +67,23 @@ func (a attempt) checkPassers(ctx context.Context) error {
 	if hasRows, err := a.imports.LedgerOf(a.statement.Table.ID).HasRows(ctx); !hasRows || err != nil {
 		return err
 	}
-	unknown := fault.New(fault.BadInput, "later files have been loaded since this one failed, and may have some of its keys: "+
+	unknown := fault.New(fault.BadInput, "later files have been loaded before this one, and may have some of its keys: "+
 		"they are too many or too large to compare, or have gone or changed. %s", passedRemedy)
 	own, known := a.imports.KeysOf(ctx, a.statement, a.Object, mostPassedKeys)
-	if known && own.Stopped { // its import will say why
+	if known && (own.Stopped || len(own.Hashes) == 0) { // its import will say why, or it has no key
 		return nil
 	} else if !known || len(passers) > mostPassers {
 		return unknown
 	}
 	slices.Sort(own.Hashes)
 	for _, later := range passers {
-		keys, known := a.imports.KeysOf(ctx, a.statement, later.Object, mostPassedKeys)
-		if !known || keys.Stopped || later.Load.Edition != edition(later.Object) {
+		keys, known := a.keysOfPasser(ctx, later.Object)
+		if !known || later.wasLoaded() && later.Load.Edition != edition(later.Object) {
 			return unknown
 		}
-		for _, key := range keys.Hashes {
+		for _, key := range keys {
 			if _, isShared := slices.BinarySearch(own.Hashes, key); isShared {
-				return fault.New(fault.BadInput, "the later file %s has been loaded since this one failed, and has some of its keys. %s",
+				return fault.New(fault.BadInput, "the later file %s has been loaded before this one, and has some of its keys. %s",
 					later.Object.URL, passedRemedy)
 			}
 		}
@@ -91,21 +91,26 @@ func (a attempt) checkPassers(ctx context.Context) error {
 	return nil
 }
 
-// passers returns the loaded files that have later Places, or one more than mostPassers.
-// It leaves out those that the Ticket allows for. Those are the pipeline's own loads, which alone are listed with a time.
+// passers returns the loaded files that have later Places, or more than mostPassers of them. It leaves out those that the Ticket or
+// the file's turn allows for. Those are the pipeline's own loads, which alone are listed with a time.
 func (a attempt) passers(ctx context.Context) (files []File, _ error) {
-	err := a.history.view(ctx, func(s *sheet) error {
+	after := append(a.placedAs(), 0)
+	unnoted, err := a.importedAfter(ctx, after) // first, since any of them may be noted meanwhile
+	if err != nil {
+		return nil, err
+	}
+	err = a.history.view(ctx, func(s *sheet) error {
 		var urls []string
-		after := append(loadedName(a.Place, a.Object.URL), 0)
 		err := scan(ctx, s, after, []byte{kindLoaded + 1}, func(name []byte, loadedAt int64) bool {
-			if a.Ticket.Number == 0 || loadedAt == 0 {
+			if a.Retried && a.Ticket.Number == 0 || loadedAt == 0 {
 				urls = append(urls, string(name[1+placeLen:]))
 			}
 			return len(urls) <= mostPassers
 		})
-		if err == nil {
+		if err == nil && len(urls) > 0 {
 			files, err = s.files(ctx, urls)
 		}
+		files = append(files, slices.DeleteFunc(unnoted, func(f File) bool { return slices.Contains(urls, f.Object.URL) })...)
 		return err
 	})
 	return files, err

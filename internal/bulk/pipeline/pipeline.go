@@ -69,6 +69,8 @@ type owner struct {
 	// found is nudged when files have begun to wait, or their round may have ended.
 	found chan struct{}
 
+	survey survey
+
 	// writing is held for each change and each look at the lanes, so that no file takes a slot which has been passed.
 	writing wait.Mutex
 	clock   int64

@@ -106,19 +106,19 @@ func (s *Service) Files(ctx context.Context, t tasks.Task, into catalog.Name, pi
 			_, err := fetch([]string{pick.URL})
 			return err
 		case pick.State == Failed:
-			return sh.eachListed(ctx, kindFailed, 1, fetch)
+			return sh.eachListed(ctx, []byte{kindFailed}, 1, fetch)
 		case pick.State == Waiting:
-			return sh.eachListed(ctx, kindSlot, slotLen, fetch)
+			return sh.eachListed(ctx, []byte{kindSlot}, slotLen, fetch)
 		}
 		return sh.eachFile(ctx, yield)
 	})
 }
 
-// eachListed visits the URLs that end the names of a kind, some at a time.
-func (s *sheet) eachListed(ctx context.Context, kind byte, urlAt int, visit func([]string) (bool, error)) (failure error) {
+// eachListed visits the URLs that end the names of a kind from one on, some at a time.
+func (s *sheet) eachListed(ctx context.Context, from []byte, urlAt int, visit func([]string) (bool, error)) (failure error) {
 	var urls []string
 	more := true
-	err := scan(ctx, s, []byte{kind}, []byte{kind + 1}, func(name []byte, _ int64) bool {
+	err := scan(ctx, s, from, []byte{from[0] + 1}, func(name []byte, _ int64) bool {
 		if urls = append(urls, string(name[urlAt:])); len(urls) == filesAtOnce {
 			more, failure = visit(urls)
 			urls = nil
@@ -156,7 +156,7 @@ func (s *Service) Retry(ctx context.Context, t tasks.Task, url string, locks cat
 		})
 	}
 	if found && url == "" {
-		err = h.view(ctx, func(sh *sheet) error { return sh.eachListed(ctx, kindFailed, 1, retry) })
+		err = h.view(ctx, func(sh *sheet) error { return sh.eachListed(ctx, []byte{kindFailed}, 1, retry) })
 	} else if found {
 		_, err = retry([]string{url})
 	}

@@ -81,6 +81,11 @@ func (c *corrector) scanOwnRows(ctx context.Context, now store.LocalScan, undo p
 		return c.Catalog.StandingLoads(ctx, tables, load.Version)
 	})
 	rows := &rowComparer{table: c.table}
+	yields, err := c.Catalog.Yields(ctx, tables, load.Version)
+	if err != nil {
+		return err
+	}
+	yielded := yieldedIn(yields)
 	return c.Store.WithLaterLoads(ctx, scans, load.Version, func(ctx context.Context, laterLoads store.LaterLoads) error {
 		return c.scanUndone(ctx, now, undo, func(row store.LoadedRow) error {
 			if isOwn, err := rows.isOf(load, row.Key, row.After); !isOwn || err != nil {
@@ -101,6 +106,11 @@ func (c *corrector) scanOwnRows(ctx context.Context, now store.LocalScan, undo p
 				} else if writer != 0 {
 					return c.rowChanged(load, row, fmt.Sprintf(", by job %d: undo that first", writer))
 				}
+			}
+			if loser, err := yielded.loserOf(rows, row); err != nil {
+				return err
+			} else if loser != 0 {
+				return c.rowChanged(load, row, fmt.Sprintf(": job %d, which counts as earlier, has left out its own row for it. Undo that first", loser))
 			}
 			return visit(row)
 		})

@@ -66,6 +66,19 @@ type rowComparer struct {
 	given  []bool
 }
 
+// ticketOf is 0 if there is no row.
+func (c *rowComparer) ticketOf(key []byte, stored store.Row) (mvcc.Timestamp, error) {
+	p, hasTickets := c.table.Schema.Provenance()
+	if !hasTickets || !stored.Live {
+		return 0, nil
+	}
+	row, want := columns.Resize(&c.values, len(c.table.Schema.Columns)), make([]bool, len(c.table.Schema.Columns))
+	clear(row)
+	want[p.Ticket] = true
+	err := c.table.DecodeRow(row, key, stored.Payload, want)
+	return mvcc.Timestamp(row[p.Ticket].Int), err
+}
+
 // isOf reports whether a row that was written at a load's version is that load's, and not another member's of its tick.
 func (c *rowComparer) isOf(load fence.PastLoad, key []byte, written store.Row) (bool, error) {
 	if load.Ticket == 0 {
@@ -73,26 +86,18 @@ func (c *rowComparer) isOf(load fence.PastLoad, key []byte, written store.Row) (
 	} else if !written.Live {
 		return false, fault.New(fault.Corrupt, "the tick of job %d has left no row under one of its keys", load.Job)
 	}
-	p, _ := c.table.Schema.Provenance()
-	row, want := columns.Resize(&c.values, len(c.table.Schema.Columns)), make([]bool, len(c.table.Schema.Columns))
-	want[p.Ticket] = true
-	err := c.table.DecodeRow(row, key, written.Payload, want)
-	return mvcc.Timestamp(row[p.Ticket].Int) == load.Ticket, err
+	ticket, err := c.ticketOf(key, written)
+	return ticket == load.Ticket, err
 }
 
 // isImportedAgain reports whether a row has the ticket of a later import than it had after the load.
 func (c *rowComparer) isImportedAgain(row store.LoadedRow) (bool, error) {
-	p, hasTickets := c.table.Schema.Provenance()
-	if !hasTickets || !row.Now.Live || !row.After.Live || bytes.Equal(row.Now.Payload, row.After.Payload) {
+	if !row.Now.Live || !row.After.Live || bytes.Equal(row.Now.Payload, row.After.Payload) {
 		return false, nil
 	}
-	width := len(c.table.Schema.Columns)
-	both, want := columns.Resize(&c.values, 2*width), make([]bool, width)
-	clear(both)
-	now, after := both[:width], both[width:]
-	want[p.Ticket] = true
-	err := errors.Join(c.table.DecodeRow(now, row.Key, row.Now.Payload, want), c.table.DecodeRow(after, row.Key, row.After.Payload, want))
-	return now[p.Ticket].Int > after[p.Ticket].Int, err
+	now, err := c.ticketOf(row.Key, row.Now)
+	after, afterErr := c.ticketOf(row.Key, row.After)
+	return now > after, errors.Join(err, afterErr)
 }
 
 // same compares two states of a row. Their bytes may differ all the same, if columns have been added or dropped.

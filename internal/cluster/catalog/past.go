@@ -146,6 +146,11 @@ func (c *Catalog) StandingLoads(
 	})
 }
 
+// Yields is fence.Yields.
+func (c *Catalog) Yields(ctx context.Context, tables []schema.TableID, after mvcc.Timestamp) ([]fence.Yield, error) {
+	return result(ctx, c, func(tx *kv.Tx) ([]fence.Yield, error) { return fence.Yields(tx, tables, after), nil })
+}
+
 // LastName returns the name that a table of the past has now, or else the one under which it was dropped or truncated.
 func (c *Catalog) LastName(ctx context.Context, then *schema.Table) (_ Name, dropped bool, _ error) {
 	_, view, err := c.Now(ctx)

@@ -300,6 +300,10 @@ func commitLoad(tx *kv.Tx, job *Job, p Publication, now time.Time) error {
 func recordLoad(tx *kv.Tx, job *Job, table *schema.Table, p Publication) {
 	p.Provenance.addTo(table, job)
 	skips.Put(tx, table, job.Ticket, p.Skipped)
+	logYield(tx, *job, p.Skipped)
+	if p.Provenance.Sealed && !job.isPiped() {
+		table.LastUnpiped = job.Version
+	}
 	if job.Amends {
 		table.LastAmend = max(table.LastAmend, job.Ticket)
 	}

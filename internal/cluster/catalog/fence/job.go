@@ -108,6 +108,8 @@ type Job struct {
 	Corrects bool `cbor:",omitempty"`
 	// Amends marks one of those that keeps some of their columns.
 	Amends bool `cbor:",omitempty" since:"8"`
+	// Overwrites marks one of those that leaves out a row only for that of a later import.
+	Overwrites bool `cbor:",omitempty" since:"8"`
 	// FreesEntries marks a backfill that may change unique values.
 	FreesEntries bool `cbor:",omitempty" since:"7"`
 	// Replaces marks an import with replace_where.
@@ -188,6 +190,8 @@ type Progress struct {
 	Redoers int `cbor:",omitempty"`
 	// Content, for a job with a Receipt, stands for the rows of its one file, if that has any.
 	Content [16]byte `cbor:",omitzero" since:"8"`
+	// Runs stand for some of those rows: see loaded.Runs.
+	Runs string `cbor:",omitempty" since:"8"`
 	// SlowedBy says which waits and which nodes have held the job's work up, if any have.
 	SlowedBy string `cbor:",omitempty"`
 }

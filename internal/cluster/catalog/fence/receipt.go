@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/data/schema"
 )
 
 // Receipt asks a job's publication to leave word under a key, which the job's sender deletes.
@@ -19,12 +20,17 @@ type Received struct {
 	Job               uint64
 	Rows, SkippedRows int64
 	Content           [16]byte
+	Runs              string
+	Table             schema.TableID
 	At                time.Time
 }
 
 // Received is what a job that has succeeded leaves for a note.
 func (j Job) Received(note []byte) Received {
-	return Received{Note: note, Job: j.ID, Rows: j.Progress.Rows, SkippedRows: j.Progress.SkippedRows, Content: j.Progress.Content, At: j.Finished}
+	return Received{
+		Note: note, Job: j.ID, Rows: j.Progress.Rows, SkippedRows: j.Progress.SkippedRows,
+		Content: j.Progress.Content, Runs: j.Progress.Runs, Table: j.Table, At: j.Finished,
+	}
 }
 
 func leaveReceipt(tx *kv.Tx, job Job) {

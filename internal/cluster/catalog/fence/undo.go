@@ -137,6 +137,7 @@ func markUndone(tx *kv.Tx, load PastLoad, by Job) error {
 	r := recordOf(tx, load)
 	r.find(load.Job).UndoneBy = by.ID
 	tx.Put(load.key(), r)
+	tx.Delete(yieldKey(load.Table, load.Job))
 	if load.Label == "" {
 		return nil
 	}

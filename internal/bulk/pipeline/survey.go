@@ -1,0 +1,133 @@
+package pipeline
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/wait"
+	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
+)
+
+// The history learns that another import has loaded a file only at that file's turn. By then the earlier ones have had theirs.
+// So before a file overwrites rows, the ledger is asked for all that wait or have failed. Each is looked up once,
+// and again after any import that is no pipeline's.
+
+// survey is shared by an owner's attempts.
+type survey struct {
+	// begun counts the renewals. Each holds asking.
+	begun  atomic.Int64
+	asking wait.Mutex
+	basis  surveyBasis
+	// next is the least slot at which there may be a file that has not been looked up.
+	next []byte
+	// imported are the latest of the files that the ledger had, in their order.
+	imported []File
+
+	mu sync.Mutex
+	// keys has those of some passers, which many earlier files need. keyCount is their sum.
+	keys     map[passerID][]uint64
+	keyCount int
+}
+
+// surveyBasis is all that can outdate what a survey has found.
+type surveyBasis struct {
+	table       schema.TableID
+	lastUnpiped mvcc.Timestamp
+	retries     int64
+}
+
+type passerID struct {
+	url, edition string
+	table        schema.TableID
+	generation   uint64
+}
+
+func (f File) placedAs() []byte { return loadedName(f.Place, f.Object.URL) }
+
+// importedAfter returns the files from some loadedName on that the table has had, although they were not noted as loaded.
+func (a attempt) importedAfter(ctx context.Context, from []byte) ([]File, error) {
+	v := &a.survey
+	asked := v.begun.Load()
+	v.asking.Lock()
+	defer v.asking.Unlock()
+	if v.begun.Load() == asked || v.basis.table != a.statement.Table.ID { // or one that began meanwhile will do
+		v.begun.Add(1)
+		if err := a.history.view(ctx, func(s *sheet) error { return a.renewSurvey(ctx, s) }); err != nil {
+			v.basis = surveyBasis{}
+			return nil, err
+		}
+	}
+	first, _ := slices.BinarySearchFunc(v.imported, from, func(f File, from []byte) int { return bytes.Compare(f.placedAs(), from) })
+	return slices.Clone(v.imported[first:]), nil
+}
+
+func (a attempt) renewSurvey(ctx context.Context, s *sheet) error {
+	v := &a.survey
+	table, found := s.tx.View().TableByID(a.statement.Table.ID)
+	if !found {
+		return fault.New(fault.SchemaChanged, "its table has been replaced")
+	}
+	if basis := (surveyBasis{table.ID, table.LastUnpiped, s.Retries}); basis != v.basis {
+		v.basis, v.next, v.imported = basis, slot(freshLane, 0), nil
+		s.tx.KeepWhileScanning()
+		if err := a.surveyListed(ctx, s, []byte{kindFailed}, 1); err != nil {
+			return err
+		}
+	}
+	from := v.next
+	if v.next = slot(freshLane, s.Rounds+1); s.Waiting <= 1 || s.RoundBegan == 0 && bytes.Equal(from, v.next) {
+		return nil
+	}
+	return a.surveyListed(ctx, s, from, slotLen)
+}
+
+// surveyListed looks up the files of one kind of name, from some name on.
+func (a attempt) surveyListed(ctx context.Context, s *sheet, from []byte, urlAt int) error {
+	v := &a.survey
+	return s.eachListed(ctx, from, urlAt, func(urls []string) (bool, error) {
+		files, err := s.files(ctx, urls)
+		files = slices.DeleteFunc(files, func(f File) bool { return f.wasLoaded() || f.Object.Version == "" })
+		if err != nil || len(files) == 0 {
+			return true, err
+		}
+		objects := make([]source.Object, len(files))
+		for i, f := range files {
+			objects[i] = f.Object
+		}
+		had, err := a.imports.Loaded(ctx, a.statement, objects)
+		files = slices.DeleteFunc(files, func(f File) bool { return had[f.Object.URL] == nil || had[f.Object.URL].Empty })
+		byPlace := func(a, b File) int { return bytes.Compare(a.placedAs(), b.placedAs()) }
+		all := slices.SortedFunc(slices.Values(append(v.imported, files...)), byPlace)
+		all = slices.CompactFunc(all, func(a, b File) bool { return byPlace(a, b) == 0 })
+		v.imported = all[max(len(all)-mostPassers-1, 0):]
+		return true, err
+	})
+}
+
+// keysOfPasser reports false unless it knows them all.
+func (a attempt) keysOfPasser(ctx context.Context, file source.Object) ([]uint64, bool) {
+	v, id := &a.survey, passerID{file.URL, edition(file), a.statement.Table.ID, a.statement.Table.Generation}
+	v.mu.Lock()
+	hashes, found := v.keys[id]
+	v.mu.Unlock()
+	if found {
+		return hashes, true
+	}
+	keys, known := a.imports.KeysOf(ctx, a.statement, file, mostPassedKeys)
+	if !known || keys.Stopped {
+		return nil, false
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.keyCount += len(keys.Hashes) + 1; v.keys == nil || v.keyCount > mostPassedKeys || len(v.keys) > mostPassers {
+		v.keys, v.keyCount = map[passerID][]uint64{}, len(keys.Hashes)
+	}
+	v.keys[id] = keys.Hashes
+	return keys.Hashes, true
+}
