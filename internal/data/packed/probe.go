@@ -172,8 +172,22 @@ func (it *Iter) NewProber(lo, hi []byte, unions []*Union, unreadable func(*Union
 	return p, nil
 }
 
+// passKeys is the entries of a lane for each key asked, up to which its false hits reach most of its blocks.
+const passKeys = 32
+
 // Expect says that it will be asked for the keys of a file, which it may then read ahead.
-func (p *Prober) Expect(file *Iter) { p.ahead = file }
+// A lane that they will pass over whole is read from its files.
+func (p *Prober) Expect(file *Iter, files Files) {
+	p.ahead = file
+	keys := Lane(slices.Concat(file.runs.Of(p.prefix)...)).entries()
+	for _, g := range p.groups {
+		for _, l := range slices.Concat(g.lanes...) {
+			if g.union == nil && l.pages.lane.entries() <= passKeys*keys {
+				l.pages.files, l.filters.files = files, files
+			}
+		}
+	}
+}
 
 // Reach returns the first user key from key on that the index may have, or nil. It reads no run.
 func (p *Prober) Reach(key []byte) (first []byte, err error) {

@@ -59,7 +59,7 @@ func (v *storeView) probe(
 	if err != nil {
 		return err
 	}
-	prober.Expect(f)
+	prober.Expect(f, v.m.newRunFiles(v.state))
 	plain := plainProber{view: v, index: index, all: prober.Plain}
 	keys := keyChunks.Get().(*packed.Keys)
 	defer func() {

@@ -22,10 +22,12 @@ type longRun struct {
 	entries map[string]string
 }
 
-func newLongRun(t *testing.T) longRun {
+func newLongRun(t *testing.T) longRun { return newRunOf(t, 40_000) }
+
+func newRunOf(t *testing.T, entries int) longRun {
 	l := longRun{rig: newRig(t), entries: map[string]string{}}
 	random := rand.New(rand.NewPCG(1, 2))
-	for range 40_000 {
+	for range entries {
 		l.entries[fmt.Sprintf("%016x", random.Uint64())] = fmt.Sprint(random.Uint64())
 	}
 	l.names = slices.Sorted(maps.Keys(l.entries))
@@ -174,4 +176,35 @@ func TestExpiryFromAnIndexByCustomerMasksJustTheNightAndKeepsTheFile(t *testing.
 		r.rewriteRuns(func(s Stack) Rewrites { return Rewrites{Shrink: withMasks(s)} })
 	}
 	require.EqualValues(t, len(want), r.runs()[0].Entries)
+}
+
+func TestALargeCheckOfKeysPassesTheCache(t *testing.T) {
+	l := newRunOf(t, 160_000)
+	l.purgeEvery(10, 0, len(l.names))
+	staged := map[string]string{}
+	check := func() (conflicts []string, blocks int64) {
+		load := l.claim(false)
+		l.stage(load, staged)
+		l.prepare(load)
+		defer l.end(load, false)
+		before := l.Metrics().BlockCache
+		conflicts = l.conflicts(load)
+		after := l.Metrics().BlockCache
+		return conflicts, after.Hits + after.Misses - before.Hits - before.Misses
+	}
+	for _, name := range l.names {
+		staged[name+"-new"] = "x"
+	}
+	conflicts, blocks := check()
+	require.Empty(t, conflicts)
+	require.Less(t, blocks, int64(60), "the run has over 100")
+
+	var taken []string
+	for i := 5; i < len(l.names); i += 145 { // every other one has been purged
+		if staged[l.names[i]] = "x"; l.entries[l.names[i]] != "" {
+			taken = append(taken, l.names[i])
+		}
+	}
+	conflicts, _ = check()
+	require.Equal(t, taken, conflicts)
 }
