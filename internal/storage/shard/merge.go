@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
@@ -135,6 +136,7 @@ type overview struct {
 	state    *state
 	installs int
 	runs     []*packed.Run
+	depth    int
 	// clean is the safe point or, if older, the first commit whose garbage is still there.
 	clean  mvcc.Timestamp
 	header header
@@ -148,7 +150,7 @@ func (m *Machine) survey(s *state, prefix string) *overview {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	lanes, clean := s.runs[prefix], s.clean(codec.TableOf([]byte(prefix)))
-	o := &overview{m, s, s.installs, slices.Concat(lanes...), clean, s.header, look{clean: clean, at: m.now()}, []byte(prefix), s.retired[prefix]}
+	o := &overview{m, s, s.installs, slices.Concat(lanes...), len(lanes), clean, s.header, look{clean: clean, at: m.now()}, []byte(prefix), s.retired[prefix]}
 	if len(lanes) > 0 {
 		o.look.lanes = &lanes[0]
 	}
@@ -158,10 +160,10 @@ func (m *Machine) survey(s *state, prefix string) *overview {
 func (o overview) plan(choose func(Stack) Rewrites) (rewrites []*rewrite) {
 	stack := o.describe()
 	picked := choose(stack)
-	taken := o.takenNames()
+	taken := sync.OnceValue(o.takenNames)
 	merge := func(due []*packed.Run) {
 		if len(due) > 0 {
-			into := o.newMerging(due, slices.Contains(stack.Settled, due[0]), taken)
+			into := o.newMerging(due, slices.Contains(stack.Settled, due[0]), taken())
 			r := o.newRewrite(due, into)
 			r.urgent = slices.ContainsFunc(stack.Overdue, func(run *packed.Run) bool {
 				return slices.Contains(due, run)

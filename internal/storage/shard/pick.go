@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sort"
 
@@ -162,6 +161,9 @@ func nextWindow(later []*packed.Run) []*packed.Run {
 // with the same load as one of them, and overlaps it.
 func interrupted(settled []*packed.Run) []*packed.Run {
 	for _, load := range byAge(settled) {
+		if len(load) == 1 {
+			continue
+		}
 		deepest := 0
 		for _, runs := range groupBy(load, (*packed.Run).Made) {
 			deepest = max(deepest, depth(runs))
@@ -300,12 +302,21 @@ func byAge(runs []*packed.Run) []packed.Lane {
 
 // groupBy returns the runs that have each timestamp, in the order of those.
 func groupBy(runs []*packed.Run, timestamp func(*packed.Run) mvcc.Timestamp) (groups []packed.Lane) {
-	found := map[mvcc.Timestamp]packed.Lane{}
-	for _, run := range runs {
-		found[timestamp(run)] = append(found[timestamp(run)], run)
+	type stamped struct {
+		at       mvcc.Timestamp
+		position int
 	}
-	for _, at := range slices.Sorted(maps.Keys(found)) {
-		groups = append(groups, found[at])
+	order := make([]stamped, len(runs))
+	for i, run := range runs {
+		order[i] = stamped{timestamp(run), i}
+	}
+	slices.SortFunc(order, func(a, b stamped) int { return cmp.Or(cmp.Compare(a.at, b.at), a.position-b.position) })
+	sorted, first := make(packed.Lane, len(runs)), 0
+	groups = slices.Grow(groups, len(runs))
+	for i, run := range order {
+		if sorted[i] = runs[run.position]; i+1 == len(order) || order[i+1].at != run.at {
+			groups, first = append(groups, sorted[first:i+1:i+1]), i+1
+		}
 	}
 	return groups
 }

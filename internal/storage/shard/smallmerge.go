@@ -35,7 +35,7 @@ func (m *Machine) MergeSmallRuns(ctx context.Context) (err error) {
 
 // mergeSmall leaves alone the runs that other rewrites are using. The caller has taken the index.
 func (o *overview) mergeSmall(ctx context.Context, inUse []*packed.Run) error {
-	if !hasManySmall(o.runs) {
+	if !o.hasManySmall() {
 		return nil
 	}
 	var err error
@@ -45,15 +45,15 @@ func (o *overview) mergeSmall(ctx context.Context, inUse []*packed.Run) error {
 	return err
 }
 
-// hasManySmall is a quick test that most indexes fail.
-func hasManySmall(runs []*packed.Run) bool {
+// hasManySmall is a quick test that most indexes fail, and only those in which pickSmall would find nothing.
+func (o *overview) hasManySmall() bool {
 	small := 0
-	for _, run := range runs {
+	for _, run := range o.runs {
 		if run.Entries < smallLoad {
 			small++
 		}
 	}
-	return small >= leastSmallMerged
+	return small >= leastSmallMerged && (len(o.runs) > maxTinyRuns || o.depth > maxRecentLanes)
 }
 
 // pickSmall is tooMany, but takes no large load.
