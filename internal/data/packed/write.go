@@ -218,6 +218,7 @@ func (w *Writer) endFilter() {
 func (w *Writer) Close() error {
 	defer func() {
 		w.kept.Release()
+		w.page.Release()
 		pool.Slices[uint64]{}.Put(w.hashes)
 		w.filters, w.hashes = nil, nil
 	}()

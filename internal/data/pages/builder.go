@@ -2,6 +2,7 @@ package pages
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/data/columns"
@@ -33,10 +34,29 @@ const MaxEntries = maxEntries
 
 // Builder makes pages, of a batch or of entries that come one by one. Each depends on nothing but the layout and its own entries.
 type Builder struct {
-	layout  columns.Layout
-	added   columns.Cutter
-	encoder encoder
-	bounds  *columns.Bounds
+	layout columns.Layout
+	added  columns.Cutter
+	// borrowed is nil until the first page, and after Release.
+	borrowed *encoder
+	bounds   *columns.Bounds
+}
+
+// encoders keeps their memory, which is many times that of a small run.
+var encoders = sync.Pool{New: func() any { return new(encoder) }}
+
+func (b *Builder) encoder() *encoder {
+	if b.borrowed == nil {
+		b.borrowed = encoders.Get().(*encoder)
+	}
+	return b.borrowed
+}
+
+// Release lets other Builders use its memory. It can still make pages.
+func (b *Builder) Release() {
+	if e := b.borrowed; e != nil {
+		b.borrowed = nil
+		encoders.Put(e)
+	}
 }
 
 // NewBuilder returns an empty Builder. Its layout is only a hint: entries that don't fit it take more room.
@@ -75,7 +95,7 @@ func (b *Builder) Pack(dst []byte, batch *columns.Batch, size int) []byte {
 	if batch.Len > 0 {
 		b.bounds = b.bounds.Widen(batch)
 	}
-	e := &b.encoder
+	e := b.encoder()
 	dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, format), uint64(batch.Len)), uint64(size))
 	dst = appendCounted(appendCounted(dst, b.layout.Key), b.layout.Payload)
 	e.pack(batch.Key())

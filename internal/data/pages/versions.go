@@ -15,7 +15,7 @@ func (b *Builder) AppendVersions(dst []byte, versions []int64) []byte {
 	if len(versions) == 0 {
 		return dst
 	}
-	e := &b.encoder
+	e := b.encoder()
 	e.out = e.out[:0]
 	e.ints.reset()
 	e.integers(append(e.ints.take(len(versions))[:0], versions...))
