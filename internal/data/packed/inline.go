@@ -73,6 +73,31 @@ func (f Inline) ReadKeys(k *Keys, size int, visit func() (more bool, _ error)) e
 	return records.Err()
 }
 
+// Each visits its entries in order. Their keys have their prefix, and both are valid only during the visit.
+func (f Inline) Each(visit func(key, payload []byte) error) error {
+	var run Run
+	var key []byte
+	p, records := newPlace(nil, nil, nil), f.read() // for the memory of its page
+	defer p.release()
+	for stored, page, ok := records.Next(); ok; stored, page, ok = records.Next() {
+		copy(run.id[:], stored)
+		if _, isPage := run.id.keyOf(stored, kindPage); !isPage {
+			break
+		} else if err := p.page.Open(page); err != nil {
+			return err
+		}
+		for i := range p.page.Len() {
+			key = append(append(key[:0], run.Prefix()...), p.page.Key(i)...)
+			if payload, err := p.page.Payload(i); err != nil {
+				return err
+			} else if err := visit(key, payload); err != nil {
+				return err
+			}
+		}
+	}
+	return records.Err()
+}
+
 // SST returns the file that would hold the same run.
 func (f Inline) SST() ([]byte, error) {
 	var file objstorage.MemObj

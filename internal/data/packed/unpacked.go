@@ -13,15 +13,6 @@ func (r Run) MarkUnpacked(batch *pebble.Batch) (*Run, error) {
 	return &r, errors.Join(err, batch.Set(key, value, nil))
 }
 
-// StoreUnpacked adds the run of a file of deletions to a batch, which must have their plain copies.
-func (it *Iter) StoreUnpacked(batch *pebble.Batch) (*Run, error) {
-	run, err := it.Store(batch)
-	if err != nil {
-		return nil, err
-	}
-	return run.MarkUnpacked(batch)
-}
-
 // Store adds the records of a file to a batch, and returns its run. It must come after Within.
 func (it *Iter) Store(batch *pebble.Batch) (*Run, error) {
 	for valid := it.records.First(); valid; valid = it.records.Next() {

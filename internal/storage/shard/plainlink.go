@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 )
@@ -45,27 +47,54 @@ func (c *change) linkUnpacked(load *Load, picks func(LoadFile) bool) error {
 	return c.err
 }
 
-func (c *change) unpackFile(load *Load, f LoadFile) (err error) {
+// records are a load's file, in whichever form.
+type records interface {
+	Each(visit func(key, payload []byte) error) error
+	Store(*pebble.Batch) (*packed.Run, error)
+}
+
+type openFile struct{ *packed.Iter }
+
+func (f openFile) Each(visit func(key, payload []byte) error) (err error) {
+	for valid := f.First(); valid && err == nil; valid = f.Next() {
+		var payload []byte
+		if _, payload, err = f.Value(); err == nil {
+			err = visit(f.Key(), payload)
+		}
+	}
+	return err
+}
+
+func (c *change) unpackFile(load *Load, f LoadFile) error {
+	if load.Inline {
+		return c.unpack(load, f, packed.Inline(load.inline.contents[load.positionOf(f)]))
+	}
 	file, err := c.m.openLoadFile(c.state.id, load, f)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
+	return errors.Join(c.unpack(load, f, openFile{file}), file.Close())
+}
+
+func (c *change) unpack(load *Load, f LoadFile, file records) error {
 	var key, value []byte
-	for valid := file.First(); valid; valid = file.Next() {
-		tag, payload, err := file.Value()
-		key, value = mvcc.AppendVersion(append(key[:0], file.Key()...), load.Version), append(append(value[:0], tag), payload...)
-		if err = errors.Join(err, c.batch.Set(key, value, nil)); err != nil {
-			return err
+	err := file.Each(func(userKey, payload []byte) error {
+		if key, value = mvcc.AppendVersion(append(key[:0], userKey...), load.Version), append(value[:0], mvcc.Tombstone); !f.Deletes {
+			value = append(append(value[:0], mvcc.Live), payload...)
 		}
+		return c.batch.Set(key, value, nil)
+	})
+	if err != nil || !f.Deletes {
+		return err
 	}
-	if f.Deletes {
-		var run *packed.Run
-		if run, err = file.StoreUnpacked(c.batch); err == nil && f.Kept {
-			key, value := run.Restamp(load.Version)
-			err = c.batch.Set(key, value, nil)
-		}
-		c.mirror = append(c.mirror, func() { c.state.runs = c.state.runs.With(run) })
+	run, err := file.Store(c.batch)
+	if err == nil {
+		run, err = run.MarkUnpacked(c.batch)
 	}
+	if err == nil && f.Kept {
+		key, value := run.Restamp(load.Version)
+		err = c.batch.Set(key, value, nil)
+	}
+	c.mirror = append(c.mirror, func() { c.state.runs = c.state.runs.With(run) })
 	return err
 }
