@@ -265,3 +265,28 @@ func TestARetriedFileLeavesALaterOneAloneThatFailedAndWasImported(t *testing.T) 
 		require.Equal(c, []string{"later"}, c.run("SELECT note FROM t"))
 	})
 }
+
+func TestAHeldUpFileLeavesALaterOneAloneThatNoPollHasFound(t *testing.T) {
+	inEachMode(t, []string{"imported", "running", "local"}, func(c *client, cluster *virtual.Cluster, mode string) {
+		if mode == "local" {
+			c.top = "file://in/"
+			c.put = func(name, content string) { c.putLocal(cluster, "in/"+name, content) }
+		}
+		c.put("0.csv", "id,note\n1,first\n")
+		c.put("1.csv", "id,note\n1,second\n")
+		time.Sleep(idle)
+		release := testhook.Set("before-noting-files")
+		c.run(keyed, create+under("replace")+", poll_seconds = 600")
+		c.await("SELECT note FROM t", "first")
+		c.put("2/2.csv", "id,note\n1,later\n")
+		statement := "IMPORT INTO t FROM '$/2/*.csv'" + under("replace")
+		if mode == "running" {
+			cluster.StallObjects("in/2", false, 10*time.Second)
+			statement += ", detached"
+		}
+		c.run(statement)
+		release()
+		c.await("SELECT state FROM information_schema.pipeline_files WHERE url LIKE '%/1.csv'", "failed")
+		require.Equal(c, []string{"later"}, c.run("SELECT note FROM t"))
+	})
+}

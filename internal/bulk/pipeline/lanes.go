@@ -82,7 +82,6 @@ type flight struct {
 type sender struct {
 	*owner
 	defined Definition
-	pollers []*poller
 	lanes   [lanes]lane
 	retries int64
 	flights map[string]flight
@@ -100,10 +99,10 @@ type sender struct {
 	forgottenAt time.Time
 }
 
-func (o *owner) newSender(defined Definition, pollers []*poller) *sender {
+func (o *owner) newSender(defined Definition) *sender {
 	const memoryEach = 2 << 20
 	s := &sender{
-		owner: o, defined: defined, pollers: pollers, turns: newTurns(),
+		owner: o, defined: defined, turns: newTurns(),
 		flights: map[string]flight{}, outcomes: make(chan outcome, int(lanes)*mostRoom), entered: receipts{},
 	}
 	for id := range lanes {

@@ -69,7 +69,8 @@ type owner struct {
 	// found is nudged when files have begun to wait, or their round may have ended.
 	found chan struct{}
 
-	survey survey
+	pollers []*poller
+	survey  survey
 
 	// writing is held for each change and each look at the lanes, so that no file takes a slot which has been passed.
 	writing wait.Mutex
@@ -92,9 +93,9 @@ func (s *Service) Run(ctx context.Context, run *standing.Run) error {
 	}
 	o.onDuplicate = defined.Import.ParsedOptions().OnDuplicate
 	o.ordered = o.onDuplicate != ""
-	pollers := make([]*poller, len(defined.Import.URLs))
+	o.pollers = make([]*poller, len(defined.Import.URLs))
 	for i, pattern := range defined.Import.URLs {
-		if pollers[i], err = o.newPoller(pattern, defined.Every); err != nil {
+		if o.pollers[i], err = o.newPoller(pattern, defined.Every); err != nil {
 			return err
 		}
 	}
@@ -102,10 +103,10 @@ func (s *Service) Run(ctx context.Context, run *standing.Run) error {
 		s.histories.Store(run.Task.ID, o.history)
 		defer s.histories.Delete(run.Task.ID)
 		all, ctx := goroutines.NewGroup(ctx)
-		for _, p := range pollers {
+		for _, p := range o.pollers {
 			all.Go(func() error { return p.poll(ctx) })
 		}
-		all.Go(func() error { return o.newSender(defined, pollers).send(ctx) })
+		all.Go(func() error { return o.newSender(defined).send(ctx) })
 		err = all.Wait()
 	}
 	return standing.Anew(err)

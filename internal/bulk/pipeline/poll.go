@@ -3,6 +3,7 @@ package pipeline
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -63,6 +64,8 @@ type poller struct {
 	watch   *source.Watch
 	// polled, if set, is nudged after each poll. That then leaves no burst of files to the next, since their order matters.
 	polled chan struct{}
+	// sweepNow and lookNow ask for a round before it is due.
+	sweepNow, lookNow chan chan<- error
 
 	mu sync.Mutex
 	places
@@ -76,6 +79,8 @@ type poller struct {
 	owed time.Time
 	// isInBurst is set while the sweep may be in the midst of new files.
 	isInBurst bool
+	// unsettled gathers such files during pollNow.
+	unsettled map[string]source.Object
 }
 
 func (o *owner) newPoller(pattern string, every time.Duration) (*poller, error) {
@@ -93,6 +98,7 @@ func (o *owner) newPoller(pattern string, every time.Duration) (*poller, error) 
 func newPoller(to recorder, store finder, pattern, top string, every time.Duration) *poller {
 	return &poller{
 		asking: map[string]int{}, recorder: to, pattern: pattern, every: every, store: store, places: places{Cursors: newCursors(top)}, owed: time.Unix(0, 0),
+		sweepNow: make(chan chan<- error), lookNow: make(chan chan<- error),
 	}
 }
 
@@ -141,16 +147,16 @@ func (p *poller) poll(ctx context.Context) error {
 	}
 	p.mu.Unlock()
 	all, ctx := goroutines.NewGroup(ctx)
-	all.Go(func() error { return p.repeat(ctx, "sweep", p.sweep) })
-	all.Go(func() error { return p.repeat(ctx, "looks", p.lookAround) })
+	all.Go(func() error { return p.repeat(ctx, "sweep", p.sweepNow, p.sweep) })
+	all.Go(func() error { return p.repeat(ctx, "looks", p.lookNow, p.lookAround) })
 	all.Go(func() error { return p.keepSaving(ctx) })
 	return all.Wait()
 }
 
-func (p *poller) repeat(ctx context.Context, part string, round func(context.Context, func()) error) error {
+func (p *poller) repeat(ctx context.Context, part string, asks <-chan chan<- error, round func(context.Context, func()) error) error {
 	part = aListing + p.pattern + part
 	silent := fault.New(fault.SourceDown, "a poll of %s has had no answer for over %s", p.pattern, silence)
-	for {
+	for answer := make(chan<- error, 1); ; {
 		began := time.Now()
 		watchdog := time.AfterFunc(silence, func() { p.trouble(part+" is silent", silent) })
 		err := round(ctx, func() { watchdog.Reset(silence) })
@@ -162,10 +168,44 @@ func (p *poller) repeat(ctx context.Context, part string, round func(context.Con
 		p.trouble(part, failure.error)
 		p.trouble(part+" is silent", nil)
 		wait.Nudge(p.polled)
-		if !wait.Sleep(ctx, p.every-time.Since(began)) {
+		answer <- failure.error
+		select {
+		case <-ctx.Done():
 			return ctx.Err()
+		case answer = <-asks:
+		case <-time.After(p.every - time.Since(began)):
+			answer = make(chan<- error, 1)
 		}
 	}
+}
+
+// pollNow waits for a poll that begins after the call. It returns the files which that has left, since they may still be written to.
+// No two calls may overlap.
+func (p *poller) pollNow(ctx context.Context) (unsettled []source.Object, _ error) {
+	p.mu.Lock()
+	p.unsettled = map[string]source.Object{}
+	p.mu.Unlock()
+	defer func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		unsettled, p.unsettled = slices.Collect(maps.Values(p.unsettled)), nil
+	}()
+	for _, asks := range []chan chan<- error{p.sweepNow, p.lookNow} {
+		answer := make(chan error, 1)
+		for isAnswered := false; !isAnswered; {
+			select {
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			case asks <- answer:
+				asks = nil
+			case err := <-answer:
+				if isAnswered = true; err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	return nil, nil
 }
 
 // sweepsAll reports whether to read the whole folder at each poll costs no more than its looks would. It needs mu.
@@ -292,6 +332,8 @@ func (p *poller) take(ctx context.Context, page source.Page, by *cursor, isBackl
 		if e.Wanted && !p.known.has(e.Object) {
 			unknown = append(unknown, e.Object)
 			p.asking[e.URL]++
+		} else if e.Unsettled && p.unsettled != nil {
+			p.unsettled[e.URL] = e.Object
 		}
 	}
 	p.mu.Unlock()

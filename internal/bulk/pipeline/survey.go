@@ -2,21 +2,24 @@ package pipeline
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
 // The history learns that another import has loaded a file only at that file's turn. By then the earlier ones have had theirs.
 // So before a file overwrites rows, the ledger is asked for all that wait or have failed. Each is looked up once,
-// and again after any import that is no pipeline's.
+// and again after any import that is no pipeline's. That is also followed by a poll.
 
 // survey is shared by an owner's attempts.
 type survey struct {
@@ -58,7 +61,7 @@ func (a attempt) importedAfter(ctx context.Context, from []byte) ([]File, error)
 	defer v.asking.Unlock()
 	if v.begun.Load() == asked || v.basis.table != a.statement.Table.ID { // or one that began meanwhile will do
 		v.begun.Add(1)
-		if err := a.history.view(ctx, func(s *sheet) error { return a.renewSurvey(ctx, s) }); err != nil {
+		if err := a.renewSurvey(ctx); err != nil {
 			v.basis = surveyBasis{}
 			return nil, err
 		}
@@ -67,19 +70,51 @@ func (a attempt) importedAfter(ctx context.Context, from []byte) ([]File, error)
 	return slices.Clone(v.imported[first:]), nil
 }
 
-func (a attempt) renewSurvey(ctx context.Context, s *sheet) error {
-	v := &a.survey
-	table, found := s.tx.View().TableByID(a.statement.Table.ID)
-	if !found {
-		return fault.New(fault.SchemaChanged, "its table has been replaced")
+func (a attempt) renewSurvey(ctx context.Context) error {
+	v, basis := &a.survey, surveyBasis{}
+	if err := a.checkNoImportRuns(); err != nil {
+		return err
 	}
-	if basis := (surveyBasis{table.ID, table.LastUnpiped, s.Retries}); basis != v.basis {
-		v.basis, v.next, v.imported = basis, slot(freshLane, 0), nil
-		s.tx.KeepWhileScanning()
-		if err := a.surveyListed(ctx, s, []byte{kindFailed}, 1); err != nil {
-			return err
+	err := a.history.view(ctx, func(s *sheet) error {
+		table, found := s.tx.View().TableByID(a.statement.Table.ID)
+		if !found {
+			return fault.New(fault.SchemaChanged, "its table has been replaced")
+		} else if basis = (surveyBasis{table.ID, table.LastUnpiped, s.Retries}); basis != v.basis {
+			return nil
+		}
+		return a.surveyWaiting(ctx, s)
+	})
+	if err != nil || basis == v.basis {
+		return err
+	}
+	var unsettled []source.Object
+	for i := 0; i < len(a.pollers) && basis.lastUnpiped != 0; i++ { // it may have loaded a file that no poll has found
+		more, err := a.pollers[i].pollNow(ctx)
+		if unsettled = append(unsettled, more...); err != nil {
+			return fault.New(fault.SourceDown, "a poll has failed: %w", err)
 		}
 	}
+	v.basis, v.next, v.imported = basis, slot(freshLane, 0), nil
+	return a.history.view(ctx, func(s *sheet) error {
+		s.tx.KeepWhileScanning()
+		return cmp.Or(a.surveyUnsettled(ctx, s, unsettled), a.surveyListed(ctx, s, []byte{kindFailed}, 1), a.surveyWaiting(ctx, s))
+	})
+}
+
+// checkNoImportRuns sets a file back while an import from the pipeline's folders runs, since the ledger cannot yet say which files that has.
+func (a attempt) checkNoImportRuns() error {
+	jobs, _ := a.imports.Catalog.Unsettled()
+	for _, j := range jobs {
+		isNear := func(p *poller) bool { return slices.ContainsFunc(strings.Split(j.Source, ", "), p.watch.MayShareFiles) }
+		if j.Kind == catalog.Import && j.Table == a.statement.Table.ID && j.Receipt.Key == "" && !j.Ended() && slices.ContainsFunc(a.pollers, isNear) {
+			return fault.New(fault.LockWait, "job %d may be importing later files", j.ID)
+		}
+	}
+	return nil
+}
+
+func (a attempt) surveyWaiting(ctx context.Context, s *sheet) error {
+	v := &a.survey
 	from := v.next
 	if v.next = slot(freshLane, s.Rounds+1); s.Waiting <= 1 || s.RoundBegan == 0 && bytes.Equal(from, v.next) {
 		return nil
@@ -89,25 +124,47 @@ func (a attempt) renewSurvey(ctx context.Context, s *sheet) error {
 
 // surveyListed looks up the files of one kind of name, from some name on.
 func (a attempt) surveyListed(ctx context.Context, s *sheet, from []byte, urlAt int) error {
-	v := &a.survey
 	return s.eachListed(ctx, from, urlAt, func(urls []string) (bool, error) {
 		files, err := s.files(ctx, urls)
-		files = slices.DeleteFunc(files, func(f File) bool { return f.wasLoaded() || f.Object.Version == "" })
-		if err != nil || len(files) == 0 {
-			return true, err
+		if err != nil {
+			return false, err
 		}
-		objects := make([]source.Object, len(files))
-		for i, f := range files {
-			objects[i] = f.Object
-		}
-		had, err := a.imports.Loaded(ctx, a.statement, objects)
-		files = slices.DeleteFunc(files, func(f File) bool { return had[f.Object.URL] == nil || had[f.Object.URL].Empty })
-		byPlace := func(a, b File) int { return bytes.Compare(a.placedAs(), b.placedAs()) }
-		all := slices.SortedFunc(slices.Values(append(v.imported, files...)), byPlace)
-		all = slices.CompactFunc(all, func(a, b File) bool { return byPlace(a, b) == 0 })
-		v.imported = all[max(len(all)-mostPassers-1, 0):]
-		return true, err
+		return true, a.lookUp(ctx, slices.DeleteFunc(files, func(f File) bool { return f.wasLoaded() || f.Object.Version == "" }))
 	})
+}
+
+// surveyUnsettled gives new files the earliest Places that they may get.
+func (a attempt) surveyUnsettled(ctx context.Context, s *sheet, objects []source.Object) error {
+	urls := make([]string, len(objects))
+	for i, o := range objects {
+		urls[i] = o.URL
+	}
+	files, err := s.files(ctx, urls)
+	if err != nil {
+		return err
+	}
+	for i, o := range objects {
+		files[i].Object, files[i].Place = o, Place{Round: s.Rounds + 1, Time: max(o.Modified, 0)}
+	}
+	return a.lookUp(ctx, slices.DeleteFunc(files, File.wasLoaded))
+}
+
+// lookUp adds to the survey those files that the ledger has.
+func (a attempt) lookUp(ctx context.Context, files []File) error {
+	if len(files) == 0 {
+		return nil
+	}
+	objects := make([]source.Object, len(files))
+	for i, f := range files {
+		objects[i] = f.Object
+	}
+	had, err := a.imports.Loaded(ctx, a.statement, objects)
+	files = slices.DeleteFunc(files, func(f File) bool { return had[f.Object.URL] == nil || had[f.Object.URL].Empty })
+	byPlace := func(a, b File) int { return bytes.Compare(a.placedAs(), b.placedAs()) }
+	all := slices.SortedFunc(slices.Values(append(a.survey.imported, files...)), byPlace)
+	all = slices.CompactFunc(all, func(a, b File) bool { return byPlace(a, b) == 0 })
+	a.survey.imported = all[max(len(all)-mostPassers-1, 0):]
+	return err
 }
 
 // keysOfPasser reports false unless it knows them all.

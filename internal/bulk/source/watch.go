@@ -138,6 +138,15 @@ func (w *Watch) Top() string {
 	return fixed[:strings.LastIndex(fixed, "/")+1]
 }
 
+// MayShareFiles reports whether another pattern reaches into the folder of this one.
+func (w *Watch) MayShareFiles(pattern string) bool {
+	if Check(pattern) != nil {
+		return false
+	}
+	own, other := w.Top(), (&Watch{sources: w.sources, pattern: pattern}).Top()
+	return strings.HasPrefix(other, own) || strings.HasPrefix(own, other) && strings.ContainsAny(pattern, "*?")
+}
+
 // Stat returns a file as it is now, or one without a Version if it is gone.
 func (s *Sources) Stat(ctx context.Context, url string) (Object, error) {
 	found := s.newListing(nil)
