@@ -9,6 +9,6 @@
 **Fix.** MODIFY refuses to add digits to a column that a CHECK reads as text. In [a restore](../restoring.md), a CHECK that reads a TIMESTAMP only warns.
 Judging all writes in UTC would refuse ones that work, here and in MySQL. Trying every offset would still refuse two times that lie across a change of the clocks.
 
-**Cost.** That MODIFY gets 1235. A row that someone adds to a dump by hand can break such a CHECK.
+**Cost.** That MODIFY gets 1235. A row that someone added to a dump by hand could break such a CHECK, which was [another bug](dump-stores-a-row-that-breaks-a-check-in-every-zone.md).
 
 **Test.** `TestWideningCannotBreakACheck`, and `TestRowUnderACheckOnATimestampCanBeRestored`, which now sends a dump's first lines and its INSERT.

@@ -53,7 +53,7 @@ func TestARestoreExcusesOnlyChecksThatAZoneCanChange(t *testing.T) {
 	} {
 		t.Run(condition, func(t *testing.T) {
 			c := connect(t, "CREATE TABLE t (a TIMESTAMP, b TIMESTAMP, d DATETIME, n INT, CHECK ("+condition+"))", restoring)
-			dumped := "INSERT INTO t VALUES (" + late + ", " + early + ", '2027-01-01 12:00:00', 0)"
+			dumped := "INSERT INTO t VALUES (" + late + ", " + early + ", '2027-01-01 12:00:00', 1798797600)" // n stands for early
 			if excused {
 				c.do(dumped)
 				c.fails(3819, "UPDATE t SET n = 2")

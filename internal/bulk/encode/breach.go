@@ -34,6 +34,15 @@ func NewStrictBreach(ctx context.Context, table *codec.Table, constraint schema.
 	return b, err
 }
 
+// NewStoredBreach is NewStrictBreach for rows whose writers' time zones are not known.
+func NewStoredBreach(ctx context.Context, table *codec.Table, constraint schema.Constraint) (*Breach, error) {
+	b, err := NewStrictBreach(ctx, table, constraint)
+	if zoned, _ := sqltype.DependsOnZone(table.Schema, constraint.BrokenBy.Expression); zoned && err == nil {
+		err = b.matcher.ExcuseOtherZones(constraint.Check)
+	}
+	return b, err
+}
+
 // NewBreach binds a constraint to the table.
 func NewBreach(ctx context.Context, table *codec.Table, constraint schema.Constraint) (*Breach, error) {
 	t, where := table.Schema, constraint.Breaking()

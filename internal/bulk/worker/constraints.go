@@ -7,7 +7,6 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/data/sqltype"
 )
 
 // constraintTests count the rows that break each constraint. No write stores such a row, but an earlier release
@@ -17,12 +16,8 @@ func (c *checker) constraintTests() (tests []rowTest) {
 	free := codec.New(t.Unconstrained())
 	c.Violations = map[string]int64{}
 	for _, constraint := range t.Constraints() {
-		// Such a CHECK was judged in its writer's time zone, which is not stored. One that cannot be read is unjudged.
-		if zoned, _ := sqltype.DependsOnZone(t, constraint.BrokenBy.Expression); zoned {
-			continue
-		}
 		name := ViolationName(constraint)
-		breaking, err := encode.NewStrictBreach(c.ctx, free, constraint)
+		breaking, err := encode.NewStoredBreach(c.ctx, free, constraint)
 		if err != nil {
 			c.Unjudged = append(c.Unjudged, name)
 			continue

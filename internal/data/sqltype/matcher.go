@@ -33,6 +33,8 @@ type Matcher struct {
 	line mvcc.Timestamp
 	// leastTicket is nil for a condition.
 	leastTicket *codec.Value
+	// otherZones is nil but after ExcuseOtherZones.
+	otherZones *ZoneSearch
 }
 
 // NewMatcher binds a condition to t's columns.
@@ -183,6 +185,11 @@ func (m *Matcher) Matches(row []codec.Value) (bool, error) {
 			return false, nil
 		}
 		failure = cmp.Or(failure, err)
+	}
+	if m.otherZones != nil {
+		if passes, err := m.otherZones.Passes(row, m.columns); passes || err != nil {
+			return false, err
+		}
 	}
 	return failure == nil, failure
 }

@@ -1,7 +1,9 @@
 package backend
 
 import (
+	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -21,9 +23,9 @@ type check struct {
 	condition sql.Expression
 	// The rest is for a restore, whose rows were judged in a zone and by a release that the dump does not name.
 	restores, dependsOnZone bool
-	byOldWeights            sql.Expression
-	// These are set only if the CHECK has come with the rows.
-	withoutBinary, byOrderOfJSON sql.Expression
+	readings                []sqltype.Reading
+	// otherZones is made for the first row that needs it.
+	otherZones func() (*sqltype.ZoneSearch, error)
 }
 
 // enforce binds the table's CHECKs. A restore's have a session of their own, whose warnings fail nothing:
@@ -39,13 +41,13 @@ func (e *editor) enforce(ctx *sql.Context, restores bool) (err error) {
 	for _, stored := range e.stored.Checks {
 		c := check{Check: stored, restores: restores}
 		if c.condition, err = sqltype.BindCondition(sqlvalue.InDefinition(ctx), e.stored, stored.Expression); err == nil && restores {
+			read := func(ctx *sql.Context) ([]sqltype.Reading, error) { return e.readingsOf(ctx, stored.Expression, made) }
 			if c.dependsOnZone, err = sqltype.DependsOnZone(e.stored, stored.Expression); err == nil {
-				c.byOldWeights, err = sqltype.BindCondition(sqlexpr.WithOldEquality(ctx), e.stored.WithOldWeights(), stored.Expression)
+				c.readings, err = read(ctx)
 			}
-		}
-		if err == nil && made {
-			c.withoutBinary, _ = sqltype.BindWithoutBinary(sqlexpr.WithOldEquality(ctx), e.stored.WithOldWeights(), stored.Expression) // one that needs its BINARY excuses nothing
-			c.byOrderOfJSON, err = sqltype.BindCondition(sqlexpr.WithOrderOfJSON(ctx), e.stored, stored.Expression)
+			c.otherZones = sync.OnceValues(func() (*sqltype.ZoneSearch, error) {
+				return sqltype.NewZoneSearch(e.stored, ctx.QueryTime(), sqltype.ConnectionOf(ctx), read)
+			})
 		}
 		if err != nil {
 			return err
@@ -55,14 +57,32 @@ func (e *editor) enforce(ctx *sql.Context, restores bool) (err error) {
 	return nil
 }
 
+// readingsOf binds a CHECK as each release did. Made says that it has come with the rows.
+func (e *editor) readingsOf(ctx *sql.Context, text string, made bool) (all []sqltype.Reading, failure error) {
+	add := func(session *sql.Context, t *schema.Table) {
+		condition, err := sqltype.BindCondition(session, t, text)
+		all, failure = append(all, sqltype.Reading{Session: ctx, Condition: condition}), cmp.Or(failure, err)
+	}
+	add(sqlvalue.InDefinition(ctx), e.stored)
+	if add(sqlexpr.WithOldEquality(ctx), e.stored.WithOldWeights()); !made {
+		return all, failure
+	}
+	add(sqlexpr.WithOrderOfJSON(ctx), e.stored)
+	// One that needs its BINARY excuses nothing.
+	if condition, err := sqltype.BindWithoutBinary(sqlexpr.WithOldEquality(ctx), e.stored.WithOldWeights(), text); err == nil {
+		all = append(all, sqltype.Reading{Session: sqlexpr.WithFlatContains(ctx), Condition: condition})
+	}
+	return all, failure
+}
+
 // mayHavePassed reports whether a row that breaks a CHECK could have met it where it was dumped.
-func (e *editor) mayHavePassed(ctx *sql.Context, c check, stored []codec.Value, row sql.Row) bool {
+func (e *editor) mayHavePassed(ctx *sql.Context, c check, stored []codec.Value, row sql.Row) (bool, error) {
 	var instants []int64
 	for _, position := range c.Columns {
 		if value := stored[position]; !value.Null && e.isTimestamp(position) {
 			instants = append(instants, value.Int)
 		} else if e.stored.Columns[position].Type.Kind == schema.Text && sqltype.WithOffset.Match(value.Bytes) {
-			return true
+			c.dependsOnZone = true
 		}
 	}
 	// Before 0.5.0 they were compared by the clock, which repeats an hour. Any two instants may lie in one,
@@ -70,18 +90,17 @@ func (e *editor) mayHavePassed(ctx *sql.Context, c check, stored []codec.Value, 
 	slices.Sort(instants)
 	for i := 1; i < len(instants) && session.Of(ctx).Restored == e.stored.ID; i++ {
 		if apart := instants[i] - instants[i-1]; apart > 0 && apart <= time.Hour.Microseconds() {
-			return true
+			return true, nil
 		}
 	}
-	meets := func(judge *sql.Context, earlier sql.Expression) bool {
-		if earlier == nil {
-			return false
-		}
-		violated, err := sqltype.Violates(judge, earlier, row)
-		return err == nil && !violated
+	if passes := sqltype.AnyPasses(c.readings, row); passes || !c.dependsOnZone {
+		return passes, nil
 	}
-	return c.dependsOnZone || meets(e.checksOwn, c.byOldWeights) || meets(e.checksOwn, c.byOrderOfJSON) ||
-		meets(sqlexpr.WithFlatContains(e.checksOwn), c.withoutBinary)
+	zones, err := c.otherZones()
+	if err != nil {
+		return false, err
+	}
+	return zones.Passes(stored, c.Columns)
 }
 
 // check reports whether a row may be stored. Under IGNORE a row that may not is no error.
@@ -107,7 +126,11 @@ func (e *editor) check(ctx *sql.Context, stored []codec.Value) (ok bool, err err
 			continue
 		}
 		violation := fault.New(fault.BadInput, "Check constraint '%s' is violated.", c.Name).WithCode(erCheckViolated)
-		if !c.restores || !e.mayHavePassed(ctx, c, stored, row) {
+		if !c.restores {
+			return false, e.warnIfIgnored(ctx, violation)
+		} else if excused, err := e.mayHavePassed(ctx, c, stored, row); err != nil {
+			return false, err
+		} else if !excused {
 			return false, e.warnIfIgnored(ctx, violation)
 		}
 		ctx.Warn(erCheckViolated, "%s", violation.Error())
