@@ -91,6 +91,14 @@ func TestWritesOfTheInputsKeysComeBeforeTheJobOrWait(t *testing.T) {
 
 // The draft's files are published as they are, unless such writes have changed what is to be skipped.
 func TestWritesWhileTheDraftIsBuiltCount(t *testing.T) {
+	t.Run("small", writeWhileTheDraftIsBuilt)
+	t.Run("large", func(t *testing.T) {
+		shared.Get(t).Hook("keep-small-drafts")
+		writeWhileTheDraftIsBuilt(t)
+	})
+}
+
+func writeWhileTheDraftIsBuilt(t *testing.T) {
 	for _, option := range []string{"replace", "skip"} {
 		for _, write := range []string{"DELETE FROM t WHERE id = 7", "INSERT INTO t VALUES (700, 1, 'c700', 'old')", "UPDATE t SET night = 3 WHERE id = 7"} {
 			f := newFixture(t, parcels)

@@ -99,6 +99,22 @@ func TestFaultyCorrectionIsNotPublished(t *testing.T) {
 	require.Equal(t, "OK", f.checkTable())
 }
 
+func TestACorrectionThatLeavesTheWrongEntriesIsNotPublished(t *testing.T) {
+	f, load := startMutant(t)
+	f.exec(load)
+	f.exec("UPDATE t SET code = CONCAT('was ', code) WHERE zone = 1")
+	refusedWith := func(fault string) {
+		defer f.Hook(fault).Release()
+		for _, option := range []string{"replace", "update"} {
+			_, err := f.db.Exec(load + " WITH on_duplicate = '" + option + "'")
+			require.ErrorContains(t, err, refused, "%s with %s", option, fault)
+		}
+	}
+	refusedWith("changed-entry-stays")
+	refusedWith("unchanged-entry-goes")
+	require.Equal(t, "OK", f.checkTable())
+}
+
 func TestCheckTableFindsAlteredEntries(t *testing.T) {
 	f, load := startMutant(t)
 	f.exec(load)

@@ -115,6 +115,9 @@ func (g *game) setUp(t *testing.T, director *client) {
 	if testhook.On("guests-ask-owners") {
 		testhook.Set("always-relay")
 	}
+	if testhook.On("small-check-pieces") {
+		testhook.Set("keep-small-drafts")
+	}
 	if testhook.On("small-slices") {
 		testhook.Set("small-ledger-shares")
 	}

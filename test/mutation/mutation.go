@@ -28,7 +28,7 @@ type Mutation struct{ Name, File, Old, New string }
 // Names lists the mutations of the packages in some folders of internal/, but for those that only a script judges.
 func Names(dirs ...string) (names []string) {
 	for _, m := range table {
-		if slices.Contains(dirs, filepath.Dir(m.File)) && !slices.Contains(slices.Concat(expiry, scripted, temporary, backups, tasks, pipelines, feeds, rewrites, reloads, reads, leads, points, views, statements, meetings), m) {
+		if slices.Contains(dirs, filepath.Dir(m.File)) && !slices.Contains(slices.Concat(corrections, expiry, scripted, temporary, backups, tasks, pipelines, feeds, rewrites, reloads, reads, leads, points, views, statements, meetings), m) {
 			names = append(names, m.Name)
 		}
 	}

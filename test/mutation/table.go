@@ -2,7 +2,7 @@ package mutation
 
 import "slices"
 
-var table = slices.Concat(expiry, backups, temporary, tasks, feeds, load, fence, order, builds, constraints, rewrites, reloads, scripted, sharing, groups, coordination, storage, visibility, replica, reads, leads, points, answers, statements, views, pipelines, meetings)
+var table = slices.Concat(corrections, expiry, backups, temporary, tasks, feeds, load, fence, order, builds, constraints, rewrites, reloads, scripted, sharing, groups, coordination, storage, visibility, replica, reads, leads, points, answers, statements, views, pipelines, meetings)
 
 // The simulation finds a schedule that fails for each of the fence's.
 var fence = []Mutation{

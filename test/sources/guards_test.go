@@ -24,6 +24,11 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 		c.run(notes, load, "UPDATE t SET id = id + 10")
 		return load
 	}
+	replacingRenumbered := func(c *client) string {
+		load := renumbered(c)
+		c.run("INSERT INTO t (id) VALUES (1)")
+		return load + " WITH on_duplicate = 'replace'"
+	}
 	removed := func(c *client, table string) (undo string) {
 		c.run(table, importOf(c.write("a.csv", numbered(1, 2)), ""))
 		return "UNDO IMPORT JOB " + c.load(c.write("wrong.csv", numbered(5, 6)), "replace_where = 'id < 9'")["job_id"]
@@ -107,10 +112,10 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 			return fromStaging
 		},
 		"no-rows-put-aside": func(c *client) string { // the file's row would come back in the place of another
-			load := renumbered(c)
-			c.run("INSERT INTO t (id) VALUES (1)")
-			return load + " WITH on_duplicate = 'replace'"
+			c.t.Cleanup(cluster.Hook("keep-small-drafts").Release)
+			return replacingRenumbered(c)
 		},
+		"no-glance-by-tasks": replacingRenumbered,
 		"no-count-of-a-copys-rows": func(c *client) string {
 			url := c.write("a.csv", numbered(1, 2))
 			c.write("b.csv", numbered(2, 3))

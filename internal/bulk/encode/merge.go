@@ -42,8 +42,8 @@ type Merge struct {
 	Draft Scan
 	// Stored is asked for each of their keys in turn. The payload need last only until the next call.
 	Stored func(key []byte) (_ Match, payload []byte)
-	// Add takes the resulting rows, and Remove the stored ones whose place they take.
-	Add, Remove func(*columns.Batch) error
+	// Put takes the resulting rows, and the stored ones whose place some of them take. It may change the latter.
+	Put func(rows, replaced *columns.Batch) error
 }
 
 // Run judges the resulting rows as Read does a file's. The Piece of a bad row is a plan.PieceNumber.
@@ -96,9 +96,8 @@ type merging struct {
 	under   *columns.Batch
 	matches []Match
 	lacks   []convert.Lacks
-	// kept has the positions among them of the rows that are being flushed, and replaces marks those that have taken a stored row's place.
-	kept     []int
-	replaces [format.BatchLen]bool
+	// kept has the positions among them of the rows that are being flushed, and updated those of them that are stored.
+	kept, updated []int
 
 	// Scratch space.
 	joiner         columns.Joiner
@@ -150,7 +149,7 @@ func (m *merging) addPart() error {
 	m.readMark(plan.LacksColumn)
 	m.lacks = m.lacks[:0]
 	for i := range lines {
-		lines[i], m.replaces[i], m.lacks = int64(i), false, append(m.lacks, m.marks[plan.LacksColumn].Bytes(i))
+		lines[i], m.lacks = int64(i), append(m.lacks, m.marks[plan.LacksColumn].Bytes(i))
 		if m.matches[i] == Stays {
 			m.partial.Slice(&m.part, i, i+1)
 			left := m.hasher.Rows(&m.part)
@@ -170,21 +169,8 @@ func (m *merging) addPart() error {
 	}
 	if err != nil {
 		return err
-	} else if err := m.flush(); err != nil {
-		return err
 	}
-	m.kept = m.kept[:0]
-	for i := range lines {
-		if !m.replaces[i] {
-			m.kept = append(m.kept, i)
-		}
-	}
-	if len(m.kept) == len(lines) {
-		return nil
-	}
-	m.under.Remove(m.kept)
-	found.Replaced += int64(m.under.Len)
-	return m.job.Remove(m.under)
+	return m.flush()
 }
 
 func (m *merging) readMark(mark int) []int64 {
@@ -210,10 +196,11 @@ func (m *merging) fill(first int, bad []*convert.BadValue) (fits bool) {
 
 // inherit leaves an updated row its ticket too, as UPDATE does. An earlier UPDATE of its other columns would otherwise pass it over.
 func (m *merging) inherit(batch *columns.Batch) {
-	m.kept = m.kept[:0]
+	m.kept, m.updated = m.kept[:0], m.updated[:0]
 	for _, place := range m.places {
-		m.kept = append(m.kept, int(place.Line))
-		m.replaces[place.Line] = m.matches[place.Line] == Updated
+		if m.kept = append(m.kept, int(place.Line)); m.matches[place.Line] == Updated {
+			m.updated = append(m.updated, int(place.Line))
+		}
 	}
 	m.stamper.Inherit(batch, m.table, m.under, m.kept)
 }
@@ -236,7 +223,8 @@ func (m *merging) addMerged(merged Rows) error {
 		}
 	}
 	m.result.Corrected.Edits.After.Merge(m.hasher.Rows(&m.expected))
-	return m.job.Add(merged.Batch)
+	m.result.Corrected.Replaced += int64(len(m.updated))
+	return m.job.Put(merged.Batch, only(m.under, m.updated))
 }
 
 // pick returns the fields that one column of the merged rows should have.

@@ -82,14 +82,25 @@ func NewPartitioner(table *codec.Table, indexes []int) *Partitioner {
 
 // Add takes rows that lie on the given shard, or on AnyShard.
 func (p *Partitioner) Add(rows *columns.Batch, shard int, out Output) error {
+	return p.AddExcept(rows, shard, nil, out)
+}
+
+// AddExcept is Add without some of the rows' entries.
+func (p *Partitioner) AddExcept(rows *columns.Batch, shard int, omitted Omissions, out Output) error {
 	memory := 0
 	err := p.streams.Each(rows, shard, func(stream int, entries *columns.Batch, shards []uint16) error {
+		if omitted != nil && len(omitted[stream]) > 0 {
+			rest := othersThan(omitted[stream], entries.Len)
+			entries, shards = only(entries, rest), valuesAt(shards, rest)
+		}
 		if p.CheckKeys {
 			if err := codec.CheckKeys(entries); err != nil {
 				return err
 			}
 		}
-		p.writers[stream].Add(p.ranker.ranked(entries), shards)
+		if entries.Len > 0 {
+			p.writers[stream].Add(p.ranker.ranked(entries), shards)
+		}
 		memory += p.writers[stream].Memory()
 		return nil
 	})

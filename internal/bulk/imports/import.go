@@ -62,6 +62,9 @@ func (c *importing) runImport(ctx context.Context) error {
 		return err
 	}
 	l := c.StartLoad(p.Correcting(), c.Job.Version)
+	if p.NeedsDraft() {
+		l.ExpectComparison(guard.verdict.Relations())
+	}
 	if err := l.EncodeBuildAndStage(ctx); err != nil {
 		return err
 	}

@@ -65,6 +65,12 @@ func (r *Recipe) SetsAside() bool {
 	return r.Pass == DraftPass && !r.Options.DryRun && !r.Merges()
 }
 
+// IsSmall reports whether tasks have made so little that a shard's work takes about as long as handing it out.
+func (r *Recipe) IsSmall(bytes int64) bool {
+	const smallShard = 1 << 20
+	return bytes < smallShard*int64(r.Table.Shards)
+}
+
 // MayDelete reports whether the job may remove stored rows.
 func (r *Recipe) MayDelete() bool {
 	switch r.Correction.Kind.(type) {
@@ -127,6 +133,8 @@ type Corrected struct {
 	MetRetired int64 `cbor:",omitempty"`
 	// Replaced of the removed rows make way for rows of the draft.
 	Replaced int64
+	// Unchanged digests, by index, the unique entries that both call for. The load neither deletes nor adds those.
+	Unchanged map[schema.IndexID]verify.Digest `cbor:",omitempty"`
 	// Picked counts the rows that meet a backfill's condition, and Changed those to which any UPDATE gives other values.
 	// A task that takes back earlier copies counts down.
 	Picked, Changed int64 `cbor:",omitempty"`
@@ -136,8 +144,23 @@ type Corrected struct {
 	SkippedKeys skips.Keys `cbor:",omitzero"`
 	// Edits are of the draft's rows that the builder had not given the origins of those that they replace, or of all partial ones.
 	Edits verify.Edits `cbor:",omitzero"`
+	// Glimpse is of the shards whose tasks were asked for one.
+	Glimpse Glimpse `cbor:",omitzero"`
 	// Keeping are the shards from whose draft nothing more must be taken out. Their tasks send only its unique entries.
 	Keeping []int `cbor:",omitempty"`
+}
+
+// Glimpse is what some shards can tell, without a look at each row, of the rows of some origins that a job keeps.
+type Glimpse struct {
+	// Shards counts them, and Keeping those that have such a row.
+	Shards, Keeping int
+	// Unmoved counts those on which all such rows, and all added ones, are known to have their first keys.
+	Unmoved int
+}
+
+// Merge adds other shards.
+func (g *Glimpse) Merge(o Glimpse) {
+	*g = Glimpse{g.Shards + o.Shards, g.Keeping + o.Keeping, g.Unmoved + o.Unmoved}
 }
 
 // RemovedRows counts all that go.
@@ -152,10 +175,14 @@ func (c *Corrected) Merge(o Corrected) {
 	c.InHoles += o.InHoles
 	c.MetRetired += o.MetRetired
 	c.Replaced += o.Replaced
+	unchanged := verify.Report{Have: c.Unchanged}
+	unchanged.Merge(verify.Report{Have: o.Unchanged})
+	c.Unchanged = unchanged.Have
 	c.Picked += o.Picked
 	c.Changed += o.Changed
 	c.Skipped.Merge(o.Skipped)
 	c.SkippedKeys.Merge(o.SkippedKeys)
 	c.Edits.Merge(o.Edits)
+	c.Glimpse.Merge(o.Glimpse)
 	c.Keeping = append(c.Keeping, o.Keeping...)
 }

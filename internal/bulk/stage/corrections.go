@@ -97,11 +97,7 @@ func (l *Load) endDraft() *plan.Drafted {
 	}
 }
 
-// isSmall reports whether the tasks have made so little that a shard's work takes about as long as handing it out.
-func (l *Load) isSmall() bool {
-	const smallShard = 1 << 20
-	return l.Totals.Bytes < smallShard*int64(l.Plan.Table.Shards)
-}
+func (l *Load) isSmall() bool { return l.Plan.IsSmall(l.Totals.Bytes) }
 
 // buildsAtOnce gives a node all of its shards together in both passes of a small correction.
 func (l *Load) buildsAtOnce(cores int) int {
@@ -136,10 +132,24 @@ func VerifyDeletions(table *schema.Table, staged *verify.Report, removed verify.
 	return nil
 }
 
+// withUnchanged returns the report of the staged files as if the load deleted the unchanged entries and added them
+// again. One digest stands in on both sides, so what the files lack on the one they must lack on the other.
+// That proves nothing of an index that is being built.
+func (l *Load) withUnchanged(table *schema.Table) (staged verify.Report) {
+	staged.Merge(l.Built.Report)
+	for _, index := range table.Indexes[1:] {
+		if digest, found := l.Totals.Corrected.Unchanged[index.ID]; found && !index.WriteOnly {
+			entries := map[schema.IndexID]verify.Digest{index.ID: digest}
+			staged.Merge(verify.Report{Have: entries, Deleted: &verify.Report{Have: entries}})
+		}
+	}
+	return staged
+}
+
 // verifyCorrections holds the deletions to the rows that the tasks found, and what came of a draft to the input.
-func (l *Load) verifyCorrections(table *schema.Table) error {
+func (l *Load) verifyCorrections(table *schema.Table, staged *verify.Report) error {
 	found := &l.Totals.Corrected
-	if err := VerifyDeletions(table, &l.Built.Report, found.Removed); err != nil {
+	if err := VerifyDeletions(table, staged, found.Removed); err != nil {
 		return err
 	}
 	if read := l.Totals.Rows; l.Plan.Pass == plan.FinalPass {

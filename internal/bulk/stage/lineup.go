@@ -17,20 +17,32 @@ import (
 // Each part of a join reads all the rows again, which soon costs more than sorting its own share.
 const rowsPerPart, mostParts = 1 << 20, 16
 
+// ExpectComparison comes before the last pass of a draft. The shards guard its keys already, so that pass's tasks can
+// answer the first round of CompareRows. Those of an earlier coordinator may have been asked something else.
+func (l *Load) ExpectComparison(relations []lineup.Relation) {
+	if !l.Resumed {
+		l.Order.GlanceAt = lineup.Union(lineup.Condense(relations), lineup.Kept)
+	}
+}
+
+func (l *Load) tasksHaveCleared(relations []lineup.Relation) bool {
+	return slices.Equal(l.Order.GlanceAt, lineup.Union(relations, lineup.Kept)) && l.clears(l.Totals.Corrected.Glimpse, relations)
+}
+
 // CompareRows returns a row that the table keeps and that the load would store again, or nil. The load must be staged and
 // verified, or be a dry run that has ended. The shards then guard its keys, so no row can leave one of them unnoticed.
 //
 // It asks in up to three rounds: whether any related row is kept or has moved, how many each side has, and which have equal first keys.
 func (l *Load) CompareRows(ctx context.Context, relations []lineup.Relation) (*lineup.Clash, error) {
 	condensed := lineup.Condense(relations)
-	if len(condensed) == 0 {
+	if len(condensed) == 0 || l.tasksHaveCleared(condensed) {
 		return nil, nil
 	}
 	rows, err := l.lineUp(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if may, err := l.mayClash(ctx, rows, condensed); !may || err != nil {
+	if seen, err := l.glance(ctx, rows, condensed); err != nil || l.clears(seen, condensed) {
 		return nil, err
 	}
 	if rows.DryRun && rows.OnDuplicate == "" {
@@ -55,9 +67,9 @@ func (l *Load) CompareRows(ctx context.Context, relations []lineup.Relation) (*l
 
 func (l *Load) lineUp(ctx context.Context) (worker.Lineup, error) {
 	p := l.Plan
-	rows := worker.Lineup{Version: l.Order.Version, Staged: l.WithFiles, Ticket: p.Ticket, Removes: p.Removes, DryRun: p.Options.DryRun}
-	if p.NeedsDraft() {
-		rows.OnDuplicate, rows.Keepers = p.Options.OnDuplicate, l.keepers
+	rows := worker.LineupOf(&p.Recipe)
+	if rows.Version, rows.Staged = l.Order.Version, l.WithFiles; p.NeedsDraft() {
+		rows.Keepers = l.keepers
 	}
 	if rows.DryRun {
 		rows.Snapshot = l.snapshot
@@ -85,22 +97,23 @@ func (l *Load) keepDryRows(ctx context.Context) (map[int]placement.NodeID, error
 	return l.keepers, draft.EncodeBuildAndStage(ctx)
 }
 
-// mayClash is false if no related row is kept, or if the primary key decides for all.
-func (l *Load) mayClash(ctx context.Context, rows worker.Lineup, relations []lineup.Relation) (bool, error) {
+// clears reports whether no shard keeps a related row, or the primary key decides for all. A dry run may not have its rows at hand yet.
+func (l *Load) clears(seen plan.Glimpse, relations []lineup.Relation) bool {
+	lacksKeys := func(r lineup.Relation) bool { return r.By == lineup.Always }
+	keysDecide := seen.Unmoved == seen.Shards && !l.Plan.Options.DryRun && !slices.ContainsFunc(relations, lacksKeys)
+	return seen.Shards == l.Plan.Table.Shards && (seen.Keeping == 0 || keysDecide)
+}
+
+func (l *Load) glance(ctx context.Context, rows worker.Lineup, relations []lineup.Relation) (all plan.Glimpse, _ error) {
 	order, err := l.OrderToRead(l.Plan.Table)
 	if err != nil {
-		return false, err
+		return all, err
 	}
-	all := worker.Glimpse{NoneMoved: !rows.DryRun} // which may not have its rows at hand yet
-	err = job.ShardWork[worker.GlanceRequest, worker.Glimpse]{
+	err = job.ShardWork[worker.GlanceRequest, plan.Glimpse]{
 		Table: l.Plan.Table, Unit: l.Fleet.Hosted, Method: worker.Glance,
-		Request: worker.GlanceRequest{Order: order, Lineup: rows, Origins: lineup.Union(relations, lineup.Kept)},
-		Done: func(found worker.Glimpse) {
-			all = worker.Glimpse{Keeps: all.Keeps || found.Keeps, NoneMoved: all.NoneMoved && found.NoneMoved}
-		},
+		Request: worker.GlanceRequest{Order: order, Lineup: rows, Origins: lineup.Union(relations, lineup.Kept)}, Done: all.Merge,
 	}.Do(ctx, l.Coordinator)
-	lacksKeys := func(r lineup.Relation) bool { return r.By == lineup.Always }
-	return all.Keeps && (!all.NoneMoved || slices.ContainsFunc(relations, lacksKeys)), err
+	return all, err
 }
 
 func (l *Load) takeCensus(ctx context.Context, rows worker.Lineup, relations []lineup.Relation) (all lineup.Census, _ error) {

@@ -17,13 +17,13 @@ func (l *Load) Verify(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	report := &l.Built.Report
+	report := l.withUnchanged(table)
 	// An index build writes no rows. Its tasks have said what those in the store call for.
 	report.Merge(l.Totals.Scanned)
 	if stored := report.Have[schema.PrimaryID]; l.Plan.WritesRows() && stored != l.Totals.Rows {
 		err = errors.New(rowsDiffer(stored.Count, l.Totals.Rows.Count))
 	} else if err = report.Compare(table, l.Plan.Fills(table)); err == nil {
-		err = l.verifyCorrections(table)
+		err = l.verifyCorrections(table, &report)
 	}
 	if err != nil {
 		return NotVerified(err)

@@ -55,12 +55,17 @@ func (t *LoadTally) Have(index int, b *columns.Batch) error {
 		return t.Want(b)
 	}
 	definition := t.table.Schema.Indexes[index]
-	t.sumEntries(definition, b)
-	mergeInto(&t.report.Have, definition.ID, Digest(t.sums.Total()))
+	mergeInto(&t.report.Have, definition.ID, t.Entries(index, b))
 	if !definition.Unique {
 		return nil
 	}
 	return t.checkPlaces(b.Columns[:len(definition.Columns)], b.Len, t.nulls)
+}
+
+// Entries digests some that rows of this shard call for at an index position, as Have does wherever they lie.
+func (t *LoadTally) Entries(index int, b *columns.Batch) Digest {
+	t.sumEntries(t.table.Schema.Indexes[index], b)
+	return Digest(t.sums.Total())
 }
 
 func (t *LoadTally) checkPlaces(key []columns.Column, n int, except []bool) error {

@@ -159,7 +159,9 @@ func (s *session) newBuilder(ctx context.Context, req BuildRequest) *builder {
 		Create:        func(index schema.IndexID) (io.WriteCloser, error) { return b.create(ctx, store.LoadFile{Index: index}) },
 	}
 	if recipe.Pass == plan.DraftPass {
-		config.Indexes, config.Draft = recipe.DraftIndexes(), true
+		if config.Indexes, config.Draft = recipe.DraftIndexes(), true; req.onlySorts() {
+			config.Indexes, b.unstaged.report.OnlySorted = []int{0}, true
+		}
 		config.CreateAside = func() (io.WriteCloser, error) {
 			return b.create(ctx, store.LoadFile{Index: schema.PrimaryID, Aside: true})
 		}
@@ -201,7 +203,7 @@ func (b *builder) buildDeletions(ctx context.Context) error {
 
 // buildEntries sets aside the rows of a draft that will probably be skipped or replace one, so that the others can stay as they are.
 func (b *builder) buildEntries(ctx context.Context, claimed *codec.Table) (repeated [][]byte, err error) {
-	if !b.req.Recipe.SetsAside() {
+	if !b.req.Recipe.SetsAside() || b.req.onlySorts() {
 		return b.shard.Build(ctx)
 	}
 	scan := store.LocalScan{Snapshot: claimed.Schema.Snapshot(b.req.Version), Issued: true}

@@ -59,6 +59,8 @@ type Order struct {
 	Shared bool `cbor:",omitempty"`
 	// Removals, for a draft, are the unfinished ones that come before its job.
 	Removals []order.Removal `cbor:",omitempty"`
+	// GlanceAt, for the last pass of a draft, has each task take a plan.Glimpse at the rows of these origins.
+	GlanceAt schema.OriginSet `cbor:",omitempty"`
 	// Retiring, unless nil, has the rows that the load removes without deletions.
 	Retiring *plan.Retiring `cbor:",omitempty"`
 	// Generation is the table's under the claim, if the job shares it and reads none of its rows. A node then need

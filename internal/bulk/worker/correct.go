@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"slices"
 
 	"bulkhead/internal/base/fault"
@@ -41,11 +40,13 @@ type corrector struct {
 	selected int64
 	// generatedFrom is as in plan.ApplyDraft.
 	generatedFrom uint64
-	// metLater is set once a later import's row has had one of the draft's keys.
-	metLater bool
 
-	add, remove func(*columns.Batch) error
-	result      plan.Result
+	// The entries of the rows that come go through added to out, and those of the rows that go through removed to deletions.
+	added, removed *encode.Partitioner
+	out, deletions encode.Output
+	unchanged      *encode.Unchanged
+	hasher         verify.Hasher
+	result         plan.Result
 }
 
 // laterStreams are those of an output from one on: the unique entries follow the rows, and the deletions all that is added.
@@ -65,13 +66,19 @@ func (t *task) removeRows(ctx context.Context) (plan.Result, error) {
 func (t *task) applyDraft(ctx context.Context, kind plan.ApplyDraft) (plan.Result, error) {
 	return t.correct(ctx, func(c *corrector) error {
 		c.generatedFrom = kind.GeneratedFrom
-		return c.applyDraft(ctx, t.req.Keepers[c.shard], t.req.Assignment, t.out)
+		err := c.applyDraft(ctx, t.req.Keepers[c.shard], t.req.Assignment)
+		if err == nil && len(t.req.GlanceAt) > 0 {
+			req := GlanceRequest{Lineup: LineupOf(c.recipe), Origins: t.req.GlanceAt}
+			req.Lineup.Snapshot = c.snapshot
+			c.result.Corrected.Glimpse, err = c.glance(ctx, req, c.shard)
+		}
+		return err
 	})
 }
 
 // correct removes the rows that meet the job's condition, if it has one, and then does the rest of the task.
 func (t *task) correct(ctx context.Context, rest func(*corrector) error) (_ plan.Result, err error) {
-	s, req, added, out := t.session, t.req, t.partitioner, t.out
+	s, req := t.session, t.req
 	shard, _ := req.Recipe.Correction.Host(req.Assignment.Task)
 	c := &corrector{session: s, shard: shard, table: codec.New(req.Recipe.Table), snapshot: req.Recipe.Snapshot, retiring: req.Retiring}
 	if !req.Recipe.Options.DryRun {
@@ -80,18 +87,10 @@ func (t *task) correct(ctx context.Context, rest func(*corrector) error) (_ plan
 		}
 		c.snapshot = cmp.Or(c.snapshot, c.table.Schema.Snapshot(req.Version))
 	}
-	removed, deletions := s.takePartitioner(), laterStreams{out, len(s.shuffled)}
-	defer s.putPartitioner(removed)
-	c.removal = encode.NewRemoval(c.table, shard)
-	c.add = func(rows *columns.Batch) error { return added.Add(rows, shard, out) }
-	c.remove = func(rows *columns.Batch) error {
-		if c.dropRetired(rows); rows.Len == 0 {
-			return nil
-		} else if err := c.removal.Reduce(ctx, rows); err != nil {
-			return err
-		}
-		return removed.Add(rows, shard, deletions)
-	}
+	c.added, c.out = t.partitioner, t.out
+	c.removed, c.deletions = s.takePartitioner(), laterStreams{t.out, len(s.shuffled)}
+	defer s.putPartitioner(c.removed)
+	c.removal, c.unchanged = encode.NewRemoval(c.table, shard), encode.NewUnchanged(c.table, shard, s.shuffled)
 	if where := req.Recipe.Removes; where != nil {
 		if c.selection, err = encode.NewSelection(ctx, c.table, *where); err == nil {
 			err = c.removeSelected(ctx)
@@ -104,10 +103,33 @@ func (t *task) correct(ctx context.Context, rest func(*corrector) error) (_ plan
 		err = c.countRetired(ctx)
 	}
 	if err == nil {
-		err = removed.Flush(deletions)
+		err = c.removed.Flush(c.deletions)
 	}
-	c.result.Corrected.Removed = c.removal.Report()
+	c.result.Corrected.Removed, c.result.Corrected.Unchanged = c.removal.Report(), c.unchanged.Digests()
 	return c.result, fault.AboutStored(err)
+}
+
+func (c *corrector) add(rows *columns.Batch) error { return c.added.Add(rows, c.shard, c.out) }
+
+func (c *corrector) remove(ctx context.Context, rows *columns.Batch) error {
+	return c.put(ctx, new(columns.Batch), rows)
+}
+
+// put adds some rows and removes some stored ones, but leaves the unique entries that they have in common. Either may be empty.
+func (c *corrector) put(ctx context.Context, rows, stored *columns.Batch) (err error) {
+	var inRows, inStored encode.Omissions
+	if c.dropRetired(stored); stored.Len > 0 {
+		if err := c.removal.Reduce(ctx, stored); err != nil {
+			return err
+		} else if rows.Len > 0 {
+			inRows, inStored = c.unchanged.Find(rows, stored)
+		}
+		err = c.removed.AddExcept(stored, c.shard, inStored, c.deletions)
+	}
+	if rows.Len == 0 || err != nil {
+		return err
+	}
+	return c.added.AddExcept(rows, c.shard, inRows, c.out)
 }
 
 func (c *corrector) scanOf(ctx context.Context, lo, hi []byte, want []bool) store.LocalScan {
@@ -139,7 +161,7 @@ func (c *corrector) removeSelectedIn(ctx context.Context, scan store.LocalScan) 
 			judged, c.selected = judged+int64(of), c.selected+int64(matches.Len)
 			c.noteLongest(matches)
 			c.countInHoles(matches)
-			return c.remove(matches)
+			return c.remove(ctx, matches)
 		})
 	})
 	if err != nil {
@@ -154,7 +176,7 @@ func (c *corrector) noteLongest(rows *columns.Batch) {
 	}
 }
 
-func (c *corrector) applyDraft(ctx context.Context, keeper placement.NodeID, a plan.Assignment, out encode.Output) error {
+func (c *corrector) applyDraft(ctx context.Context, keeper placement.NodeID, a plan.Assignment) error {
 	draft, release, err := c.draft(ctx, keeper)
 	defer release()
 	if err != nil {
@@ -169,62 +191,36 @@ func (c *corrector) applyDraft(ctx context.Context, keeper placement.NodeID, a p
 		}
 	}
 	rows, aside := splitAside(draft.Rows)
-	skipping, dryRun := c.recipe.Options.OnDuplicate == plan.Skip, c.recipe.Options.DryRun
-	var unchanged bool
-	if skipping {
-		unchanged, err = c.applySkips(ctx, rows, aside)
-	} else {
-		unchanged, err = c.applyReplacements(ctx, rows, built.Inherited.Legacies)
+	if c.recipe.Options.OnDuplicate == plan.Skip {
+		return c.applySkips(ctx, rows, aside, built)
 	}
-	if err != nil || len(rows) == 0 {
-		return err
-	} else if unchanged && !dryRun {
-		return c.keep(ctx, rows, built, out)
+	return c.applyReplacements(ctx, rows, aside, built)
+}
+
+// applySkips adds the rows that were set aside and are not to be skipped after all. It keeps the others' files, if that
+// was none and none of those is to be skipped.
+func (c *corrector) applySkips(ctx context.Context, rows, aside []shard.DraftFile, built loggedReport) (err error) {
+	for i := 0; i < len(aside) && err == nil; i++ {
+		err = c.addUnstored(ctx, aside[i])
 	}
-	add := c.addDraft
-	if skipping || c.metLater {
-		add = c.addUnstored
+	keeps := !c.recipe.Options.DryRun && c.result.Rows.Count == 0 // a shard's rows of one load never overlap
+	for i := 0; i < len(rows) && keeps && err == nil; i++ {
+		err = c.eachStored(ctx, rows[i], c.removal.Columns(), func(_, _ []byte, _ bool) error { return errEnough })
+	}
+	if errors.Is(err, errEnough) {
+		keeps, err = false, nil
+	}
+	if keeps && len(rows) > 0 && err == nil {
+		return c.keep(ctx, rows, built)
 	}
 	for i := 0; i < len(rows) && err == nil; i++ {
-		if skipping || dryRun {
-			err = add(ctx, rows[i], asTheyAre)
-		} else {
-			err = c.addReplacing(ctx, rows[i], aside, add)
-		}
+		err = c.addUnstored(ctx, rows[i])
 	}
 	return err
 }
 
-// applySkips reports whether the rows that were set aside are still exactly those to be skipped. It adds those that are not.
-func (c *corrector) applySkips(ctx context.Context, rows, aside []shard.DraftFile) (unchanged bool, err error) {
-	for i := 0; i < len(aside) && err == nil; i++ {
-		err = c.addUnstored(ctx, aside[i], asTheyAre)
-	}
-	for i := 0; i < len(rows) && err == nil && !c.recipe.Options.DryRun; i++ {
-		err = c.eachStored(ctx, rows[i], c.removal.Columns(), func(_, _ []byte, _ bool) error { return errEnough })
-	}
-	if errors.Is(err, errEnough) {
-		return false, nil
-	}
-	return c.result.Rows.Count == 0, err // a shard's rows of one load never overlap
-}
-
-// applyReplacements removes the replaced rows, and reports whether they are still those from which the draft has inherited.
-func (c *corrector) applyReplacements(ctx context.Context, rows []shard.DraftFile, inherited verify.Digest) (unchanged bool, err error) {
-	var legacies verify.Digest
-	for i := 0; i < len(rows) && err == nil; i++ {
-		err = c.removeReplaced(ctx, rows[i], &legacies)
-	}
-	return legacies == inherited && !c.metLater, err
-}
-
-// draftAdder adds rows of a draft's file, once edit has had them.
-type draftAdder func(ctx context.Context, file shard.DraftFile, edit func(*columns.Batch) error) error
-
-func asTheyAre(*columns.Batch) error { return nil }
-
 // keep sends the unique entries of rows that stay in their files. Their builder has found what they call for.
-func (c *corrector) keep(ctx context.Context, files []shard.DraftFile, built loggedReport, out encode.Output) error {
+func (c *corrector) keep(ctx context.Context, files []shard.DraftFile, built loggedReport) error {
 	c.result.Rows, c.result.Corrected.Keeping = built.Have[schema.PrimaryID], []int{c.shard}
 	unique, want := c.shuffled[1:], make([]bool, len(c.table.Schema.Columns))
 	for _, index := range unique {
@@ -232,7 +228,7 @@ func (c *corrector) keep(ctx context.Context, files []shard.DraftFile, built log
 			want[column] = true
 		}
 	}
-	entries, streams := encode.NewPartitioner(c.planned, unique), laterStreams{out, 1}
+	entries, streams := encode.NewPartitioner(c.planned, unique), laterStreams{c.out, 1}
 	defer entries.Close()
 	entries.Memory = c.segmentMemory()
 	for i := 0; i < len(files) && len(unique) > 0; i++ {
@@ -310,102 +306,66 @@ func (c *corrector) refuseGenerated(key []byte) error {
 	return fault.New(fault.Duplicate, "Duplicate entry '%s' for key '%s.PRIMARY': a writer has used an AUTO_INCREMENT value that the job had generated", c.table.Describe(0, key), t.Name)
 }
 
-func (c *corrector) removeReplaced(ctx context.Context, file shard.DraftFile, legacies *verify.Digest) error {
-	const cutBytes = 128 << 10
-	var cutter columns.Cutter
-	flush := func() error {
-		if cutter.Len() == 0 {
-			return nil
+// storedWalk is a keyWalk of eachStored, with what that says of the current key.
+type storedWalk struct {
+	*keyWalk
+	payload []byte
+	stays   bool
+}
+
+func (c *corrector) walkStored(ctx context.Context, files []shard.DraftFile, want []bool) *storedWalk {
+	w := new(storedWalk)
+	w.keyWalk = newKeyWalk(func(visit func(key []byte) error) (err error) {
+		for i := 0; i < len(files) && err == nil; i++ {
+			err = c.eachStored(ctx, files[i], want, func(key, payload []byte, stays bool) error {
+				w.payload, w.stays = payload, stays
+				return visit(key)
+			})
 		}
-		c.result.Corrected.Replaced += int64(cutter.Len())
-		if err := c.remove(cutter.Cut(c.table.Layout(0))); err != nil {
-			return err
-		}
-		return yield.Pause(ctx)
-	}
-	h, want := newHeirs(c.table, c.shard), slices.Clone(c.removal.Columns())
-	c.table.WantProvenance(want)
-	err := c.eachStored(ctx, file, want, func(key, payload []byte, stays bool) error {
-		if stays {
-			c.metLater = true
-			return nil
-		} else if err := h.decode(key, payload); err != nil {
-			return err
-		}
-		h.note(legacies)
-		cutter.Add(key, payload)
-		if cutter.Len() < columns.BatchLen && cutter.Size() < cutBytes {
-			return nil
-		}
-		return flush()
-	})
-	if err != nil {
 		return err
-	}
-	return flush()
+	})
+	return w
 }
 
 var errEnough = errors.New("the visitor has seen enough")
 
-// addUnstored is a draftAdder that leaves out the rows whose keys belong to stored ones that stay.
-func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile, edit func(*columns.Batch) error) error {
-	var scanErr error
-	next, stop := iter.Pull(func(yield func([]byte) bool) {
-		scanErr = c.eachStored(ctx, file, c.removal.Columns(), func(key, _ []byte, stays bool) error {
-			if stays && !yield(key) {
-				return errEnough
-			}
-			return nil
-		})
-	})
-	defer stop()
+// addUnstored adds the rows of a draft's file whose keys are not stored.
+func (c *corrector) addUnstored(ctx context.Context, file shard.DraftFile) error {
+	stored := c.walkStored(ctx, []shard.DraftFile{file}, c.removal.Columns())
 	var joiner columns.Joiner
-	var hasher verify.Hasher
-	var one columns.Batch
 	var skipped []int
+	err := c.readDraft(ctx, file, c.table.Layout(0), func(rows *columns.Batch) error {
+		skipped = skipped[:0]
+		keys := joiner.Join(nil, rows.Key(), nil, rows.Len)
+		for i, cell := range keys.Cells {
+			if stored.has(cell.In(keys.Text)) {
+				skipped = append(skipped, i)
+			}
+		}
+		if c.admit(rows, skipped); rows.Len == 0 {
+			return nil
+		}
+		return c.add(rows)
+	})
+	return cmp.Or(stored.close(), err)
+}
+
+// admit takes the skipped rows out of a draft's batch, and accounts for those and for the rest.
+func (c *corrector) admit(rows *columns.Batch, skipped []int) {
 	// A shard may have a few times its share of the keys.
 	listedBytes := max(min(4*skips.MostBytes/c.table.Schema.Shards, skips.MostBytes), 1<<10)
 	key := codec.AppendPrefix(nil, c.shard, c.table.Schema.ID, schema.PrimaryID)
-	stored, more := next()
-	err := c.addDraft(ctx, file, func(rows *columns.Batch) error {
-		if !more {
-			return cmp.Or(scanErr, edit(rows))
-		}
-		skipped = skipped[:0]
-		keys := joiner.Join(nil, rows.Key(), nil, rows.Len)
-		for i := 0; i < rows.Len && more; i++ {
-			if bytes.Equal(keys.Cells[i].In(keys.Text), stored) {
-				rows.Slice(&one, i, i+1)
-				c.result.Corrected.Skipped.Merge(hasher.Rows(&one))
-				key = append(key[:codec.PrefixLen], stored...)
-				c.result.Corrected.SkippedKeys.Add(key, listedBytes)
-				skipped = append(skipped, i)
-				stored, more = next()
-			}
-		}
-		rows.Remove(skipped)
-		if rows.Len == 0 {
-			return nil
-		}
-		return edit(rows)
-	})
-	if err == nil && more {
-		return fault.New(fault.Internal, "the draft lacks a key that was found in it")
+	var one columns.Batch
+	for _, i := range skipped {
+		rows.Slice(&one, i, i+1)
+		c.result.Corrected.Skipped.Merge(c.hasher.Rows(&one))
+		key = columns.AppendEntry(key[:codec.PrefixLen], rows.Key(), i)
+		c.result.Corrected.SkippedKeys.Add(key, listedBytes)
 	}
-	return errors.Join(err, scanErr)
-}
-
-// addDraft is a draftAdder for all rows that edit leaves.
-func (c *corrector) addDraft(ctx context.Context, file shard.DraftFile, edit func(*columns.Batch) error) error {
-	var hasher verify.Hasher
-	return c.readDraft(ctx, file, c.table.Layout(0), func(rows *columns.Batch) error {
-		if err := edit(rows); err != nil || rows.Len == 0 {
-			return err
-		}
-		c.result.Rows.Merge(hasher.Rows(rows))
+	if rows.Remove(skipped); rows.Len > 0 {
+		c.result.Rows.Merge(c.hasher.Rows(rows))
 		c.noteLongest(rows)
-		return c.add(rows)
-	})
+	}
 }
 
 // readDraft fails at its end unless the file has the hash under which it was staged.

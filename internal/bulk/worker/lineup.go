@@ -24,7 +24,7 @@ import (
 // The calls by which a job compares its rows with those that its table keeps: see package lineup.
 const (
 	// Glance tells whether a shard keeps a row of some origins.
-	Glance = worklist.Method[GlanceRequest, int, Glimpse]("bulk.glance")
+	Glance = worklist.Method[GlanceRequest, int, plan.Glimpse]("bulk.glance")
 	// CountRows takes the census of a shard.
 	CountRows = worklist.Method[CountRowsRequest, int, lineup.Census]("bulk.countrows")
 	// JoinRows does one part of a join, on any node. It pulls that part's entries from every shard.
@@ -50,18 +50,20 @@ type Lineup struct {
 	Removes *schema.Condition `cbor:",omitempty"`
 }
 
+// LineupOf returns what a recipe says of its load's.
+func LineupOf(r *plan.Recipe) Lineup {
+	rows := Lineup{Ticket: r.Ticket, Removes: r.Removes, DryRun: r.Options.DryRun}
+	if r.NeedsDraft() {
+		rows.OnDuplicate = r.Options.OnDuplicate
+	}
+	return rows
+}
+
 // GlanceRequest goes to a replica of each shard.
 type GlanceRequest struct {
 	Order
 	Lineup  Lineup
 	Origins schema.OriginSet
-}
-
-// Glimpse is what a shard can tell without a look at each row.
-type Glimpse struct {
-	Keeps bool
-	// NoneMoved is set if all of its added rows, and its kept ones of those origins, are known to have their first keys.
-	NoneMoved bool
 }
 
 // CountRowsRequest goes to a replica of each shard.
@@ -84,17 +86,20 @@ type entriesRequest struct {
 	Shards []int
 }
 
-func (s *session) glance(ctx context.Context, req GlanceRequest, shard int) (found Glimpse, err error) {
+func (s *session) glance(ctx context.Context, req GlanceRequest, shard int) (found plan.Glimpse, err error) {
+	found.Shards = 1
 	err = s.withLineup(ctx, req.Lineup, shard, func(rows *linedUp) error {
 		err := rows.eachKept(ctx, req.Origins, nil, func(lineup.Row) error { return errEnough })
-		if found.Keeps = errors.Is(err, errEnough); !found.Keeps {
+		if !errors.Is(err, errEnough) {
 			return err
 		}
-		err = rows.stopAtMoved(ctx, req.Origins)
-		if found.NoneMoved = err == nil; errors.Is(err, errEnough) {
-			return nil
+		found.Keeping = 1
+		if err = rows.stopAtMoved(ctx, req.Origins); err == nil {
+			found.Unmoved = 1
+		} else if !errors.Is(err, errEnough) {
+			return err
 		}
-		return err
+		return nil
 	})
 	return found, err
 }

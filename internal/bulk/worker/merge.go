@@ -13,23 +13,11 @@ import (
 
 // mergeDraft lays a draft's partial rows over the stored ones. It reads those only now that the shard guards their keys, so no write is lost.
 func (c *corrector) mergeDraft(ctx context.Context, files []shard.DraftFile, a plan.Assignment) error {
-	var found encode.Match
-	var payload []byte
 	all := make([]bool, len(c.table.Schema.Columns))
 	for position, column := range c.table.Schema.Columns {
 		all[position] = !column.Dropped
 	}
-	stored := newKeyWalk(func(visit func(key []byte) error) (err error) {
-		for i := 0; i < len(files) && err == nil; i++ {
-			err = c.eachStored(ctx, files[i], all, func(key, value []byte, stays bool) error {
-				if found, payload = encode.Updated, value; stays {
-					found = encode.Stays
-				}
-				return visit(key)
-			})
-		}
-		return err
-	})
+	stored := c.walkStored(ctx, files, all)
 	layout := codec.New(c.recipe.Options.OnDuplicate.DraftTable(c.table.Schema)).Layout(0)
 	result, err := encode.Merge{
 		Draft: func(visit func(*columns.Batch) error) (err error) {
@@ -41,13 +29,14 @@ func (c *corrector) mergeDraft(ctx context.Context, files []shard.DraftFile, a p
 		Stored: func(key []byte) (encode.Match, []byte) {
 			if !stored.has(key) {
 				return encode.Unstored, nil
+			} else if stored.stays {
+				return encode.Stays, nil
 			}
-			return found, payload
+			return encode.Updated, stored.payload
 		},
-		Add: c.add,
-		Remove: func(rows *columns.Batch) error {
-			c.noteLongest(rows)
-			return c.remove(rows)
+		Put: func(rows, replaced *columns.Batch) error {
+			c.noteLongest(replaced)
+			return c.put(ctx, rows, replaced)
 		},
 	}.Run(ctx, c.recipe, c.table, a)
 	result.Longest = max(result.Longest, c.result.Longest)

@@ -11,6 +11,8 @@ type loggedReport struct {
 	verify.Report
 	// Repeated are the keys that came twice. The files have them once, and are never published.
 	Repeated [][]byte `cbor:",omitempty"`
+	// OnlySorted marks a draft that has just its rows as they came, and so cannot be kept.
+	OnlySorted bool `cbor:",omitempty" since:"8"`
 }
 
 // reportOf returns the digests of a prepared load.

@@ -34,7 +34,7 @@ func (t *task) undo(ctx context.Context, undo plan.UndoLoad) (plan.Result, error
 		comparer := &rowComparer{table: c.table}
 		going := c.table.NewBatcher(func(rows *columns.Batch) error {
 			c.noteLongest(rows)
-			return c.remove(rows)
+			return c.remove(ctx, rows)
 		})
 		coming := c.table.NewBatcher(func(rows *columns.Batch) error {
 			c.result.Rows.Merge(hasher.Rows(rows))
