@@ -7,7 +7,7 @@ var load = []Mutation{
 	{"damage-double", files, addBatch, "if MUTATED && " + spoiled + " { first := new(columns.Batch); batch.Slice(first, 0, 1); _ = f.run.AddBatch(first) }\n" + addBatch},
 	{"damage-alter", files, addBatch, "if c := batch.Columns[0]; MUTATED && " + spoiled + " { if c.Numbers != nil { c.Numbers[0]-- } else { c.Text[c.Cells[0].At]-- } }\n" + addBatch},
 	{"damage-wrong-row", files, addBatch, "if MUTATED && " + spoiled + " { for i := len(batch.Columns) - 1; ; i-- { if n := batch.Columns[i].Numbers; n != nil && !batch.Columns[i].IsNull(0) { n[0]--; break } } }\n" + addBatch},
-	{"damage-task", "bulk/stage/build.go", "	var todo []shardWork\n", "if MUTATED && len(sources) > 0 { sources[0].Outputs = sources[0].Outputs[1:] }\n	var todo []shardWork\n"},
+	{"damage-task", "bulk/stage/manifest.go", "\tm.encoded, err = ", "if MUTATED && len(m.sources) > 0 { m.sources[0].Outputs = m.sources[0].Outputs[1:] }\n\tm.encoded, err = "},
 	{"files-per-worker", "bulk/worker/build.go", "b.shard = build.NewShard(config)",
 		"if MUTATED { config.FileSize, config.MaxFiles = 1, config.MaxFiles*max(s.Catalog.Settings().Workers, 1) }\nb.shard = build.NewShard(config)"},
 

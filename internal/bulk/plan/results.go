@@ -142,6 +142,12 @@ func (l *Results) Accept(r Result) {
 	}
 }
 
+// HasSame reports whether r's task already has a result with the same output, wherever that was made.
+func (l *Results) HasSame(r Result) bool {
+	had := l.results[l.position[r.Task]]
+	return had != nil && r.Failure == nil && had.Output() == r.Output() && had.Rows == r.Rows && had.Extent == r.Extent
+}
+
 // Position returns a task's place in file order.
 func (l *Results) Position(id int) int { return l.position[id] }
 

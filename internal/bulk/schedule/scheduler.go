@@ -69,6 +69,8 @@ type unit struct {
 	failedOn    placement.NodeID
 	// tried has every node that has failed it.
 	tried []placement.NodeID
+	// holds counts the calls of Hold that await their Resume.
+	holds int
 }
 
 type attempt struct {
@@ -283,7 +285,7 @@ func (s *Scheduler) ready(n *node, now time.Time) bool {
 func (s *Scheduler) may(n *node, id int, now time.Time) bool {
 	u := &s.units[id]
 	switch {
-	case u.failedOn == n.ID && now.Sub(u.lastFailure) < avoidFor:
+	case u.holds > 0, u.failedOn == n.ID && now.Sub(u.lastFailure) < avoidFor:
 		return false
 	case n.Slow && slices.ContainsFunc(s.order, func(other *node) bool { return s.keepsUp(other, now) && u.suits(other) }):
 		return false
@@ -629,6 +631,19 @@ func (s *Scheduler) Fail(a Attempt, err error, now time.Time) (retry bool) {
 		u.misses, u.faults = 0, 0
 	}
 	return u.bears(err, ran, rival, now)
+}
+
+// Hold is for an attempt that has failed for lack of what will come. Its node is not to blame, and its unit waits for Resume.
+func (s *Scheduler) Hold(a Attempt) {
+	u := &s.units[a.Unit]
+	u.holds, u.failedOn = u.holds+1, 0
+	s.backoffs.setBalked(a.Node, &u.Unit, false)
+}
+
+// Resume ends a Hold, and forgives the calls that have missed.
+func (s *Scheduler) Resume(id int) {
+	u := &s.units[id]
+	u.holds, u.misses = u.holds-1, 0
 }
 
 // awaitsBusyNode reports whether the unit's failures so far say nothing about it. An unwell node

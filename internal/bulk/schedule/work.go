@@ -21,6 +21,14 @@ var Drain = errors.New("schedule: drain") //nolint:staticcheck // a signal, like
 // Abandon is Drain that also stops the attempts which still hold a slot, since they may be waiting for what is lost.
 var Abandon = fmt.Errorf("%w at once", Drain) //nolint:staticcheck // likewise
 
+// Postpone, returned by Failed, keeps the unit from running again until wait returns, and lets the others go on.
+// Wait's error counts as Failed's.
+func Postpone(wait func(context.Context) error) error { return postponement(wait) }
+
+type postponement func(context.Context) error
+
+func (postponement) Error() string { return "schedule: postpone" }
+
 // Work is a set of units and the way to run one.
 type Work[T, R any] struct {
 	Fleet *Fleet
@@ -72,6 +80,8 @@ type run[T, R any] struct {
 	draining bool
 	source   sourceFailures
 	needy    []int // the units that need some node
+	// postponed counts the waits of Postpone.
+	postponed int
 	// queue is that of the lists, and amended has those with withdrawn items.
 	queue   uint64
 	amended []*list
@@ -109,7 +119,7 @@ func (w Work[T, R]) Do(ctx context.Context) error {
 			}
 			lastBusy = time.Now()
 		case <-ticker.C:
-			if r.startAll(); len(r.calls) > 0 || r.Left() == 0 {
+			if r.startAll(); len(r.calls)+r.postponed > 0 || r.Left() == 0 {
 				lastBusy = time.Now()
 			}
 			if time.Since(lastBusy) > patience || slices.ContainsFunc(r.needy, r.stranded) {
@@ -290,6 +300,11 @@ func (r *run[T, R]) settle(a Attempt, result R, failure error, at time.Time) err
 	default:
 		err = r.fail(a, failure, at)
 	}
+	return r.heed(err)
+}
+
+// heed acts on what Done or Failed has returned, unless that ends the work.
+func (r *run[T, R]) heed(err error) error {
 	if errors.Is(err, Drain) {
 		r.drain(errors.Is(err, Abandon))
 		return nil
@@ -316,10 +331,28 @@ func (r *run[T, R]) fail(a Attempt, cause error, at time.Time) error {
 	if !retry || fault.Is(cause, fault.SourceDown) && r.source.isDown(a, len(r.Fleet.Active())) {
 		return cause
 	}
-	if r.Failed != nil {
-		return r.Failed(a.Node, cause)
+	if r.Failed == nil {
+		return nil
 	}
-	return nil
+	err := r.Failed(a.Node, cause)
+	if wait, is := errors.AsType[postponement](err); is {
+		r.postpone(a, wait)
+		return nil
+	}
+	return err
+}
+
+func (r *run[T, R]) postpone(a Attempt, wait postponement) {
+	r.postponed++
+	r.Hold(a)
+	go func() {
+		err := wait(r.ctx)
+		r.post(func() error {
+			r.postponed--
+			r.Resume(a.Unit)
+			return r.heed(err)
+		})
+	}()
 }
 
 // sourceFailures has the nodes that the source has failed since a unit last succeeded, and the last one for each unit.

@@ -5,15 +5,12 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/timeline"
 	"bulkhead/internal/base/wait"
-	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/job"
-	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/bulk/worklist"
@@ -54,7 +51,7 @@ func (l *Load) byLeader(todo []shardWork) (joined []shardWork) {
 func (l *Load) Build(ctx context.Context) error {
 	l.Progress.Enter(job.PhaseBuild)
 	defer timeline.Begin(ctx, "builds")()
-	sources, mayFill := l.Results.Sources(), l.Results.MayFill()
+	mayFill := l.Results.MayFill()
 	if l.Plan.Options.DryRun { // each shard's part of its draft needs a keeper, even if it is empty
 		mayFill = func(int) bool { return l.Totals.Bytes > 0 }
 	} else if l.rechecking {
@@ -69,28 +66,29 @@ func (l *Load) Build(ctx context.Context) error {
 		}
 	}
 	l.unstaged = len(todo)
-	manifest, err := wire.Marshal(sources)
+	round, cancel := context.WithCancel(ctx)
+	defer cancel()
+	mender, err := l.newMender(round)
 	if err != nil {
 		return err
 	}
-	isTiedToKeepers := l.Plan.Drafted != nil && len(l.keepers) > 0 // to run those tasks again would take as much from them
-	orders := &buildOrders{Load: l, sources: sources, manifest: manifest, round: l.rounds}
-	orders.shunsSlow = len(l.slowRounds) < maxSlowRounds && !isTiedToKeepers
-	l.rounds++
+	orders := &buildOrders{Load: l, mender: mender, shunsSlow: len(l.slowRounds) < maxSlowRounds && !l.isTiedToKeepers()}
 	l.stagedOnDisk = l.Plan.WritesRows() && !l.Plan.Options.DryRun && !orders.request().IsInline()
 	if orders.request().IsInline() && !l.rechecking {
 		todo = l.byLeader(todo)
 	}
 	orders.untilNearEnd = len(todo) - len(todo)/4
 	layout, _ := l.Catalog.Map()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go l.showBuild(ctx, layout, l.Totals.Bytes)
+	go l.showBuild(round, layout, l.Totals.Bytes)
 	err = schedule.Work[shardWork, []worker.Built]{
 		Fleet: l.Fleet, Map: l.Catalog.Map, Slots: l.buildsAtOnce, Brief: l.Order.MostlyRetires() && orders.request().IsInline(),
 		Items: todo, Place: l.placeShards, Run: orders.run, Lists: orders.lists(), Began: orders.began, Failed: orders.failed(layout),
 		Done: l.acceptAll, Held: l.Relay.MayStage,
 	}.Do(ctx)
+	if err != nil || l.IsStaged() {
+		cancel()
+	}
+	mender.finish()
 	// Whatever else went wrong, a duplicate is final.
 	if l.duplicates.total > 0 && !l.Plan.Options.DryRun && ctx.Err() == nil && (err != nil || l.IsStaged()) {
 		l.duplicates.more = l.duplicates.more || err != nil
@@ -107,6 +105,9 @@ func (l *Load) Build(ctx context.Context) error {
 	}
 	return l.announce(ctx)
 }
+
+// isTiedToKeepers reports whether to run a node's tasks again would take as much from that node.
+func (l *Load) isTiedToKeepers() bool { return l.Plan.Drafted != nil && len(l.keepers) > 0 }
 
 // announce outlasts a loss of the metas. A round gives up sooner than other calls to them, for the sake of statements.
 func (l *Load) announce(ctx context.Context) error {
@@ -131,14 +132,11 @@ func (l *Load) placeShards(todo []shardWork) (units []schedule.Unit) {
 	return units
 }
 
-// buildOrders sends one round's work. The manifest is large, so each node gets it once.
+// buildOrders sends one round's work.
 type buildOrders struct {
 	*Load
-	sources   []plan.Source
-	manifest  []byte
-	round     int
+	mender    *mender
 	shunsSlow bool
-	briefed   sync.Map // the nodes that are known to have it
 	// untilNearEnd is how many builds must yet begin before only a quarter are left.
 	untilNearEnd int
 }
@@ -146,7 +144,7 @@ type buildOrders struct {
 // request is what the round's builds have in common.
 func (o *buildOrders) request() worker.BuildRequest {
 	return worker.BuildRequest{
-		Order: o.Order, Round: o.round, Bytes: o.Totals.Bytes, Longest: o.Totals.Longest,
+		Order: o.Order, Bytes: o.Totals.Bytes, Longest: o.Totals.Longest,
 		Snapshot: o.snapshot, ShunsSlow: o.shunsSlow,
 	}
 }
@@ -158,11 +156,11 @@ func (o *buildOrders) began(shardWork) {
 }
 
 // requestFor is request, with what a node lacks.
-func (o *buildOrders) requestFor(node placement.NodeID) worker.BuildRequest {
+func (o *buildOrders) requestFor(node placement.NodeID, m *manifest) worker.BuildRequest {
 	req := o.request()
-	req.Owned = o.Participants.Owned[node]
-	if _, has := o.briefed.Load(node); !has {
-		req.Manifest = o.manifest
+	req.Round, req.Owned = m.number, o.Participants.Owned[node]
+	if _, has := m.briefed.Load(node); !has {
+		req.Manifest = m.encoded
 	}
 	return req
 }
@@ -183,12 +181,12 @@ func (o *buildOrders) failed(began *placement.Map) func(placement.NodeID, error)
 }
 
 // failureOf notes whether a node has the manifest, going by an outcome of its builds.
-func (o *buildOrders) failureOf(node placement.NodeID, all []worker.Built, err error) error {
+func (m *manifest) failureOf(node placement.NodeID, all []worker.Built, err error) error {
 	if err != nil {
-		o.briefed.Delete(node)
+		m.briefed.Delete(node)
 		return err
 	}
-	o.briefed.Store(node, true)
+	m.briefed.Store(node, true)
 	for _, built := range all {
 		if built.Missing != nil {
 			return built.Missing.Err()
@@ -215,9 +213,10 @@ func (o *buildOrders) sendList(ctx context.Context, node placement.Node, header 
 		shards[i] = o.toBuild(work.shard)
 		shards[i].SparesOwner = work.sparesOwner
 	}
-	return worker.Build.Send(ctx, o.Client, node.Addr, header, o.requestFor(node.ID), shards, func(events []worklist.Event[[]worker.Built]) {
+	m := o.mender.latest.Load()
+	return worker.Build.Send(ctx, o.Client, node.Addr, header, o.requestFor(node.ID, m), shards, func(events []worklist.Event[[]worker.Built]) {
 		for i, e := range events {
-			events[i].Err = o.failureOf(node.ID, e.Result, e.Err)
+			events[i].Err = m.failureOf(node.ID, e.Result, e.Err)
 		}
 		report(events)
 	})
@@ -229,12 +228,13 @@ func (o *buildOrders) run(ctx context.Context, node placement.Node, work shardWo
 		built, err := worker.CheckKeys.Call(ctx, o.Client, node.Addr, worker.StageRequest{Order: o.Order, Shard: work.shard})
 		return []worker.Built{built}, err
 	}
-	req := worker.InlineRequest{BuildRequest: o.requestFor(node.ID), Shards: work.shards()}
+	m := o.mender.latest.Load()
+	req := worker.InlineRequest{BuildRequest: o.requestFor(node.ID, m), Shards: work.shards()}
 	if req.ShardToBuild = o.toBuild(work.shard); node.ID != o.Node {
-		o.Worker.Enclose(ctx, &req, o.sources)
+		o.Worker.Enclose(ctx, &req, m.sources)
 	}
 	all, err := worker.BuildInline.Call(ctx, o.Client, node.Addr, req)
-	return all, o.failureOf(node.ID, all, err)
+	return all, m.failureOf(node.ID, all, err)
 }
 
 // acceptAll returns the checks of keys that are still to make.

@@ -8,7 +8,6 @@ import (
 
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/placement"
 )
@@ -16,19 +15,23 @@ import (
 // maxSlowRounds bounds how often work is done again for a node's slowness, since serving it may be what slows each down.
 const maxSlowRounds = 2
 
-// pullFailed is the Failed of work that pulls from other workers.
-func (l *Load) pullFailed(began *placement.Map) func(placement.NodeID, error) error {
+// pullFailed is the Failed of builds, which pull from other workers.
+func (o *buildOrders) pullFailed(began *placement.Map) func(placement.NodeID, error) error {
 	complaints := map[placement.NodeID][]placement.NodeID{}
 	return func(node placement.NodeID, err error) error {
 		if missing, ok := errors.AsType[*worker.Missing](err); ok {
-			return l.missing(missing, node, complaints)
+			return o.missing(missing, node, complaints)
 		}
-		return l.Failed(node, err, began)
+		return o.Failed(node, err, began)
 	}
 }
 
 // missing gives up a worker's outputs once it is clear that the fault is not the one builder's.
-func (l *Load) missing(m *worker.Missing, builder placement.NodeID, complaints map[placement.NodeID][]placement.NodeID) error {
+func (o *buildOrders) missing(m *worker.Missing, builder placement.NodeID, complaints map[placement.NodeID][]placement.NodeID) error {
+	l := o.Load
+	if o.mender.isMending(m.Node) {
+		return o.mender.postpone(m.Node)
+	}
 	if !slices.Contains(complaints[m.Node], builder) {
 		complaints[m.Node] = append(complaints[m.Node], builder)
 	}
@@ -44,7 +47,8 @@ func (l *Load) missing(m *worker.Missing, builder placement.NodeID, complaints m
 	if !m.Gone || m.Slow {
 		l.Fleet.Suspend(m.Node, time.Now())
 	}
-	return schedule.Abandon
+	o.mender.mend(m.Node)
+	return o.mender.postpone(m.Node)
 }
 
 // forgetLostNodes gives up the outputs of all nodes that have no lease or have restarted. Builders would miss
