@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 
 	"bulkhead/internal/base/fault"
@@ -17,9 +18,10 @@ import (
 
 // File is a staged SST.
 type File struct {
-	// Path and Content are as in packed.File.
+	// Path, Content and Held are as in packed.File.
 	Path    string
 	Content []byte
+	Held    *io.SectionReader
 	// Hash is the xxh3-128 of its bytes, under which it will be published.
 	Hash [16]byte
 	// Deletes is set for a run of deletions.
@@ -74,7 +76,7 @@ type span struct{ first, last []byte }
 
 func (r *readBack) file(ctx context.Context, file File) (span, error) {
 	var index int
-	run, hash, err := packed.ReadBack(packed.File{Path: file.Path, Content: file.Content}, func(run *packed.Run) (_ columns.Layout, err error) {
+	run, hash, err := packed.ReadBack(packed.File{Path: file.Path, Content: file.Content, Held: file.Held}, func(run *packed.Run) (_ columns.Layout, err error) {
 		index, err = r.indexOf(run)
 		return r.codec.Layout(index), err
 	}, func(batch *columns.Batch) error {

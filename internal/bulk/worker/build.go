@@ -280,7 +280,7 @@ func (b *builder) finish(ctx context.Context, claimed *codec.Table) (Built, erro
 		if !file.as.Aside { // the next pass reads those back
 			written := file.written()
 			files = append(files, verify.File{
-				Path: written.Path, Content: written.Content, Hash: file.File().Hash, Deletes: file.as.Deletes, Restored: restored,
+				Path: written.Path, Content: written.Content, Held: written.Held, Hash: file.File().Hash, Deletes: file.as.Deletes, Restored: restored,
 			})
 		}
 	}

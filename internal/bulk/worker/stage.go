@@ -18,6 +18,7 @@ import (
 	"bulkhead/internal/bulk/worklist"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
@@ -64,6 +65,7 @@ type fileWriter interface {
 	io.WriteCloser
 	File() replica.File
 	Path() string
+	Held() *io.SectionReader
 	Durable(context.Context) error
 	FirstCopy() (placement.Node, bool)
 }
@@ -73,7 +75,7 @@ func (f stagedFile) written() packed.File {
 	if inline, is := f.fileWriter.(*inlineFile); is {
 		return packed.File{Content: inline.Bytes()}
 	}
-	return packed.File{Path: f.Path()}
+	return packed.File{Path: f.Path(), Held: f.Held()}
 }
 
 // inlineFile stays in memory, until the prepare takes it to the replicas.
@@ -81,6 +83,7 @@ type inlineFile struct{ bytes.Buffer }
 
 func (*inlineFile) Close() error                  { return nil }
 func (*inlineFile) Path() string                  { return "" }
+func (*inlineFile) Held() *io.SectionReader       { return nil }
 func (*inlineFile) Durable(context.Context) error { return nil }
 
 func (*inlineFile) FirstCopy() (_ placement.Node, found bool) { return }
@@ -139,10 +142,24 @@ func (b *builder) create(ctx context.Context, as store.LoadFile) (io.WriteCloser
 	}
 	var file fileWriter = new(inlineFile)
 	if !b.unstaged.inline {
-		file = b.Store.Host().CreateFile(b.unstaged.ctx, b.req.Shard)
+		staged := b.Store.Host().CreateFile(b.unstaged.ctx, b.req.Shard)
+		if file = staged; !b.mayReadAgain(as) {
+			staged.PassCache()
+		}
 	}
 	b.unstaged.files = append(b.unstaged.files, stagedFile{as, file})
 	return pacedFile{file, pace}, nil
+}
+
+// mayReadAgain reports whether the job is likely to read a file after verifying it. The check of keys reads
+// those of unique indexes, but not the rows if their ids lie past the table's, as integers mostly do.
+func (b *builder) mayReadAgain(as store.LoadFile) bool {
+	recipe := b.req.Recipe
+	if recipe.Pass == plan.DraftPass || recipe.MayDelete() || !recipe.WritesRows() {
+		return true
+	}
+	hasIDs := len(recipe.Table.Indexes[0].Columns) == 1 && columns.Numeric(b.planned.Layout(0).Key[0])
+	return as.Unique && (as.Index != schema.PrimaryID || !hasIDs)
 }
 
 func (b *builder) isUnique(index schema.IndexID) bool {

@@ -6,11 +6,12 @@ import (
 	"errors"
 	"io"
 	"math"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/fault"
@@ -39,6 +40,8 @@ type loneSST struct {
 type File struct {
 	Path    string
 	Content Inline
+	// Held, unless nil, is read in place of Path.
+	Held *io.SectionReader
 }
 
 // recordReader reads either kind of File, as a hashedSST does.
@@ -54,23 +57,20 @@ func openHashed(file File) (recordReader, error) {
 	if file.Path == "" {
 		return file.Content.read(), nil
 	}
-	f, err := vfs.Default.Open(file.Path)
-	if err != nil {
-		return nil, err
+	hashed := &hashedFile{bytes: file.Held, hash: xxh3.New()}
+	if file.Held == nil {
+		if err := hashed.open(file.Path); err != nil {
+			return nil, err
+		}
 	}
-	hashed := &hashedFile{File: f, hash: xxh3.New()}
 	s, err := openLone(hashed)
 	return &hashedSST{s, hashed}, err
 }
 
 // openLone takes over f.
-func openLone(f sstable.ReadableFile) (*loneSST, error) {
+func openLone(f objstorage.Readable) (_ *loneSST, err error) {
 	s := &loneSST{}
-	readable, err := sstable.NewSimpleReadable(f)
-	if err == nil {
-		s.reader, err = sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{Comparer: mvcc.Comparer})
-	}
-	if err != nil {
+	if s.reader, err = sstable.NewReader(context.Background(), f, sstable.ReaderOptions{Comparer: mvcc.Comparer}); err != nil {
 		return nil, errors.Join(corrupt(err), f.Close())
 	}
 	if s.reader.Attributes.Intersects(sstable.AttributeRangeDels | sstable.AttributeRangeKeySets | sstable.AttributeRangeKeyUnsets | sstable.AttributeRangeKeyDels) {
@@ -134,7 +134,7 @@ func (s *loneSST) Err() error { return corrupt(errors.Join(s.err, s.iter.Error()
 // Hash returns the xxh3-128 of the whole file. The entries that Next has
 // returned were decoded from the very bytes that went into it.
 func (s *hashedSST) Hash() ([16]byte, error) {
-	_, err := io.Copy(s.file.hash, io.NewSectionReader(s.file.File, s.file.hashed, math.MaxInt64))
+	_, err := io.Copy(s.file.hash, io.NewSectionReader(s.file.bytes, s.file.hashed, math.MaxInt64))
 	return s.file.hash.Sum128().Bytes(), err
 }
 
@@ -151,18 +151,44 @@ func (s *loneSST) Close() error {
 // hashedFile hashes the reads that go on where the last such read ended, as
 // those of data blocks do, which saves reading the file twice.
 type hashedFile struct {
-	vfs.File
+	bytes  *io.SectionReader
+	opened *os.File // or nil
 	hash   *xxh3.Hasher
 	hashed int64
 }
 
-func (f *hashedFile) ReadAt(p []byte, offset int64) (int, error) {
-	n, err := f.File.ReadAt(p, offset)
+func (f *hashedFile) open(path string) (err error) {
+	if f.opened, err = os.Open(path); err != nil {
+		return err
+	}
+	info, err := f.opened.Stat()
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	f.bytes = io.NewSectionReader(f.opened, 0, info.Size())
+	return nil
+}
+
+func (f *hashedFile) Size() int64 { return f.bytes.Size() }
+
+func (f *hashedFile) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
+	return new(objstorage.MakeNoopReadHandle(f))
+}
+
+func (f *hashedFile) Close() error {
+	if f.opened == nil {
+		return nil
+	}
+	return f.opened.Close()
+}
+
+func (f *hashedFile) ReadAt(_ context.Context, p []byte, offset int64) error {
+	n, err := f.bytes.ReadAt(p, offset)
 	if offset == f.hashed {
 		_, _ = f.hash.Write(p[:n]) // it never fails
 		f.hashed += int64(n)
 	}
-	return n, err
+	return err
 }
 
 func corrupt(err error) error {

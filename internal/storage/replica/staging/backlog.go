@@ -77,13 +77,26 @@ func (s *Store) expects(ctx context.Context, k key) bool {
 	return false
 }
 
-// awaitStream waits for as long as the file is on its way, and reports whether it has come.
+// noteLanding counts a build of the file in or out.
+func (s *Store) noteLanding(k key, change int) {
+	r, _ := s.use(k)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r.landing += change
+}
+
+// awaitStream waits for as long as the file is on its way, from a peer or to this node's disk, and reports whether it has come.
 func (s *Store) awaitStream(ctx context.Context, k key, r *record) bool {
 	here := func() bool {
 		_, condition := s.use(k)
 		return condition >= hashed && s.sealed(k)
 	}
-	for !k.File.Small() && !here() && s.expects(ctx, k) {
+	isLanding := func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return r.landing > 0 && ctx.Err() == nil
+	}
+	for !k.File.Small() && !here() && (isLanding() || s.expects(ctx, k)) {
 		select {
 		case <-r.arrived:
 		case <-time.After(patience):

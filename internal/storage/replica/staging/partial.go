@@ -37,6 +37,8 @@ type partialFile struct {
 	lasting bool
 	// queued is how much of it the disk has been asked to write.
 	queued int64
+	// held is nil unless a builder's file passes the page cache.
+	held *held
 
 	writeback *writeback
 	readers   sync.WaitGroup
@@ -60,10 +62,26 @@ func (s *Store) newPartialFile(shard int, lasting bool) (*partialFile, error) {
 	return &partialFile{store: s, shard: shard, file: file, hash: xxh3.New(), lasting: lasting, writeback: &writeback{fd: int(file.Fd())}}, nil
 }
 
-// write appends through the page cache, for a file that will be read at once.
+// write appends to a file that will be read at once.
 func (pf *partialFile) write(p []byte) error {
 	_, _ = pf.hash.Write(p) // it never fails
-	return pf.writeCached(p)
+	if pf.held == nil || !pf.held.take(p) {
+		return pf.writeCached(p)
+	}
+	pf.size += int64(len(p))
+	pf.queued = pf.size
+	return pf.checkRoom(pf.size)
+}
+
+// view returns some of the written bytes from an offset on, in buffer unless they are held.
+func (pf *partialFile) view(buffer []byte, offset int64) ([]byte, error) {
+	if pf.held != nil {
+		if b := pf.held.from(offset); len(b) > 0 {
+			return b[:min(len(b), len(buffer))], nil
+		}
+	}
+	n, err := pf.file.ReadAt(buffer, offset)
+	return buffer[:n], err
 }
 
 func (pf *partialFile) writeCached(p []byte) error {
@@ -76,16 +94,20 @@ func (pf *partialFile) writeCached(p []byte) error {
 	return nil
 }
 
-func (pf *partialFile) append(p []byte) error {
+func (pf *partialFile) checkRoom(size int64) error {
 	// A small file is part of a committed entry, and refusing it would stop the shard.
 	reserve := headroom.ForLog()
-	if pf.size+int64(len(p)) > smallFile {
+	if size > smallFile {
 		reserve = pf.store.config.Reserve(pf.shard)
 	}
-	if err := pf.store.checkRoom(reserve); err != nil {
+	return pf.store.checkRoom(reserve)
+}
+
+func (pf *partialFile) append(p []byte) error {
+	if err := pf.checkRoom(pf.size + int64(len(p))); err != nil {
 		return err
 	}
-	n, err := pf.file.Write(p)
+	n, err := pf.file.WriteAt(p, pf.size)
 	pf.size += int64(n)
 	return headroom.Classify(err)
 }
@@ -162,6 +184,11 @@ func (pf *partialFile) content() File { return File{pf.hash.Sum128().Bytes(), pf
 // finish gives the file its name. It is not yet synced.
 func (pf *partialFile) finish() (File, error) {
 	s, k := pf.store, key{pf.shard, pf.content()}
+	if pf.held != nil {
+		if err := pf.held.awaitWritten(); err != nil {
+			return File{}, headroom.Classify(err)
+		}
+	}
 	// The file's sync takes its tail along, which saves a wait for the device but jumps the queue.
 	if pf.size-pf.queued > smallFile && s.disk.rationed() {
 		pf.queueRest()
@@ -195,7 +222,9 @@ func (pf *partialFile) discard() {
 	}
 	go func() {
 		pf.writeback.pending.Wait()
-		pf.readers.Wait()
+		if pf.readers.Wait(); pf.held != nil {
+			pf.held.release()
+		}
 		_ = pf.file.Close() // a failed write shows in the writeback or the fsync
 	}()
 }

@@ -63,7 +63,7 @@ func parsePath(path string) (k key, ok bool) {
 type Config struct {
 	Node   placement.NodeID
 	Dir    string
-	Memory int64 // the replicas' budget, of which incoming files take an eighth
+	Memory int64 // the replicas' budget, of which incoming files take an eighth. Held ones take up to half as much again.
 	// Grace is how long a file that nothing refers to is kept after its last use.
 	Grace time.Duration
 	// Peers lists a shard's other members, the prompt ones first.
@@ -84,7 +84,8 @@ type Config struct {
 type Store struct {
 	config Config
 	ctx    context.Context // ends with the node
-	direct *directBuffers
+	// direct is for incoming files, and held for those that are built here.
+	direct, held *directBuffers
 	// creating lets one thread at a time look for a free inode. On ext4 more only spin on its locks.
 	creating  sync.Mutex
 	folders   sync.Map // of *folderState, by shard
@@ -128,7 +129,9 @@ type record struct {
 	writeback *writeback // nil for a file from before the start
 	usedAt    time.Time
 	released  bool
-	keepers   []context.Context
+	// landing counts this node's own builds of the file that wait for the disk, before they can name it.
+	landing int
+	keepers []context.Context
 }
 
 // Open adopts the files in config.Dir, unchecked, and serves them to peers until ctx ends.
@@ -142,6 +145,9 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	}
 	var err error
 	if s.direct, err = newDirectBuffers(min(config.Memory/8, 256<<20)); err != nil {
+		return nil, err
+	}
+	if s.held, err = newDirectBuffers(heldBytes(config.Memory)); err != nil {
 		return nil, err
 	}
 	s.disk = newDisk(int(min(config.Memory/4, 2<<30) / extentSize))

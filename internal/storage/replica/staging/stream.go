@@ -2,9 +2,9 @@ package staging
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -37,7 +37,7 @@ type stream struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	partial *os.File
+	partial *partialFile
 	sent    atomic.Int64
 	written atomic.Int64
 	whole   atomic.Pointer[File] // once all is written
@@ -57,7 +57,7 @@ func (s *Store) openStream(d *partialFile, peer placement.Node, done chan<- erro
 	if !peer.Live || time.Now().Before(way.shunnedUntil) {
 		return nil
 	}
-	st := &stream{peer: peer, shard: d.shard, partial: d.file, grown: make(chan struct{}, 1)}
+	st := &stream{peer: peer, shard: d.shard, partial: d, grown: make(chan struct{}, 1)}
 	st.ctx, st.cancel = context.WithCancel(s.ctx)
 	s.streams[st] = true
 	d.readers.Go(func() {
@@ -111,29 +111,50 @@ func (st *stream) complete(f File) {
 	wait.Nudge(st.grown)
 }
 
-func (st *stream) Read(p []byte) (int, error) {
+// next waits for more bytes, and returns them in buffer or where they are held.
+func (st *stream) next(buffer []byte) ([]byte, error) {
 	for {
 		whole := st.whole.Load() != nil
 		if ready := st.written.Load() - st.sent.Load(); ready > 0 {
-			n, err := st.partial.ReadAt(p[:min(int64(len(p)), ready)], st.sent.Load())
-			st.sent.Add(int64(n))
+			b, err := st.partial.view(buffer[:min(int64(len(buffer)), ready)], st.sent.Load())
 			if err != nil {
-				return n, fault.New(fault.Corrupt, "cannot read a staged file back: %v", err)
+				return nil, fault.New(fault.Corrupt, "cannot read a staged file back: %v", err)
 			}
-			return n, nil
+			st.sent.Add(int64(len(b)))
+			return b, nil
 		} else if whole {
-			return 0, io.EOF
+			return nil, io.EOF
 		}
 		select {
 		case <-st.grown:
 		case <-st.ctx.Done():
-			return 0, st.ctx.Err()
+			return nil, st.ctx.Err()
 		}
 	}
 }
 
-// WriteTo sends in larger pieces than io.Copy would.
-func (st *stream) WriteTo(w io.Writer) (int64, error) { return copyLarge(w, st) }
+func (st *stream) Read(p []byte) (int, error) {
+	b, err := st.next(p)
+	return copy(p, b), err
+}
+
+// WriteTo sends in larger pieces than io.Copy would, and copies none that is held.
+func (st *stream) WriteTo(w io.Writer) (total int64, _ error) {
+	buffer := pool.Get(bufferSize)
+	defer pool.Put(buffer)
+	for {
+		b, err := st.next(buffer)
+		if errors.Is(err, io.EOF) {
+			return total, nil
+		} else if err != nil {
+			return total, err
+		}
+		n, err := w.Write(b)
+		if total += int64(n); err != nil {
+			return total, err
+		}
+	}
+}
 
 // Close is called when the upload ends, and unblocks a waiting read.
 func (st *stream) Close() error {

@@ -3,6 +3,7 @@ package staging
 import (
 	"cmp"
 	"context"
+	"io"
 	"os"
 	"sync"
 	"time"
@@ -23,6 +24,8 @@ type Writer struct {
 	holds   bool // this node is one of the replicas
 	ctx     context.Context
 	unwatch func() bool
+	// passes is set by PassCache.
+	passes bool
 
 	mu      sync.Mutex // against the end of ctx
 	buffer  []byte
@@ -36,8 +39,10 @@ type Writer struct {
 	path     string
 	// keepsPartial reports, once, that ctx has not yet discarded the completed partial file.
 	keepsPartial func() bool
-	durable      chan struct{}
-	failure      error
+	// naming is closed once a held file has been given its name, or has failed. It is nil for others.
+	naming  chan struct{}
+	durable chan struct{}
+	failure error
 }
 
 // Create starts a file. If ctx ends before Close, the file is dropped everywhere.
@@ -51,6 +56,9 @@ func (s *Store) Create(ctx context.Context, shard int) *Writer {
 	})
 	return w
 }
+
+// PassCache says that this node will not read the file soon, except through Held. It must come before the first Write.
+func (w *Writer) PassCache() { w.passes = true }
 
 func (w *Writer) Write(p []byte) (int, error) {
 	w.mu.Lock()
@@ -88,6 +96,9 @@ func (w *Writer) open() (err error) {
 	if w.partial, err = w.store.newPartialFile(w.shard, w.holds); err != nil {
 		return err
 	}
+	if w.passes || !w.holds {
+		w.partial.held = newHeld(w.partial)
+	}
 	peers := w.store.config.Peers(w.shard)
 	w.replicas, w.copies = len(peers), make(chan error, len(peers)+1)
 	here := 0
@@ -122,7 +133,7 @@ func (w *Writer) abort(cause error) {
 	}
 }
 
-// Close completes the file, which can then be read at Path. It waits for no disk and no peer.
+// Close completes the file, which can then be read through Held or at Path. It waits for no disk and no peer.
 func (w *Writer) Close() error {
 	w.unwatch()
 	w.mu.Lock()
@@ -154,21 +165,60 @@ func (w *Writer) finish() (err error) {
 		return err
 	}
 	if w.file, w.path = w.partial.content(), w.partial.file.Name(); w.holds {
-		if _, err := w.partial.finish(); err != nil {
+		if err := w.copyHere(); err != nil {
 			return err
 		}
-		w.keepHere()
-		go func() { w.copies <- s.raise(s.ctx, key{w.shard, w.file}, synced) }()
 	}
 	for _, st := range w.streams {
 		st.complete(w.file)
 	}
-	w.keepsPartial = context.AfterFunc(w.ctx, w.partial.discard)
+	w.keepsPartial = context.AfterFunc(w.ctx, w.discard)
 	go func() {
 		w.awaitMajority()
 		w.keepOnPeers()
 	}()
 	return nil
+}
+
+// copyHere names the file and has it synced. A held one can be named only once the disk has it, and nobody waits for that.
+func (w *Writer) copyHere() error {
+	s, k := w.store, key{w.shard, w.file}
+	if !w.isHeld() {
+		if _, err := w.partial.finish(); err != nil {
+			return err
+		}
+		w.keepHere()
+		go func() { w.copies <- s.raise(s.ctx, k, synced) }()
+		return nil
+	}
+	w.keepHere()
+	w.naming = make(chan struct{})
+	s.noteLanding(k, 1)
+	go func() {
+		_, err := w.partial.finish()
+		s.noteLanding(k, -1)
+		if close(w.naming); err == nil {
+			err = s.raise(s.ctx, k, synced)
+		}
+		w.copies <- err
+	}()
+	return nil
+}
+
+func (w *Writer) isHeld() bool {
+	return w.partial != nil && w.partial.held != nil && w.partial.held.size > 0
+}
+
+// discard is for a completed file.
+func (w *Writer) discard() {
+	if w.naming == nil {
+		w.partial.discard()
+		return
+	}
+	go func() {
+		<-w.naming
+		w.partial.discard()
+	}()
 }
 
 func (w *Writer) keepHere() {
@@ -219,7 +269,25 @@ func (w *Writer) FirstCopy() (peer placement.Node, found bool) {
 	return peer, found
 }
 
-// Path is where the file can be read on this node, from Close until Durable returns.
+// Held returns the file, unless all of it is at Path. It can be read from Close until Durable returns or the context ends.
+func (w *Writer) Held() *io.SectionReader {
+	if !w.isHeld() {
+		return nil
+	}
+	return io.NewSectionReader(heldReader{w}, 0, w.file.Size)
+}
+
+type heldReader struct{ *Writer }
+
+func (r heldReader) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := r.partial.held.ReadAt(p, offset)
+	if err != nil {
+		err = cmp.Or(r.ctx.Err(), err)
+	}
+	return n, err
+}
+
+// Path is where a file that is not Held can be read on this node, from Close until Durable returns.
 func (w *Writer) Path() string { return w.path }
 
 // Durable waits, after Close, until most of the shard's replicas have synced the file. The rest go on taking it.
@@ -229,7 +297,7 @@ func (w *Writer) Durable(ctx context.Context) error {
 		return err
 	}
 	if w.partial != nil && w.keepsPartial() {
-		w.partial.discard()
+		w.discard()
 	}
 	return w.failure
 }

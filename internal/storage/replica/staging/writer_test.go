@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -83,9 +84,20 @@ func (n *node) stage(ctx context.Context, t *testing.T, size int) (*Writer, []by
 	_, err := w.Write(data)
 	require.NoError(t, err)
 	require.NoError(t, w.Close())
-	requireContent(t, w.Path(), data)
+	requireWritten(t, w, data)
 	require.NoError(t, w.Durable(ctx))
 	return w, data
+}
+
+func requireWritten(t *testing.T, w *Writer, want []byte) {
+	if w.Held() == nil {
+		requireContent(t, w.Path(), want)
+		return
+	}
+	got := make([]byte, w.Held().Size())
+	_, err := io.ReadFull(w.Held(), got)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(got, want), "the held file has other bytes")
 }
 
 func requireContent(t *testing.T, path string, want []byte) {
