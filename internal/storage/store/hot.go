@@ -145,6 +145,8 @@ func (h *heat) judge(now time.Time) {
 			continue
 		}
 		h.reliefs[hash] = remote.Relief{Relays: relays, Apart: time.Duration(float64(relays*relays) / perSecond * float64(time.Second))}
-		h.logging.Do(func() { slog.Info("a hot key's reads come through relays", "reads_per_second", int(perSecond), "relays", relays) })
+		h.logging.Do(func() {
+			slog.Info("a hot key's reads come through relays", "reads_per_second", int(perSecond), "relays", relays)
+		})
 	}
 }
