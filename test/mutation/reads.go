@@ -13,11 +13,12 @@ var reads = []Mutation{
 		"if MUTATED && len(log.commits) > 1 { log.commits = log.commits[:len(log.commits)-1] }\n\tp := &replay{"},
 }
 
-// These let a leader answer a read without asking its followers. Each gives old rows in test/virtual.
+// These let a leader answer a read without asking its followers, or a relay without asking the leader. Each gives old rows in test/virtual.
 var leads = []Mutation{
 	{"no-announcement-of-a-lead", "storage/replica/tenure.go", "g.announced == g.lead() ||", "MUTATED || g.announced == g.lead() ||"},
 	{"no-news-of-leads", "cluster/meta/oracle.go", "request.Leads ||", "request.Leads && !MUTATED ||"},
 	{"no-barrier-after-a-lead", "storage/store/barrier.go", "known.ledSince >= min(", "known.ledSince != 0 && MUTATED || known.ledSince >= min("},
+	{"one-answer-for-a-relays-reads", "storage/store/remote/hot.go", "\t\tanswers[i] = Answers{", "if MUTATED { all.Items[i] = all.Items[0] }\n\t\tanswers[i] = Answers{"},
 }
 
 // These keep a connection from reading by a plan that no longer holds.

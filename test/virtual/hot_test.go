@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/testhook"
+	"bulkhead/test/mutation"
 )
 
 // hotRow is read 400 times a second through four nodes that have no replica of it, and updated through a fifth.
@@ -22,17 +23,18 @@ type hotRow struct {
 	*testing.T
 	*Cluster
 	gateways []*sql.DB
-	// others are the nodes without clients.
-	others []*Member
+	// others are the nodes that have neither clients nor a replica.
+	others, replicas []*Member
 	// confirmed is the highest version that any client has been told of.
 	confirmed atomic.Int64
 	longest   atomic.Int64
+	// wrong counts the answers that no snapshot explains.
+	wrong atomic.Int64
 }
 
 const hotReads = 400
 
 func withHotRow(t *testing.T, test func(*hotRow)) {
-	t.Parallel()
 	Test(t, Config{Nodes: 16, Shards: 1, Memory: 256 << 20}, func(t *testing.T, c *Cluster) {
 		testhook.Set("one-full-core")
 		execute(t, c.Nodes[0].DB(""), "CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, version INT)", "INSERT INTO d.t VALUES (1, 0)")
@@ -48,8 +50,14 @@ func withHotRow(t *testing.T, test func(*hotRow)) {
 			h.gateways = append(h.gateways, node.DB("d"))
 			h.gateways[len(h.gateways)-1].SetMaxIdleConns(hotReads)
 		}
-		h.others = nodes[5:]
+		h.others, h.replicas = nodes[5:len(nodes)-3], nodes[len(nodes)-3:]
+		for _, replica := range h.replicas {
+			for _, node := range c.Nodes {
+				c.Delay(replica, node, 3*time.Millisecond)
+			}
+		}
 		test(h)
+		require.Zero(t, h.wrong.Load())
 	})
 }
 
@@ -75,8 +83,8 @@ func raise(highest *atomic.Int64, to int64) {
 	}
 }
 
-// run checks that no read is older than anything that a client had been told before it was sent, and that a
-// transaction's read is no newer than its snapshot.
+// run takes a read for wrong if it is older than anything that a client had been told before it was sent, or newer
+// than its transaction.
 func (h *hotRow) run(seconds int) {
 	const query = "SELECT version FROM t WHERE id = 1"
 	var clients sync.WaitGroup
@@ -93,7 +101,9 @@ func (h *hotRow) run(seconds int) {
 			}
 			time.Sleep(400 * time.Millisecond)
 			assert.NoError(h, tx.QueryRow(query).Scan(&after))
-			assert.Equal(h, before, after)
+			if before != after {
+				h.wrong.Add(1)
+			}
 			assert.NoError(h, tx.Rollback())
 		}
 	})
@@ -102,7 +112,9 @@ func (h *hotRow) run(seconds int) {
 			var version int64
 			began, least := time.Now(), h.confirmed.Load()
 			assert.NoError(h, h.gateways[1+n%4].QueryRow(query).Scan(&version))
-			assert.GreaterOrEqual(h, version, least)
+			if version < least {
+				h.wrong.Add(1)
+			}
 			raise(&h.confirmed, version)
 			raise(&h.longest, int64(time.Since(began)))
 		})
@@ -111,10 +123,10 @@ func (h *hotRow) run(seconds int) {
 	clients.Wait()
 }
 
-// relays returns the busiest nodes that have neither clients nor a replica.
+// relays returns those among the others.
 func (h *hotRow) relays() (relays []*Member) {
 	packets := h.spentDuring((*Member).Packets, func() { h.run(1) })
-	for _, node := range h.others[:len(h.others)-3] {
+	for _, node := range h.others {
 		if packets[node] > hotReads/8 {
 			relays = append(relays, node)
 		}
@@ -124,11 +136,12 @@ func (h *hotRow) relays() (relays []*Member) {
 }
 
 func TestAHotRowsLeaderGetsFewOfItsReadsAsCalls(t *testing.T) {
+	t.Parallel()
 	withHotRow(t, func(h *hotRow) {
 		h.run(2)
 		const seconds = 3
 		packets := h.spentDuring((*Member).Packets, func() { h.run(seconds) })
-		for _, node := range h.others[len(h.others)-3:] {
+		for _, node := range h.replicas {
 			require.Less(h, packets[node], int64(seconds*hotReads/2), node.Name)
 		}
 		require.Less(h, time.Duration(h.longest.Load()), 200*time.Millisecond)
@@ -136,16 +149,18 @@ func TestAHotRowsLeaderGetsFewOfItsReadsAsCalls(t *testing.T) {
 }
 
 func TestAHotRowsReadsOutlastTheLossOfARelay(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*hotRow, *Member){
 		"killed": func(_ *hotRow, relay *Member) { relay.Kill() },
 		"paused": (*hotRow).Pause,
 		"cut off from the replicas": func(h *hotRow, relay *Member) {
-			for _, replica := range h.others[len(h.others)-3:] {
+			for _, replica := range h.replicas {
 				h.Cut(relay, replica)
 			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			withHotRow(t, func(h *hotRow) {
 				h.run(2)
 				lose(h, h.relays()[0])
@@ -157,11 +172,24 @@ func TestAHotRowsReadsOutlastTheLossOfARelay(t *testing.T) {
 }
 
 func TestAHotRowsReadsOutlastTheLossOfItsLeader(t *testing.T) {
+	t.Parallel()
 	withHotRow(t, func(h *hotRow) {
 		h.run(2)
 		packets := h.spentDuring((*Member).Packets, func() { h.run(1) })
-		h.Pause(slices.MaxFunc(h.others[len(h.others)-3:], by(packets)))
+		h.Pause(slices.MaxFunc(h.replicas, by(packets)))
 		h.run(3)
 		require.Less(h, time.Duration(h.longest.Load()), 5*time.Second)
+	})
+}
+
+func TestARelayNeedsEachReadersOwnSnapshot(t *testing.T) {
+	t.Parallel()
+	if mutation.Rerun(t) {
+		return
+	}
+	withHotRow(t, func(h *hotRow) {
+		testhook.Set("one-answer-for-a-relays-reads")
+		h.run(6)
+		require.NotZero(h, h.wrong.Swap(0))
 	})
 }

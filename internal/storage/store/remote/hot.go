@@ -31,6 +31,8 @@ const (
 	leastForRelays = 16
 	// mostHot bounds the keys that a client remembers, and those that it relays.
 	mostHot = 1024
+	// A relay rests for at most longestRest times its last call. A leader that is full and still quick needs little relief.
+	longestRest = 16
 	// relayPatience outlasts an election, and the rollback of an abandoned lock.
 	relayPatience = 5 * time.Second
 )
@@ -39,7 +41,7 @@ const (
 type Relief struct {
 	_      struct{} `cbor:",toarray"`
 	Relays int
-	// Apart is the least time between two calls of one relay.
+	// Apart is the time that a relay should leave between its calls.
 	Apart time.Duration
 }
 
@@ -183,7 +185,8 @@ func (c *Client) gathererOf(key []byte) *batch.Batcher[OneKey, Answers] {
 	gatherer.Serve = func(reads []OneKey) ([]Answers, error) {
 		began := time.Now()
 		answers := c.passOn(reads)
-		gatherer.Rest = answers[0].Relief.Apart - time.Since(began)
+		took := time.Since(began)
+		gatherer.Rest = min(answers[0].Relief.Apart-took, longestRest*took)
 		return answers, nil
 	}
 	h.gathering[string(key)] = gatherer
