@@ -3,7 +3,6 @@
 package pipelines_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/virtual"
 )
 
@@ -144,8 +142,8 @@ func TestAPipelineRepeatsNoFileOfATableThatAQueryRebuilt(t *testing.T) {
 		c.putLocal(cluster, "in/2-again.csv", tens(2))
 		c.putLocal(cluster, "in/3-grown.csv", tens(1)+"99,more\n")
 		c.putLocal(cluster, "in/4.csv", tens(4))
-		c.await(states, "loaded", "failed", "failed", "failed")
-		c.holds(20)
+		c.await(states, "loaded", "failed", "failed", "loaded")
+		c.holds(30)
 
 		c.run("IMPORT INTO t FROM 'file://in/1.csv', 'file://history/2.csv' WITH mark_loaded", "RETRY PIPELINE p")
 		c.await(states, "loaded", "failed", "failed", "loaded")
@@ -163,19 +161,7 @@ func TestAFileThatCameDuringARebuildLoads(t *testing.T) {
 		time.Sleep(idle)
 		c.rebuild()
 		c.run("RESUME PIPELINE p")
-		c.await("SELECT COUNT(*) FROM information_schema.pipeline_files WHERE state <> 'waiting'", "2")
-		failure := c.run("SELECT error FROM information_schema.pipeline_files WHERE state = 'failed'")
-		if len(failure) > 0 {
-			require.Contains(c, failure[0], "After it, run RETRY PIPELINE")
-			c.run("IMPORT INTO t FROM 'file://in/2.csv' WITH reload", "RETRY PIPELINE p")
-			c.await(states, "loaded", "loaded")
-		}
+		c.await(states, "loaded", "loaded")
 		c.holds(20)
-		knownbug.Open(c.T, "pipeline-fails-new-files-after-a-rebuild", func() error {
-			if len(failure) > 0 {
-				return errors.New(failure[0])
-			}
-			return nil
-		})
 	})
 }

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"bulkhead/test/knownbug"
 )
 
 // The guard against repeats must not stand in the way of these.
@@ -43,8 +41,7 @@ func TestAStagingTableThatFirstReplacedNoneIsUsedAgain(t *testing.T) {
 	c := connect(t, shared.Get(t), manualRows...)
 	require.NoError(t, c.stageNight(0))
 	c.run("RENAME TABLE stage TO t")
-	err := c.stageNight(1)
-	knownbug.Open(t, "staging-table-that-first-replaced-none-is-refused", func() error { return err })
+	require.NoError(t, c.stageNight(1))
 }
 
 func TestARebuildThatFirstDropsItsLastArchiveAsksForItsFiles(t *testing.T) {
@@ -68,7 +65,13 @@ func TestOnlyAQueryThatHandsOnRowsOfItsTableBlocksADeletedNight(t *testing.T) {
 		"SELECT 100 + ROW_NUMBER() OVER (), MAX(note) OVER (PARTITION BY id) FROM t": true,
 		"SELECT * FROM other UNION ALL SELECT id + 100, note FROM t":                 true,
 		"SELECT * FROM v": true,
-		"WITH RECURSIVE r AS (SELECT * FROM v UNION ALL SELECT * FROM r WHERE id < 0) SELECT * FROM r": true,
+		"SELECT id + (SELECT MAX(id) FROM t), id IN (SELECT id FROM t) FROM other":                                                  false,
+		"SELECT o.id, (SELECT note FROM t WHERE t.id = o.id - 500) FROM other o":                                                    true,
+		"SELECT o.id, MAX((SELECT note FROM t WHERE t.id = o.id - 500)) FROM other o GROUP BY o.id":                                 true,
+		"SELECT o.id, x.n FROM other o, LATERAL (SELECT MAX(note) AS n FROM t WHERE t.id = o.id - 500) x":                           true,
+		"SELECT x.* FROM t, LATERAL (SELECT t.id + 100 AS a, t.note AS b) x":                                                        true,
+		"SELECT j.* FROM t, JSON_TABLE(JSON_OBJECT('a', id + 100, 'b', note), '$' COLUMNS (a INT PATH '$.a', b TEXT PATH '$.b')) j": true,
+		"WITH RECURSIVE r AS (SELECT * FROM v UNION ALL SELECT * FROM r WHERE id < 0) SELECT * FROM r":                              true,
 	} {
 		c := connect(t, shared.Get(t), notes, "CREATE TABLE other LIKE t", "INSERT INTO other VALUES (500, '')", "CREATE VIEW v AS SELECT id + 100 AS id, note FROM t")
 		night := importOf(c.write("a.csv", numbered(0, 5)), "")

@@ -1,7 +1,6 @@
 package sources_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -102,16 +100,24 @@ func TestMarkLoadedRefusesAFileThatItCannotRead(t *testing.T) {
 }
 
 func TestALabelDoesNotAttachOverAFileThatAnotherWhereLoaded(t *testing.T) {
-	c := connect(t, shared.Get(t), notes)
-	c.write("a.csv", "id,note\n11,x\n12,y\n")
-	c.run("IMPORT INTO t FROM '" + c.write("b.csv", "id,note\n21,x\n22,y\n") + "' WHERE note = 'x'")
-	labelled := "IMPORT INTO t FROM '" + c.write("list.txt", "a.csv") + "' WHERE note = 'y' WITH manifest, label = 'night'"
-	c.run(labelled)
-	c.write("list.txt", "b.csv")
-	knownbug.Open(t, "label-attaches-over-a-file-loaded-under-another-where", func() error {
-		if _, err := c.query(labelled); err == nil && len(c.lines("SELECT id FROM t WHERE id = 22")) == 0 {
-			return errors.New("the label has attached, and row 22 is missing")
+	for _, skips := range []bool{false, true} {
+		for _, restores := range []bool{false, true} {
+			c := connect(t, shared.Get(t), notes)
+			c.write("a.csv", "id,note\n11,x\n12,y\n")
+			c.run("IMPORT INTO t FROM '" + c.write("b.csv", "id,note\n21,x\n22,y\n") + "' WHERE note = 'x'")
+			labelled := "IMPORT INTO t FROM '" + c.write("list.txt", "a.csv") + "' WHERE note = 'y' WITH manifest"
+			if skips {
+				c.run(labelled)
+				labelled += ", skip_loaded"
+			}
+			labelled += ", label = 'night'"
+			if c.run(labelled); restores {
+				place := "'" + c.url("backups") + "'"
+				c.run("BACKUP TABLE t TO "+place, "DROP TABLE t", "RESTORE TABLE "+c.name+".t FROM "+place)
+			}
+			require.Equal(t, "1", c.job("%s", labelled)["attached"])
+			c.write("list.txt", "b.csv")
+			c.refused(labelled, "has not had", "b.csv")
 		}
-		return nil
-	})
+	}
 }

@@ -41,29 +41,6 @@ func TestACopyUnderItsSourcesNameKeepsItsFiles(t *testing.T) {
 	}
 }
 
-func TestATableThatAQueryRebuiltAsksForItsFiles(t *testing.T) {
-	const create, fill = "CREATE TABLE fresh LIKE t", "INSERT INTO fresh SELECT * FROM t"
-	for name, statements := range map[string][]string{
-		"swapped":       {create, fill, "RENAME TABLE t TO old, fresh TO t", "DROP TABLE old"},
-		"in two steps":  {create, fill, "RENAME TABLE t TO old", "RENAME TABLE fresh TO t"},
-		"dropped":       {create, fill, "DROP TABLE t", "RENAME TABLE fresh TO t"},
-		"renamed first": {"RENAME TABLE t TO old", "CREATE TABLE t LIKE old", "INSERT INTO t SELECT * FROM old"},
-		"twice": {
-			create, fill, "RENAME TABLE t TO old, fresh TO t", "DROP TABLE old", create, fill, "RENAME TABLE t TO old", "RENAME TABLE fresh TO t",
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c, standing := expiredFeed(t, generatedKey)
-			c.run(statements...)
-			c.refused(standing, "took the name", "mark_loaded")
-			c.run(importOf(c.url("in/*.csv"), "mark_loaded"))
-			c.writeAt(time.Hour, "in/3.csv", numbered(20, 25))
-			c.run(standing)
-			c.requireCount(10)
-		})
-	}
-}
-
 func TestARestoredTableInItsOriginalsPlaceAsksOnlyAboutLaterQueries(t *testing.T) {
 	for _, catchesUp := range []bool{false, true} {
 		c, standing := expiredFeed(t, generatedKey)

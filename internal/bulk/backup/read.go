@@ -238,6 +238,9 @@ func (e Entry) Read(ctx context.Context, place source.Place) (Table, error) {
 		return t, damaged(place, e.Table.Name, "is no table's record")
 	}
 	t.Definition.Lineage = t.Definition.Lineage.Moving(t.Definition.Database, e.Name.Database)
+	if name := schema.FullName(t.Definition.Database, t.Definition.Name); name != schema.FullName(e.Name.Database, e.Name.Table) {
+		t.Definition.Lineage.BackedUpAs = name
+	}
 	t.Definition.Database, t.Definition.Name = e.Name.Database, e.Name.Table
 	return t, nil
 }

@@ -71,12 +71,10 @@ func (w Selection) String() string {
 	return "SET " + strings.Join(names, ", ") + " WHERE " + w.Where.Text()
 }
 
-// runSelection is an import from a table that keeps no record of its source, as the same statement in a transaction would not.
+// runSelection is an import from a table that makes new rows, as the same statement in a transaction would.
 func (c *changing) runSelection(ctx context.Context) error {
 	p, err := c.ClaimForStatement(ctx, func(t *schema.Table, origin mvcc.Timestamp) (*plan.Plan, error) {
-		p, err := plan.Selection(c.Spec, t, origin)
-		p.RowOrigin = c.Catalog.Origins().Query(origin, c.Spec.From.Overlaps(c.Job.Name()))
-		return p, err
+		return plan.Selection(c.Spec, t, origin)
 	})
 	if err != nil {
 		return err
@@ -85,6 +83,9 @@ func (c *changing) runSelection(ctx context.Context) error {
 		return err
 	}
 	if err := c.ReadSourceAt(ctx, p, c.Job.Version); err != nil {
+		return err
+	}
+	if err := c.noteFlow(ctx, p); err != nil {
 		return err
 	}
 	l, err := c.stageWrite(ctx, p.Correcting())
@@ -100,6 +101,19 @@ func (c *changing) runSelection(ctx context.Context) error {
 		CountUpdated(c.Progress, int64(written), found.Changed)
 	}
 	return c.publishWrite(ctx, l, catalog.Publication{MaxID: l.Totals.MaxID, Provenance: fence.Provenance{NoChange: written == 0}})
+}
+
+// noteFlow gives the rows their origin, and has the table remember where they come from: see schema.Donor.
+func (c *changing) noteFlow(ctx context.Context, p *plan.Plan) error {
+	flow := schema.Flow{From: p.Source().Table}
+	for _, a := range c.Spec.Transform.Set {
+		if a.Value.IsInput && strings.EqualFold(a.Value.Reads[0], convert.InputPrefix+a.Column) {
+			flow.Kept = append(flow.Kept, a.Column)
+		}
+	}
+	donors, repeats := p.Table.DonorsIn([]schema.Flow{flow})
+	p.RowOrigin = c.Catalog.Origins().Query(p.Origin, repeats)
+	return c.Catalog.NoteDonors(ctx, p.Table, donors)
 }
 
 // CountUpdated gives a job the counts of an UPDATE.

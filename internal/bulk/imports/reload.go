@@ -90,7 +90,10 @@ func (g *reloadGuard) open(ctx context.Context, job catalog.Job) (err error) {
 	if a.Filters, err = g.plan.Filters(); err != nil {
 		return err
 	}
-	if a.State, err = g.ledger.Open(ctx); err != nil {
+	if a.Filters[0] != 0 {
+		g.Progress.Update(func(p *catalog.Progress) { p.Filter = a.Filters[0] })
+	}
+	if a.State, err = g.ledger.OpenFor(ctx, job.ID); err != nil {
 		return err
 	}
 	if a.State.Gap != (loaded.Gap{}) || a.State.Converted || from != nil {

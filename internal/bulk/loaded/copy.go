@@ -47,6 +47,9 @@ func (r Brought) hasWhole(load Load) bool {
 // concerns is false for the records of labels.
 func (load Load) concerns(origins schema.OriginSet) bool {
 	h := load.Holding
+	if h.Queried {
+		return h.HeirOf == 0 && queried.Overlaps(origins)
+	}
 	return h.HeirOf == 0 && !h.Origins.First.IsInserted() && h.rows().Overlaps(origins)
 }
 
@@ -115,9 +118,13 @@ func (l Ledger) EnterCopy(ctx context.Context, a Attempt, in Copy) (verdict Verd
 				}
 				return nil
 			}
-			summary, err := quiet.of(in.From.ID).export(ctx, in.At, from, in.MayReplace, visit)
+			known, err := quiet.of(in.From.ID).export(ctx, in.At, from, in.MayReplace, visit)
 			if len(origins) > 0 || in.MayReplace {
-				brought.Gap, brought.Converted = summary.copied(origins, in.At), summary.Converted && brought.Former
+				brought.Gap, brought.Converted = known.copied(origins), known.Converted && brought.Former
+			}
+			if err == nil && !a.DryRun && queried.Overlaps(origins) {
+				isKnown := func(d schema.Donor) bool { return known.hasInherited(d) || d.FirstID == a.Into.FirstID() }
+				err = l.Catalog.NoteDonors(ctx, a.Into, slices.DeleteFunc(slices.Clone(in.From.Lineage.Donors), isKnown))
 			}
 			if err != nil {
 				return err
@@ -125,7 +132,7 @@ func (l Ledger) EnterCopy(ctx context.Context, a Attempt, in Copy) (verdict Verd
 			return label.finish(in, Moment{Space: space, Job: a.Job.ID, At: in.At})
 		})
 		if err == nil {
-			err = quiet.noteEvent(ctx, a, brought, false)
+			err = quiet.noteEvent(ctx, a, brought)
 		}
 		if err != nil || a.Reloads && !a.Replaces {
 			return err

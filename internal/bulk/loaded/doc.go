@@ -36,13 +36,22 @@
 // names and versions, and reads ahead only a changed file that may be the same.
 //
 // If two loads of a file have no keys to compare, because the table generates them or the options or the key's types
-// differ, any row left of the first refuses the second. So does any row that an INSERT … SELECT has added since, if the
-// table generates its keys, or if the query hands on rows of that table and the import has no on_duplicate.
+// differ, any row left of the first refuses the second.
+//
+// # Queries
+//
+// A query makes new rows. Any that it has added since a load count as that file's if the table generates its keys, or if
+// the query hands on rows of that table: directly, or through other tables and under other keys. Only the changed files
+// and the copies of a standing upsert are spared that.
+//
+// A query's target notes the tables with files behind its rows: see schema.Donor. If it has or takes one of their names, its
+// next import takes in their files, which then count for all its rows from queries. They are compared by their keys if
+// the query kept those, and skip_loaded refuses them until they are marked. Other files load as ever.
 //
 // # Gaps
 //
-// A table may hold files that it has no record of: after a dump's restore or an accepted loss, and if it has taken the
-// name of a table with files and has rows from a query (tables/succession.go). It then asks for mark_loaded, unless a key
+// A table may hold files that it has no record of: after a dump's restore or an accepted loss, and if its donor had
+// expired before that import, or it was restored from a backup before it. It then asks for mark_loaded, unless a key
 // would notice. A marked file needs reload for as long as any older row is left. If the table holds no file, the user
 // loads one with reload and marks that. A load that finds no row in doubt ends the Gap, until an undo brings one back.
 //
@@ -86,7 +95,7 @@
 //     content with its folders' values and without, of its name alone, and of its ends and least rows. Its content is the
 //     size, CRC-64/NVME and CRC-32C of its decompressed bytes. Lakes and labels have digests too. An entry counts if it
 //     is from its job's last epoch (A), and that job is among the table's recent imports or has a key P. Events (E)
-//     record undos, and files that the table may not know. A file takes about 500 bytes before compression.
+//     record undos, the donors taken in, and files that the table may not know. A file takes about 500 bytes before compression.
 //   - Loaded files before 0.8.0. The same index, under lower-case kinds: marks (d), jobs (j), spans of keys (s), notes
 //     of moved keys (n, q, y), and those before 0.6.0 (h, p, v, w). A table's first job converts them: see former.go.
 //     Their digests stay, so such a table also looks a file up by its ETag or the XXH3 hashes of its 4 MiB blocks, and

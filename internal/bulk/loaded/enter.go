@@ -136,7 +136,7 @@ func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (Verdict, e
 	if err == nil {
 		// Rows that it adds beside any of a query would refuse it. So once it is published, the table has none.
 		a.Occupied = a.Occupied && (!j.seeksQueries || len(in.Rows) == 0)
-		err = l.noteEvent(ctx, a, Summary{}, a.State.isGrowing())
+		err = l.noteEvent(ctx, a, Summary{})
 	}
 	if err != nil || a.Reloads {
 		return j.verdict, err
@@ -179,16 +179,16 @@ func (l Ledger) sparingKnown(ctx context.Context, loads []Load) (spared []Load, 
 }
 
 // noteEvent is for the few jobs that change a ledger's State. Brought is the Summary of a copy's source.
-func (l Ledger) noteEvent(ctx context.Context, a Attempt, brought Summary, endsRebuild bool) error {
+func (l Ledger) noteEvent(ctx context.Context, a Attempt, brought Summary) error {
 	hasGap := a.State.Gap != Gap{}
 	e := event{Job: a.Job.ID, Summary: brought, Declares: a.Declares && (hasGap || a.State.Converted), FoundEmpty: hasGap && !a.Occupied}
 	isKnown := brought.Gap == Gap{} || !e.FoundEmpty && a.State.join(brought.Gap) == a.State.Gap
 	isKnown = isKnown && (a.State.Former || !brought.Former) && (a.State.Converted || !brought.Converted)
-	if a.DryRun || isKnown && !e.Declares && !e.FoundEmpty && !endsRebuild {
+	if a.DryRun || isKnown && !e.Declares && !e.FoundEmpty {
 		return nil
 	}
 	return l.update(ctx, func(r *reader) error {
-		if e.FoundEmpty || endsRebuild {
+		if e.FoundEmpty {
 			e.At = r.tx.ReadAt()
 		}
 		return r.putEvent(e)
@@ -197,17 +197,18 @@ func (l Ledger) noteEvent(ctx context.Context, a Attempt, brought Summary, endsR
 
 // doubtUnknown is for files that may be in the table although its ledger cannot say so.
 func (j *judge) doubtUnknown(ctx context.Context, files []source.Object) error {
-	// Under skip_loaded with on_duplicate the keys refuse nothing, and an old file would undo the writes since.
-	if !j.Occupied || j.KeysNotice && (!j.SkipsLoaded || !j.ResolvesDuplicates) {
+	// Under skip_loaded with on_duplicate the keys refuse nothing, and an old file would undo the writes since. Nor do they
+	// notice a night that had expired before its table was rebuilt. A pipeline remembers those itself.
+	gap := j.State.Gap
+	if seeksOld := j.ResolvesDuplicates || gap.OnlyQueries && !j.Once; !j.Occupied || j.KeysNotice && (!j.SkipsLoaded || !seeksOld) {
 		return nil
 	}
-	gap := j.State.Gap
-	if i := slices.IndexFunc(files, func(o source.Object) bool { return gap.hides(o.Modified) }); i >= 0 && gap.QueriesSince == 0 {
+	if i := slices.IndexFunc(files, func(o source.Object) bool { return gap.hides(o.Modified) }); i >= 0 && !gap.OnlyQueries {
 		j.verdict.Unknown = predatesLedger(j.Into, files[i].URL, gap)
 		return nil
 	} else if i >= 0 {
 		imported := schema.Origins(schema.OriginRange{First: 1, Last: schema.Inserted().First - 1})
-		relation := lineup.Relation{Added: imported, Stored: gap.queries()}
+		relation := lineup.Relation{Added: imported, Stored: queried}
 		doubt := Doubt{Relation: relation, Cause: predecessors, What: predatesLedger(j.Into, files[i].URL, gap)}
 		j.verdict.Doubts, j.seeksQueries = append(j.verdict.Doubts, doubt), true
 	}

@@ -60,35 +60,41 @@ func (r *reader) eachLoad(ctx context.Context, from schema.Origin, visit func(Lo
 
 // Export visits the table's Loads, and its labels as more, as of a timestamp that the safe point has not passed.
 func (l Ledger) Export(ctx context.Context, at mvcc.Timestamp, visit func(Load) error) (Summary, error) {
-	return l.export(ctx, at, 0, true, visit)
+	state, err := l.export(ctx, at, 0, true, visit)
+	return state.exported(), err
 }
 
-func (l Ledger) export(ctx context.Context, at mvcc.Timestamp, from schema.Origin, withLabels bool, visit func(Load) error) (summary Summary, _ error) {
+func (l Ledger) export(ctx context.Context, at mvcc.Timestamp, from schema.Origin, withLabels bool, visit func(Load) error) (state State, _ error) {
 	if withLabels {
 		labels, err := l.Catalog.LabelsAt(ctx, at, l.Table)
 		if err == nil {
 			err = visitLabels(labels, visit)
 		}
 		if err != nil {
-			return summary, err
+			return state, err
 		}
 	}
-	err := l.viewAt(ctx, at, func(r *reader) error {
-		if err := r.readState(ctx); err != nil {
-			return err
-		}
-		if !r.state.unconverted {
-			summary = r.state.Summary
-			return r.eachLoad(ctx, from, visit)
-		}
-		former, err := l.readFormer(ctx, r)
-		if err != nil {
-			return err
-		}
-		summary, err = former.eachLoad(ctx, func(_ uint64, load Load) error { return visit(load) })
+	err := l.viewAt(ctx, at, func(r *reader) (err error) {
+		state, err = l.exportLoads(ctx, r, from, visit)
 		return err
 	})
-	return summary, err
+	return state, err
+}
+
+// exportLoads is eachLoad for a table that may still have an earlier release's records.
+func (l Ledger) exportLoads(ctx context.Context, r *reader, from schema.Origin, visit func(Load) error) (State, error) {
+	if err := r.readState(ctx); err != nil {
+		return State{}, err
+	}
+	state := r.state
+	if !state.unconverted {
+		return state, r.eachLoad(ctx, from, visit)
+	}
+	former, err := l.readFormer(ctx, r)
+	if err == nil {
+		state.Summary, err = former.eachLoad(ctx, func(_ uint64, load Load) error { return visit(load) })
+	}
+	return state, err
 }
 
 // Record is a key of a table's ledger, without its prefix, and its value.
@@ -120,13 +126,15 @@ func (l Ledger) ExportGrowth(ctx context.Context, at mvcc.Timestamp, g Growth, v
 		if err := r.readState(ctx); err != nil {
 			return err
 		}
-		if summary = r.state.Summary; r.state.unconverted {
+		state := r.state
+		if state.unconverted {
 			former, err := l.readFormer(ctx, r)
 			if err != nil {
 				return err
 			}
-			summary = former.convertedSummary()
+			state.Summary = former.convertedSummary()
 		}
+		summary = state.exported()
 		if err := visitLabels(g.Labels, visit); err != nil {
 			return err
 		}
@@ -163,7 +171,10 @@ func (l Ledger) Adopt(ctx context.Context, job catalog.Job, export func(add func
 	return l.update(ctx, func(r *reader) error { return r.putEvent(event{Summary: summary}) })
 }
 
-// Continues reports whether a table's Loads still count as they did when it had an earlier definition.
-func Continues(earlier, t *schema.Table) bool {
-	return slices.Equal(earlier.Lineage.Replaced(), t.Lineage.Replaced())
+// Continues reports whether a table's Loads still count as they did when it had an earlier definition and Summary, and
+// it has inherited none since.
+func Continues(earlier, t *schema.Table, summary Summary) bool {
+	isSame := func(a, b schema.Donor) bool { return a.Key() == b.Key() }
+	return slices.Equal(earlier.Lineage.Replaced(), t.Lineage.Replaced()) && slices.EqualFunc(earlier.Inheritance(), t.Inheritance(), isSame) &&
+		(summary.Gap == Gap{} || len(t.Inheritance()) == 0)
 }

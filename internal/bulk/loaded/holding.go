@@ -36,6 +36,8 @@ type Holding struct {
 	Partial bool
 	// Undone is set if the job has been taken back. A later copy may have brought the same origins again.
 	Undone bool
+	// Queried is set if the files were a schema.Donor's, so that any row from a query may be one of theirs.
+	Queried bool `since:"8"`
 	// HeirOf, unless 0, is the TableIdentity of the table whose name this one must take for the Holding to count.
 	HeirOf int64
 	// Lo and Hi, if set, span the rows' first keys. All that earlier releases loaded has one origin, and only this tells it apart.
@@ -57,7 +59,7 @@ func (h Holding) covers(filters []uint64) bool {
 
 // join returns a Holding that claims only what both do, and suspects every row that either does.
 func (h Holding) join(later Holding) Holding {
-	joined := Holding{Origins: h.Origins.Union(later.Origins), Since: h.Since, Mingled: h.Mingled || later.Mingled, Partial: true}
+	joined := Holding{Origins: h.Origins.Union(later.Origins), Since: h.Since, Mingled: h.Mingled || later.Mingled, Partial: true, Queried: h.Queried}
 	if joined.Mingled {
 		joined.Since, joined.LastMet = later.Since, max(h.LastMet, later.LastMet)
 	}
@@ -67,10 +69,10 @@ func (h Holding) join(later Holding) Holding {
 	return joined
 }
 
-func (h *Holding) flags() []*bool { return []*bool{&h.Mingled, &h.Partial, &h.Undone} }
+func (h *Holding) flags() []*bool { return []*bool{&h.Mingled, &h.Partial, &h.Undone, &h.Queried} }
 
 // hasLastMet is the flag of a number that follows the others.
-const hasLastMet = 1 << 3
+const hasLastMet = 1 << 4
 
 // MarshalBinary gives varints, and then the two keys. Each file has several Holdings, so the numbers that mostly
 // follow from others are given as differences from those.

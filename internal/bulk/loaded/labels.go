@@ -103,8 +103,10 @@ type Labelled struct {
 }
 
 // vouches reports whether the table has had the rows that the statement would take of a mark's file. Beside the job's own
-// files, those are the ones that skip_loaded would leave out.
-func (in Labelled) vouches(m mark) bool { return in.isOwn(m) || m.Holding.covers(in.Filters) }
+// files, those are the ones that skip_loaded would leave out, now or when the job ran.
+func (in Labelled) vouches(m mark) bool {
+	return in.isOwn(m) || m.Holding.covers(in.Filters) || m.Holding.covers([]uint64{in.Job.Progress.Filter})
+}
 
 func (in Labelled) isOwn(m mark) bool {
 	return !m.Holding.Undone && (m.By.Job == in.Job.ID || m.Holding.Since.Job == in.Job.ID)
@@ -127,10 +129,12 @@ func (l Ledger) NeverLoaded(ctx context.Context, in Labelled, files []source.Obj
 	if err != nil || len(marks[len(files)]) > 0 {
 		return nil, err
 	}
-	// A restored job has another id than its marks, and the Filter of one WHERE changes with the clock or a column's type.
+	// Before 0.9.0 a job did not record its Filter, which changes with the clock or a column's type. That matters only if it
+	// has skipped files, or has been restored, and so has another id than its marks.
+	isUnsure := in.Job.Progress.Filter == 0 && !slices.Contains(in.Filters, 0) && (in.Job.Progress.SkippedFiles > 0 || in.Job.Version == 0)
 	mayPrecede := func(m mark) bool {
 		since := m.Holding.Since
-		return !m.Holding.Undone && !m.Holding.Partial && (since.Space != l.Catalog.Origins() || since.Job < in.Job.ID)
+		return isUnsure && !m.Holding.Undone && !m.Holding.Partial && (since.Space != l.Catalog.Origins() || since.Job < in.Job.ID)
 	}
 	anyCrowded := false
 	for i, file := range files {

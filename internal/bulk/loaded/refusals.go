@@ -14,6 +14,7 @@ type cause uint8
 
 const (
 	loadedBefore cause = iota
+	rebuilt
 	incomplete
 	otherWhere
 	otherName
@@ -85,6 +86,9 @@ func (v Verdict) explain(d Doubt, t *schema.Table) string {
 			"copy with replace_where, or add the option reload if they are others", t.Name, d.What)
 	case predecessors:
 		return d.What
+	case rebuilt:
+		return fmt.Sprintf("table %s took the name of one into which job %d had loaded %s, and has rows from a query of that one: %s",
+			into, d.Job, d.What, remedies)
 	case queriedSince:
 		return fmt.Sprintf("job %d already loaded %s into %s, and a query has since inserted rows under new keys, which may be that file's: %s",
 			d.Job, d.What, into, remedies)
@@ -99,8 +103,8 @@ func predatesLedger(t *schema.Table, url string, gap Gap) string {
 	if !gap.Declared {
 		remedy = declareFirst
 	}
-	if gap.QueriesSince != 0 {
-		return fmt.Sprintf("table %s took the name of one with files at %s UTC, and has rows from a query, so it may already hold %s: %s", t.Name, until, url, remedy)
+	if gap.OnlyQueries {
+		return fmt.Sprintf("table %s took the name of one whose files it does not know, and has rows from a query, so it may already hold %s: %s", t.Name, url, remedy)
 	}
 	return fmt.Sprintf("table %s does not know which files it loaded before %s UTC, as after a restore, and may already hold %s: %s", t.Name, until, url, remedy)
 }

@@ -35,9 +35,9 @@ type event struct {
 	// LossSeen is the time of the table's last accepted loss before the job.
 	LossSeen int64 `cbor:"5,keyasint,omitempty"`
 	Undo     undo  `cbor:"6,keyasint,omitzero"`
-	// SuccessionSeen is as LossSeen, for the table's schema.Succession.
-	SuccessionSeen int64 `cbor:"7,keyasint,omitempty" since:"8"`
-	// At is when it was recorded, if that was for FoundEmpty or for the first import since a succession. A rebuild has ended by then.
+	// Inherits has the keys of the schema.Donors whose files have been taken in. Such an event is no job's.
+	Inherits []uint64 `cbor:"7,keyasint,omitempty" since:"8"`
+	// At is when it was recorded, if that was for FoundEmpty.
 	At mvcc.Timestamp `cbor:"8,keyasint,omitempty" since:"8"`
 }
 
@@ -48,17 +48,15 @@ type undo struct {
 	Version, ByVersion mvcc.Timestamp
 }
 
-// Gap says that a table may hold files of which it has no mark, as after a dump's restore, an accepted loss or a schema.Succession.
+// Gap says that a table may hold files of which it has no mark, as after a dump's restore or an accepted loss.
 // The zero Gap says that it holds none.
 type Gap struct {
 	// UnknownUntil is when the last of them can have been loaded, in nanoseconds since 1970.
 	UnknownUntil int64 `cbor:",omitempty"`
 	// Declared is set once a user has said, by mark_loaded, which files those are.
 	Declared bool `cbor:",omitempty"`
-	// QueriesSince, unless 0, says that only rows which queries have inserted since then can be theirs, and not
-	// after QueriesUntil if that is set. Space is that of their cluster, or 0 for any.
-	QueriesSince, QueriesUntil mvcc.Timestamp     `cbor:",omitempty" since:"8"`
-	Space                      schema.OriginSpace `cbor:",omitempty" since:"8"`
+	// OnlyQueries says that only rows from queries can be theirs: see schema.Donor.
+	OnlyQueries bool `cbor:",omitempty" since:"8"`
 }
 
 // hides reports whether a file that was last written at a time may be in the table.
@@ -76,33 +74,16 @@ func (g Gap) join(other Gap) Gap {
 	case other == Gap{}:
 		return g
 	}
-	joined := Gap{max(g.UnknownUntil, other.UnknownUntil), g.Declared && other.Declared, min(g.QueriesSince, other.QueriesSince), 0, g.Space}
-	if g.QueriesUntil != 0 && other.QueriesUntil != 0 {
-		joined.QueriesUntil = max(g.QueriesUntil, other.QueriesUntil)
-	}
-	if g.Space != other.Space {
-		joined.Space = 0
-	}
-	return joined
+	return Gap{max(g.UnknownUntil, other.UnknownUntil), g.Declared && other.Declared, g.OnlyQueries && other.OnlyQueries}
 }
 
-// queries returns the origins of the rows that may be in a Gap with QueriesSince.
-func (g Gap) queries() schema.OriginSet {
-	if g.Space == 0 {
-		return g.Space.QueriesSince(0)
-	}
-	return g.Space.QueriesBetween(g.QueriesSince, g.QueriesUntil)
-}
+// queried has the origins of all rows that queries have made, in any cluster.
+var queried = schema.OriginSpace(0).QueriesSince(0)
 
-// isGrowing reports whether the next query would add to the Gap.
-func (g Gap) isGrowing() bool { return g.QueriesSince != 0 && g.QueriesUntil == 0 }
-
-// copied returns what a copy of some rows at a timestamp has of the Gap.
-func (g Gap) copied(origins schema.OriginSet, at mvcc.Timestamp) Gap {
-	if g.QueriesSince != 0 && !g.queries().Overlaps(origins) {
+// copied returns what a copy of some rows has of the Gap.
+func (g Gap) copied(origins schema.OriginSet) Gap {
+	if g.OnlyQueries && !queried.Overlaps(origins) {
 		return Gap{}
-	} else if g.isGrowing() {
-		g.QueriesUntil = at
 	}
 	return g
 }
@@ -123,8 +104,10 @@ type Summary struct {
 type State struct {
 	Summary
 	undos []undo
-	// lossSeen and successionSeen are as in an event.
-	lossSeen, successionSeen int64
+	// lossSeen and inherited are as in events. The table has yet to take in the files of the pending donors.
+	lossSeen  int64
+	inherited []uint64
+	pending   []schema.Donor
 	// ended has the Gaps that loads have ended. An undo may bring their rows back.
 	ended []endedGap
 	// unconverted is set if the table is older than the ledger, and its earlier records have not been taken in.
@@ -155,22 +138,19 @@ func (s *State) seeLoss(at int64) {
 	}
 }
 
-func (s *State) seeSuccession(at int64, r *reader) {
-	if at > s.successionSeen {
-		gap := Gap{UnknownUntil: at, QueriesSince: max(r.table.Lineage.Succession.Since, 1), Space: r.tx.Origins()}
-		s.Gap, s.successionSeen = s.join(gap), at
+// exported is the Summary for a backup, which has no donors to ask.
+func (s State) exported() Summary {
+	if len(s.pending) > 0 {
+		s.Gap = s.join(queriedGap())
 	}
+	return s.Summary
 }
 
-func (s *State) apply(e event, r *reader) {
-	if e.Job == 0 { // it has taken in the table's own Gap
+func (s *State) apply(e event) {
+	if s.inherited = append(s.inherited, e.Inherits...); e.Job == 0 && e.Inherits == nil { // it has taken in the table's own Gap
 		s.Gap, s.lossSeen, s.unconverted = Gap{}, e.LossSeen, false
 	}
 	s.seeLoss(e.LossSeen)
-	s.seeSuccession(e.SuccessionSeen, r)
-	if s.isGrowing() {
-		s.QueriesUntil = e.At
-	}
 	if e.FoundEmpty {
 		s.Gap, s.ended = Gap{}, append(s.ended, endedGap{s.Gap, e})
 	}
@@ -220,12 +200,12 @@ func (r *reader) readState(ctx context.Context) error {
 	state := State{Summary: Summary{Gap: Gap{UnknownUntil: r.table.RestoredAt}}, unconverted: r.table.OldOrigin() != 0}
 	for _, e := range events {
 		if e.Job == 0 || r.jobs[e.Job].published {
-			state.apply(e, r)
+			state.apply(e)
 		}
 		state.Former = state.Former || e.Summary.Former // a copy that is still running has entered such digests too
 	}
 	state.seeLoss(r.lossAt())
-	state.seeSuccession(r.table.Lineage.Succession.At, r)
+	state.pending = slices.DeleteFunc(r.table.Inheritance(), state.hasInherited)
 	r.state, r.hasState = state, true
 	return nil
 }

@@ -19,8 +19,8 @@ import (
 //   - if they share one otherwise, the job may not add rows of the one while the table keeps rows of the other;
 //   - any other rows have nothing to do with each other.
 //
-// A query may have stored a file's rows again under other keys. So its rows count as that file's, if it has read their own
-// table, or if that generates its keys.
+// A query may have stored a file's rows again under other keys. So its rows count as that file's, if it has handed on
+// those of their own table, or if that generates its keys, or if the file was a schema.Donor's.
 
 // Verdict is what a ledger has against a job's input.
 type Verdict struct {
@@ -117,7 +117,7 @@ func (j *judge) enter(ctx context.Context, produce func(add func(stamp, Load) er
 // concerns reports whether a mark that a probe has found is of another job, and of rows that its file may have too.
 func (j *judge) concerns(p probe, m mark) bool {
 	own, none := p.load.Holding, schema.OriginRange{}
-	if m.By.Job == j.Job.ID || own.Origins == none || own.HeirOf != 0 || m.Holding.Origins == none {
+	if m.By.Job == j.Job.ID || own.Origins == none || own.HeirOf != 0 || own.Queried || m.Holding.Origins == none {
 		return false
 	}
 	switch p.likeness {
@@ -209,6 +209,16 @@ func (j *judge) doubt(p probe, m mark) {
 		}
 		return
 	}
+	if !held.Queried {
+		j.doubtLoad(p, own, held, d)
+	}
+	if j.undone == 0 && !held.Undone && (j.from == "" || held.Filter == 0) {
+		j.doubtQueries(p, held, d)
+	}
+}
+
+// doubtLoad is for the rows of the load that made a mark.
+func (j *judge) doubtLoad(p probe, own, held Holding, d Doubt) {
 	d.Relation = lineup.Relation{Added: own.rows(), Stored: held.rows(), Keys: schema.KeySpan{Lo: []byte(held.Lo), Hi: []byte(held.Hi)}}
 	if own.Reading != 0 && own.Reading == held.Reading {
 		d.Relation.By = lineup.FirstKey
@@ -220,18 +230,29 @@ func (j *judge) doubt(p probe, m mark) {
 	if isRekeyed || isApart || own.Origins != held.Origins || own.Origins.First != own.Origins.Last && own.Since != held.Since {
 		j.add(own, Holding{Lo: held.Lo, Hi: held.Hi, Mingled: held.Mingled}, d)
 	}
-	if j.undone == 0 && !held.Undone && (j.from == "" || held.Filter == 0) {
-		d.Relation = lineup.Relation{Added: own.rows(), Stored: held.Since.Space.RepeatsSince(held.Since.At)}
-		if j.Into.MayGenerateKey() {
-			d.Relation.Stored = held.Since.Space.QueriesSince(held.Since.At)
-		} else if j.ResolvesDuplicates { // one row made from another must not stop a standing upsert
-			return
-		}
-		if d.Exact = false; j.from == "" && d.Cause != reusedName {
-			d.Cause = queriedSince
-		}
-		j.add(own, Holding{Partial: true}, d)
+}
+
+// doubtQueries is for the rows that queries may have made of those.
+func (j *judge) doubtQueries(p probe, held Holding, d Doubt) {
+	own, since := p.load.Holding, held.Since
+	if d.Exact = false; j.from == "" && d.Cause != reusedName && !held.Queried {
+		d.Cause = queriedSince
 	}
+	hasItsKeys := held.Queried && held.Reading == keysKept && own.Reading != 0
+	if hasItsKeys {
+		d.Relation = lineup.Relation{Added: own.rows(), Stored: queried, By: lineup.FirstKey}
+		j.add(own, Holding{Queried: true}, d)
+	}
+	generates := j.Into.MayGenerateKey() && !hasItsKeys
+	// One row made from another must not stop a standing upsert, whose input keeps changing.
+	if isEdition := p.likeness == sameName || p.likeness == sameRun; !generates && j.ResolvesDuplicates && (isEdition || j.from != "") {
+		return
+	}
+	d.Relation = lineup.Relation{Added: own.rows(), Stored: since.Space.RepeatsSince(since.At)}
+	if generates || held.Queried && !hasItsKeys {
+		d.Relation.Stored = since.Space.QueriesSince(since.At)
+	}
+	j.add(own, Holding{Partial: true}, d)
 }
 
 // add joins a Doubt with any other of the same kind.
@@ -256,6 +277,8 @@ func (j *judge) causeOf(p probe, m mark) cause {
 		return sameLake
 	case p.likeness == sameName || p.likeness == sameRun:
 		return otherEdition
+	case m.Holding.Queried:
+		return rebuilt
 	case m.Holding.Partial || m.Holding.Undone:
 		return incomplete
 	case !m.Holding.covers(j.Filters):

@@ -235,7 +235,7 @@ func (w *writer) enter(ctx context.Context, r *reader, b batch, probes []probe) 
 		if !slices.ContainsFunc(marks, func(m mark) bool { return m.By != added.By && r.saysAll(m, added) }) {
 			isNews[p.load] = true
 			if !slices.ContainsFunc(marks, added.equals) {
-				changed[p.digest] = append(r.makeRoom(marks, added.Folders.Columns), added)
+				changed[p.digest] = append(r.makeRoom(marks, added), added)
 			}
 		}
 	}
@@ -301,12 +301,13 @@ func (l Ledger) endedBefore(job uint64) func(other uint64) bool {
 	return func(other uint64) bool { return runs(job) && other < job && !runs(other) }
 }
 
-// makeRoom joins the two oldest marks that count, of those whose folders have filled some columns.
-func (r *reader) makeRoom(marks []mark, columns uint32) []mark {
+// makeRoom joins the two oldest marks that count, of those that are of a new one's kind.
+func (r *reader) makeRoom(marks []mark, added mark) []mark {
+	columns := added.Folders.Columns
 	var places []int
 	var holdings []Holding
 	for i, m := range marks {
-		if holding, counts := r.resolve(m.By, m.Holding); counts && m.Folders.Columns == columns {
+		if holding, counts := r.resolve(m.By, m.Holding); counts && m.Folders.Columns == columns && holding.Queried == added.Holding.Queried {
 			places, holdings = append(places, i), append(holdings, holding)
 		}
 	}
@@ -394,8 +395,6 @@ func (l Ledger) NoteUndo(ctx context.Context, job catalog.Job, undone Undone) (s
 }
 
 func (r *reader) putEvent(e event) error {
-	if e.LossSeen = r.lossAt(); e.Job != 0 {
-		e.SuccessionSeen = r.table.Lineage.Succession.At
-	}
+	e.LossSeen = r.lossAt()
 	return r.put(r.jobKey(kindEvent, e.Job), e)
 }

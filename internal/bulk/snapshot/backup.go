@@ -252,7 +252,7 @@ func (b *backingUp) describe(ctx context.Context, table *schema.Table, base pinn
 	switch {
 	case err != nil:
 		return p, err
-	case changed || !earlier.History.HasLoads || !loaded.Continues(earlier.Definition, table):
+	case changed || !earlier.History.HasLoads || !loaded.Continues(earlier.Definition, table, earlier.History.Summary):
 		return p, b.writeLoads(ctx, t, nil)
 	case earlier.Definition.LastLoad == table.LastLoad:
 		t.History.HasLoads = true

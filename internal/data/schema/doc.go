@@ -23,6 +23,7 @@
 //   - The same + the file's number in the job: an import's other rows, and all of one with on_duplicate.
 //   - 2^61 + S + a timestamp: those that a transaction has listed in VALUES or LOAD DATA.
 //   - 2^62 + S + a timestamp: those that it has made from a query.
+//   - 3 × 2^61 + S + a timestamp: the same, if the query may have made them from other rows of their table.
 //
 // A page holds a constant column once, so the three add 0.15% to the benchmark's table. An origin for each file adds
 // about two bytes to a row, and a plain row has 11 more.

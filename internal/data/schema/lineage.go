@@ -30,20 +30,10 @@ type Lineage struct {
 	Identity int64 `json:"identity,omitempty" since:"6"`
 	// Predecessors are the identities of tables with files whose names it has taken: see Replaced.
 	Predecessors []int64 `json:"predecessors,omitempty" since:"8"`
-	// Succession is the last such event.
-	Succession Succession `json:"succession,omitzero" since:"8"`
-	// ReturnedAt is when RESTORE or UNDROP last brought it back.
-	ReturnedAt mvcc.Timestamp `json:"returned_at,omitempty" since:"8"`
-}
-
-// Succession is when a table took the name of one with files. Queries may have given it that one's rows, and no record of them.
-type Succession struct {
-	// Name is a FullName.
-	Name string `json:"name"`
-	// At is the last such moment at which the table may have lacked a record, in nanoseconds since 1970, or 0.
-	At int64 `json:"at,omitempty"`
-	// Since is a timestamp up to which it lacked none.
-	Since mvcc.Timestamp `json:"since,omitempty"`
+	// Donors are the tables with files whose rows queries have given it, oldest first.
+	Donors []Donor `json:"donors,omitempty" since:"8"`
+	// BackedUpAs is the FullName that a restored table had in its backup.
+	BackedUpAs string `json:"backed_up_as,omitempty" since:"8"`
 }
 
 // Replaced lists, in order, the identities of the tables whose names it has taken. The files that it has inherited from those count.
@@ -95,6 +85,7 @@ func (s Source) InDoubt() bool { return s.Snapshot == sawNothing }
 
 // Restored returns what is left of the lineage in a cluster whose ids and timestamps are others: the sources' names and identities.
 func (l Lineage) Restored() (restored Lineage) {
+	restored.BackedUpAs = l.BackedUpAs
 	for _, source := range l.Sources {
 		if !source.Replaced {
 			kept := Source{Name: source.Name, Snapshot: sawNothing, Identity: source.TableIdentity()}

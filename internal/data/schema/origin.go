@@ -16,7 +16,7 @@ import (
 //	up to 2^61     an OriginSpace + job id × 2^21 + the number of a file, or 0 for the whole job
 //	from 2^61      2^61 + an OriginSpace + the timestamp of a transaction that lists the rows
 //	from 2^62      2^62 + the same, for one that gets them from a query
-//	from 3 × 2^61  3 × 2^61 + the same, if that query reads their own table
+//	from 3 × 2^61  3 × 2^61 + the same, if that query hands on rows of their own table
 type Origin int64
 
 const (
@@ -65,12 +65,6 @@ func (s OriginSpace) Query(at mvcc.Timestamp, repeats bool) Origin {
 // QueriesSince returns the origins of queries, but for those of this cluster that are older than a timestamp.
 func (s OriginSpace) QueriesSince(at mvcc.Timestamp) OriginSet {
 	return Origins(append(s.RepeatsSince(at), OriginRange{firstQuery, s.Query(0, false) - 1}, OriginRange{s.Query(at, false), firstRepeat - 1})...)
-}
-
-// QueriesBetween returns the origins of this cluster's queries from one timestamp to another, or from then on if that is 0.
-func (s OriginSpace) QueriesBetween(since, until mvcc.Timestamp) OriginSet {
-	until = cmp.Or(until, reach)
-	return Origins(OriginRange{s.Query(since, false), s.Query(until, false)}, OriginRange{s.Query(since, true), s.Query(until, true)})
 }
 
 // RepeatsSince is QueriesSince for those that have read their own tables.

@@ -232,8 +232,8 @@ type rowsNode struct {
 	schema sql.Schema
 	// shown, if set, is a child for the engine to look at. It is never run.
 	shown sql.Node
-	// tables, for the query of an INSERT, are those whose rows it may hand on.
-	tables []*backend.Table
+	// flows are set for the query of an INSERT.
+	flows []backend.Flow
 }
 
 var _ sql.ExecSourceRel = (*rowsNode)(nil)
@@ -248,8 +248,8 @@ func (n *rowsNode) IsReadOnly() bool               { return true }
 func (n *rowsNode) String() string                 { return strings.Join(executor.Describe(n.plan), "\n") }
 func (n *rowsNode) Schema(*sql.Context) sql.Schema { return n.schema }
 
-// Tables tells an INSERT whether it may repeat rows of its own table.
-func (n *rowsNode) Tables() []*backend.Table { return n.tables }
+// Flows tells an INSERT where its rows come from.
+func (n *rowsNode) Flows() []backend.Flow { return n.flows }
 
 func (n *rowsNode) Children() []sql.Node {
 	if n.shown == nil {

@@ -300,37 +300,10 @@ func (b *binder) insert(e *ast.Insert) sql.Node {
 	bare.Rows, bare.OnDup = &ast.Select{SelectExprs: typed}, b.onDuplicate(outside, e, q)
 	node := b.enginePlan(&bare).(*plan.InsertInto)
 	q.isResult = true
-	copied := b.copiedBy(q)
+	flows := b.flowsOf(q)
 	rows := b.standIn(b.rows(b.plan(q), q.slots()), node.Source.Children()[0])
-	rows.tables = tablesOf(copied)
+	rows.flows = flows
 	return node.WithSource(must(node.Source.WithChildren(b.ctx, rows)))
-}
-
-// copiedBy returns the sources whose rows a query may hand on. It leaves out those that only filter, or give one total.
-func (b *binder) copiedBy(q *query) (copied []*source) {
-	if q.combined != nil && len(q.operands) == 0 {
-		return b.read
-	} else if q.combined != nil {
-		for _, operand := range q.operands {
-			copied = append(copied, b.copiedBy(operand)...)
-		}
-		return copied
-	} else if len(q.groupBy) == 0 && len(q.aggregates) > 0 {
-		return nil
-	}
-	var slots []int
-	for _, o := range q.outputs {
-		slots = append(slots, executor.Slots(o.value)...)
-	}
-	for _, t := range q.from.tables {
-		mayBeOwn := func(slot int) bool { return b.columns[slot].source == t || b.columns[slot].source == nil }
-		if !slices.ContainsFunc(slots, mayBeOwn) {
-			continue
-		} else if copied = append(copied, t); t.query != nil {
-			copied = append(copied, b.copiedBy(t.query)...)
-		}
-	}
-	return copied
 }
 
 // selectedFor returns an INSERT's query, in which an item of parameters alone has the kind of its column.

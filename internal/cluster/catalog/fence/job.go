@@ -192,6 +192,8 @@ type Progress struct {
 	Content [16]byte `cbor:",omitzero" since:"8"`
 	// Runs stand for some of those rows: see loaded.Runs.
 	Runs string `cbor:",omitempty" since:"8"`
+	// Filter stands for an import's WHERE as it was then: see loaded.Holding.
+	Filter uint64 `cbor:",omitempty" since:"8"`
 	// SlowedBy says which waits and which nodes have held the job's work up, if any have.
 	SlowedBy string `cbor:",omitempty"`
 }

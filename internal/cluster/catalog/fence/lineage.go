@@ -11,11 +11,13 @@ import (
 )
 
 // restoreLineage lets a restored table stay the one that others have copied, and a copy of its own sources.
+// One that a query creates keeps that query's donors.
 func restoreLineage(tx *kv.Tx, hold Hold, staged, backedUp *schema.Table) {
 	if job, _ := activeJob(tx, hold.Job); job.Kind == Restore {
 		staged.Lineage = backedUp.Lineage.Restored()
 		staged.Lineage.Identity = backedUp.Identity()
-		tables.NoteReturn(tx, staged)
+	} else {
+		staged.Lineage.Donors = backedUp.Lineage.Donors
 	}
 }
 

@@ -102,12 +102,21 @@ func LastDropped(tx *kv.Tx, name order.Name) (last DroppedTable, revision int64,
 // DroppedAs returns the name under which a table, or what rewrites made of it, was dropped or truncated.
 // It is NotFound if no such table is kept.
 func DroppedAs(tx *kv.Tx, t *schema.Table) (order.Name, error) {
-	for _, record := range kv.List[DroppedTable](tx, droppedPrefix) {
-		if !record.Rewritten && cmp.Or(record.FirstID, record.ID) == t.FirstID() {
-			return record.Name, nil
-		}
+	if record, revision := DroppedByFirstID(tx, t.FirstID()); revision != 0 {
+		return record.Name, nil
 	}
 	return order.Name{}, NoSuchTable(order.NameOf(t))
+}
+
+// DroppedByFirstID returns the record of such a table and its revision, which is 0 if none is kept.
+func DroppedByFirstID(tx *kv.Tx, first schema.TableID) (DroppedTable, int64) {
+	for _, entry := range tx.Scan(droppedPrefix) {
+		var record DroppedTable
+		if tx.Decode(entry, &record); !record.Rewritten && cmp.Or(record.FirstID, record.ID) == first {
+			return record, entry.Revision
+		}
+	}
+	return DroppedTable{}, 0
 }
 
 // Undrop brings back a table that was asked for by one name, under another. Its rows must still be kept.
@@ -117,7 +126,6 @@ func Undrop(tx *kv.Tx, record DroppedTable, from, to order.Name) error {
 		return fault.New(fault.Corrupt, "the catalog lacks the definition of the dropped table '%s'", from)
 	}
 	t.Database, t.Name, t.FrozenBy = to.Database, to.Table, ""
-	NoteReturn(tx, t)
 	if err := TakeName(tx, NextGeneration(tx, t, withProvenance(tx, t))); err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ type insertion struct {
 	// passing has the Passage of those assignments. Their subqueries keep the statement's.
 	passing *sql.Context
 	selects bool
-	// repeats is set if its query reads its own table.
+	// repeats is set if its query may hand on rows of its own table.
 	repeats bool
 	// ticket and takers are set if the statement is an import.
 	ticket mvcc.Timestamp
@@ -104,8 +104,10 @@ func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, outer sql.Row) (sq
 		i.unread = len(listed.ExpressionTuples)
 	} else {
 		i.selects, i.copies = i.onDuplicate != nil, true
-		if query, ok := source.Child.(interface{ Tables() []*Table }); ok {
-			i.repeats = slices.ContainsFunc(query.Tables(), func(read *Table) bool { return read != nil && read.stored.ID == t.stored.ID })
+		if query, ok := source.Child.(interface{ Flows() []Flow }); ok {
+			if err := i.noteFlows(ctx, query.Flows()); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if i.reusesIDs() {

@@ -1,0 +1,108 @@
+package loaded
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/txn"
+)
+
+// A table that a query has rebuilt takes in the files of its schema.Donors, so that it refuses those and no others.
+// Nothing says which of their rows the query has picked, so skip_loaded leaves none of them out until it is marked.
+
+// OpenFor is Open for a job that adds rows. Its id is 0 if it has no record.
+func (l Ledger) OpenFor(ctx context.Context, job uint64) (State, error) {
+	state, err := l.Open(ctx)
+	if err != nil || len(state.pending) == 0 {
+		return state, err
+	}
+	if job == 0 {
+		if job, err = l.Catalog.LastJobID(ctx); err != nil {
+			return state, err
+		}
+	}
+	var e event
+	// The newest may have the files of the others, which are the likelier to be gone.
+	for _, donor := range slices.Backward(state.pending) {
+		if slices.Contains(e.Inherits, donor.Key()) {
+			continue
+		}
+		known, err := l.inherit(ctx, donor)
+		if err != nil {
+			return state, err
+		}
+		if known.Converted { // its records cannot tell a file that was touched
+			known.Gap = known.join(queriedGap())
+		}
+		if known.OnlyQueries = known.Gap != (Gap{}); known.Former {
+			e.Summary.Former = true
+		}
+		e.Summary.Gap = e.Summary.join(known.Gap)
+		for _, other := range state.pending {
+			before := other
+			if before.Rekeyed = false; other.FirstID == donor.FirstID || known.hasInherited(other) || donor.Rekeyed && known.hasInherited(before) {
+				e.Inherits = append(e.Inherits, other.Key())
+			}
+		}
+	}
+	// It comes just before the job's own event, which may declare or end its Gap.
+	err = l.update(ctx, func(r *reader) error {
+		return r.put(r.key(kindEvent, slices.Concat(bigEndian(job-1), bigEndian(e.Inherits[0]))), e)
+	})
+	if err != nil {
+		return state, err
+	}
+	return l.Open(ctx)
+}
+
+func (s State) hasInherited(d schema.Donor) bool { return slices.Contains(s.inherited, d.Key()) }
+
+// queriedGap is that of a table with a Donor whose files it does not know.
+func queriedGap() Gap { return Gap{UnknownUntil: time.Now().UnixNano(), OnlyQueries: true} }
+
+// inherit enters a Donor's Loads, and returns the State of its ledger. One that is gone has nothing but a Gap.
+func (l Ledger) inherit(ctx context.Context, donor schema.Donor) (known State, _ error) {
+	err := l.PersistMoving(ctx, func(quiet Ledger, step func()) error {
+		last, err := l.Catalog.LastSeen(ctx, donor.FirstID)
+		if err == nil {
+			var release func()
+			if release, err = l.Catalog.Pin(ctx, last.At, last.Table); err == nil {
+				defer release()
+			}
+		}
+		if known = (State{Summary: Summary{Gap: queriedGap()}}); fault.Is(err, fault.TooOld) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		w, from := writer{Ledger: quiet}, quiet.of(last.Table)
+		return w.write(ctx, func(add func(stamp, Load) error) error {
+			begin := func(context.Context) (*txn.Txn, error) { return l.Txns.InPast(last.At, last.View), nil }
+			return from.within(ctx, begin, func(r *reader) (err error) {
+				known, err = from.exportLoads(ctx, r, 0, func(load Load) error {
+					h := load.Holding
+					if step(); h.Origins == (schema.OriginRange{}) || h.Origins.First.IsInserted() {
+						return nil
+					}
+					load.Holding = Holding{Origins: h.Origins, Since: Moment{Space: h.Since.Space, Job: h.Since.Job}, Filter: h.Filter, Partial: true, Queried: true}
+					if !donor.Rekeyed && (!h.Queried || h.Reading == keysKept) {
+						load.Holding.Reading = keysKept
+					}
+					load.FormerReading = 0
+					return add(stamp{}, load)
+				})
+				return err
+			})
+		})
+	})
+	if fault.Is(err, fault.Corrupt) { // it may have been rebuilt for that very reason
+		return State{Summary: Summary{Gap: queriedGap()}}, nil
+	}
+	return known, err
+}
+
+// keysKept is the Reading of a Queried Holding whose rows came under the keys that they had.
+const keysKept = 1

@@ -1,0 +1,38 @@
+package schema
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func loadedTable(id TableID, name string) *Table {
+	return &Table{ID: id, Database: "d", Name: name, LastImport: 1, LastLoad: 1}
+}
+
+func TestARepeatedQueryWritesNothingToTheCatalog(t *testing.T) {
+	totals, events := loadedTable(1, "totals"), loadedTable(2, "events")
+	totals.Lineage.Donors, _ = totals.WithDonors([]Donor{events.asDonor()})
+	events.LastLoad++
+	_, isNews := totals.WithDonors([]Donor{events.asDonor()})
+	require.False(t, isNews)
+
+	totals.Name = "events"
+	_, isNews = totals.WithDonors([]Donor{events.asDonor()})
+	require.True(t, isNews, "an heir must take in the later files")
+}
+
+func TestOtherDonorsDoNotCrowdOutAPredecessor(t *testing.T) {
+	table := loadedTable(1, "t")
+	table.Lineage.Donors, _ = table.WithDonors([]Donor{loadedTable(2, "t").asDonor()})
+	for id := range TableID(3 * maxDonors) {
+		table.Lineage.Donors, _ = table.WithDonors([]Donor{loadedTable(100+id, "staging").asDonor()})
+	}
+	require.Len(t, table.Lineage.Donors, 2)
+	for id := range TableID(3 * maxDonors) {
+		table.Lineage.Donors, _ = table.WithDonors([]Donor{loadedTable(200+id, fmt.Sprint("night", id)).asDonor()})
+	}
+	require.Len(t, table.Lineage.Donors, maxDonors)
+	require.Len(t, table.Inheritance(), 1)
+}
