@@ -112,6 +112,7 @@ func TestACorrectionThatLeavesTheWrongEntriesIsNotPublished(t *testing.T) {
 	}
 	refusedWith("changed-entry-stays")
 	refusedWith("unchanged-entry-goes")
+	refusedWith("no-entry-travels")
 	require.Equal(t, "OK", f.checkTable())
 }
 

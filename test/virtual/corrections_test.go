@@ -73,6 +73,7 @@ func TestCorrectionsCallEveryPeerOnlyForWhatMustTravel(t *testing.T) {
 	t.Logf("%+v", spent)
 	for _, job := range []string{"night", "charges", "updates"} {
 		require.Less(t, spent[job].Sent.Bytes, spent["numbers"].Sent.Bytes*3/4, job)
+		require.Less(t, spent[job].Sent.Calls, spent["numbers"].Sent.Calls-nodes*nodes/2, job)
 	}
 }
 

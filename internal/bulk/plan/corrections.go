@@ -146,6 +146,8 @@ type Corrected struct {
 	Edits verify.Edits `cbor:",omitzero"`
 	// Glimpse is of the shards whose tasks were asked for one.
 	Glimpse Glimpse `cbor:",omitzero"`
+	// Local are the shards whose tasks have made entries for no other.
+	Local []int `cbor:",omitempty"`
 	// Keeping are the shards from whose draft nothing more must be taken out. Their tasks send only its unique entries.
 	Keeping []int `cbor:",omitempty"`
 }
@@ -184,5 +186,6 @@ func (c *Corrected) Merge(o Corrected) {
 	c.SkippedKeys.Merge(o.SkippedKeys)
 	c.Edits.Merge(o.Edits)
 	c.Glimpse.Merge(o.Glimpse)
+	c.Local = append(c.Local, o.Local...)
 	c.Keeping = append(c.Keeping, o.Keeping...)
 }

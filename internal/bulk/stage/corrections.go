@@ -107,6 +107,14 @@ func (l *Load) buildsAtOnce(cores int) int {
 	return l.BuildsAtOnce(cores)
 }
 
+// noteLocal tells the builders which outputs they can do without. Every attempt at a task makes the same entries.
+func (l *Load) noteLocal() {
+	l.Order.Local = nil
+	for _, shard := range l.Totals.Corrected.Local {
+		l.Order.Local.Add(shard)
+	}
+}
+
 func (l *Load) keepsDraft(shard int) bool { return slices.Contains(l.Totals.Corrected.Keeping, shard) }
 
 // correctorOf says where a shard's task may run.

@@ -37,6 +37,7 @@ func (l *Load) Encode(ctx context.Context) error {
 		}
 	}
 	if l.Plan.Pass == plan.FinalPass { // the input has been counted
+		l.noteLocal()
 		l.Progress.Update(func(p *catalog.Progress) { p.SkippedRows = max(p.SkippedRows, int64(len(l.Totals.BadRows))) })
 		return nil
 	}

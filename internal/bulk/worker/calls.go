@@ -61,6 +61,8 @@ type Order struct {
 	Removals []order.Removal `cbor:",omitempty"`
 	// GlanceAt, for the last pass of a draft, has each task take a plan.Glimpse at the rows of these origins.
 	GlanceAt schema.OriginSet `cbor:",omitempty"`
+	// Local, for the builds of that pass, are the shards whose tasks have made entries for no other.
+	Local placement.ShardSet `cbor:",omitempty"`
 	// Retiring, unless nil, has the rows that the load removes without deletions.
 	Retiring *plan.Retiring `cbor:",omitempty"`
 	// Generation is the table's under the claim, if the job shares it and reads none of its rows. A node then need

@@ -95,12 +95,19 @@ func (c *collector) duringTask(req EncodeRequest) (ended func()) {
 	if req.AllKnown {
 		c.allKnown.Store(true)
 	}
-	if len(c.inbox.Shards()) > 0 {
-		c.begin.Do(func() { c.calls.Go(func() { c.run(c.timeline.Attach(c.yielding(c.ended)), req.Peers) }) })
+	if req.Recipe.Pass != plan.FinalPass {
+		c.start(req.Peers)
 	}
 	return func() {
 		done()
 		wait.Nudge(c.ending)
+	}
+}
+
+// start does nothing the second time. A correction's last pass waits with it until a task has entries for other shards.
+func (c *collector) start(peers []placement.NodeID) {
+	if len(c.inbox.Shards()) > 0 {
+		c.begin.Do(func() { c.calls.Go(func() { c.run(c.timeline.Attach(c.yielding(c.ended)), peers) }) })
 	}
 }
 

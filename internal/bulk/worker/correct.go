@@ -64,7 +64,10 @@ func (t *task) removeRows(ctx context.Context) (plan.Result, error) {
 }
 
 func (t *task) applyDraft(ctx context.Context, kind plan.ApplyDraft) (plan.Result, error) {
-	return t.correct(ctx, func(c *corrector) error {
+	out := &shardOutput{Output: t.out}
+	out.shard, _ = t.recipe.Correction.Host(t.req.Assignment.Task)
+	t.out = out
+	result, err := t.correct(ctx, func(c *corrector) error {
 		c.generatedFrom = kind.GeneratedFrom
 		err := c.applyDraft(ctx, t.req.Keepers[c.shard], t.req.Assignment)
 		if err == nil && len(t.req.GlanceAt) > 0 {
@@ -74,6 +77,15 @@ func (t *task) applyDraft(ctx context.Context, kind plan.ApplyDraft) (plan.Resul
 		}
 		return err
 	})
+	if err == nil {
+		err = t.partitioner.Flush(out)
+	}
+	if out.travels {
+		t.collectorOf(t.req.Owned).start(t.req.Peers)
+	} else {
+		result.Corrected.Local = []int{out.shard}
+	}
+	return result, err
 }
 
 // correct removes the rows that meet the job's condition, if it has one, and then does the rest of the task.

@@ -79,6 +79,7 @@ func (s *session) gather(ctx context.Context, req BuildRequest, wave *collector,
 	for _, source := range sources {
 		outputs += len(source.Outputs)
 	}
+	sources = req.withoutOthersLocal(sources)
 	g := &shardPull{session: s, collectors: []*collector{c}, shard: req.Shard, receive: receive, perOutput: req.Bytes / int64(max(outputs, 1)*s.recipe.Table.Shards)}
 	if req.collector != nil {
 		g.collectors = nil
