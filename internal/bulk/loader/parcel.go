@@ -95,24 +95,27 @@ func (d *depot) offer(r *routed) (withdraw func()) {
 	return func() { d.locked(func() { delete(d.sending, r.ID) }) }
 }
 
-// depositAll goes on after it has returned, if a relay is slow.
+// depositAll returns once most relays have their parcels, which shows that this node has sent them all. It goes on for the others.
 func (s *Service) depositAll(ctx context.Context, r *routed, relays []relay) {
+	const spareShare = 4
+	relays = slices.DeleteFunc(slices.Clone(relays), func(to relay) bool { return r.sizeFor(to.shards) == 0 })
+	ended := make(chan struct{}, len(relays))
 	var sending goroutines.Group
+	for _, to := range relays {
+		sending.Go(func() error {
+			defer func() { ended <- struct{}{} }()
+			_, err := depositCall.Call(ctx, s.Client, to.node.Addr, deposit{r.ID, r.parcelFor(to.shards)})
+			return err
+		})
+	}
 	waiting, done := context.WithTimeout(ctx, depositPatience)
 	defer done()
-	for _, to := range relays {
-		if r.sizeFor(to.shards) > 0 {
-			sending.Go(func() error {
-				_, err := depositCall.Call(ctx, s.Client, to.node.Addr, deposit{r.ID, r.parcelFor(to.shards)})
-				return err
-			})
+	for range len(relays) - len(relays)/spareShare {
+		select {
+		case <-ended:
+		case <-waiting.Done():
 		}
 	}
-	new(goroutines.Group).Go(func() error {
-		defer done()
-		return sending.Wait()
-	})
-	<-waiting.Done()
 }
 
 func (s *Service) takeDeposit(_ context.Context, in deposit) (struct{}, error) {
