@@ -20,6 +20,8 @@ import (
 
 // A slow tick does not show whether its loader or a shard is to blame. So its loader races a few other nodes at a fixed
 // piece of work, and hands the table over if it loses by far. When all are overloaded none does, and nothing moves.
+// A loader's own work slows it in a race, and a handover costs a large cluster seconds. So one with relays does not
+// count the time that it has waited for its slowest node.
 
 const (
 	raceCall = wire.Method[struct{}, time.Duration]("loader.race")
@@ -92,10 +94,12 @@ func (s *Service) nodeFor(table schema.TableID, tried []placement.NodeID) placem
 		return exists && s.isPrompt(node) && !slices.Contains(tried, id)
 	}
 	chosen, highest := s.Node, uint64(0)
-	for id := range layout.Nodes {
-		rank := rankOf(id, uint64(table)) >> 1
+	for id, node := range layout.Nodes {
+		rank := rankOf(id, uint64(table)) >> 2
 		if slices.Contains(ticking, id) {
 			rank |= 1 << 63
+		} else if !node.Crowded { // one at work may be so by that work, as any other would then be
+			rank |= 1 << 62
 		}
 		if rank > highest && mayServe(id) {
 			chosen, highest = id, rank
@@ -121,6 +125,7 @@ func (s *Service) race(ctx context.Context, _ struct{}) (time.Duration, error) {
 
 func (s *Service) succeed(_ context.Context, table schema.TableID) (struct{}, error) {
 	s.successions.note(table, 0, s.Node)
+	s.successions.startRace() // and runs none, since any node would lose one while it takes over a backlog
 	return struct{}{}, nil
 }
 
@@ -149,7 +154,7 @@ func (s *Service) runRace() (winner placement.Node, lost bool) {
 		return winner, false
 	}
 	layout, _ := s.Catalog.Map()
-	others := slices.DeleteFunc(slices.Collect(maps.Values(layout.Nodes)), func(n placement.Node) bool { return n.ID == s.Node || !s.isPrompt(n) })
+	others := slices.DeleteFunc(slices.Collect(maps.Values(layout.Nodes)), func(n placement.Node) bool { return n.ID == s.Node || !s.hasTime(n) })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	ctx, cancel = context.WithTimeout(s.Life, longestRace)
 	defer cancel()

@@ -18,6 +18,7 @@ type Service struct {
 	depot       depot
 	repeaters   repeaters
 	successions successions
+	lateness    lateness
 
 	mu    sync.Mutex
 	lines map[schema.TableID]*line

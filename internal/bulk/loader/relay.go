@@ -65,7 +65,7 @@ func (s *Service) relaysOf(table schema.TableID, shards int, loader placement.No
 	}
 	for id, node := range layout.Nodes {
 		group, rank := int(id)%groups, rankOf(id, uint64(table))
-		if groups > 1 && id != loader && rank > highest[group] && s.isPrompt(node) {
+		if groups > 1 && id != loader && rank > highest[group] && s.hasTime(node) {
 			relays[group].node, highest[group] = node, rank
 		}
 	}
@@ -82,6 +82,9 @@ func (s *Service) relaysOf(table schema.TableID, shards int, loader placement.No
 func (s *Service) isPrompt(node placement.Node) bool {
 	return node.Prompt() && !s.Client.Liveness(node.Addr).Silent()
 }
+
+// hasTime reports whether a node may be given work that any could do.
+func (s *Service) hasTime(node placement.Node) bool { return !node.Crowded && s.isPrompt(node) }
 
 // delegate makes a call that may be repeated, or does its work here.
 func delegate[Req, Resp any](
@@ -222,7 +225,7 @@ func (s *Service) enter(ctx context.Context, req enterRequest) ([]loaded.Verdict
 // clerksOf picks so many nodes to enter a tick's files, and others for the next.
 func (s *Service) clerksOf(tick uint64, count int) (clerks []placement.Node) {
 	layout, _ := s.Catalog.Map()
-	nodes := slices.DeleteFunc(slices.Sorted(maps.Keys(layout.Nodes)), func(id placement.NodeID) bool { return !s.isPrompt(layout.Nodes[id]) })
+	nodes := slices.DeleteFunc(slices.Sorted(maps.Keys(layout.Nodes)), func(id placement.NodeID) bool { return !s.hasTime(layout.Nodes[id]) })
 	if len(nodes) == 0 {
 		nodes = []placement.NodeID{s.Node}
 	}

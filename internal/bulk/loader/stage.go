@@ -79,6 +79,8 @@ func (s *Service) stage(ctx context.Context, req stageRequest) (all stageResult,
 	if err := yield.Pause(ctx); err != nil {
 		return all, err
 	}
+	layout, _ := s.Catalog.Map()
+	testhook.Wait(ctx, "slow-stage-"+layout.Nodes[s.Node].Name)
 	table, err := s.tables.of(ctx, s.Catalog, req.Order.Table, req.Order.Generation)
 	if err != nil {
 		return all, err
@@ -89,7 +91,6 @@ func (s *Service) stage(ctx context.Context, req stageRequest) (all stageResult,
 	}
 	bounds := append([]int{0}, req.Ends...)
 	loads, packers := make([]store.Load, len(req.Shards)), make([]packer, len(req.Shards))
-	layout, _ := s.Catalog.Map()
 	cores := max(layout.OwnCores(s.Node), 1)
 	err = worker.InParallel(ctx, cores, len(loads), func(ctx context.Context, i int) error {
 		defer s.Store.Gate().Precede()()
@@ -133,7 +134,7 @@ func (s *Service) stage(ctx context.Context, req stageRequest) (all stageResult,
 		all.merge(packers[i].result)
 		all.Committed.Raise(req.Shards[i], s.Store.Committed(req.Shards[i]))
 	}
-	all.Times = []stageTimes{{Pack: packed.Sub(began), Prepare: prepared.Sub(packed), Check: time.Since(prepared)}}
+	all.Times = []stageTimes{{Pack: packed.Sub(began), Prepare: prepared.Sub(packed), Check: time.Since(prepared), Led: !slices.Contains(applied, false)}}
 	return all, err
 }
 

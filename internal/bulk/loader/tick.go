@@ -43,6 +43,10 @@ type tick struct {
 	others int
 	// staged are the shards that may have prepared something, by their relays.
 	staged []relay
+	// times are those of the nodes that have answered.
+	times []stageTimes
+	// reviewing has the loader race others, once the tick is slow.
+	reviewing *time.Timer
 
 	// next, unless nil, asks for the standby.
 	next                     *fence.TickRequest
@@ -62,7 +66,8 @@ var (
 func (t *tick) serve(life context.Context) {
 	ctx, cancel := context.WithTimeoutCause(t.Store.Gate().Ahead(life), t.tickLimit(), errTooSlow)
 	defer cancel()
-	defer time.AfterFunc(overlapAfter, t.review).Stop()
+	t.reviewing = time.AfterFunc(overlapAfter, t.review)
+	defer t.reviewing.Stop()
 	steps := new(timeline.Timeline)
 	ctx = steps.Attach(ctx)
 	timeline.Watch(ctx)
@@ -121,6 +126,7 @@ func (t *tick) run(ctx context.Context) error {
 	var staged stageResult
 	var verdicts []loaded.Verdict
 	relays := t.relaysOf(t.table, t.codec.Schema.Shards, t.Node)
+	isExcused := len(relays) > 1 && t.reviewing.Stop()
 	both, bothCtx := goroutines.NewGroup(ctx)
 	both.Go(func() (err error) {
 		verdicts, err = t.enterAll(bothCtx, a.entrants(), len(relays))
@@ -130,7 +136,12 @@ func (t *tick) run(ctx context.Context) error {
 		staged, err = t.stageAll(bothCtx, a, relays)
 		return err
 	})
-	if err := both.Wait(); err != nil {
+	err = both.Wait()
+	if t.times = staged.Times; isExcused {
+		slowest := longestWait(t.times)
+		t.reviewing.Reset(time.Until(t.began.Add(slowest + max(overlapAfter, slowest))))
+	}
+	if err != nil {
 		return err
 	}
 	if err := t.heed(staged.Blame, verdicts); err != nil {

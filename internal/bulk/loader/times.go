@@ -18,9 +18,21 @@ type stageTimes struct {
 	Addr string
 	// Call is as its relay has timed it, and Gather is how long that had waited for the rows.
 	Gather, Call, Pack, Prepare, Check time.Duration
+	// Led is set if the node has led all the shards, and so has waited for no other leader.
+	Led bool
 }
 
 func compareWaits(a, b stageTimes) int { return cmp.Compare(a.Gather+a.Call, b.Gather+b.Call) }
+
+// own is the part that does not depend on its relay.
+func (t stageTimes) own() time.Duration { return t.Pack + t.Prepare + t.Check }
+
+func longestWait(nodes []stageTimes) (longest time.Duration) {
+	for _, t := range nodes {
+		longest = max(longest, t.Gather+t.Call)
+	}
+	return longest
+}
 
 // relayTimes has what the call to each relay has taken beyond that to its slowest node.
 type relayTimes struct {
@@ -30,10 +42,9 @@ type relayTimes struct {
 
 func (r *relayTimes) note(took time.Duration, nodes []stageTimes) {
 	if len(nodes) > 0 {
-		slowest := slices.MaxFunc(nodes, compareWaits)
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.beyond = append(r.beyond, took-slowest.Gather-slowest.Call)
+		r.beyond = append(r.beyond, took-longestWait(nodes))
 	}
 }
 

@@ -163,6 +163,14 @@ func (c *Catalog) GiveUp(ctx context.Context, name string) error {
 	return c.markNode(ctx, name, func(n *placement.Node) { n.GivenUp = true })
 }
 
+// MarkCrowded has others lead the shards of some nodes for a while. The caller has chosen them by placement.Map.Spare.
+func (c *Catalog) MarkCrowded(ctx context.Context, nodes []placement.NodeID) error {
+	return c.change(ctx, func(tx *kv.Tx) error {
+		topology.MarkCrowded(tx, nodes, true)
+		return nil
+	})
+}
+
 func (c *Catalog) markNode(ctx context.Context, name string, mark func(*placement.Node)) error {
 	return c.change(ctx, onceHeld(ctx, func(tx *kv.Tx) error { return topology.Retire(tx, name, mark) }))
 }

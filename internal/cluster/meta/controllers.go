@@ -31,14 +31,15 @@ func (t *term) startControllers(running *sync.WaitGroup) {
 			last = time.Now()
 			return nil
 		},
-		"leases":       t.judgeNodes,
-		"queue":        t.dropLapsedWaiters,
-		"placement":    (&placer{term: t}).place,
-		"room":         (&roomKeeper{t, map[placement.NodeID]diskReadings{}}).shareOut,
-		"growth":       (&grower{term: t}).grow,
-		"stalled jobs": (&stallWatch{term: t}).abortStalled,
-		"slow jobs":    (&slownessWatch{term: t}).clearJobs,
-		"housekeeping": (&housekeeper{term: t}).collectGarbage,
+		"leases":        t.judgeNodes,
+		"queue":         t.dropLapsedWaiters,
+		"placement":     (&placer{term: t}).place,
+		"room":          (&roomKeeper{t, map[placement.NodeID]diskReadings{}}).shareOut,
+		"growth":        (&grower{term: t}).grow,
+		"stalled jobs":  (&stallWatch{term: t}).abortStalled,
+		"slow jobs":     (&slownessWatch{term: t}).clearJobs,
+		"crowded nodes": (&crowdingWatch{term: t}).clearMarks,
+		"housekeeping":  (&housekeeper{term: t}).collectGarbage,
 	} {
 		running.Go(func() {
 			for ; t.ctx.Err() == nil; wait.Sleep(t.ctx, tickEvery) {

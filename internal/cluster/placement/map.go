@@ -38,6 +38,8 @@ type Node struct {
 	Live bool
 	// Slow says that it answers far later than the others, so they do what they can in its place. It is a hint too.
 	Slow bool `cbor:",omitempty"`
+	// Crowded says that ticks keep waiting for it, so others lead its shards. It works on, and this too is only a hint.
+	Crowded bool `cbor:",omitempty" since:"8"`
 	// Away marks a node that has had no lease for so long that its replicas are rebuilt elsewhere.
 	Away bool
 	// Share limits its replicas once its disk fills.

@@ -25,7 +25,7 @@ func candidateEnd(m *pb.Message) membership.Position {
 
 // successor reports whether this replica comes first among the live voters, leaving one aside.
 func (g *group) successor(layout *placement.Map, aside membership.ID) bool {
-	for _, node := range slices.Concat(layout.Shards[g.shard].Target, membership.Nodes(g.log.Config.Voters)) {
+	for _, node := range slices.Concat(layout.Leaders(g.shard), membership.Nodes(g.log.Config.Voters)) {
 		if id := g.log.Config.On(node); id != aside && layout.Nodes[node].Live && slices.Contains(g.log.Config.Voters, id) {
 			return id == g.verdict.ID
 		}

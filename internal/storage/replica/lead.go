@@ -103,7 +103,7 @@ func (g *group) converge(layout *placement.Map, fit map[membership.ID]bool, reli
 	place, config := layout.Shards[g.shard], g.log.Config
 	g.record(place)
 	members := membership.Group{
-		Leader: g.verdict.ID, Config: config, Target: place.Target, Nodes: layout.Nodes,
+		Leader: g.verdict.ID, Config: config, Target: layout.Leaders(g.shard), Nodes: layout.Nodes,
 		Fit: func(id membership.ID) bool { return fit[id] }, Relief: relief,
 	}
 	var step membership.Step

@@ -48,6 +48,8 @@ type Client struct {
 
 	mu      sync.Mutex
 	leaders map[int]placement.NodeID
+	// lastMap is the one by which it last routed a call.
+	lastMap *placement.Map
 	outages map[placement.NodeID]*outage
 }
 
@@ -153,11 +155,12 @@ func (s search) after(ctx context.Context, node placement.NodeID) (search, bool)
 func (c *Client) group(m *placement.Map, shards []int, tried []placement.NodeID) map[placement.NodeID][]int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.forgetPassedLeaders(m)
 	// A paused node costs seconds a try, so one that is slow, lacks a lease or has just
 	// been silent is asked only when the others name it as their leader.
 	doubt := func(node placement.NodeID, leads bool) int {
 		o := c.outages[node]
-		suspect := !m.Nodes[node].Prompt() || c.wire.Liveness(m.Nodes[node].Addr).Silent() || o != nil && (len(o.via) > 0 || time.Since(o.failedAt) < shunned)
+		suspect := !m.Nodes[node].Prompt() || m.Nodes[node].Crowded || c.wire.Liveness(m.Nodes[node].Addr).Silent() || o != nil && (len(o.via) > 0 || time.Since(o.failedAt) < shunned)
 		switch {
 		case slices.Contains(tried, node) && suspect:
 			return 5
@@ -175,7 +178,7 @@ func (c *Client) group(m *placement.Map, shards []int, tried []placement.NodeID)
 	groups := map[placement.NodeID][]int{}
 	for _, shard := range shards {
 		place, leader := m.Shards[shard], c.leaders[shard]
-		candidates := slices.Concat(place.Target, place.Replicas)
+		candidates := slices.Concat(m.Leaders(shard), place.Replicas)
 		if place.Moving() {
 			candidates = slices.Concat(place.Replicas, place.Target)
 		}
@@ -184,4 +187,18 @@ func (c *Client) group(m *placement.Map, shards []int, tried []placement.NodeID)
 		groups[best] = append(groups[best], shard)
 	}
 	return groups
+}
+
+// forgetPassedLeaders needs mu. A node that is no longer crowded takes its leads back, and only a write would show that.
+func (c *Client) forgetPassedLeaders(m *placement.Map) {
+	if c.lastMap != nil && c.lastMap != m {
+		for shard := range c.leaders {
+			if shard >= min(len(m.Shards), len(c.lastMap.Shards)) {
+				continue
+			} else if target := m.Shards[shard].Target; len(target) > 0 && c.lastMap.Nodes[target[0]].Crowded && !m.Nodes[target[0]].Crowded {
+				delete(c.leaders, shard)
+			}
+		}
+	}
+	c.lastMap = m
 }

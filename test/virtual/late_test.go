@@ -1,0 +1,115 @@
+//go:build testhooks
+
+package virtual
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/app/sqlclient"
+	"bulkhead/internal/base/testhook"
+)
+
+const passedOver = "so others will lead its shards"
+
+// lateFleet is large enough for relays, and for one node to be crowded. Each batch reaches every shard.
+type lateFleet struct {
+	*ticking
+	loaded int
+}
+
+const lateRows = 400
+
+func withLateFleet(t *testing.T, play func(f *lateFleet)) {
+	t.Parallel()
+	Test(t, Config{Nodes: 18, Shards: 36, Zones: 3, Memory: 256 << 20, Limit: time.Hour}, func(t *testing.T, c *Cluster) {
+		testhook.Set("always-group")
+		defer noneIsAJob()()
+		f := &lateFleet{ticking: newTicking(t, c)}
+		time.Sleep(10 * time.Second) // in which the leads settle
+		f.timeBatch()
+		play(f)
+		require.Equal(t, f.loaded, count(t, f.db, "SELECT COUNT(*) FROM t"))
+		_, err := sqlclient.Check(t.Context(), f.db, "t")
+		require.NoError(t, err)
+	})
+}
+
+func (f *lateFleet) nextBatch() string {
+	f.loaded += lateRows
+	return f.batch(manyRows(f.loaded, lateRows), "")
+}
+
+func (f *lateFleet) timeBatch() time.Duration {
+	defer time.Sleep(time.Second)
+	began := time.Now()
+	execute(f.T, f.db, f.nextBatch())
+	return time.Since(began)
+}
+
+// holdUpUntilPassed holds a node's calls for a second in each tick, until it leads nothing.
+func (f *lateFleet) holdUpUntilPassed(late *Member) {
+	for marks, ticks := f.Logged(passedOver), 0; f.Logged(passedOver) == marks; ticks++ {
+		require.Less(f, ticks, 3)
+		time.AfterFunc(time.Second, testhook.Set("slow-stage-"+late.Name))
+		f.timeBatch()
+	}
+	time.Sleep(3 * time.Second)
+}
+
+// callsLate reports whether a tick still turns to a node.
+func (f *lateFleet) callsLate(late *Member) bool {
+	time.AfterFunc(time.Second, testhook.Set("slow-stage-"+late.Name))
+	return f.timeBatch() > 100*time.Millisecond
+}
+
+func TestALateLeaderIsPassedForAWhile(t *testing.T) {
+	withLateFleet(t, func(f *lateFleet) {
+		late := f.Nodes[7]
+		require.True(f, f.callsLate(late))
+		require.Zero(f, f.Logged(passedOver), "once is no reason")
+		f.holdUpUntilPassed(late)
+		require.False(f, f.callsLate(late))
+		f.Isolate(late)
+		require.Less(f, f.timeBatch(), 100*time.Millisecond, "no shard needs it")
+		f.Heal()
+		time.Sleep(11 * time.Minute)
+		f.timeBatch()
+		require.True(f, f.callsLate(late))
+		require.Zero(f, f.Logged("a tick has failed"))
+	})
+}
+
+func TestTicksOutlastTheLossOfANodeThatLeadsForACrowdedOne(t *testing.T) {
+	withLateFleet(t, func(f *lateFleet) {
+		f.holdUpUntilPassed(f.Nodes[7])
+		for _, node := range f.Nodes {
+			if node.Zone == f.Nodes[8].Zone {
+				node.Kill()
+			}
+		}
+		for range 3 {
+			require.Less(f, f.timeBatch(), 20*time.Second)
+		}
+		f.Heal()
+		f.AwaitServing()
+		time.Sleep(20 * time.Second)
+	})
+}
+
+func TestALoaderThatWaitsForANodeKeepsItsTable(t *testing.T) {
+	withLateFleet(t, func(f *lateFleet) {
+		for _, node := range f.Nodes {
+			releases := []func(){testhook.Set("slow-loader-" + node.Name), testhook.Set("before-prepare")}
+			time.AfterFunc(4*time.Second, func() {
+				releases[0]()
+				releases[1]()
+			})
+			require.Greater(f, f.timeBatch(), 3*time.Second)
+			time.Sleep(10 * time.Second) // after which it may race again
+		}
+		require.Zero(f, f.Logged("to a faster loader"))
+	})
+}
