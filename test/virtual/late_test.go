@@ -3,6 +3,8 @@
 package virtual
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,6 +20,8 @@ const passedOver = "so others will lead its shards"
 type lateFleet struct {
 	*ticking
 	loaded int
+	// release lets batches become jobs.
+	release func()
 }
 
 const lateRows = 400
@@ -26,8 +30,8 @@ func withLateFleet(t *testing.T, play func(f *lateFleet)) {
 	t.Parallel()
 	Test(t, Config{Nodes: 18, Shards: 36, Zones: 3, Memory: 256 << 20, Limit: time.Hour}, func(t *testing.T, c *Cluster) {
 		testhook.Set("always-group")
-		defer noneIsAJob()()
-		f := &lateFleet{ticking: newTicking(t, c)}
+		f := &lateFleet{ticking: newTicking(t, c), release: sync.OnceFunc(noneIsAJob())}
+		defer f.release()
 		time.Sleep(10 * time.Second) // in which the leads settle
 		f.timeBatch()
 		play(f)
@@ -79,6 +83,51 @@ func TestALateLeaderIsPassedForAWhile(t *testing.T) {
 		f.timeBatch()
 		require.True(f, f.callsLate(late))
 		require.Zero(f, f.Logged("a tick has failed"))
+	})
+}
+
+func TestALateCallIsRepeatedOnAnotherReplica(t *testing.T) {
+	withLateFleet(t, func(f *lateFleet) {
+		defer testhook.Set("no-slow-verdict")()
+		for _, late := range f.Nodes {
+			release := testhook.Set("slow-stage-" + late.Name)
+			require.Less(f, f.timeBatch(), time.Second)
+			release()
+		}
+		require.Zero(f, f.Logged("a tick has failed"))
+	})
+}
+
+func TestARepeatedCallFindsAStoredKey(t *testing.T) {
+	withLateFleet(t, func(f *lateFleet) {
+		defer testhook.Set("no-slow-verdict")()
+		f.release()
+		for i, late := range f.Nodes {
+			release := testhook.Set("slow-stage-" + late.Name)
+			// No gateway samples a unique code, and these lie on all the nodes' shards in turn.
+			refused := f.send(i, f.batch(fmt.Sprintf("%s %d,c%d,1", manyRows(100_000, lateRows), 99_999, lateRows+i), ""))
+			f.fails(refused, fmt.Sprintf("Duplicate entry 'c%d'", lateRows+i))
+			release()
+		}
+	})
+}
+
+func TestATickOutlastsAKillOfEitherNodeOfARepeatedCall(t *testing.T) {
+	withLateFleet(t, func(f *lateFleet) {
+		defer testhook.Set("no-slow-verdict")()
+		for _, victim := range f.Nodes[6:9] { // which share their shards
+			stuck := testhook.Set("slow-stage-" + f.Nodes[7].Name)
+			loading := f.send(0, f.nextBatch())
+			held := testhook.Set("after-prepare") // which only the repeat has yet to pass
+			time.Sleep(400 * time.Millisecond)
+			victim.Kill()
+			stuck()
+			held()
+			f.succeeds(loading)
+			f.Heal()
+			f.AwaitServing()
+			time.Sleep(30 * time.Second)
+		}
 	})
 }
 

@@ -142,6 +142,8 @@ func (s *Service) relayStage(ctx context.Context, req relayRequest) (stageResult
 	}
 	gathered := time.Now()
 	var all stageResults
+	round := newRound(len(req.Shards))
+	defer round.end()
 	err := s.Store.OnLeaders(ctx, req.Shards, func(ctx context.Context, addr string, shards []int) error {
 		own := stageRequest{Order: req.Order, Shards: shards}
 		var plain bundle
@@ -156,10 +158,9 @@ func (s *Service) relayStage(ctx context.Context, req relayRequest) (stageResult
 		if err := yield.Pause(ctx); err != nil {
 			return err
 		}
-		result, err := stageCall.Call(ctx, s.Client, addr, own)
+		result, err := s.stageOn(ctx, addr, own, round)
 		for i := range result.Times {
-			t := &result.Times[i]
-			t.Addr, t.Gather, t.Call = addr, gathered.Sub(began), time.Since(gathered)
+			result.Times[i].Gather, result.Times[i].Call = gathered.Sub(began), time.Since(gathered)
 		}
 		return all.add(result, err)
 	})

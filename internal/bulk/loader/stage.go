@@ -134,7 +134,10 @@ func (s *Service) stage(ctx context.Context, req stageRequest) (all stageResult,
 		all.merge(packers[i].result)
 		all.Committed.Raise(req.Shards[i], s.Store.Committed(req.Shards[i]))
 	}
-	all.Times = []stageTimes{{Pack: packed.Sub(began), Prepare: prepared.Sub(packed), Check: time.Since(prepared), Led: !slices.Contains(applied, false)}}
+	all.Times = []stageTimes{{
+		Addr: layout.Nodes[s.Node].Addr, Pack: packed.Sub(began), Prepare: prepared.Sub(packed), Check: time.Since(prepared),
+		Led: !slices.Contains(applied, false),
+	}}
 	return all, err
 }
 

@@ -20,6 +20,8 @@ type stageTimes struct {
 	Gather, Call, Pack, Prepare, Check time.Duration
 	// Led is set if the node has led all the shards, and so has waited for no other leader.
 	Led bool
+	// Outrun is set if another replica has answered first. Pack is then all the time until that.
+	Outrun bool
 }
 
 func compareWaits(a, b stageTimes) int { return cmp.Compare(a.Gather+a.Call, b.Gather+b.Call) }
@@ -67,7 +69,7 @@ func logWaits(tick uint64, nodes []stageTimes, relays *relayTimes) {
 	}
 	slog.Info("a tick has waited for a node", "log", "timeline", "job", tick, "node", t.Addr, "gather_ms", t.Gather.Milliseconds(),
 		"call_ms", t.Call.Milliseconds(), "pack_ms", t.Pack.Milliseconds(), "prepare_ms", t.Prepare.Milliseconds(), "check_ms", t.Check.Milliseconds(),
-		slog.Group("all",
+		slog.Group("all", "outrun", len(slices.DeleteFunc(slices.Clone(nodes), func(t stageTimes) bool { return !t.Outrun })),
 			"relay_ms", spread(relays.beyond, func(d time.Duration) time.Duration { return d }),
 			"gather_ms", spread(nodes, func(t stageTimes) time.Duration { return t.Gather }),
 			"call_ms", spread(nodes, func(t stageTimes) time.Duration { return t.Call }),
