@@ -355,6 +355,7 @@ func (s *session) keepChecking() {
 
 func (s *session) check() {
 	unsent := s.socket.unstick() // a reply may wait there after its call has ended here
+	s.socket.expectCalls()
 	s.mu.Lock()
 	s.missed++
 	if peer := s.peer.Load(); peer != nil && peer.HeardWithin(2*checkEvery) && s.missed > 1 {
