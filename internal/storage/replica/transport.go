@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"bulkhead/internal/base/memory"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/replica/membership"
@@ -99,6 +100,9 @@ type outbox struct {
 	mu      sync.Mutex
 	queued  []byte
 	running bool
+	// hurriedAt is when a message last had to leave at once. latest, unless nil, sends those that wait for company.
+	hurriedAt time.Time
+	latest    *time.Timer
 }
 
 // unhurried reports whether no client waits for a message, since it only raises a commit index or answers one that does.
@@ -111,6 +115,21 @@ func unhurried(e envelope) bool {
 		return e.flags&flagNothingNew != 0 && !m.GetReject()
 	}
 	return false
+}
+
+// routine reports whether a message is a tick's heartbeat or its answer. One that confirms a read is not.
+func routine(m *pb.Message) bool {
+	return (m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgHeartbeatResp) && len(m.GetContext()) == 0
+}
+
+// awaitsCompany reports whether a routine message is left to go with the next other one, as it is for a part of a tick
+// on a busy link. It needs mu.
+func (b *outbox) awaitsCompany(tick time.Duration) bool {
+	const partsOfTick = 3
+	if b.latest == nil && time.Since(b.hurriedAt) < tick/partsOfTick {
+		b.latest = time.AfterFunc(tick/partsOfTick, func() { wait.Nudge(b.filled) })
+	}
+	return b.latest != nil
 }
 
 func newTransport(h *Host) *transport {
@@ -139,7 +158,12 @@ func (t *transport) send(e envelope) {
 		return
 	}
 	box.queued = queued
-	if !unhurried(e) {
+	switch {
+	case unhurried(e):
+	case !routine(e.message):
+		box.hurriedAt = time.Now()
+		fallthrough
+	case !box.awaitsCompany(t.host.config.Tick):
 		t.host.logs.Cork.Nudge(box.filled)
 	}
 	if !box.running {
@@ -178,6 +202,10 @@ func (b *outbox) take(spent []byte) []byte {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.latest != nil {
+		b.latest.Stop()
+		b.latest = nil
+	}
 	taken := b.queued
 	b.queued = spent[:0]
 	return taken
