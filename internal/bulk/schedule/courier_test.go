@@ -26,8 +26,8 @@ type courier struct {
 // trial is an attempt as its node sees it.
 type trial struct {
 	Attempt
-	began            time.Time
-	hasSlot, stopped bool
+	began                    time.Time
+	hasSlot, stopped, spares bool
 }
 
 type desk struct {
@@ -74,7 +74,7 @@ func (c *courier) step(seconds float64) {
 func (c *courier) send(attempts []Attempt) {
 	lists := map[placement.NodeID][]*trial{}
 	for _, a := range attempts {
-		c.trials[a] = &trial{Attempt: a}
+		c.trials[a] = &trial{Attempt: a, spares: c.sparesOwner(a, c.now())}
 		lists[a.Node] = append(lists[a.Node], c.trials[a])
 	}
 	for _, node := range slices.Sorted(maps.Keys(lists)) {

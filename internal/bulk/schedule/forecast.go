@@ -10,10 +10,13 @@ import (
 )
 
 const (
-	// handicap is how much longer a unit takes away from its owner, which has collected its input.
-	handicap = 1.3
+	// handicap is how much longer a unit takes away from its owner, which has collected its input. A node that does not
+	// host it has the strangersHandicap, since it must send one more copy and leave a check to others.
+	handicap, strangersHandicap = 1.6, 2.2
+	// Paces that differ by less than tolerance may do so by chance.
+	tolerance = 1.3
 	// inertia is the weight of a node's earlier units in its pace.
-	inertia = 0.3
+	inertia = 0.6
 	// A straggler has taken so many times as long as usual, and at least leastStraggle.
 	straggles, leastStraggle = 2.5, 2 * time.Second
 	// caution weighs how much slower a node is than others, since a slow one also varies more.
@@ -142,7 +145,7 @@ func (s *Scheduler) overtake(n *node, now time.Time) (int, bool) {
 // inTime is false if the others would be waiting for n to finish the unit, which they could have run themselves.
 func (s *Scheduler) inTime(n *node, id int, now time.Time) bool {
 	u, others := &s.units[id], s.forecast.pace
-	if u.Owner == n.ID { // steal counts the handicap too, or each would leave the unit to the other
+	if u.Owner == n.ID {
 		others *= handicap
 	}
 	return others == 0 || u.Hosts != nil && !u.Portable || (s.paceOf(n, now)-others).of(caution*u.size()) <= s.forecast.ends

@@ -67,3 +67,21 @@ func TestAGuestSparesAnOwnerThatIsSlowAndAnyNearTheEnd(t *testing.T) {
 		require.Equal(t, c.spares, s.sparesOwner(Attempt{0, c.node}, time.Now()), name)
 	}
 }
+
+func TestALateUnitRunsAgainOnAHostThatIsNotLateItself(t *testing.T) {
+	const late, alsoLate, host, nodes = 2, 3, 40, 60
+	s, now := New(new(Backoffs)), time.Now()
+	s.brief = true
+	var workers []Worker
+	for id := 1; id <= nodes; id++ {
+		workers = append(workers, Worker{ID: placement.NodeID(id), Machine: id, Slots: 2, Active: true})
+		s.Add(Unit{Hosts: []placement.NodeID{placement.NodeID(id), alsoLate, host}, Portable: true})
+	}
+	s.SetWorkers(workers)
+	for _, a := range s.Start(now) {
+		if a.Node != late && a.Node != alsoLate {
+			s.Succeed(a, now.Add(100*time.Millisecond))
+		}
+	}
+	require.ElementsMatch(t, []Attempt{{late - 1, host}, {alsoLate - 1, host}}, s.Start(now.Add(time.Second)))
+}

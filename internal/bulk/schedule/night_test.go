@@ -1,7 +1,9 @@
 package schedule
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -23,6 +25,10 @@ const (
 	encodeSeconds, storeSeconds = 6.0, 3.0
 	// A node's share of the shards takes buildSeconds where they are built, and copySeconds on each other holder.
 	buildSeconds, copySeconds = 8.0, 2.0
+	// A guest needs guestCost times as long, since it must fetch its entries.
+	guestCost = 1.3
+	// Sent again to guests, its entries take forwardSeconds of the owner. Keys that a stranger has built take checkSeconds of a holder.
+	forwardSeconds, checkSeconds = 1.4, 0.6
 
 	// The coordinator's core takes so long for each end of a call, and for each page of the listing.
 	messageSeconds, pageSeconds = 0.0006, 0.015
@@ -37,7 +43,9 @@ type machine struct {
 	speed float64
 	// Between slowFrom and slowUntil it has a quarter of that, as when its host is busy.
 	slowFrom, slowUntil time.Duration
-	users               int
+	// sways has the factors by which its host changes that, from one second to the next.
+	sways []float64
+	users int
 }
 
 // night is one run of the model.
@@ -47,7 +55,11 @@ type night struct {
 	lapses float64
 	// laggards is the share that have a third to a half of the usual speed throughout.
 	laggards float64
-	seed     uint64
+	// spread is how many times faster the fastest machine is than the slowest. It is 2 unless set.
+	spread float64
+	// sway is the standard deviation of the logarithm of a machine's speed over a second.
+	sway float64
+	seed uint64
 	// coordinated adds the listing and the coordinator's core.
 	coordinated bool
 	// oneByOne sends no unit ahead.
@@ -71,7 +83,8 @@ func (n *night) now() time.Time { return time.Unix(0, 0).Add(n.elapsed) }
 func (n *night) machines(count int) []machine {
 	random, all := rand.New(rand.NewPCG(n.seed, uint64(count))), make([]machine, count)
 	for i := range all {
-		all[i].speed = (1 + random.Float64()) / 1.5
+		spread := cmp.Or(n.spread, 2)
+		all[i].speed = (1 + (spread-1)*random.Float64()) * 2 / (1 + spread)
 		if from := time.Duration(random.Float64() * float64(10*time.Second)); random.Float64() < n.lapses {
 			all[i].slowFrom, all[i].slowUntil = from, from+5*time.Second
 		}
@@ -81,15 +94,21 @@ func (n *night) machines(count int) []machine {
 			all[i].speed = (2 + random.Float64()) / 6
 		}
 	}
+	for i := range all {
+		for range 16 {
+			all[i].sways = append(all[i].sways, math.Exp(n.sway*(random.NormFloat64()-n.sway/2)))
+		}
+	}
 	return all
 }
 
 // capacity is the work that a machine does in one step.
 func (n *night) capacity(m *machine) float64 {
+	usual := m.speed * m.sways[int(n.elapsed/time.Second)%len(m.sways)] * modelStep.Seconds()
 	if m.slowFrom <= n.elapsed && n.elapsed < m.slowUntil {
-		return m.speed * modelStep.Seconds() / 4
+		return usual / 4
 	}
-	return m.speed * modelStep.Seconds()
+	return usual
 }
 
 func (n *night) share(m *machine) float64 { return n.capacity(m) / float64(m.users) }
@@ -222,6 +241,17 @@ type building struct {
 	holders     []placement.NodeID
 	ended       bool
 	copied      [placement.DefaultCopies]float64
+	// owner sends it its entries. checker is the holder that had the files first, if it is a stranger's.
+	owner, checker     placement.NodeID
+	forwarded, checked float64
+}
+
+// reachable is how far the build can get with the entries that it has.
+func (b *building) reachable() float64 {
+	if b.forwarded < 1 {
+		return b.forwarded * (guestCost - 1) / guestCost
+	}
+	return 1
 }
 
 func (n *night) build() (p phase) {
@@ -233,13 +263,19 @@ func (n *night) build() (p phase) {
 	var running []*building
 	c := n.newCourier(1)
 	c.begin = func(t *trial) {
-		b := &building{trial: t, cost: buildSeconds / shards, holders: units[t.Unit].Hosts}
-		if t.Node != units[t.Unit].Owner {
-			b.cost *= handicap
+		b := &building{trial: t, cost: buildSeconds / shards, holders: units[t.Unit].Hosts, owner: units[t.Unit].Owner, forwarded: 1, checked: 1}
+		if t.Node != b.owner {
+			if t.spares {
+				b.cost += forwardSeconds / shards
+			} else {
+				b.forwarded = 0
+			}
+			b.cost *= guestCost
 			p.guests++
 		}
 		if !slices.Contains(b.holders, t.Node) {
 			b.cost += copySeconds / shards // it sends a third copy
+			b.checked = 0
 			p.strangers++
 		}
 		running = append(running, b)
@@ -256,8 +292,13 @@ func (n *night) build() (p phase) {
 			}
 		}
 		for _, b := range running {
-			if b.built < 1 {
-				visit(&cores[b.Node], &b.built, 1, b.cost)
+			if limit := b.reachable(); b.built < limit {
+				visit(&cores[b.Node], &b.built, limit, b.cost)
+			} else if b.checker != 0 && b.checked < 1 {
+				visit(&cores[b.checker], &b.checked, 1, checkSeconds/shards)
+			}
+			if b.forwarded < 1 {
+				visit(&cores[b.owner], &b.forwarded, 1, forwardSeconds/shards)
 			}
 		}
 	}
@@ -281,7 +322,9 @@ func (n *night) build() (p phase) {
 		for _, b := range slices.Clone(running) {
 			switch copied := slices.Sorted(slices.Values(b.copied[:])); {
 			case b.stopped || b.ended:
-			case copied[1] == 1:
+			case copied[1] == 1 && b.checked < 1 && !b.hasSlot:
+				b.checker = cmp.Or(b.checker, b.holders[slices.Index(b.copied[:], 1)])
+			case copied[1] == 1 && b.checked == 1:
 				b.ended = true
 				c.note(b.trial, true)
 			case b.built == 1 && b.hasSlot:
@@ -310,9 +353,20 @@ func meanOf(seeds int, n night, run func(*night) phase) (mean phase) {
 
 func TestMachinesThatDifferByTwoTimesEndNearlyTogether(t *testing.T) {
 	fleet := night{nodes: 399, shardsPerNode: 8}
-	encoding, building := meanOf(1, fleet, func(n *night) phase { return n.encode(t) }), meanOf(10, fleet, (*night).build)
+	encoding := meanOf(1, fleet, func(n *night) phase { return n.encode(t) })
 	require.Less(t, encoding.took-encoding.least, 0.6, "in virtual seconds")
-	require.Less(t, building.took-building.least, 2.5, "in virtual seconds")
+	fleet.sway = measuredFleet.sway
+	building := meanOf(10, fleet, (*night).build)
+	require.Less(t, building.took-building.least, 4.0, "in virtual seconds")
+}
+
+// measuredFleet builds as real machines did: see journal/fewer-guests.md.
+var measuredFleet = night{nodes: 399, shardsPerNode: 8, coordinated: true, spread: 1.5, sway: 0.15}
+
+func TestFewShardsAreBuiltWithoutAReplica(t *testing.T) {
+	building := meanOf(10, measuredFleet, (*night).build)
+	require.Less(t, building.took-building.least, 3.0, "in virtual seconds")
+	require.Less(t, building.strangers, measuredFleet.nodes*measuredFleet.shardsPerNode/25)
 }
 
 func TestIdleMachinesOvertakeTheLastTasks(t *testing.T) {
@@ -347,7 +401,7 @@ func TestAStallOfAllDisksHasFewShardsBuiltAgain(t *testing.T) {
 // BenchmarkModelledNight reports virtual seconds, which are the same on any machine.
 func BenchmarkModelledNight(b *testing.B) {
 	report := func(name string, n night, run func(*night) phase) {
-		b.Run(fmt.Sprintf("nodes=%d/lapses=%v/laggards=%v/%s", n.nodes, n.lapses, n.laggards, name), func(b *testing.B) {
+		b.Run(fmt.Sprintf("nodes=%d/sway=%v/lapses=%v/laggards=%v/%s", n.nodes, n.sway, n.lapses, n.laggards, name), func(b *testing.B) {
 			for b.Loop() {
 				p := meanOf(8, n, run)
 				b.ReportMetric(p.took, "s")
@@ -358,7 +412,7 @@ func BenchmarkModelledNight(b *testing.B) {
 			}
 		})
 	}
-	for _, n := range []night{{nodes: 96, laggards: 0.04}, {nodes: 399}, {nodes: 399, lapses: 0.03}, {nodes: 399, laggards: 0.04}, {nodes: 999, laggards: 0.04}} {
+	for _, n := range []night{measuredFleet, {nodes: 96, laggards: 0.04}, {nodes: 399}, {nodes: 399, lapses: 0.03}, {nodes: 399, laggards: 0.04}, {nodes: 999, laggards: 0.04}} {
 		for _, n.oneByOne = range []bool{true, false} {
 			n.shardsPerNode, n.coordinated = 8, true
 			report(fmt.Sprint("oneByOne=", n.oneByOne, "/encode"), n, func(n *night) phase { return n.encode(b) })

@@ -234,8 +234,9 @@ func (s *Scheduler) Start(now time.Time) (started []Attempt) {
 	for _, pick := range []func(*node) (int, bool){
 		func(n *node) (int, bool) { return s.overtake(n, now) },
 		func(n *node) (int, bool) { return s.first(n, now, &behind, anyUnit) },
-		func(n *node) (int, bool) { return s.steal(n, now, 0, &behind, anyUnit) },
-		func(n *node) (int, bool) { return s.again(n, now, overdue) },
+		func(n *node) (int, bool) { return s.steal(n, now, &behind) },
+		func(n *node) (int, bool) { return s.again(n, now, overdue, true) },
+		func(n *node) (int, bool) { return s.again(n, now, overdue, false) },
 	} {
 		for more := true; more; {
 			more = false
@@ -268,7 +269,7 @@ func (s *Scheduler) fillSlots(n *node, now time.Time) (started []Attempt) {
 			unit, ok = s.first(n, now, new(*node), anyUnit)
 		}
 		if !ok {
-			unit, ok = s.steal(n, now, 0, new(*node), anyUnit)
+			unit, ok = s.steal(n, now, new(*node))
 		}
 		if !ok {
 			break
@@ -334,11 +335,15 @@ func (s *Scheduler) startLight(now time.Time) (started []Attempt) {
 	return started
 }
 
-// first is next, but a node with time to spare begins with a unit whose owner would end well after the rest. Were all
+// first is next, but a node with time to spare begins with a unit whose owner would end after the rest. Were all
 // to help at the end, the slowest machines would get most of their copies just as they build their last shard.
 func (s *Scheduler) first(n *node, now time.Time, behind **node, fits func(int) bool) (int, bool) {
 	if len(n.owned) > 0 && s.hasTimeToSpare(n, now) {
-		if id, ok := s.steal(n, now, s.forecast.ends, behind, fits); ok {
+		if id, ok := s.stealHosted(n, now, s.forecast.ends, fits); ok {
+			*behind = nil
+			return id, true
+		}
+		if id, ok := s.stealAny(n, now, s.forecast.ends, behind, fits); ok {
 			return id, true
 		}
 	}
@@ -364,40 +369,63 @@ func (s *Scheduler) next(n *node, now time.Time, fits func(int) bool) (int, bool
 	return 0, false
 }
 
-// steal takes a waiting unit whose owner would finish it later than n by the margin: one that n hosts, or
-// else the last of the node that is furthest behind, which it remembers for the next thief.
-func (s *Scheduler) steal(n *node, now time.Time, margin time.Duration, behind **node, fits func(int) bool) (int, bool) {
+// steal takes a waiting unit whose owner would finish it later than n, and prefers one that n hosts.
+func (s *Scheduler) steal(n *node, now time.Time, behind **node) (int, bool) {
+	if id, ok := s.stealHosted(n, now, s.paceOf(n, now).of(handicap), anyUnit); ok {
+		*behind = nil
+		return id, true
+	}
+	return s.stealAny(n, now, 0, behind, anyUnit)
+}
+
+// stealHosted takes a unit that n hosts, from an owner that needs longer than the limit.
+func (s *Scheduler) stealHosted(n *node, now time.Time, limit time.Duration, fits func(int) bool) (int, bool) {
 	if s.waiting == 0 {
 		return 0, false
 	}
-	needs := s.paceOf(n, now).of(handicap) + margin
-	take := func(id int) bool {
-		owner := s.node(s.units[id].Owner)
-		i := slices.Index(owner.owned, id)
-		if i < 0 || !fits(id) || !s.may(n, id, now) || !s.inTime(n, id, now) || s.forecast.pace > 0 && s.may(owner, id, now) && s.finishes(owner, now) <= needs {
-			return false
-		}
-		s.unbegun -= s.units[id].size()
-		owner.owned, s.waiting, *behind = slices.Delete(owner.owned, i, i+1), s.waiting-1, nil
-		return true
-	}
 	for _, id := range slices.Backward(n.hosted) {
-		if u := &s.units[id]; !u.done && len(u.attempts) == 0 && take(id) {
+		if u := &s.units[id]; !u.done && len(u.attempts) == 0 && u.Owner != n.ID && fits(id) && s.take(n, id, now, limit) {
 			return id, true
 		}
 	}
-	if !n.Active {
+	return 0, false
+}
+
+// stealAny takes the last unit of the node that is furthest behind, if that would finish it later than n by the margin.
+// It remembers that node for the next thief.
+func (s *Scheduler) stealAny(n *node, now time.Time, margin time.Duration, behind **node, fits func(int) bool) (int, bool) {
+	if s.waiting == 0 || !n.Active {
 		return 0, false
 	}
 	if *behind == nil {
 		*behind = s.furthestBehind(now)
 	}
 	for _, id := range slices.Backward((*behind).owned) {
-		if take(id) {
+		u, cost := &s.units[id], handicap
+		if slices.Contains(u.Hosts, u.Owner) && !slices.Contains(u.Hosts, n.ID) {
+			cost = strangersHandicap
+		}
+		if fits(id) && s.take(n, id, now, margin+s.paceOf(n, now).of(cost)) {
+			*behind = nil
 			return id, true
 		}
 	}
 	return 0, false
+}
+
+// take removes a unit from its owner's queue, unless the owner is willing, and would be done within the limit.
+func (s *Scheduler) take(n *node, id int, now time.Time, limit time.Duration) bool {
+	owner := s.node(s.units[id].Owner)
+	i := slices.Index(owner.owned, id)
+	if i < 0 || !s.may(n, id, now) || !s.inTime(n, id, now) {
+		return false
+	}
+	if s.forecast.pace > 0 && s.may(owner, id, now) && s.inTime(owner, id, now) && s.finishes(owner, now) <= limit {
+		return false
+	}
+	s.unbegun -= s.units[id].size()
+	owner.owned, s.waiting = slices.Delete(owner.owned, i, i+1), s.waiting-1
+	return true
 }
 
 func (s *Scheduler) furthestBehind(now time.Time) *node {
@@ -483,7 +511,7 @@ func (s *Scheduler) limitRebuilds(overdue []int) []int {
 // must then have slowed down. That is worth a second attempt sooner, but only if the second has another machine.
 func (s *Scheduler) hasLapsed(u *unit, mean time.Duration, now time.Time) bool {
 	n, age := s.node(u.attempts[0].node), now.Sub(u.attempts[0].since)
-	return s.onOwnMachines() && n.pace > 0 && age > mean+max(mean, overdueSlack) && age > n.pace.of(u.size()*handicap)
+	return s.onOwnMachines() && n.pace > 0 && age > mean+max(mean, overdueSlack) && age > n.pace.of(u.size()*tolerance)
 }
 
 // trails reports whether a task has taken longer than the fleet usually needs for one of its size, or its slow node will need
@@ -495,7 +523,7 @@ func (s *Scheduler) trails(u *unit, now time.Time) bool {
 	}
 	age := now.Sub(u.attempts[0].since)
 	left := s.node(u.attempts[0].node).pace.of(u.size()) - age
-	return age > max(usual, leastTrail) || left > max(usual/2, leastTrail) && s.node(u.attempts[0].node).pace > s.forecast.pace*handicap
+	return age > max(usual, leastTrail) || left > max(usual/2, leastTrail) && s.node(u.attempts[0].node).pace > s.forecast.pace*tolerance
 }
 
 func (s *Scheduler) onOwnMachines() bool { return len(s.free) == len(s.order) }
@@ -508,10 +536,14 @@ func (s *Scheduler) knownUntil(a attempt, now time.Time) time.Time {
 	return now
 }
 
-// again has an idle node take the oldest unit that is overdue.
-func (s *Scheduler) again(n *node, now time.Time, overdue []int) (int, bool) {
+// again has a node with nothing else to do take the oldest unit that is overdue, and that it hosts if asHost is set.
+func (s *Scheduler) again(n *node, now time.Time, overdue []int, asHost bool) (int, bool) {
+	isItsOwn := func(id int) bool { return s.units[id].attempts[0].node == n.ID }
+	if len(n.running) > 0 && (!s.isInBriefTail() || slices.ContainsFunc(n.running, isItsOwn)) {
+		return 0, false
+	}
 	for _, id := range overdue {
-		if u := &s.units[id]; (len(n.running) == 0 || s.isInBriefTail()) && len(u.attempts) == 1 && u.attempts[0].node != n.ID && s.may(n, id, now) {
+		if u := &s.units[id]; len(u.attempts) == 1 && !isItsOwn(id) && (!asHost || slices.Contains(u.Hosts, n.ID)) && s.may(n, id, now) {
 			return id, true
 		}
 	}
