@@ -293,7 +293,7 @@ func (s *search) try(next *step) (afters []state, objections []string) {
 		}
 		return nil, []string{"no later statement can have taken its table"}
 	}
-	if next.wasOvertakenInLine() && slices.ContainsFunc(s.steps, next.mayBeOvertakenBy) {
+	if next.cameLate() && slices.ContainsFunc(s.steps, next.mayTakeRowsOf) {
 		return []state{s.now()}, nil
 	}
 	for _, read := range s.snapshots(next) {

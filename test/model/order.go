@@ -1,11 +1,11 @@
 package model
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/cluster/catalog/order"
 )
 
 // This file has the rules for the order of a table's work. The later import wins: nothing removes or overwrites
@@ -34,34 +34,10 @@ type place struct {
 // precedes reports whether s surely had its place before other was sent.
 func (s *step) precedes(other *step) bool { return s.placed < other.sent }
 
-// mayWaitWithoutPlace reports whether the step is an upload, a copy or an import into several tables that overwrites
-// nothing, in a cluster whose nodes have lines. It gets its place at its turn, and only its reply shows that it has had that.
-func (s *step) mayWaitWithoutPlace() bool {
-	overwrites := strings.Contains(s.text, "on_duplicate") || s.place.onDuplicate == "replace" || s.place.removes != ""
-	return testhook.On("few-turns") && len(s.place.imports) > 0 && !overwrites && !s.mayWaitWithPlace()
-}
-
-// mayWaitWithPlace reports whether the step imports files into one table, and may have its place but no record while it waits in such a line.
-func (s *step) mayWaitWithPlace() bool {
-	skipsLine := s.place.onDuplicate == "update" || s.place.removes != ""
-	return testhook.On("few-turns") && strings.HasPrefix(s.text, "IMPORT ") && len(s.tables) == 1 && !skipsLine
-}
-
-// isReplacingUpload reports whether the step is a LOAD DATA REPLACE that may wait in such a line. It has its number then, but nobody waits for it.
-func (s *step) isReplacingUpload() bool {
-	return testhook.On("few-turns") && strings.HasPrefix(s.text, "LOAD DATA ") && s.place.onDuplicate == "replace"
-}
-
-// wasOvertakenInLine reports whether the step was refused as such an upload, which a statement has passed that should follow it.
-func (s *step) wasOvertakenInLine() bool {
-	return s.outcome == refused && s.isReplacingUpload() && strings.Contains(s.err.Error(), "rows of the table has gone ahead")
-}
-
-var followsCorrections = regexp.MustCompile(`^(DELETE|UPDATE|UNDO) |replace_where|on_duplicate = 'update'`)
-
-// mayBeOvertakenBy reports whether other justifies that.
-func (s *step) mayBeOvertakenBy(other *step) bool {
-	return followsCorrections.MatchString(other.text) && slices.Contains(other.tables, s.tables[0]) && !other.precedes(s) && other.sent <= s.ended
+// mayWaitInLine reports whether the step is an import that may have its place but no record, while it waits for its node.
+func (s *step) mayWaitInLine() bool {
+	skipsLine := strings.HasPrefix(s.text, "IMPORT ") && (s.place.onDuplicate == "update" || s.place.removes != "")
+	return testhook.On("few-turns") && len(s.place.imports) > 0 && !skipsLine
 }
 
 // skips reports whether the step is an import that leaves out the rows whose keys are stored.
@@ -85,8 +61,19 @@ func (s *step) mayLoseItsTableTo(other *step) bool {
 	takes := func(name string) bool {
 		return slices.Contains(other.place.empties, name) || strings.HasPrefix(other.text, "UNDROP TABLE "+name+" ")
 	}
-	isUnqueued := s.mayHaveNoRecord() || s.mayWaitWithPlace() || s.isReplacingUpload()
+	isUnqueued := s.mayHaveNoRecord() || s.mayWaitInLine()
 	return isUnqueued && !other.precedes(s) && other.sent <= s.ended && slices.ContainsFunc(s.place.imports, takes)
+}
+
+// cameLate reports whether the step was refused as a TRUNCATE or a RENAME that was held up before it had its ticket.
+func (s *step) cameLate() bool {
+	return s.outcome == refused && strings.Contains(s.err.Error(), "got its place late") && s.ended-s.sent > order.OnTime
+}
+
+// mayTakeRowsOf reports whether other justifies that, as an import that was not surely sent first.
+func (s *step) mayTakeRowsOf(other *step) bool {
+	takes := func(name string) bool { return slices.Contains(s.place.empties, name) }
+	return !other.precedes(s) && other.sent <= s.ended && slices.ContainsFunc(other.place.imports, takes)
 }
 
 // takesSkipped reports whether an unqueued removal picks a row whose key a later import has skipped.

@@ -230,7 +230,7 @@ func (r *round) history(settled time.Duration) (steps []*step) {
 			continue
 		}
 		s.placed = cmp.Or(s.placed, s.ended)
-		if s.sent+placeWithin < min(r.faultAt, r.unsteadyAt) && !s.place.unknown && !s.mayWaitWithoutPlace() {
+		if s.sent+placeWithin < min(r.faultAt, r.unsteadyAt) && !s.place.unknown {
 			s.placed = min(s.placed, s.sent+placeWithin)
 		}
 		if s.asOf != 0 {

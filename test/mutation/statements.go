@@ -3,7 +3,7 @@ package mutation
 // These keep a statement's meaning when it becomes a job or runs again. test/corrections shows that each is needed.
 var statements = []Mutation{
 	{"no-hiding-of-later-rows", "sql/gateway/backend/later.go", "if !session.HidesLater(ctx) {", "if !session.HidesLater(ctx) || MUTATED {"},
-	{"no-refusal-of-later-rows", "sql/gateway/backend/editor.go", "e.codec.IsLater(before, e.line)", "e.codec.IsLater(before, e.line) && !MUTATED"},
+	{"no-refusal-of-later-rows", "sql/gateway/backend/editor.go", "if !e.codec.IsLater(row, e.line) {", "if !e.codec.IsLater(row, e.line) || MUTATED {"},
 	{"no-line-for-a-job", "sql/admin/delete.go", "where.Line = line", "if !MUTATED { where.Line = line }"},
 	{"no-line-for-on-duplicate", "bulk/worker/correct.go", "c.table.IsLater(row, c.recipe.Ticket)", "c.table.IsLater(row, c.recipe.Ticket) && !MUTATED"},
 	{"no-wait-for-corrections", waits, "r == Amend &&", "r == Amend && !MUTATED &&"},

@@ -3,6 +3,7 @@
 package virtual
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -77,12 +78,15 @@ func TestAWriteWhoseLineComesLateTakesNoRowOfTheMeantime(t *testing.T) {
 	deletion := func(*ticking) string { return "DELETE FROM t WHERE n = 5" }
 	writes := map[string]struct {
 		statement func(*ticking) string
+		want      string
 		hooks     []string
 	}{
-		"transaction":   {statement: deletion},
-		"job":           {deletion, []string{"delete-as-job"}},
-		"replace_where": {statement: func(k *ticking) string { return k.batch("9,fix,5", "replace_where = 'n = 5'") }},
-		"on_duplicate":  {statement: func(k *ticking) string { return k.batch("2,fix,5", replacing) }},
+		"transaction":   {deletion, "2,b,5", nil},
+		"job":           {deletion, "2,b,5", []string{"delete-as-job"}},
+		"diverted":      {deletion, "2,b,5", []string{"divert-writes"}},
+		"replace_where": {func(k *ticking) string { return k.batch("9,fix,5", "replace_where = 'n = 5'") }, "2,b,5 9,fix,5", nil},
+		"on_duplicate":  {func(k *ticking) string { return k.batch("1,fix,5 2,old,5", replacing) }, "1,fix,5 2,b,5", nil},
+		"in a tick":     {func(k *ticking) string { return k.batch("1,fix,5 2,old,5", replacing) }, "1,fix,5 2,b,5", []string{"always-group"}},
 	}
 	faults := map[string]func(*ticking){
 		"cut":   func(k *ticking) { k.Cut(k.Nodes[0], k.Meta) },
@@ -90,26 +94,53 @@ func TestAWriteWhoseLineComesLateTakesNoRowOfTheMeantime(t *testing.T) {
 	}
 	for name, write := range writes {
 		for faultName, fault := range faults {
-			t.Run(name+" "+faultName, func(t *testing.T) {
-				withHooks(t, func(k *ticking) {
-					k.load("1,a,5", "")
-					session, err := k.db.Conn(k.Context())
-					require.NoError(k, err)
-					fault(k)
-					written := make(chan error)
-					go func() {
-						_, err := session.ExecContext(k.Context(), write.statement(k))
-						written <- err
-					}()
-					time.Sleep(moment)
-					later := k.send(1, k.batch("2,b,5", ""))
-					time.Sleep(10 * time.Second)
-					k.Heal()
-					k.succeeds(later)
-					require.ErrorContains(k, <-written, "sent after")
-					require.Equal(k, "1,a,5 2,b,5", k.rows())
-				}, write.hooks...)
-			})
+			for _, lasts := range []time.Duration{3 * moment, 10 * time.Second} {
+				t.Run(fmt.Sprint(name, " ", faultName, " ", lasts), func(t *testing.T) {
+					withHooks(t, func(k *ticking) {
+						k.load("1,a,5", "")
+						require.NoError(k, k.sendThrough(func() { fault(k) }, lasts, write.statement(k), k.batch("2,b,5", replacing)))
+						require.Equal(k, write.want, k.rows())
+					}, write.hooks...)
+				})
+			}
 		}
+	}
+}
+
+// Its node has not heard of that import, but the meta knows when it came.
+func TestALateWriteTakesTheRowsOfAnImportThatHadReturned(t *testing.T) {
+	for text, want := range map[string]string{"DELETE FROM t WHERE n = 5": "", "TRUNCATE t": "", "UPDATE t SET n = 6": "1,a,6"} {
+		t.Run(text, func(t *testing.T) {
+			withHooks(t, func(k *ticking) {
+				loadDuringPause := func() {
+					k.pauseFirst()
+					k.succeeds(k.send(1, k.batch("1,a,5", "")))
+				}
+				require.NoError(k, k.sendThrough(loadDuringPause, time.Second, text, "SELECT 1"))
+				require.Equal(k, want, k.rows())
+			})
+		})
+	}
+}
+
+func TestAWriteFromBeforeAnElectionIsRefusedAtARowOfTheMeantime(t *testing.T) {
+	for name, text := range map[string]func(*ticking) string{
+		"delete":     func(*ticking) string { return "DELETE FROM t WHERE n = 5" },
+		"correction": func(k *ticking) string { return k.batch("2,old,5", replacing) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withHooks(t, func(k *ticking) {
+				k.load("1,a,5", "")
+				pauseAndElect := func() {
+					k.pauseFirst()
+					time.AfterFunc(5*time.Second, func() {
+						k.Meta.Kill()
+						k.Meta.Start()
+					})
+				}
+				require.ErrorContains(k, k.sendThrough(pauseAndElect, 12*time.Second, text(k), k.batch("2,b,5", "")), "sent after")
+				require.Equal(k, "1,a,5 2,b,5", k.rows())
+			})
+		})
 	}
 }

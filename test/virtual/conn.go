@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"bulkhead/internal/base/network"
 	"bulkhead/internal/base/wait"
 )
 
@@ -28,7 +29,8 @@ type conn struct {
 	// inbox is on its way to this end, or has arrived.
 	inbox    []packet
 	deadline time.Time
-	// lastArrival is that of the last packet that was read.
+	// segments counts the packets that were read to their end, and lastArrival is that of the last that was read.
+	segments    uint32
 	lastArrival time.Time
 	// ended is what every call returns from now on.
 	ended error
@@ -48,17 +50,20 @@ func newConn(owner *endpoint, addr *net.TCPAddr) *conn {
 func (c *conn) LocalAddr() net.Addr  { return c.addr }
 func (c *conn) RemoteAddr() net.Addr { return c.peer.addr }
 
-// Silence is for network.Silence. As in the kernel, bytes that are still unread end it too.
-func (c *conn) Silence() time.Duration {
+// Inflow is for network.Arrivals. As in the kernel, packets that are still unread count too.
+func (c *conn) Inflow() network.Inflow {
 	c.owner.mu.Lock()
 	defer c.owner.mu.Unlock()
-	last := c.lastArrival
+	in := network.Inflow{Segments: c.segments, Last: c.lastArrival}
 	for _, p := range c.inbox {
 		if p.bytes != nil && !p.arrives.After(time.Now()) {
-			last = p.arrives
+			in.Segments, in.Last = in.Segments+1, p.arrives
 		}
 	}
-	return time.Since(last)
+	if in.Awake = in.Last; c.owner.pauses[c.owner.ip].has(in.Last) {
+		in.Awake = c.owner.pauses[c.owner.ip].from
+	}
+	return in
 }
 
 func (c *conn) Write(p []byte) (int, error) {
@@ -191,7 +196,7 @@ func (c *conn) tryRead(p []byte) (n int, next time.Time, err error) {
 	n, c.lastArrival = copy(p, first.bytes), first.arrives
 	first.bytes = first.bytes[n:]
 	if len(first.bytes) == 0 {
-		c.inbox = c.inbox[1:]
+		c.inbox, c.segments = c.inbox[1:], c.segments+1
 	}
 	return n, next, nil
 }

@@ -31,7 +31,7 @@ func (c *Cluster) Delay(from, to *Member, by time.Duration) {
 // sends nothing, also to clients. Its own timers and goroutines go on.
 func (c *Cluster) Pause(m *Member) {
 	slog.Info("FAULT: pause", "member", m.Name)
-	c.fabric.change(func() { c.fabric.paused[m.ip] = true })
+	c.fabric.change(func() { c.fabric.paused[m.ip], c.fabric.pauses[m.ip] = true, span{from: time.Now()} })
 }
 
 // Heal ends every cut, delay and pause, and starts the members that are down.
@@ -40,6 +40,9 @@ func (c *Cluster) Heal() {
 	c.fabric.change(func() {
 		clear(c.fabric.cut)
 		clear(c.fabric.delays)
+		for ip := range c.fabric.paused {
+			c.fabric.pauses[ip] = span{c.fabric.pauses[ip].from, time.Now()}
+		}
 		clear(c.fabric.paused)
 	})
 	for _, m := range c.Members() {

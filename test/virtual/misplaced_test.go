@@ -6,8 +6,10 @@ import (
 	"context"
 	"database/sql/driver"
 	"fmt"
+	"io"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,15 +34,47 @@ func (k *ticking) leaves(wrong string) func() error {
 func TestACorrectionWhoseNodeStallsBrieflySparesALaterBatch(t *testing.T) {
 	withHooks(t, func(k *ticking) {
 		k.load("1,a,5", "")
-		k.Pause(k.Nodes[0])
-		correction := k.send(0, k.batch("9,fix,5", "replace_where = 'n = 5'"))
-		later := k.send(1, k.batch("2,b,5", ""))
-		time.Sleep(3 * moment)
-		k.Heal()
-		k.succeeds(correction)
-		k.succeeds(later)
-		knownbug.Open(k.T, "briefly-stalled-removal-takes-a-later-batch", k.leaves("9,fix,5"))
+		correction := k.batch("9,fix,5", "replace_where = 'n = 5'")
+		require.NoError(k, k.sendThrough(k.pauseFirst, 4*moment, correction, k.batch("2,b,5", "")))
+		require.Equal(k, "2,b,5 9,fix,5", k.rows())
 	})
+}
+
+// beforeElection is sendThrough for a meta that fails just after the later statement has come.
+func (k *ticking) beforeElection(fault func(), text, later string) error {
+	return k.sendThrough(func() {
+		fault()
+		time.AfterFunc(4*moment, func() {
+			k.Meta.Kill()
+			k.Meta.Start()
+		})
+	}, 5*time.Second, text, later)
+}
+
+func TestADeleteThatIsPausedJustBeforeAnElectionSparesALaterBatch(t *testing.T) {
+	onBothPaths(t, func(k *ticking) {
+		k.load("1,a,5", "")
+		err := k.beforeElection(k.pauseFirst, "DELETE FROM t WHERE n = 5", k.batch("2,b,5", ""))
+		if err == nil { // it ended before the batch did
+			require.Equal(k, "2,b,5", k.rows())
+		} else {
+			require.ErrorContains(k, err, "sent after")
+			require.Equal(k, "1,a,5 2,b,5", k.rows())
+		}
+	})
+}
+
+func TestACorrectionThatIsCutOffJustBeforeAnElectionSparesABatchUnderWay(t *testing.T) {
+	withHooks(t, func(k *ticking) {
+		time.Sleep(5 * time.Second) // the meta has then saved its last moments
+		later := k.slowBatch("1,new,5", replacing, time.Second)
+		cut := func() {
+			execute(k.T, k.db, "INSERT INTO t VALUES (1, 'a', 5)") // whose moment is saved at once, and no other for a second
+			k.Cut(k.Nodes[0], k.Meta)
+		}
+		k.Log("the correction gave", k.beforeElection(cut, k.batch("1,old,5", replacing), later)) // a refusal would be right
+		knownbug.Open(k.T, "write-cut-off-just-before-an-election-overwrites-a-later-batch", k.leaves("1,old,5"))
+	}, "always-group")
 }
 
 func TestAnUploadInABusyNodesLineSparesALaterBatch(t *testing.T) {
@@ -56,6 +90,69 @@ func TestAnUploadInABusyNodesLineSparesALaterBatch(t *testing.T) {
 		require.NoError(k, <-upload)
 		require.Equal(k, "1,late,5", k.rows())
 	})
+}
+
+// occupy keeps the first node's only turn for batches for a while.
+func (k *ticking) occupy() {
+	execute(k.T, k.db, "CREATE TABLE busy LIKE t")
+	k.WriteFile("slow/rows.csv", "id\n1\n")
+	k.StallObjects("slow", false, time.Second)
+	k.send(0, "IMPORT INTO busy FROM 's3://files/slow/rows.csv'")
+}
+
+// sendAndImport gives the outcome of a SEND and its import, on one connection to the first node.
+func (k *ticking) sendAndImport(rows, options string) <-chan error {
+	mysql.RegisterReaderHandler("sent", func() io.Reader { return strings.NewReader("id,code,n\n" + rows + "\n") })
+	session, err := k.db.Conn(k.Context())
+	require.NoError(k, err)
+	ended := make(chan error, 1)
+	go func() {
+		defer session.Close()
+		_, err := session.ExecContext(k.Context(), "SEND LOCAL INFILE 'Reader::sent' AS 'sent.csv' FOR TABLE t")
+		if err == nil {
+			_, err = session.ExecContext(k.Context(), "IMPORT INTO t FROM 'local://sent.csv' WITH "+options)
+		}
+		ended <- err
+	}()
+	time.Sleep(moment)
+	return ended
+}
+
+func TestASendInABusyNodesLineSparesALaterBatch(t *testing.T) {
+	for _, options := range []string{replacing, replacing + ", replace_where = 'n = 5'"} {
+		t.Run(options, func(t *testing.T) {
+			withFewTurns(t, func(k *ticking) {
+				k.occupy()
+				ended := k.sendAndImport("1,early,5", options)
+				k.succeeds(k.send(1, k.batch("1,late,5", replacing)))
+				require.NoError(k, <-ended)
+				require.Equal(k, "1,late,5", k.rows())
+			})
+		})
+	}
+}
+
+func TestALaterReplacementWaitsForEveryKindOfImportInABusyNodesLine(t *testing.T) {
+	for name, start := range map[string]func(*ticking) <-chan error{
+		"load data": func(k *ticking) <-chan error { return k.run(k.loadData("1,a,5", "")) },
+		"send":      func(k *ticking) <-chan error { return k.sendAndImport("1,a,5", "reload") },
+		"copy":      func(k *ticking) <-chan error { return k.run("IMPORT INTO t FROM TABLE staging") },
+		"joint": func(k *ticking) <-chan error {
+			return k.run(strings.Replace(k.batch("3,c,5", ""), "INTO t", "INTO staging", 1) + strings.Replace(k.batch("1,a,5", ""), "IMPORT", " ALSO", 1))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFewTurns(t, func(k *ticking) {
+				execute(k.T, k.db, "CREATE TABLE staging LIKE t", "INSERT INTO staging VALUES (1, 'a', 5)")
+				k.occupy()
+				earlier := start(k)
+				time.Sleep(moment)
+				k.succeeds(k.follow("replace_where = 'n = 5'"))
+				require.NoError(k, <-earlier)
+				require.Equal(k, "11,x,5", k.rows())
+			})
+		})
+	}
 }
 
 func TestASmallDeleteThatRunsAgainTakesNoHalfOfATransaction(t *testing.T) {
@@ -106,8 +203,8 @@ func TestANightAtACutOffNodeDoesNotLandBesideItsReplacement(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		k.succeeds(k.send(1, k.batch("2,second,5", "replace_where = 'n = 5'")))
 		k.Heal()
-		k.Log("the night gave", <-night) // a refusal would be right
-		knownbug.Open(k.T, "night-at-a-cut-off-node-lands-beside-its-replacement", k.leaves("1,first,5 2,second,5"))
+		require.ErrorContains(k, <-night, "gone ahead")
+		require.Equal(k, "2,second,5", k.rows())
 	})
 }
 
@@ -141,7 +238,7 @@ func TestADeleteOnAPausedNodeSparesALaterBatchIfItsClientSendsMore(t *testing.T)
 		time.Sleep(moment)
 		k.Heal()
 		k.succeeds(later)
-		k.Log("the DELETE gave", <-ended) // a refusal would be right
-		knownbug.Open(k.T, "paused-node-takes-a-later-batch-if-its-client-sends-more", k.leaves(""))
+		require.ErrorContains(k, <-ended, "sent after")
+		require.Equal(k, "1,a,5 2,b,5", k.rows())
 	})
 }

@@ -23,10 +23,16 @@ type fabric struct {
 	cut       map[link]bool
 	delays    map[link]time.Duration
 	paused    map[netip.Addr]bool
+	// pauses has the last of each machine.
+	pauses map[netip.Addr]span
 	// dark are the machines that have no power, and so do not even refuse a connection.
 	dark      map[netip.Addr]bool
 	packetsTo map[netip.Addr]int64
 }
+
+type span struct{ from, to time.Time }
+
+func (s span) has(t time.Time) bool { return !t.Before(s.from) && !t.After(s.to) }
 
 // link is one direction between two machines.
 type link struct{ from, to netip.Addr }
@@ -37,7 +43,7 @@ func newFabric(seed uint64) *fabric {
 	return &fabric{
 		random: rand.New(rand.NewPCG(seed, 0)), listeners: map[string]*listener{}, conns: map[*conn]bool{},
 		cut: map[link]bool{}, delays: map[link]time.Duration{}, paused: map[netip.Addr]bool{}, dark: map[netip.Addr]bool{},
-		packetsTo: map[netip.Addr]int64{},
+		packetsTo: map[netip.Addr]int64{}, pauses: map[netip.Addr]span{},
 	}
 }
 

@@ -59,20 +59,56 @@ func TestNoStatementOnAPausedNodeTakesALaterBatch(t *testing.T) {
 		"database":    "DROP DATABASE d",
 		"rename":      "RENAME TABLE t TO old",
 		"after begin": "BEGIN; DELETE FROM t WHERE n = 5; COMMIT",
-		"after set":   "SET @n = 5; SET @m = @n; DELETE FROM t WHERE n = @m",
-		"load data":   "",
 	} {
 		t.Run(name, func(t *testing.T) {
 			withHooks(t, func(k *ticking) {
 				k.load("1,a,5", "")
-				if text == "" {
-					text = k.loadData("2,early,5", "REPLACE")
-				}
 				require.ErrorContains(k, k.sendThrough(k.pauseFirst, 10*time.Second, text, k.batch("2,b,5", "")), "sent after")
 				require.Equal(k, "1,a,5 2,b,5", k.rows())
 			})
 		})
 	}
+}
+
+func TestStatementsOnAPausedNodeKeepTheirPlaces(t *testing.T) {
+	for want, text := range map[string]func(*ticking) string{
+		"2,b,5":           func(*ticking) string { return "SET @n = 5; SET @m = @n; DELETE FROM t WHERE n = @m" },
+		"1,early,5 2,b,5": func(k *ticking) string { return k.loadData("1,early,5 2,old,5", "REPLACE") },
+		"2,b,5 9,fix,5":   func(k *ticking) string { return k.loadData("9,fix,5", "") + " WITH replace_where = 'n = 5'" },
+	} {
+		t.Run(want, func(t *testing.T) {
+			withHooks(t, func(k *ticking) {
+				k.load("1,a,5", "")
+				require.NoError(k, k.sendThrough(k.pauseFirst, 10*time.Second, text(k), k.batch("2,b,5", "")))
+				require.Equal(k, want, k.rows())
+			})
+		})
+	}
+}
+
+func TestALateStatementComesAfterAnImportOfItsOwnText(t *testing.T) {
+	withHooks(t, func(k *ticking) {
+		require.NoError(k, k.sendThrough(k.pauseFirst, 3*moment, k.batch("1,a,5", "")+"; DELETE FROM t WHERE n = 5", "SELECT 1"))
+		require.Empty(k, k.rows())
+	})
+}
+
+func TestATruncateWhoseNodeStallsBrieflyTakesNoLaterBatch(t *testing.T) {
+	onBothPaths(t, func(k *ticking) {
+		k.load("1,a,5", "")
+		require.ErrorContains(k, k.sendThrough(k.pauseFirst, 3*moment, "TRUNCATE t", k.batch("2,b,5", "detached")), "sent after")
+	})
+}
+
+func TestALateTruncateIsNotRefusedForAnIdleTick(t *testing.T) {
+	withTicks(t, func(k *ticking) {
+		loadAndPause := func() {
+			k.allSucceed(k.together(k.batch("1,a,5", ""), k.batch("2,b,5", "")))
+			k.pauseFirst()
+		}
+		require.NoError(k, k.sendThrough(loadAndPause, moment, "TRUNCATE t", "SELECT 1"))
+		require.Empty(k, k.rows())
+	})
 }
 
 func TestAStatementThatIsJustOverASecondLateTakesNoLaterRow(t *testing.T) {
@@ -135,7 +171,7 @@ func TestAnImportOnAPausedNodeDoesNotLandBesideItsReplacement(t *testing.T) {
 }
 
 func TestALoadDataInABusyNodesLineTakesNoLaterRow(t *testing.T) {
-	for with, want := range map[string]string{"": "1,late,5 2,b,5", " WITH replace_where = 'n = 5'": "1,late,5"} {
+	for _, with := range []string{"", " WITH replace_where = 'n = 5'"} {
 		t.Run(with, func(t *testing.T) {
 			withFewTurns(t, func(k *ticking) {
 				execute(k.T, k.db, "CREATE TABLE other LIKE t")
@@ -144,12 +180,8 @@ func TestALoadDataInABusyNodesLineTakesNoLaterRow(t *testing.T) {
 				k.send(0, "IMPORT INTO other FROM 's3://files/slow/rows.csv'")
 				waiting := k.send(0, k.loadData("1,early,5 2,b,5", "REPLACE")+with)
 				k.succeeds(k.send(1, k.batch("1,late,5", replacing)))
-				if with == "" {
-					k.succeeds(waiting)
-				} else {
-					k.fails(waiting, "sent after")
-				}
-				require.Equal(k, want, k.rows())
+				k.succeeds(waiting)
+				require.Equal(k, "1,late,5 2,b,5", k.rows())
 			})
 		})
 	}

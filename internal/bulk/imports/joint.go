@@ -12,6 +12,7 @@ import (
 	"bulkhead/internal/bulk/job"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 )
 
 // An import of several tables has an ordinary job for each. The fence admits, publishes and ends them together.
@@ -37,6 +38,7 @@ func (s *Service) ImportAll(ctx context.Context, parts []Import) ([]catalog.Job,
 		if parts, err = s.withFreedLabel(ctx, parts); err != nil {
 			return nil, err
 		}
+		ctx = catalog.WithArrival(ctx, order.Arrival{}) // it follows whatever has freed the label
 	}
 }
 
@@ -52,7 +54,6 @@ func (s *Service) withFreedLabel(ctx context.Context, parts []Import) ([]Import,
 			return nil, errLabelFreed
 		}
 		parts[i].Table, parts[i].From = heirOf(view, part.Table), heirOf(view, part.From)
-		parts[i].Number = 0 // it follows whatever has freed the label
 	}
 	return parts, nil
 }

@@ -19,7 +19,6 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
-	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -60,9 +59,7 @@ type Import struct {
 	Former *Import
 	// Piped is set for a pipeline's file.
 	Piped Piped
-	// Number, unless 0, is the ticket that it took before it waited for its node: see order.NumberAt.
-	Number mvcc.Timestamp
-	// InLine, unless nil, has announced it since then. Import ends that.
+	// InLine, unless nil, has announced it while it waited for its node. Import ends that.
 	InLine *job.Pending
 
 	// pending is set while removals must ask this node about it.
@@ -96,7 +93,7 @@ func (s *Service) Import(ctx context.Context, statement Import) (catalog.Job, er
 
 func (s *Service) submit(ctx context.Context, statement Import, record catalog.Job, spec plan.Spec) (catalog.Job, error) {
 	mayNeedNoRecord := s.mayNeedNoRecord(statement, record, spec.Options)
-	if record.Sent != 0 || mayNeedNoRecord && statement.Lender.Turn == "" { // the queue does not have its place
+	if record.Sent != 0 || catalog.ArrivalIn(ctx).Number != 0 || mayNeedNoRecord && statement.Lender.Turn == "" { // the queue does not have its place
 		statement.pending = s.Announce(job.OnTable(record, statement.Table))
 		defer statement.pending.End()
 	}
@@ -140,7 +137,7 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	job.Fingerprint, job.FormerFingerprint = current+sent, former+sent
 	job.Removes, job.Corrects, job.Amends = spec.Removes, options.OnDuplicate != "", options.OnDuplicate == plan.Update
 	job.Lender, job.Overwrites = i.Lender, options.OnDuplicate.Overwrites()
-	job.Sent, job.Receipt, spec.Options.Once = cmp.Or(i.Piped.Ticket, i.Number), i.Piped.Receipt, i.Piped.Once
+	job.Sent, job.Receipt, spec.Options.Once = i.Piped.Ticket, i.Piped.Receipt, i.Piped.Once
 	job.Replaces = spec.Removes != nil && !options.DryRun
 	if options.DryRun {
 		job.Kind = catalog.DryRun

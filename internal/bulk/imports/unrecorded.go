@@ -71,7 +71,7 @@ func (s *Service) tryUnrecorded(ctx context.Context, i Import, record *catalog.J
 		return nil, nil
 	}
 	if i.Lender.Turn == "" {
-		record.Sent = cmp.Or(record.Sent, order.NumberAt(now))
+		record.Sent = cmp.Or(record.Sent, catalog.ArrivalIn(ctx).NumberIfLate(time.Now()), order.NumberAt(now))
 		i.pending.Number(record.Sent)
 	}
 	batch, err := s.readUnrecorded(ctx, i, *record, spec, first)

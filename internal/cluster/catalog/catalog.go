@@ -96,6 +96,7 @@ type Catalog struct {
 	// confirmed outlasts the process once Reached has been called.
 	confirmed  *confirmed.Marks
 	stamps     batch.Batcher[stampRequest, stamp]
+	backdating backdating
 	idRequests batch.Batcher[tables.IDRequest, takenIDs]
 	changes    changes
 	latest     atomic.Pointer[stamp]
@@ -147,6 +148,7 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	c := &Catalog{metas: metas, mirror: newMirror(), tableIDs: make(line, 1), jobIDs: make(line, 1), silence: time.NewTicker(patience)}
 	c.rehearsed, c.joining, c.reporting = make(line, 24), make(line, 1), make(line, 4)
 	c.claiming, c.isolation.news = make(line, 4), time.NewTicker(isolatedAfter)
+	c.backdating.calls.Serve = c.fetchBackdated
 	c.stamps.Serve, c.submissions.Serve, c.idRequests.Serve = c.fetchStamps, c.recordSubmissions, c.takeIDs
 	c.current, c.outdated = context.WithCancelCause(context.Background())
 	c.confirmed, c.marks = confirmed.New(), config.Marks

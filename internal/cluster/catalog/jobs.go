@@ -24,7 +24,9 @@ func (c *Catalog) Submit(ctx context.Context, job Job) (stored Job, attached boo
 	if maySubmitTogether(job) {
 		return c.submitTogether(ctx, job)
 	}
-	return c.submit(ctx, func(tx *kv.Tx, token string) (Job, bool, error) { return fence.Submit(tx, token, job, time.Now()) })
+	return c.submit(ctx, func(tx *kv.Tx, token string) (Job, bool, error) {
+		return fence.Submit(tx, token, asSent(ctx, job, time.Now()), time.Now())
+	})
 }
 
 // Attach is Submit for a job that may only find its label taken.

@@ -66,6 +66,7 @@ func (c *Catalog) Origins() schema.OriginSpace {
 // most wait, and is then fault.LockWait. An error means that nothing was changed, unless it is fault.Undecided.
 func (c *Catalog) Migrate(ctx context.Context, m fence.Migration, permit access.Permit, wait time.Duration) error {
 	request := c.request(fence.Turn(rand.Text()))
+	request.Arrival = ArrivalIn(ctx)
 	var tried int64 // the revision at which the last turn first sent the change, if it did
 	err := c.queue(ctx, &request, wait, func() (*order.Blocker, error) {
 		tried = 0

@@ -23,6 +23,7 @@ func (c *Catalog) AtTurn(
 	ctx context.Context, role order.Role, what string, names []Name, permit access.Permit, wait time.Duration, use func(fence.Turn) error,
 ) (err error) {
 	request := c.request(fence.Turn(rand.Text()))
+	request.Arrival = ArrivalIn(ctx)
 	defer func() { c.LeaveQueue(err, request.Turn) }()
 	err = c.queue(ctx, &request, wait, func() (*order.Blocker, error) {
 		return result(ctx, c, func(tx *kv.Tx) (*order.Blocker, error) { return fence.TakeTurn(tx, request, role, what, names, permit) })

@@ -55,6 +55,7 @@ func (s *server) handle(calls *wire.Server) {
 	elected(s, calls, metarpc.Open, (*term).open)
 	elected(s, calls, metarpc.Close, (*term).close)
 	elected(s, calls, metarpc.Timestamps, (*term).timestamps)
+	elected(s, calls, metarpc.Backdate, (*term).backdate)
 	elected(s, calls, metarpc.Sync, (*term).sync)
 	elected(s, calls, metarpc.MomentAt, (*term).momentAt)
 	elected(s, calls, metarpc.FirstSeeing, (*term).firstSeeing)

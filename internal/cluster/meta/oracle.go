@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/locklog"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/precedence"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
@@ -47,6 +48,7 @@ type oracle struct {
 	reserved precedence.Book
 	commits  metarpc.LastCommits
 	moments  moments
+	spares   spares
 	// lastLead and noted are as in metarpc.Stamps.
 	lastLead mvcc.Timestamp
 	noted    int64
@@ -121,7 +123,7 @@ func (o *oracle) serve(ctx context.Context, requests []metarpc.StampRequest) ([]
 		return nil, errNotElected
 	}
 
-	last := max(o.last, mvcc.At(now.revision, 0))
+	last := o.spares.skip(max(o.last, mvcc.At(now.revision, 0)), time.Now())
 	stamps := make([]metarpc.Stamps, len(requests))
 	for i, request := range requests {
 		stamps[i] = metarpc.Stamps{First: last + 1, Schema: now.schema}
@@ -129,11 +131,11 @@ func (o *oracle) serve(ctx context.Context, requests []metarpc.StampRequest) ([]
 		stamps[i].Changed = o.commits.Exchange(request, last)
 		stamps[i].LastLead, stamps[i].Noted = o.exchangeLeads(request, last), o.exchangeNotes(request, now)
 	}
-	if last.Revision() != now.revision {
-		// The counter has run out. The callers ask again, at the next revision.
+	o.last = min(last, mvcc.At(now.revision, mvcc.MaxCounter)) // so that no spare is skipped twice
+	if last.Revision() != now.revision || order.NumberAt(stamps[0].First) == 0 {
+		// The counter has run out, or has no numbers left for imports. The callers ask again, at the next revision.
 		return nil, cmp.Or[error](o.elect(ctx), fault.New(fault.Unavailable, "the timestamps of revision %d are used up", now.revision))
 	}
-	o.last = last
 	if slices.ContainsFunc(requests, func(r metarpc.StampRequest) bool { return r.Commits }) {
 		o.moments.note(last, true)
 	} else {

@@ -100,6 +100,7 @@ func (s *session) serveTerm(ctx context.Context, newLeader <-chan struct{}) {
 		slog.Warn("could not begin a term", "error", err)
 		return
 	}
+	t.oracle.spares.open(t.lastWork(), time.Now())
 	controllers.Go(t.saveMoments) // before any call, since replies wait for it
 	s.term.Store(t)
 	defer s.term.Store(nil)

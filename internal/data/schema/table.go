@@ -45,6 +45,8 @@ type Table struct {
 	LastSkip mvcc.Timestamp `json:"last_skip,omitempty" since:"7"`
 	// LastAmend is the highest ticket of an import with on_duplicate = 'update'. The rows that it has updated lack that ticket.
 	LastAmend mvcc.Timestamp `json:"last_amend,omitempty" since:"8"`
+	// LastTicket is the highest of a published import. It is 0 if all came before cluster version 8.
+	LastTicket mvcc.Timestamp `json:"last_ticket,omitempty" since:"8"`
 	// LastUnpiped is the version of the newest import of files that was no pipeline's.
 	LastUnpiped mvcc.Timestamp `json:"last_unpiped,omitempty" since:"8"`
 	// RestoredAt is when a dump created the table, in nanoseconds since 1970, or 0. A dump has no such history.
@@ -207,7 +209,7 @@ func (t *Table) SameButForLoads(other *Table) bool {
 
 func (t *Table) withoutLoads() Table {
 	bare := *t
-	bare.Closing, bare.LastSkip, bare.LastAmend, bare.LastUnpiped = nil, 0, 0, 0
+	bare.Closing, bare.LastSkip, bare.LastAmend, bare.LastUnpiped, bare.LastTicket = nil, 0, 0, 0, 0
 	bare.LastLoad, bare.Overtaken, bare.Lineage.LastChange = 0, "", 0
 	bare.LastImport, bare.LastImportKeys, bare.EarlierImports = 0, KeySpan{}, nil
 	return bare

@@ -38,9 +38,6 @@ func (a *Admin) runImport(call *statement.Call, requests []importRequest) (_ []c
 			return nil, err
 		}
 	}
-	if err := keepArrival(call, parts); err != nil {
-		return nil, err
-	}
 	var sent []source.Object // one file may fill several tables
 	for i, part := range parts {
 		if !source.AreLocal(part.URLs) {
@@ -73,26 +70,16 @@ func (a *Admin) runImport(call *statement.Call, requests []importRequest) (_ []c
 	return a.awaitImport(call, parts[0], jobs, func() bool { return false })
 }
 
-// keepArrival keeps an import that has been held up from overwriting the rows of later ones, and any other
-// from following later removals. Sent files have their place already.
-func keepArrival(call *statement.Call, parts []imports.Import) error {
-	parts[0].InLine = clientOf(call).inLine
-	for i, part := range parts {
-		if isDry, _ := strconv.ParseBool(part.Options["dry_run"]); isDry || source.AreLocal(part.URLs) {
-			continue
-		} else if place, overwrites := placeFor(part); part.InLine == nil && !overwrites {
-			if err := session.CheckNotPassed(call.Context, place); err != nil {
-				return err
-			}
-			continue
-		}
-		if drawn := session.Of(call.Context).DrawnEarly(); drawn != 0 && len(parts) == 1 && part.Removes == nil {
-			parts[i].Number = order.NumberAt(drawn)
-		} else if err := session.CheckOnTime(call.Context, order.NameOf(part.Table)); err != nil {
-			return err
-		}
+// arrivalOf returns the place that an import had when it came, should it be held up. An upload has its own already.
+func arrivalOf(call *statement.Call, parts []imports.Import) (arrival order.Arrival, err error) {
+	if isDry, _ := strconv.ParseBool(parts[0].Options["dry_run"]); isDry || parts[0].Lender.Turn != "" {
+		return arrival, nil
 	}
-	return nil
+	for i := 0; i < len(parts) && err == nil; i++ {
+		place, overwrites := placeFor(parts[i])
+		arrival, err = session.ArrivalOfImport(call.Context, place, overwrites)
+	}
+	return arrival, err
 }
 
 // prepareImport checks the privileges, and reads the statement in its session.
@@ -151,7 +138,14 @@ func (a *Admin) prepareImport(call *statement.Call, request importRequest) (none
 }
 
 func (a *Admin) submitImport(call *statement.Call, parts []imports.Import) ([]catalog.Job, error) {
-	submitted, err := a.Bulk.Imports.ImportAll(call, parts)
+	arrival, err := arrivalOf(call, parts)
+	if err != nil {
+		return nil, err
+	} else if inLine := clientOf(call).inLine; len(inLine) == 1 {
+		parts[0].InLine = inLine[0]
+	}
+	submitted, err := a.Bulk.Imports.ImportAll(catalog.WithArrival(call, arrival), parts)
+	clientOf(call).LeaveLine()
 	for _, earlier := range submitted {
 		if err == nil && earlier.Attached && earlier.Ended() {
 			err = a.checkNotLost(call, earlier)

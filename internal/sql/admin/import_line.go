@@ -2,44 +2,72 @@ package admin
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
-	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/sql/session"
 )
 
-// EnterLine is for a statement that must wait for its node. If that imports files into one table, it gets its number now,
-// and later removals wait for it as for a batch with no record. It reports false for any other, and does nothing.
+// EnterLine is for a statement that must wait for its node. If that is an import, it gets its number now, and later
+// removals wait for it as for a batch with no record. It reports false for any other, and does nothing.
 func (c *Client) EnterLine(ctx *sql.Context, text string) bool {
 	t := newTokens(text, sql.LoadSqlMode(ctx).ParserOptions())
-	if !t.take("IMPORT") {
+	requests := c.importsIn(ctx, t)
+	if t.err != nil || len(requests) == 0 {
 		return false
 	}
-	requests := readImports(t)
-	r := requests[0]
-	isDry, _ := strconv.ParseBool(r.options["dry_run"])
-	if t.err != nil || len(requests) > 1 || isDry || !r.from.IsEmpty() || source.AreLocal(r.urls) {
-		return false
+	for _, r := range requests {
+		_, replaces := r.options["replace_where"]
+		c.inLine = append(c.inLine, c.admin.Bulk.Imports.Announce(catalog.Job{
+			Kind: catalog.Import, Corrects: r.options["on_duplicate"] != "", Replaces: replaces,
+			Database: cmp.Or(r.table.DbQualifier.String(), ctx.GetCurrentDatabase()), TableName: r.table.Name.String(),
+		}))
 	}
-	c.inLine = c.admin.Bulk.Imports.Announce(catalog.Job{
-		Kind: catalog.Import, Corrects: r.options["on_duplicate"] != "",
-		Database: cmp.Or(r.table.DbQualifier.String(), ctx.GetCurrentDatabase()), TableName: r.table.Name.String(),
-	})
 	session.Of(ctx).DrawLineEarly(ctx)
-	if drawn := session.Of(ctx).DrawnEarly(); drawn != 0 && order.NumberAt(drawn) != 0 {
-		c.inLine.Number(order.NumberAt(drawn))
-	} else {
+	if session.Of(ctx).Line() == 0 {
 		c.LeaveLine()
+	} else if arrival, err := session.Arrival(ctx); err != nil || arrival.Number == 0 {
+		c.LeaveLine()
+	} else {
+		for _, pending := range c.inLine {
+			pending.Number(arrival.Number)
+		}
 	}
 	return true
 }
 
-// LeaveLine must follow EnterLine by the end of the statement.
+// importsIn returns those that a statement stands for, unless they have their place already or change nothing.
+func (c *Client) importsIn(ctx *sql.Context, t *tokens) (requests []importRequest) {
+	switch {
+	case t.take("IMPORT"):
+		requests = readImports(t)
+	case t.take("LOAD"):
+		if load, isLoad := c.admin.readLoad(t).(*LoadData); isLoad && session.Autocommit(ctx) {
+			requests = []importRequest{load.request}
+		}
+	case t.take("SEND"):
+		_, _, tables, without := readSendClauses(t)
+		options := map[string]string{"on_duplicate": "replace", "replace_where": ""}
+		maps.DeleteFunc(options, func(name, _ string) bool { return without[name] })
+		for _, table := range tables {
+			requests = append(requests, importRequest{table: table, options: options})
+		}
+	}
+	return slices.DeleteFunc(requests, func(r importRequest) bool {
+		isDry, _ := strconv.ParseBool(r.options["dry_run"])
+		return isDry || source.AreLocal(r.urls)
+	})
+}
+
+// LeaveLine must follow EnterLine by the end of the statement, and should once the catalog has its place.
 func (c *Client) LeaveLine() {
-	c.inLine.End()
+	for _, pending := range c.inLine {
+		pending.End()
+	}
 	c.inLine = nil
 }

@@ -69,6 +69,9 @@ func (p *Place) Take(ctx context.Context, place fence.Place) (err error) {
 	if !p.request.Queued {
 		p.number, err = p.catalog.JoinQueue(ctx, p.offer(), place)
 		p.request.Queued = p.number != 0
+		if client, has := ctx.Value(clientKey{}).(*Client); has { // which must not hold up removals while it sends its file
+			client.LeaveLine()
+		}
 	}
 	return err
 }

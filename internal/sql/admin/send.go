@@ -35,8 +35,8 @@ type Client struct {
 	// places are those of the files in sent, until the connection writes to a table.
 	places  map[string]sentPlace
 	heardAt atomic.Pointer[time.Time]
-	// inLine is set from EnterLine to LeaveLine.
-	inLine *job.Pending
+	// inLine has each of a statement's tables, from EnterLine to LeaveLine.
+	inLine []*job.Pending
 }
 
 type clientKey struct{}
@@ -91,18 +91,7 @@ func (c *Client) receive(call *statement.Call, theirs, ours string, use upload.U
 // readSend reads the rest of SEND LOCAL INFILE 'file' [AS 'name'] FOR TABLE table, ... [WITHOUT option, ...].
 // Drivers answer one request for a file in a statement, and then take no rows. So each file has a statement before its import's.
 func (a *Admin) readSend(t *tokens) ast.Statement {
-	t.need("LOCAL", "INFILE")
-	theirs := t.literal("the file's name")
-	ours := theirs
-	if t.take("AS") {
-		ours = t.literal("the file's name in the import")
-	}
-	t.need("FOR", "TABLE")
-	tables := []ast.TableName{t.table()}
-	for t.take(",") {
-		tables = append(tables, t.table())
-	}
-	without := readWithout(t)
+	theirs, ours, tables, without := readSendClauses(t)
 	return statement.As(session.Defines, statement.Exec("SEND LOCAL INFILE", func(call *statement.Call) error {
 		names := make([]statement.Name, len(tables))
 		for i, table := range tables {
@@ -135,6 +124,19 @@ func (a *Admin) readSend(t *tokens) ast.Statement {
 		client.sent[url] = file
 		return nil
 	}))
+}
+
+func readSendClauses(t *tokens) (theirs, ours string, tables []ast.TableName, without map[string]bool) {
+	t.need("LOCAL", "INFILE")
+	theirs = t.literal("the file's name")
+	if ours = theirs; t.take("AS") {
+		ours = t.literal("the file's name in the import")
+	}
+	t.need("FOR", "TABLE")
+	for more := true; more; more = t.take(",") {
+		tables = append(tables, t.table())
+	}
+	return theirs, ours, tables, readWithout(t)
 }
 
 // readWithout reads the options that a file's import will not have, so that fewer jobs need wait for the file.

@@ -42,20 +42,12 @@ func placeFor(part imports.Import) (_ fence.Place, overwrites bool) {
 	return place, place.Replaces || place.Corrects && options.OnDuplicate.Overwrites()
 }
 
-// onArrival readies the place of a LOAD DATA, which may have been held up since it was sent.
-func (p *Place) onArrival(call *statement.Call, place fence.Place, overwrites bool) (fence.Place, error) {
-	switch drawn := session.Of(call.Context).DrawnEarly(); {
-	case p.IsTaken():
-	case drawn != 0 && place.Replaces: // later imports have looked for earlier removals already
-		return place, session.CheckNoImportSinceDrawn(call.Context, place.Name)
-	case drawn != 0:
-		place.Sent = order.NumberAt(drawn)
-	case overwrites:
-		return place, session.CheckOnTime(call.Context, place.Name)
-	default:
-		return place, session.CheckNotPassed(call.Context, place)
+// onArrival readies the place of an upload, which may have been held up since it was sent.
+func (p *Place) onArrival(call *statement.Call, place fence.Place, overwrites bool) (_ fence.Place, err error) {
+	if !p.IsTaken() {
+		place.Arrival, err = session.ArrivalOfImport(call.Context, place, overwrites)
 	}
-	return place, nil
+	return place, err
 }
 
 // takeForUpload is Take, after which no job may take a new place: not even if an upgrade ends during the upload.
@@ -132,7 +124,11 @@ type sentPlace struct {
 // enqueue takes the place of a file that is about to be sent.
 func (c *Client) enqueue(call *statement.Call, url string, announced fence.Place) error {
 	p := &Place{catalog: c.admin.Catalog}
-	if err := p.takeForUpload(call, announced); err != nil {
+	announced, err := p.onArrival(call, announced, announced.Replaces || announced.Corrects)
+	if err == nil {
+		err = p.takeForUpload(call, announced)
+	}
+	if err != nil {
 		p.Leave(err)
 		return err
 	}

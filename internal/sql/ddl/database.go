@@ -12,7 +12,6 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/sql/session"
 	"bulkhead/internal/sql/statement"
 )
 
@@ -32,10 +31,8 @@ func (r *Runner) changeDatabase(call *statement.Call, stmt *ast.DBDDL) error {
 	}
 	if stmt.Action == ast.CreateStr {
 		return r.createDatabase(call, stmt)
-	} else if err := session.CheckOnTime(call.Context, statement.Name{Database: stmt.DBName}); err != nil {
-		return err
 	}
-	err := r.migrate(call, fence.DropDatabase(stmt.DBName, time.Now()), session.LockWait(call.Context))
+	err := r.drop(call, fence.DropDatabase(stmt.DBName, time.Now()))
 	if err == nil && strings.EqualFold(call.GetCurrentDatabase(), stmt.DBName) {
 		call.SetCurrentDatabase("")
 	}

@@ -24,6 +24,16 @@ func (r *Runner) migrate(call *statement.Call, m fence.Migration, wait time.Dura
 	return r.Catalog.Migrate(call, m, call.Permit(), wait)
 }
 
+// drop is migrate for a statement that takes tables away with their rows.
+func (r *Runner) drop(call *statement.Call, m fence.Migration) error {
+	arrived, err := session.WithArrival(call.Context)
+	if err != nil {
+		return err
+	}
+	testhook.Wait(call, "before-migration")
+	return r.Catalog.Migrate(arrived, m, call.Permit(), session.LockWait(call.Context))
+}
+
 func (r *Runner) alterTable(call *statement.Call, stmt alterStatement) error {
 	parts := stmt.Statements
 	if len(parts) == 1 && parts[0].Action == ast.RenameStr {
@@ -156,10 +166,8 @@ func (r *Runner) truncate(call *statement.Call, table ast.TableName) error {
 	name, err := call.AuthorizeAny(table, sql.PrivilegeType_Drop)
 	if err != nil {
 		return err
-	} else if err := session.CheckOnTime(call.Context, name); err != nil {
-		return err
 	}
-	return r.migrate(call, fence.Truncate(name), session.LockWait(call.Context))
+	return r.drop(call, fence.Truncate(name))
 }
 
 // dropTables takes a temporary table in the place of the one that it hides.
@@ -181,9 +189,7 @@ func (r *Runner) dropTables(call *statement.Call, stmt *ast.DDL) error {
 		}
 	}
 	if err == nil && len(names) > 0 && !stmt.Temporary {
-		if err = session.CheckOnTime(call.Context, names...); err == nil {
-			err = r.migrate(call, fence.DropTables(names, absent), session.LockWait(call.Context))
-		}
+		err = r.drop(call, fence.DropTables(names, absent))
 	}
 	for i := 0; i < len(temporary) && err == nil; i++ {
 		session.Of(call.Context).DropTemporary(temporary[i])

@@ -36,12 +36,14 @@ func (r *Runner) rename(call *statement.Call, stmt *ast.DDL) error {
 	allowsStale, err := call.GetSessionVariable(call.Context, allowStaleCopy)
 	if err != nil {
 		return err
-	} else if err := session.CheckOnTime(call.Context, tables.NamesOf(moves)...); err != nil {
+	}
+	arrived, err := session.WithArrival(call.Context)
+	if err != nil {
 		return err
 	}
 	wait := session.LockWait(call.Context)
 	testhook.Wait(call, "before-migration")
-	return r.Catalog.AtTurn(call, order.Drop, "RENAME TABLE", tables.NamesOf(moves), call.Permit(), wait, func(turn fence.Turn) error {
+	return r.Catalog.AtTurn(arrived, order.Drop, "RENAME TABLE", tables.NamesOf(moves), call.Permit(), wait, func(turn fence.Turn) error {
 		swaps, err := r.swapsIn(call, moves)
 		if err != nil {
 			return err

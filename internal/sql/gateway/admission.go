@@ -101,7 +101,7 @@ func hasFrom(text string) bool {
 // inTurn is withRoom for a statement that is to run. isRest says that it follows another of the same command.
 // Its client might send all of that again after a refusal.
 func (c *connection) inTurn(text string, isRest bool, run func(*sql.Context) error) error {
-	session.Of(c.session).Arrive(c.peer.silence)
+	session.Of(c.session).Arrive(c.earliest, c.latest)
 	defer session.Of(c.session).Depart()
 	return c.withRoom(text, func(ctx *sql.Context) error {
 		c.hasBegun = c.hasBegun && session.Of(ctx).InTransaction()

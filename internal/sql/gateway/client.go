@@ -56,7 +56,7 @@ func (l clients) Accept() (net.Conn, error) {
 		select {
 		case l.places <- struct{}{}:
 			c := &client{Conn: conn, tls: l.tls, from: bufio.NewReaderSize(conn, readBytes), to: conn, leave: sync.OnceFunc(func() { <-l.places })}
-			c.silence = func() time.Duration { return network.Silence(accepted) }
+			c.arrivals = network.ArrivalsOf(accepted)
 			c.alive, c.left = context.WithCancelCause(context.Background())
 			return c, nil
 		default:
@@ -75,8 +75,8 @@ type client struct {
 	from  *bufio.Reader
 	to    io.Writer
 	leave func()
-	// silence is that of its socket.
-	silence func() time.Duration
+	// arrivals dates its commands.
+	arrivals *network.Arrivals
 	// alive ends when the peer is seen to have left, or is killed.
 	alive context.Context
 	left  context.CancelCauseFunc

@@ -50,6 +50,8 @@ type connection struct {
 	unwatch func()
 	// hasBegun says that a statement of the open transaction has had its turn.
 	hasBegun bool
+	// The command at hand came between earliest and latest.
+	earliest, latest time.Time
 }
 
 func newConnection(h *handler, conn *mysql.Conn, ctx *sql.Context) *connection {
@@ -68,11 +70,13 @@ func (c *connection) serve() {
 	defer c.command.release(0)
 	defer c.files.Release()
 	var unanswered error // the refusal of a command that has no reply
+	c.peer.arrivals.Skip()
 	for c.alive.Err() == nil && !session.Of(c.session).Released {
 		command, err := c.readCommand(c.admitCommand, session.WaitTimeout(c.session))
 		if command == nil || command[0] == mysql.ComQuit {
 			return
 		}
+		c.earliest, c.latest = c.peer.arrivals.Next()
 		c.patience, err = writeTimeout(c.session), cmp.Or(unanswered, err)
 		switch {
 		case err == nil:
@@ -85,6 +89,7 @@ func (c *connection) serve() {
 			}
 		}
 		c.command.release(c.sentAhead)
+		c.peer.arrivals.Answered()
 		if c.flush() != nil {
 			return
 		}

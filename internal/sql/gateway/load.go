@@ -29,6 +29,7 @@ func (c *connection) readFile(ctx *sql.Context, name string, read func(io.Reader
 	file := &clientFile{packets: c.packets, patience: session.WaitTimeout(ctx), end: c.flush()}
 	c.stalling(true)
 	defer c.stalling(false)
+	defer c.peer.arrivals.Skip()
 	err := read(interruptible{ctx, file})
 	if _, broken := io.Copy(io.Discard, file); broken != nil { // a client reads no reply until it has sent all
 		c.gone()

@@ -63,6 +63,9 @@ func takePlace(ctx *sql.Context) error {
 	if !found || r.target.Table == nil || admin.PlaceOf(ctx).IsTaken() {
 		return nil
 	}
+	if err := session.Of(ctx).Backdate(ctx); err != nil {
+		return unlessInterrupted(ctx, err)
+	}
 	place := fence.Place{Kind: r.kind, Name: order.NameOf(r.target.Table)}
 	// As a transaction or a job from a query, an UPDATE spares any row that an import replaces meanwhile.
 	// But an import must not skip a row whose key it is about to free.

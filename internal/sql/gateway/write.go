@@ -235,7 +235,9 @@ func (g *Gateway) unlessStarving(ctx context.Context, job workersJob) func(error
 
 // asJob leaves a write to the workers, and diverts it if job is nil or they cannot run it, or lose.
 func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.Schema, sql.RowIter, error) {
-	if suits, err := g.suitsWorkers(ctx, stmt, job); err != nil {
+	if err := session.DrawLineOfJob(ctx); err != nil {
+		return nil, nil, unlessInterrupted(ctx, err)
+	} else if suits, err := g.suitsWorkers(ctx, stmt, job); err != nil {
 		return nil, nil, err
 	} else if !suits {
 		return g.divert(ctx, stmt, ddl.Definition{})

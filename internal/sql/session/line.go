@@ -1,12 +1,11 @@
 package session
 
 import (
+	"cmp"
 	"context"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
@@ -17,103 +16,21 @@ import (
 
 // A write's line is its place among the imports: the rows of those with higher tickets are later, and it leaves them
 // alone. The line comes from the write's first snapshot, and lasts through all its tries, waits and jobs.
-//
-// That snapshot stands for the write's arrival. So one that must wait for its turn takes it first. If it still comes
-// late, nobody can tell whether the imports of the meantime were sent after the write, and it may not take their rows.
+// If that snapshot comes late, the line is an earlier one: see arrival.go.
 
-// lateAfter is how long after its arrival a statement may get its place.
-const lateAfter = time.Second
-
-var errLatePlace = fault.New(fault.Unavailable,
-	"the statement got its place late, and an import of its table may have been sent after it: it has changed nothing, so try again")
-
-// arrival is that of a client's statement.
-type arrival struct {
-	// read is when the node read it, and is zero between statements. It may have lain in the socket of a node that stood still.
-	read    time.Time
-	silence func() time.Duration
-	// departed is when the client's last statement ended. One that was sent ahead of that counts from then.
-	departed time.Time
-}
-
-// firstSnapshot is the zero value until the running write has one.
+// firstSnapshot is the zero value until the running statement has one.
 type firstSnapshot struct {
 	at   mvcc.Timestamp
 	view *catalog.View
-	// known is what knownIfLate gave then.
+	// known is set if it came late. Imports up to that line are earlier, and those above it are in doubt.
 	known mvcc.Timestamp
+	// asked is set once the meta has been asked about that. backdated, unless 0, has ended the doubt.
+	asked     bool
+	backdated mvcc.Timestamp
 }
 
-// Arrive comes before anything for which a client's statement may wait. It takes the network.Silence of the connection.
-func (s *Session) Arrive(silence func() time.Duration) {
-	s.arrival.read, s.arrival.silence = time.Now(), silence
-}
-
-// Depart must follow Arrive. What was sent together with a statement that lay in the socket has lain there too.
-func (s *Session) Depart() {
-	departed := s.arrival.departed
-	if !s.arrival.layInSocket() {
-		departed = time.Now()
-	}
-	s.arrival, s.first = arrival{departed: departed}, firstSnapshot{}
-}
-
-// layInSocket reports whether the node was late to read a statement, although the connection had no other running.
-func (a arrival) layInSocket() bool {
-	return !a.read.IsZero() && a.read.Sub(a.departed) > lateAfter && a.silence()-time.Since(a.read) > lateAfter
-}
-
-// knownIfLate is 0 unless the statement arrived too long ago. It is then the line that the node knew of at that time.
-func (s *Session) knownIfLate() mvcc.Timestamp {
-	a := s.arrival
-	if a.read.IsZero() || time.Since(a.departed) <= lateAfter {
-		return 0
-	}
-	age := min(max(time.Since(a.read), a.silence()), time.Since(a.departed))
-	if age <= lateAfter {
-		return 0
-	}
-	return s.catalog.LineKnownAt(time.Now().Add(-age))
-}
-
-// DrawLineEarly is for a statement that is about to wait. If it fails, the line will be late.
-func (s *Session) DrawLineEarly(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, lateAfter)
-	defer cancel()
-	if at, view, err := s.catalog.Now(ctx); err == nil && s.knownIfLate() == 0 {
-		s.first = firstSnapshot{at: at, view: view}
-	}
-}
-
-// DrawnEarly returns the timestamp of an import that has had DrawLineEarly, or 0.
-func (s *Session) DrawnEarly() mvcc.Timestamp { return s.first.at }
-
-// CheckOnTime is for a statement that overwrites rows of some tables or takes them away, and is about to take its place.
-func CheckOnTime(ctx *sql.Context, tables ...catalog.Name) error {
-	known := Of(ctx).knownIfLate()
-	for _, table := range tables {
-		// The statement says best what a missing table means.
-		if err := Of(ctx).checkNoImportSince(ctx, table, known); err != nil && !fault.Is(err, fault.NotFound) {
-			return err
-		}
-	}
-	return nil
-}
-
-// CheckNoImportSinceDrawn is CheckOnTime for a statement that has had DrawLineEarly, but must take a new place.
-func CheckNoImportSinceDrawn(ctx *sql.Context, table catalog.Name) error {
-	return Of(ctx).checkNoImportSince(ctx, table, Of(ctx).Line())
-}
-
-// CheckNotPassed is for an import that overwrites nothing. If it has lain in the socket, it must not land behind a
-// statement that was to take its rows.
-func CheckNotPassed(ctx *sql.Context, place fence.Place) error {
-	known := Of(ctx).knownIfLate()
-	if known == 0 || !Of(ctx).arrival.layInSocket() {
-		return nil
-	}
-	return Of(ctx).catalog.CheckNotPassed(ctx, place, known)
-}
+// stamp is the timestamp that stands for the statement's arrival.
+func (f firstSnapshot) stamp() mvcc.Timestamp { return cmp.Or(f.backdated, f.at) }
 
 // checkNoImportSince passes the line 0.
 func (s *Session) checkNoImportSince(ctx context.Context, table catalog.Name, known mvcc.Timestamp) error {
@@ -122,13 +39,15 @@ func (s *Session) checkNoImportSince(ctx context.Context, table catalog.Name, kn
 	}
 	isPassed, err := s.catalog.MayHaveImportSince(ctx, table, known)
 	if isPassed {
-		return errLatePlace
+		return fence.ErrLatePlace
 	}
 	return err
 }
 
 func (s *Session) setFirst(at mvcc.Timestamp, view *catalog.View) {
-	s.first = firstSnapshot{at, view, s.knownIfLate()}
+	if s.first = (firstSnapshot{at: at, view: view}); s.arrival.isLate() {
+		s.first.known = s.catalog.LineKnownAt(s.arrival.earliest)
+	}
 }
 
 // noteSnapshot passes over that of a blind try, which may be from before the statement was sent.
@@ -147,10 +66,10 @@ func (s *Session) Line() mvcc.Timestamp {
 	if s.first.at == 0 {
 		return 0
 	}
-	return order.LineAt(s.first.at)
+	return order.LineAt(s.first.stamp())
 }
 
-// SureLine is the line up to which imports are known to be earlier. It is Line, unless that came late.
+// SureLine is the line up to which imports are known to be earlier. It is Line, unless that is in doubt.
 func (s *Session) SureLine() mvcc.Timestamp {
 	if s.first.known != 0 {
 		return min(s.first.known, s.Line())
@@ -161,16 +80,42 @@ func (s *Session) SureLine() mvcc.Timestamp {
 // DrawLine is Line for the job of a write to a table, which may have had no try as a transaction.
 func DrawLine(ctx *sql.Context, table catalog.Name) (mvcc.Timestamp, error) {
 	s := Of(ctx)
-	if s.first.at == 0 {
-		at, view, err := s.catalog.Now(ctx)
-		if err != nil {
-			return 0, err
-		}
-		s.setFirst(at, view)
+	if err := s.drawLine(ctx, false); err != nil {
+		return 0, err
 	}
 	testhook.Wait(ctx, "after-line")
 	return s.Line(), s.checkNoImportSince(ctx, table, s.first.known)
 }
+
+// DrawLineOfJob comes before a write becomes a job, which cannot learn its line once it runs.
+func DrawLineOfJob(ctx *sql.Context) error { return Of(ctx).drawLine(ctx, false) }
+
+func (s *Session) drawLine(ctx context.Context, unique bool) error {
+	if s.first.at == 0 {
+		at, view, err := s.catalog.Now(ctx)
+		if err != nil {
+			return err
+		}
+		s.setFirst(at, view)
+	}
+	return s.backdate(ctx, unique)
+}
+
+// MeetLater is for a write that is about to change a row above its SureLine. It gives ErrOvertaken if its line has
+// moved below that row's ticket, since another try may leave the row alone.
+func MeetLater(ctx *sql.Context, ticket mvcc.Timestamp) error {
+	s := Of(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	was := s.Line()
+	if err := s.Backdate(ctx); err != nil || ticket > was || ticket <= s.Line() || s.statement.irrevocable {
+		return err
+	}
+	return ErrOvertaken
+}
+
+// IsBackdated reports whether AtLine may have rows that are later.
+func (s *Session) IsBackdated() bool { return s.Line() < order.LineAt(s.first.at) }
 
 // AtLine returns a reader of the running write's first snapshot.
 func (s *Session) AtLine() *txn.Txn { return s.txns.InPast(s.first.at, s.first.view) }

@@ -138,8 +138,12 @@ func (s *Session) Snapshot() (mvcc.Timestamp, bool) {
 // Latest returns them as they are now, for a statement that commits first.
 func Latest(ctx *sql.Context) (*catalog.View, error) {
 	s := Of(ctx)
-	_, s.statement.view, s.statement.failure = s.catalog.Now(ctx)
-	return s.statement.view, s.statement.failure
+	at, view, err := s.catalog.Now(ctx)
+	if err == nil && s.first.at == 0 {
+		s.setFirst(at, view)
+	}
+	s.statement.view, s.statement.failure, s.arrival.mayHaveTicket = view, err, true
+	return view, err
 }
 
 // LockWait is how long a schema change or an import may wait for its table.

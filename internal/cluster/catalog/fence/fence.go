@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/evidence"
@@ -303,6 +304,9 @@ func recordLoad(tx *kv.Tx, job *Job, table *schema.Table, p Publication) {
 	logYield(tx, *job, p.Skipped)
 	if p.Provenance.Sealed && !job.isPiped() {
 		table.LastUnpiped = job.Version
+	}
+	if job.Kind == Import && compat.Active() >= 8 {
+		table.LastTicket = max(table.LastTicket, job.Ticket)
 	}
 	if job.Amends {
 		table.LastAmend = max(table.LastAmend, job.Ticket)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -94,19 +95,24 @@ type recentDrops struct {
 	Forgotten mvcc.Timestamp
 }
 
-// noteDrop is for a statement's first call for its turn. One that never waits needs a number for this alone.
-func noteDrop(tx *kv.Tx, ticket *order.Ticket) {
+// acceptDrop is for a statement's first call for its turn. One that never waits needs a number for this alone.
+func (r Request) acceptDrop(tx *kv.Tx, ticket *order.Ticket) error {
 	const kept = 32
 	if ticket.Role != order.Drop || ticket.Number != order.Last {
-		return
+		return nil
 	}
-	ticket.Number = nextNumber(tx)
+	if ticket.Number = nextNumber(tx); r.Arrival.IsLate(time.Now()) {
+		if err := shutOutImports(tx, ticket.Names, r.Arrival.Line); err != nil {
+			return err
+		}
+	}
 	var recent recentDrops
 	if tx.Get(recentDropsKey, &recent); len(recent.Tickets) >= kept {
 		recent.Forgotten, recent.Tickets = max(recent.Forgotten, recent.Tickets[0].Number), recent.Tickets[1:]
 	}
 	recent.Tickets = append(recent.Tickets, order.Ticket{Number: ticket.Number, Names: ticket.Names, Role: ticket.Role})
 	tx.Put(recentDropsKey, recent)
+	return nil
 }
 
 // checkTableNotTaken is checkNotOvertaken for TRUNCATE, DROP and RENAME. The table is the one that has the batch's name now.
@@ -150,6 +156,17 @@ func EndListing(tx *kv.Tx, hold Hold) error {
 // asBatch describes an import that was sent at some number, and has had no place in the queue since.
 func (p Place) asBatch(sent mvcc.Timestamp) Job {
 	return Job{Kind: Import, Database: p.Name.Database, TableName: p.Name.Table, Corrects: p.Corrects, Replaces: p.Replaces, Sent: sent}
+}
+
+// enterPast is part of the write that gives a place the number of its arrival.
+func (p Place) enterPast(tx *kv.Tx, sent mvcc.Timestamp) error {
+	for _, p.Name = range p.Names() {
+		if err := p.asBatch(sent).checkNothingPassed(tx); err != nil {
+			return err
+		}
+		p.asBatch(sent).alertFollowers(tx)
+	}
+	return nil
 }
 
 // checkNothingPassed is both checks of a batch, before it has a job.

@@ -23,8 +23,8 @@ type Place struct {
 	// Corrects, Replaces and Removes are as in the write's Job.
 	Corrects, Replaces bool
 	Removes            *schema.Condition
-	// Sent, unless 0, is the number that an import took before it waited for its node. It enters the queue's past, as a batch does.
-	Sent mvcc.Timestamp
+	// Arrival is that of an import. If it is late, it enters the queue's past, as a batch does.
+	Arrival order.Arrival
 }
 
 // Names are all its tables.
@@ -59,16 +59,17 @@ func Join(tx *kv.Tx, r Request, p Place) (mvcc.Timestamp, error) {
 		return 0, err
 	}
 	if ticket.Number == order.Last {
-		if ticket.Number = p.Sent; p.Sent == 0 {
-			ticket.Number = nextNumber(tx)
-		} else if err := p.asBatch(p.Sent).checkNothingPassed(tx); err != nil {
-			return 0, err
+		ticket.Number = nextNumber(tx)
+		if sent := p.Arrival.NumberIfLate(time.Now()); sent != 0 {
+			if err := p.enterPast(tx, sent); err != nil {
+				return 0, err
+			}
+			ticket.Number, ticket.Passed = sent, p.Replaces
 		}
-		p.asBatch(p.Sent).alertFollowers(tx)
 		p.enter(tx, ticket)
 		putTicket(tx, ticket)
 		if p.Kind == Import {
-			tx.Put(uploadedKey, true)
+			noteUpload(tx, ticket)
 		}
 	}
 	return ticket.Number, nil
@@ -93,7 +94,7 @@ func (j *Job) borrowPlace(tx *kv.Tx, ticket *order.Ticket) error {
 	case found:
 		tx.Delete(TicketKey(lent.ID))
 		j.Ticket, ticket.Number, ticket.Since = lent.Number, lent.Number, lent.Since
-		ticket.Passed = lent.Removes != nil && lent.Removes.PicksNoRow()
+		ticket.Passed = lent.Passed || lent.Removes != nil && lent.Removes.PicksNoRow()
 	case r.Queued:
 		return ErrLostPlace
 	default:

@@ -99,7 +99,7 @@ func (j *Job) issueTicket(tx *kv.Tx, table *schema.Table) error {
 		j.Ticket = nextNumber(tx)
 	}
 	ticket := j.ticket()
-	ticket.Stage, ticket.Shards = order.Planning, table.Shards
+	ticket.Stage, ticket.Shards, ticket.Passed = order.Planning, table.Shards, j.Sent != 0 && j.Replaces
 	if j.Kind == Import || j.Kind == IndexBuild {
 		ticket.Stage = order.Listing
 	}

@@ -1,31 +1,92 @@
 package fence
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/receipts"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
-// uploadedKey is written with each place of an upload. That may end as a transaction, which leaves no other trace here.
-const uploadedKey = "upload-joined"
+// ErrLatePlace ends a statement that can neither spare the rows of later imports, nor tell that there are none.
+var ErrLatePlace = fault.New(fault.Unavailable,
+	"the statement got its place late, and an import of its table may have been sent after it: it has changed nothing, so try again")
 
-// MayHaveImportSince is false only if no import of a table, or of any in a database, has been accepted or published since a line.
+// uploadedToken names the receipt that has the highest number of an upload into a table, or into any of a database.
+// An upload may end as a transaction, which leaves no other trace here.
+func uploadedToken(name order.Name) string { return begunToken(name, "upload") }
+
+func noteUpload(tx *kv.Tx, ticket *order.Ticket) {
+	for _, name := range ticket.Names {
+		for _, token := range []string{uploadedToken(name), uploadedToken(order.Name{Database: name.Database})} {
+			highest, _ := receipts.Find(tx, token)
+			receipts.Put(tx, token, max(highest, uint64(ticket.Number)))
+		}
+	}
+}
+
+// MayHaveImportSince is false only if no import of a table, or of any in a database, has a number above a line.
 // It is for a statement that gets its place later than it was sent.
 func MayHaveImportSince(tx *kv.Tx, name order.Name, line mvcc.Timestamp) (bool, error) {
 	if name.Table != "" && !tables.Exists(tx, name) {
 		return false, tables.NoSuchTable(name)
 	}
+	return hasImportSince(tx, name, line) || len(ticksOf(tx, name)) > 0, nil
+}
+
+// hasImportSince leaves out the batches that have no record yet.
+func hasImportSince(tx *kv.Tx, name order.Name, line mvcc.Timestamp) bool {
 	isLoadedSince := func(id schema.TableID) bool {
 		table, found := tables.Get(tx, id)
-		return found && table.LastLoad > line
+		return found && cmp.Or(table.LastTicket, table.LastLoad) > line
 	}
-	mayBeLater := func(t *order.Ticket) bool { // a tick may have batches that are later than itself
-		return t.Role.IsLoad() && t.Role != order.Remove && (t.Number > line || t.Seatless) && name.Overlaps(t.Names...)
+	isLater := func(t *order.Ticket) bool {
+		return t.Role.IsLoad() && t.Role != order.Remove && !t.Seatless && t.Number > line && name.Overlaps(t.Names...)
 	}
-	return slices.ContainsFunc(tables.Resolve(tx, name), isLoadedSince) || tx.WrittenAt(uploadedKey) > line.Revision() ||
-		slices.ContainsFunc(peekQueue(tx), mayBeLater), nil
+	uploaded, _ := receipts.Find(tx, uploadedToken(name))
+	return slices.ContainsFunc(tables.Resolve(tx, name), isLoadedSince) || mvcc.Timestamp(uploaded) > line ||
+		line.Revision() < receipts.Horizon(tx) || slices.ContainsFunc(peekQueue(tx), isLater)
+}
+
+// ticksOf returns a table's, which may have batches that are later than themselves.
+func ticksOf(tx *kv.Tx, name order.Name) (jobs []uint64) {
+	for _, t := range peekQueue(tx) {
+		if t.Seatless && name.Overlaps(t.Names...) {
+			jobs = append(jobs, t.Job)
+		}
+	}
+	return jobs
+}
+
+// shutOutImports is part of the write that accepts a late TRUNCATE, DROP or RENAME, which waits for all that have
+// tickets. None may be above its line. A tick may be idle, so it is ended instead: its batches are then refused.
+func shutOutImports(tx *kv.Tx, names []order.Name, line mvcc.Timestamp) error {
+	if slices.ContainsFunc(names, func(name order.Name) bool { return hasImportSince(tx, name, line) }) {
+		return ErrLatePlace
+	}
+	for _, name := range names {
+		for _, id := range ticksOf(tx, name) {
+			if tick, found := activeJob(tx, id); found && !tick.Ended() {
+				fail(tx, tick, fault.New(fault.Unavailable, "an earlier statement takes the tick's table"), time.Now())
+			}
+		}
+	}
+	return nil
+}
+
+// LastAccepted returns when the newest import was, by the clock of its node. It leaves out those settled before a revision.
+func LastAccepted(tx *kv.Tx, revision int64) (last time.Time) {
+	for _, entry := range slices.Concat(tx.Peek(activePrefix), tx.PeekSince(historyPrefix, revision)) {
+		var job Job
+		if tx.Decode(entry, &job); job.Kind == Import && job.Created.After(last) {
+			last = job.Created
+		}
+	}
+	return last
 }

@@ -25,6 +25,8 @@ type Request struct {
 	Since time.Time
 	// Queued says that the statement has had a ticket, so that it must not take another.
 	Queued bool
+	// Arrival is that of a TRUNCATE, a DROP or a RENAME.
+	Arrival order.Arrival `cbor:"-"`
 }
 
 // ErrLostPlace ends a waiter. If it queued again, it would act after statements that arrived later.
@@ -52,7 +54,9 @@ func TakeTurn(tx *kv.Tx, r Request, role order.Role, what string, names []order.
 	if err != nil {
 		return nil, err
 	}
-	noteDrop(tx, ticket)
+	if err := r.acceptDrop(tx, ticket); err != nil {
+		return nil, err
+	}
 	if blocker := takeTurn(tx, ticket, r.Since); blocker != nil {
 		return blocker, nil
 	}
@@ -107,7 +111,9 @@ func Migrate(tx *kv.Tx, r Request, m Migration, permit access.Permit) (*order.Bl
 		return nil, err
 	}
 	if m.turn == "" {
-		noteDrop(tx, ticket)
+		if err := r.acceptDrop(tx, ticket); err != nil {
+			return nil, err
+		}
 		if blocker := blockerOf(tx, ticket, r.Since); blocker != nil {
 			wait(tx, ticket, r.Since)
 			return blocker, nil

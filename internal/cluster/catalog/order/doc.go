@@ -39,11 +39,15 @@
 //
 // # Corner cases of "the later import wins"
 //
-//   - A write that waits for a busy node takes its line first. If that comes over a second after the statement reached
-//     the machine, as while the node is paused or cut off, the write is refused where it would take a row that was
-//     imported meanwhile. A job, a correction, TRUNCATE, DROP or RENAME is then refused if the table has had any
-//     import. After a pause any other import is too, if a statement has come that would have had to follow it.
-//     A statement that was sent behind another counts from the end of that, unless both lay in a paused node's socket.
+//   - A statement's place is that of its arrival at its node's machine, to within OnTime. One that is held up by a
+//     pause, a cut or a busy node gets the timestamp of that moment from the meta. An import then enters the queue's
+//     past, and gets 1213 if a statement that should follow it has begun. TRUNCATE, DROP and RENAME can spare no row,
+//     and are refused if the table has had a later import.
+//   - The moment is in doubt if more bytes followed the statement while its node stood still, or if an earlier meta
+//     worked on after it. A write is then refused where it would take a row that was imported meanwhile, and a job or a
+//     correction if the table has had any such import.
+//   - A statement that was sent behind another counts from when that would have ended, had it not been held up.
+//     It never comes before that one's ticket, and is in doubt if this was over a second late.
 //   - A DELETE's or UPDATE's subquery on the same table does not see a later import's row either, unless that has
 //     replaced a row that the table had when the statement was sent. Other tables are read as they are.
 //   - The later import waits if one of its keys belongs to a stored row that an earlier removal may take. For UNDO and

@@ -79,8 +79,8 @@ func (e *editor) refuseDuplicate(ctx *sql.Context, d *table.Duplicate) error {
 
 func (e *editor) change(ctx *sql.Context, before, after []codec.Value) error {
 	if before != nil {
-		if e.codec.IsLater(before, e.line) {
-			return ErrLaterRow
+		if err := e.checkEarlier(ctx, before); err != nil {
+			return err
 		}
 		if p, hasTickets := e.stored.Provenance(); hasTickets {
 			e.writer.Txn.NoteImported(e.stored.ID, mvcc.Timestamp(before[p.Ticket].Int))
@@ -97,6 +97,20 @@ func (e *editor) change(ctx *sql.Context, before, after []codec.Value) error {
 		return err
 	}
 	return session.ReserveWrites(ctx)
+}
+
+// checkEarlier ends a try that would change a later row. A statement that came late asks for its line only now.
+func (e *editor) checkEarlier(ctx *sql.Context, row []codec.Value) error {
+	if !e.codec.IsLater(row, e.line) {
+		return nil
+	}
+	p, _ := e.stored.Provenance()
+	if err := session.MeetLater(ctx, mvcc.Timestamp(row[p.Ticket].Int)); err != nil {
+		return err
+	} else if e.line = session.Of(ctx).SureLine(); e.codec.IsLater(row, e.line) {
+		return ErrLaterRow
+	}
+	return nil
 }
 
 // noteMove keeps a file from loading again because its rows have left their keys. Only while an upgrade is unfinished

@@ -41,10 +41,16 @@ type hiding struct {
 
 // HideLater takes all of a DELETE's or an UPDATE's references to tables, and those of them whose rows it changes.
 func HideLater(ctx *sql.Context, all, changed []*Table) error {
+	s := session.Of(ctx)
+	hasSkipInDoubt := func(t *Table) bool { return t.stored.LastSkip > s.SureLine() }
+	if slices.ContainsFunc(changed, hasSkipInDoubt) {
+		if err := s.Backdate(ctx); err != nil {
+			return err
+		}
+	}
 	if !session.HidesLater(ctx) {
 		return nil
 	}
-	s := session.Of(ctx)
 	for _, t := range all {
 		_, hasTickets := t.stored.Provenance()
 		switch {
@@ -56,6 +62,9 @@ func HideLater(ctx *sql.Context, all, changed []*Table) error {
 			}
 			t.hiding = hiding{line: s.Line()}
 		case slices.ContainsFunc(changed, func(target *Table) bool { return target.stored.ID == t.stored.ID }):
+			if then, found := s.AtLine().View().TableByID(t.stored.ID); found && s.IsBackdated() && then.LastLoad > s.Line() {
+				return ErrLaterRow // since no snapshot shows which rows the table had at the line
+			}
 			t.hiding = hiding{line: s.Line(), then: s.AtLine()}
 		}
 	}

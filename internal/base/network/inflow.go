@@ -1,0 +1,48 @@
+package network
+
+import (
+	"net"
+	"time"
+)
+
+// Inflow is what a connection's machine has received on it, whenever the process came to read that.
+type Inflow struct {
+	// Segments counts those that had data, and Last is when the last of them came.
+	Segments uint32
+	Last     time.Time
+	// Awake is Last, unless the process stood still then. It is then when it last ran before that.
+	Awake time.Time
+}
+
+// Arrivals dates the requests of one connection.
+type Arrivals struct {
+	inflow   func() Inflow
+	segments uint32
+	idleFrom time.Time
+}
+
+// ArrivalsOf takes a connection as it was accepted.
+func ArrivalsOf(conn net.Conn) *Arrivals {
+	if own, knows := conn.(interface{ Inflow() Inflow }); knows {
+		return &Arrivals{inflow: own.Inflow}
+	}
+	return &Arrivals{inflow: inflowOfSocket(conn)}
+}
+
+// Skip passes over what has come so far, which was no request.
+func (a *Arrivals) Skip() { a.segments = a.inflow().Segments }
+
+// Next returns the times between which the request came that has just been read. The kernel dates only the last
+// segment. Any other may have come at any time for which the process stood still.
+func (a *Arrivals) Next() (earliest, latest time.Time) {
+	const longestJiffy = 10 * time.Millisecond
+	in := a.inflow()
+	isAlone := in.Segments-a.segments == 1 && in.Last.Add(longestJiffy).After(a.idleFrom) // or the request may have been sent ahead
+	if a.segments = in.Segments; isAlone {
+		return in.Last, in.Last
+	}
+	return in.Awake, in.Last
+}
+
+// Answered follows each request.
+func (a *Arrivals) Answered() { a.idleFrom = time.Now() }

@@ -1,0 +1,38 @@
+package network
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyARequestThatCameAloneIsDatedExactly(t *testing.T) {
+	now := time.Now()
+	in := Inflow{Segments: 5, Last: now, Awake: now.Add(-time.Minute)}
+	a := &Arrivals{inflow: func() Inflow { return in }}
+	a.Skip()
+	earliestAfter := func(segments uint32) time.Time {
+		in.Segments += segments
+		earliest, latest := a.Next()
+		require.Equal(t, in.Last, latest)
+		return earliest
+	}
+	require.Equal(t, in.Last, earliestAfter(1))
+	require.Equal(t, in.Awake, earliestAfter(2))
+	require.Equal(t, in.Awake, earliestAfter(0))
+	a.idleFrom = now.Add(time.Second)
+	require.Equal(t, in.Awake, earliestAfter(1), "it was sent ahead, and the segment may be another's")
+}
+
+func TestAProcessKnowsWhenItStoodStill(t *testing.T) {
+	began := time.Now()
+	at := func(ms int) time.Time { return began.Add(time.Duration(ms) * time.Millisecond) }
+	p := new(pulse)
+	p.Store(&stalls{beat: began})
+	require.Equal(t, at(20), p.awake(at(20), at(60)))
+	require.Equal(t, began, p.awake(at(700), at(900)), "before the first beat")
+	p.Store(new(p.Load().after(at(900)).after(at(950)).after(at(1000)).after(at(1050))))
+	require.Equal(t, began, p.awake(at(700), at(1060)))
+	require.Equal(t, at(1040), p.awake(at(1040), at(1060)))
+}

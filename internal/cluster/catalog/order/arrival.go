@@ -1,0 +1,33 @@
+package order
+
+import (
+	"time"
+
+	"bulkhead/internal/data/mvcc"
+)
+
+// OnTime is how long after its arrival a statement may take the place that is next. Of two that arrive within so much
+// of each other, either may count as the earlier.
+const OnTime = 50 * time.Millisecond
+
+// Arrival is the place that a statement had when it reached its node's machine. The write that gives it a ticket goes
+// by that, unless it is still on time. The zero value always is.
+type Arrival struct {
+	// Number is for an import. It is 0 in the rare case that there is none.
+	Number mvcc.Timestamp
+	// Imports up to the Line are earlier.
+	Line mvcc.Timestamp
+	// OnTimeUntil is by the clock of the statement's node.
+	OnTimeUntil time.Time
+}
+
+// IsLate takes a time from after the snapshot of that write.
+func (a Arrival) IsLate(now time.Time) bool { return a.Line != 0 && now.After(a.OnTimeUntil) }
+
+// NumberIfLate is 0 for an import that is to take a new number.
+func (a Arrival) NumberIfLate(now time.Time) mvcc.Timestamp {
+	if a.IsLate(now) {
+		return a.Number
+	}
+	return 0
+}
