@@ -15,10 +15,14 @@
 //   - A leader skips it if it has asked since any shard last got a new leader, and has applied its whole log. A new
 //     leader tells the elected meta (replica/tenure.go) before it logs anything.
 //
+// The reads of a key that fills its leader's node come by way of relays: see store/hot.go.
+//
 // # Slow nodes
 //
 // A leader whose node the metas call slow hands over. If it has not after a second, its prompt followers elect another.
 // The node is sent files only if a majority needs it, and is the last to be asked for one.
+// A crowded node's entries and answers wait for up to a third of a tick, and go together, while the shard has another
+// prompt follower. So do heartbeats on any busy link (transport.go).
 //
 // # Catching up
 //

@@ -117,20 +117,29 @@ func unhurried(e envelope) bool {
 	return false
 }
 
-// routine reports whether a message is a tick's heartbeat or its answer. One that confirms a read is not.
+// routine reports whether a message is a tick's heartbeat or its answer, and confirms no read. On a busy link it can
+// go with the next other one.
 func routine(m *pb.Message) bool {
 	return (m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgHeartbeatResp) && len(m.GetContext()) == 0
 }
 
-// awaitsCompany reports whether a routine message is left to go with the next other one, as it is for a part of a tick
-// on a busy link. It needs mu.
-func (b *outbox) awaitsCompany(tick time.Duration) bool {
-	const partsOfTick = 3
-	if b.latest == nil && time.Since(b.hurriedAt) < tick/partsOfTick {
-		b.latest = time.AfterFunc(tick/partsOfTick, func() { wait.Nudge(b.filled) })
+// spares reports whether a message only keeps a crowded node's replica in step, for a leader that has another for its
+// majority. That node then gets its entries in fewer packets, and syncs them together.
+func (t *transport) spares(e envelope, to placement.NodeID) bool {
+	layout, from := t.host.layout.Load(), t.host.config.Node
+	leader, follower := from, to
+	switch m := e.message; {
+	case m.GetType() == pb.MsgAppResp, m.GetType() == pb.MsgHeartbeatResp && routine(m):
+		leader, follower = to, from
+	case m.GetType() != pb.MsgApp && !routine(m):
+		return false
 	}
-	return b.latest != nil
+	isPrompt := func(id placement.NodeID) bool { return id != leader && id != follower && layout.Nodes[id].Prompt() }
+	return layout.Nodes[follower].Crowded && e.shard < len(layout.Shards) && slices.ContainsFunc(layout.Shards[e.shard].Replicas, isPrompt)
 }
+
+// A message that is left to go with the next one waits for at most a tick over partsOfTick.
+const partsOfTick = 3
 
 func newTransport(h *Host) *transport {
 	return &transport{host: h, mostQueued: int(min(max(h.config.Memory/64, 2<<20), 64<<20)), outboxes: map[placement.NodeID]*outbox{}}
@@ -158,12 +167,16 @@ func (t *transport) send(e envelope) {
 		return
 	}
 	box.queued = queued
-	switch {
+	switch longest := t.host.config.Tick / partsOfTick; {
 	case unhurried(e):
-	case !routine(e.message):
+	case t.spares(e, to), routine(e.message) && time.Since(box.hurriedAt) < longest:
+		if box.latest == nil {
+			box.latest = time.AfterFunc(longest, func() { wait.Nudge(box.filled) })
+		}
+	case routine(e.message):
+		t.host.logs.Cork.Nudge(box.filled)
+	default:
 		box.hurriedAt = time.Now()
-		fallthrough
-	case !box.awaitsCompany(t.host.config.Tick):
 		t.host.logs.Cork.Nudge(box.filled)
 	}
 	if !box.running {

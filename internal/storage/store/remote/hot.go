@@ -103,11 +103,14 @@ func (h *hotKeys) relayFor(m *placement.Map, key []byte, relays int) (relay plac
 	seed, holders := hash.Sum64()+rand.Uint64N(uint64(relays)), m.Shards[codec.ShardOf(key)].Holders()
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	suits := func(id placement.NodeID) bool {
+		return m.Nodes[id].Prompt() && !m.Nodes[id].Crowded && !slices.Contains(holders, id) && time.Since(h.failedAt[id]) > shunned
+	}
 	var highest uint64
 	for id := range m.Nodes {
 		var draw rand.PCG
 		draw.Seed(seed, uint64(id))
-		if rank := draw.Uint64(); rank > highest && m.Nodes[id].Prompt() && !slices.Contains(holders, id) && time.Since(h.failedAt[id]) > shunned {
+		if rank := draw.Uint64(); rank > highest && suits(id) {
 			relay, highest = id, rank
 		}
 	}
