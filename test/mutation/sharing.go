@@ -35,6 +35,7 @@ var coordination = []Mutation{
 	{"no-digest-of-received-rows", "bulk/loader/assembly.go", "staged.Received != added", "staged.Received != added && !MUTATED"},
 	{"one-snapshot-for-a-tick", "bulk/loader/part.go", "shift, reads[read])", "shift, reads[map[bool]int{false: int(read), true: len(reads) - 1}[MUTATED]])"},
 	// These two take out no guard. They stand for a reader that is lost while the last shards are staged, and for a compiler's bug.
+	{"outputs-lost-while-staging", "bulk/stage/build.go", "\t\"bulkhead/internal/bulk/job\"\n", "\t\"bulkhead/internal/bulk/job\"\n\t\"bulkhead/internal/bulk/plan\" // for MUTATED\n"},
 	{"outputs-lost-while-staging", "bulk/stage/build.go", "\t// Whatever else went wrong, a duplicate", "l.Results.ForgetWhere(func(plan.Producer) bool { return MUTATED })\n\t// Whatever else went wrong, a duplicate"},
 	{"replanning-panics", "bulk/plan/mapping.go", "\tfresh, err := NewRecipe(", "if MUTATED { panic(0) }\n\tfresh, err := NewRecipe("},
 	{"no-shards-in-the-second-check", "bulk/stage/build.go", "mayFill = l.WithFiles.Has", "mayFill = func(shard int) bool { return l.WithFiles.Has(shard) && !MUTATED }"},

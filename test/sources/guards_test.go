@@ -2,7 +2,9 @@ package sources_test
 
 import (
 	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -126,6 +128,46 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 			load := importOf(c.write("a.csv", numbered(1, 2)), "")
 			c.run(keyless, load, "INSERT INTO t SELECT id, 'again' FROM t", "DELETE FROM t WHERE note <> 'again'")
 			return load
+		},
+		"no-donors-of-a-query": func(c *client) string {
+			load := importOf(c.write("a.csv", numbered(1, 2)), "")
+			c.run(keyless, load, createFresh, fillFresh, swapFresh)
+			return load
+		},
+		"no-new-keys-in-a-rebuild": func(c *client) string {
+			load := importOf(c.write("a.csv", numbered(1, 2)), "")
+			c.run(notes, load, createFresh, "INSERT INTO fresh SELECT id + 10, note FROM t", swapFresh)
+			return load
+		},
+		"no-subquery-in-a-flow": func(c *client) string {
+			load := importOf(c.write("a.csv", numbered(1, 2)), "")
+			c.run(notes, load, "INSERT INTO t SELECT n + 10, (SELECT note FROM t WHERE id = n) FROM (SELECT 1 AS n) ids", "DELETE FROM t WHERE id = 1")
+			return load
+		},
+		"no-older-file-in-the-way-of-an-undo": func(c *client) string {
+			load := importOf(c.writeAt(-time.Hour, "a.csv", numbered(0, 1)), "")
+			c.restore(generatedKey, "INSERT INTO t (id, note) VALUES (0, 'parcel 0')")
+			removal := c.load(c.write("none.csv", "id\n"), "replace_where = 'id < 10'")["job_id"]
+			c.run(load)
+			return "UNDO IMPORT JOB " + removal
+		},
+		"no-doubt-of-another-order": func(c *client) string {
+			rows := linesOf(0, 100, "%d,parcel")
+			c.run(notes, importOf(c.write("a.csv", "id,note\n"+strings.Join(rows, "")), ""), "UPDATE t SET id = id + 500")
+			return importOf(c.write("a.csv", "id,note\n"+strings.Join(rows[50:], "")+strings.Join(rows[:50], "")), "")
+		},
+		"no-moved-row-behind-a-correction": func(c *client) string {
+			renumbered(c)
+			correction := importOf(c.write("b.csv", "id,note\n11,mended\n"), "on_duplicate = 'replace'")
+			c.run(correction, "UPDATE t SET id = 21")
+			return correction
+		},
+		"no-where-behind-a-label": func(c *client) string {
+			c.write("a.csv", numbered(1, 3))
+			labelled := "IMPORT INTO t FROM '" + c.write("list.txt", "a.csv") + "' WHERE id % 2 = 0 WITH manifest, label = 'night'"
+			c.run(notes, "IMPORT INTO t FROM '"+c.write("b.csv", numbered(3, 5))+"' WHERE id % 2 = 1", labelled)
+			c.write("list.txt", "b.csv")
+			return labelled
 		},
 		"no-doubt-of-an-edition": func(c *client) string {
 			c.run(keyless, importOf(c.write("a.csv", numbered(1, 2)), ""))

@@ -108,6 +108,7 @@ func TestANightThatARebuildRenumberedIsNotLoadedAgain(t *testing.T) {
 		{createFresh, fillFresh, "DELETE FROM t", "INSERT INTO t SELECT id + 100, note FROM fresh"},
 		{"CREATE TABLE spare AS SELECT id + 100 AS id, note FROM t", "DELETE FROM t", "INSERT INTO t SELECT * FROM spare"},
 		{createFresh, "IMPORT INTO fresh FROM TABLE t", "DELETE FROM t", "INSERT INTO t SELECT id + 100, note FROM fresh"},
+		{createFresh, fillFresh, "DELETE FROM t", "INSERT INTO t SELECT * FROM fresh", "UPDATE t SET id = id + 100"},
 		{createFresh, "BEGIN", fillFresh, "DELETE FROM t", "INSERT INTO t SELECT id + 100, note FROM fresh", "COMMIT"},
 		{"INSERT INTO t SELECT id + 100, note FROM t", "DELETE FROM t WHERE id < 100"},
 	} {

@@ -2,6 +2,8 @@ package sources_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -152,4 +154,41 @@ func TestACorrectionCountsTheRowsOfALaterJobThatItMet(t *testing.T) {
 	require.Equal(t, "1", c.ended(id)["duplicate_rows"])
 	c.run("UPDATE t SET id = id + 100")
 	c.refused(correction, "already loaded")
+}
+
+func TestAnUndoDoesNotDoubleAFileOfAnEmptiedDump(t *testing.T) {
+	for _, before := range [][]int{nil, {10}} {
+		c := connect(t, shared.Get(t))
+		old := importOf(c.writeAt(-time.Hour, "old.csv", numbered(0, 1)), "")
+		c.restore(generatedKey, "INSERT INTO t (id, note) VALUES (0, 'parcel 0')")
+		undo := "UNDO IMPORT JOB " + c.load(c.write("none.csv", "id\n"), "replace_where = 'id < 10'")["job_id"]
+		for _, id := range before {
+			c.load(c.writeAt(time.Hour, "new.csv", numbered(id, id+1)), "")
+		}
+		c.run(old)
+		c.refused(undo, "cannot be undone", "reload")
+		c.run("DELETE FROM t WHERE id = 0", undo)
+		c.requireCount(1 + len(before))
+	}
+}
+
+func TestARenumberedNightIsKnownInAnotherOrder(t *testing.T) {
+	c := connect(t, shared.Get(t), notes)
+	night := func(rows ...[]string) string {
+		return importOf(c.write("a.csv", "id,note\n"+strings.Join(slices.Concat(rows...), "")), "")
+	}
+	rows := linesOf(1000, 2000, "%d,parcel")
+	c.run(night(rows), "UPDATE t SET id = id + 5000", "INSERT INTO t SELECT 1, note FROM t LIMIT 1")
+	c.refused(night(rows[70:], rows[:70]), "already loaded")
+	c.run(night(linesOf(2000, 3000, "%d,parcel")))
+}
+
+func TestACorrectionOfARowThatIsRenumberedTwiceLoadsOnce(t *testing.T) {
+	for _, mode := range []string{"update", "replace", "skip"} {
+		c := connect(t, shared.Get(t), notes)
+		correction := importOf(c.write("b.csv", "id,note\n100,mended\n"), "on_duplicate = '"+mode+"'")
+		c.run(importOf(c.write("a.csv", numbered(0, 1)), ""), "UPDATE t SET id = 100", correction, correction, "UPDATE t SET id = 200")
+		c.refused(correction, "already loaded")
+		c.run("DELETE FROM t", correction)
+	}
 }

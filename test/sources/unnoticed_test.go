@@ -3,7 +3,6 @@ package sources_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"bulkhead/test/knownbug"
@@ -12,10 +11,10 @@ import (
 // Each scenario returns an import that stores rows which t still holds, or has deleted on purpose.
 func TestRepeatsThatTheGuardStillMisses(t *testing.T) {
 	for bug, scenario := range map[string]func(c *client) string{
-		"renumbered-night-in-another-order-loads-twice": func(c *client) string {
-			rows := linesOf(0, 1000, "%d,parcel")
-			c.run(notes, importOf(c.write("a.csv", "id,note\n"+strings.Join(rows, "")), ""), "UPDATE t SET id = id + 5000")
-			return importOf(c.write("a.csv", "id,note\n"+strings.Join(slices.Concat(rows[70:], rows[:70]), "")), "")
+		"night-renumbered-before-a-rebuild-loads-twice": func(c *client) string {
+			night := importOf(c.write("a.csv", numbered(0, 2)), "")
+			c.run(notes, night, "UPDATE t SET id = id + 100", createFresh, fillFresh, swapFresh)
+			return night
 		},
 		"grown-file-under-another-set-loads-twice": func(c *client) string {
 			c.run(keyless, importOf(c.write("a.csv", numbered(0, 9)), ""), "ALTER TABLE t ADD hub INT")
@@ -30,17 +29,6 @@ func TestRepeatsThatTheGuardStillMisses(t *testing.T) {
 			const options = "reused_names, ignore_unknown_columns"
 			c.run(keyless, importOf(c.write("a.parquet", parquetOf(t, rows[:4])), options), "ALTER TABLE t ADD hub TEXT")
 			return importOf(c.write("a.parquet", parquetOf(t, rows)), options)
-		},
-		"correction-of-a-row-that-is-renumbered-twice-loads-twice": func(c *client) string {
-			correction := importOf(c.write("b.csv", "id,note\n100,mended\n"), "on_duplicate = 'update'")
-			c.run(notes, importOf(c.write("a.csv", numbered(0, 1)), ""), "UPDATE t SET id = 100", correction, "UPDATE t SET id = 200")
-			return correction
-		},
-		"undo-doubles-a-file-of-an-emptied-dump": func(c *client) string {
-			c.restore(generatedKey, "INSERT INTO t (id, note) VALUES (0, 'parcel 0')")
-			removal := c.load(c.write("none.csv", "id\n"), "replace_where = 'id < 10'")["job_id"]
-			c.load(c.write("a.csv", numbered(0, 1)), "")
-			return "UNDO IMPORT JOB " + removal
 		},
 	} {
 		t.Run(bug, func(t *testing.T) {

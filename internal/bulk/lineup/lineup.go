@@ -27,6 +27,8 @@ type Relation struct {
 	By            By
 	// Keys, unless it is zero, leaves out the kept rows whose first keys lie elsewhere.
 	Keys schema.KeySpan `cbor:",omitzero"`
+	// OnlyMoved leaves out those that still have their first keys.
+	OnlyMoved bool `cbor:",omitempty" since:"8"`
 }
 
 // Clash is a kept row that the job would store again.
@@ -77,7 +79,7 @@ func (r Relation) covers(side Side, row Row) bool {
 	if side == Added {
 		return r.By != Always || !row.Replaces
 	}
-	return !r.Keys.NoRows && r.Keys.Has(row.firstKey())
+	return !r.Keys.NoRows && r.Keys.Has(row.firstKey()) && (!r.OnlyMoved || row.FirstKey != nil)
 }
 
 // Pair is an added row and a kept one that count as the same.
@@ -103,9 +105,9 @@ func mergeAlike(relations []Relation, same Side) (merged []Relation) {
 		if len(r.Added) == 0 || len(r.Stored) == 0 {
 			continue
 		}
-		shared := fmt.Sprint(r.origins(same), r.By, r.Keys)
+		shared := fmt.Sprint(r.origins(same), r.By, r.Keys, r.OnlyMoved)
 		if _, found := positions[shared]; !found {
-			positions[shared], merged = len(merged), append(merged, Relation{By: r.By, Keys: r.Keys})
+			positions[shared], merged = len(merged), append(merged, Relation{By: r.By, Keys: r.Keys, OnlyMoved: r.OnlyMoved})
 			merged[len(merged)-1].Added, merged[len(merged)-1].Stored = slices.Clone(r.Added), slices.Clone(r.Stored)
 		} else if into := &merged[positions[shared]]; same == Kept {
 			into.Added = append(into.Added, r.Added...)

@@ -132,7 +132,7 @@ func (l Ledger) EnterCopy(ctx context.Context, a Attempt, in Copy) (verdict Verd
 			return label.finish(in, Moment{Space: space, Job: a.Job.ID, At: in.At})
 		})
 		if err == nil {
-			err = quiet.noteEvent(ctx, a, brought)
+			err = quiet.noteEvent(ctx, a, brought, false)
 		}
 		if err != nil || a.Reloads && !a.Replaces {
 			return err
@@ -219,6 +219,11 @@ func (l Ledger) JudgeReturn(ctx context.Context, job catalog.Job, undone fence.P
 			return err
 		}
 		j.verdict.Doubts = append(j.verdict.Doubts, sameRows("", origins))
+		if _, suspect := state.reopenedBy(undone.Job, undone.Version); suspect != 0 {
+			since := schema.OriginRange{First: l.Catalog.Origins().Import(suspect), Last: schema.Inserted().First - 1}
+			relation := lineup.Relation{Added: origins.Within(schema.Inserted()), Stored: schema.Origins(since)}
+			j.verdict.Doubts = append(j.verdict.Doubts, Doubt{Relation: relation, Cause: copied})
+		}
 		verdict, err = j.conclude(ctx)
 		return err
 	})

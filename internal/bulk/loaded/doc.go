@@ -26,6 +26,7 @@
 //     notice, or under WHERE, max_bad_rows or a SET that reads SOURCE_FILE().
 //   - A file that has a loaded file's name, and one of its sampled rows is an edition too. The sample is four rows at
 //     each end, and eight more where the table generates its keys. A name keeps the samples of its last 16 files.
+//     In a table with a key, a text with a loaded one's name and size is compared with it by first keys.
 //   - A file that has only a loaded file's name is an edition too, since a correction may have changed every row. It is
 //     a new file if a unique key would catch repeated rows, or under reused_names. A copy of its rows needs that option
 //     too, unless the file's import had it.
@@ -36,7 +37,8 @@
 // names and versions, and reads ahead only a changed file that may be the same.
 //
 // If two loads of a file have no keys to compare, because the table generates them or the options or the key's types
-// differ, any row left of the first refuses the second.
+// differ, any row left of the first refuses the second. A correction that is repeated may add no row while the table
+// has an older one that was given another key.
 //
 // # Queries
 //
@@ -54,6 +56,7 @@
 // expired before that import, or it was restored from a backup before it. It then asks for mark_loaded, unless a key
 // would notice. A marked file needs reload for as long as any older row is left. If the table holds no file, the user
 // loads one with reload and marks that. A load that finds no row in doubt ends the Gap, until an undo brings one back.
+// That needs reload if the table has meanwhile loaded a file from before the Gap.
 //
 // # WHERE and copies
 //

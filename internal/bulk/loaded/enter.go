@@ -136,7 +136,7 @@ func (l Ledger) EnterFiles(ctx context.Context, a Attempt, in Files) (Verdict, e
 	if err == nil {
 		// Rows that it adds beside any of a query would refuse it. So once it is published, the table has none.
 		a.Occupied = a.Occupied && (!j.seeksQueries || len(in.Rows) == 0)
-		err = l.noteEvent(ctx, a, Summary{})
+		err = l.noteEvent(ctx, a, Summary{}, in.predates(a))
 	}
 	if err != nil || a.Reloads {
 		return j.verdict, err
@@ -155,6 +155,23 @@ func (in Files) withRows(a Attempt) (files []source.Object) {
 		}
 	}
 	return files
+}
+
+// predates reports whether a file may be one of those whose rows an undo could bring back into an ended Gap.
+func (in Files) predates(a Attempt) bool {
+	until := a.State.Watched
+	if !a.Occupied {
+		until = max(until, a.State.UnknownUntil)
+	}
+	if until == 0 || a.KeysNotice || a.AllowsTwins {
+		return false
+	}
+	for read := range in.Reads {
+		if read.Rows > 0 && read.Object.Modified != 0 && read.Object.Modified <= until {
+			return true
+		}
+	}
+	return false
 }
 
 // sparingKnown is for mark_loaded. A file may be any older row's, unless the ledger knows whose it is, as after a rename.
@@ -179,16 +196,16 @@ func (l Ledger) sparingKnown(ctx context.Context, loads []Load) (spared []Load, 
 }
 
 // noteEvent is for the few jobs that change a ledger's State. Brought is the Summary of a copy's source.
-func (l Ledger) noteEvent(ctx context.Context, a Attempt, brought Summary) error {
+func (l Ledger) noteEvent(ctx context.Context, a Attempt, brought Summary, predates bool) error {
 	hasGap := a.State.Gap != Gap{}
 	e := event{Job: a.Job.ID, Summary: brought, Declares: a.Declares && (hasGap || a.State.Converted), FoundEmpty: hasGap && !a.Occupied}
 	isKnown := brought.Gap == Gap{} || !e.FoundEmpty && a.State.join(brought.Gap) == a.State.Gap
 	isKnown = isKnown && (a.State.Former || !brought.Former) && (a.State.Converted || !brought.Converted)
-	if a.DryRun || isKnown && !e.Declares && !e.FoundEmpty {
+	if a.DryRun || isKnown && !e.Declares && !e.FoundEmpty && !predates {
 		return nil
 	}
 	return l.update(ctx, func(r *reader) error {
-		if e.FoundEmpty {
+		if e.Predates = predates; e.FoundEmpty {
 			e.At = r.tx.ReadAt()
 		}
 		return r.putEvent(e)

@@ -1,6 +1,7 @@
 package loaded
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -39,6 +40,8 @@ type event struct {
 	Inherits []uint64 `cbor:"7,keyasint,omitempty" since:"8"`
 	// At is when it was recorded, if that was for FoundEmpty.
 	At mvcc.Timestamp `cbor:"8,keyasint,omitempty" since:"8"`
+	// Predates is set by the first import of a file that is older than the end of a Gap.
+	Predates bool `cbor:"9,keyasint,omitempty" since:"8"`
 }
 
 // undo is a job that has taken back another, each with its version.
@@ -103,7 +106,9 @@ type Summary struct {
 // State is what a ledger's events add up to.
 type State struct {
 	Summary
-	undos []undo
+	// Watched, unless 0, is the UnknownUntil of the Gaps that have ended since the last event that Predates.
+	Watched int64 `cbor:",omitempty" since:"8"`
+	undos   []undo
 	// lossSeen and inherited are as in events. The table has yet to take in the files of the pending donors.
 	lossSeen  int64
 	inherited []uint64
@@ -117,16 +122,18 @@ type State struct {
 type endedGap struct {
 	Gap
 	by event
+	// suspect, unless 0, is the first job that has since loaded a file which may be one of the Gap's.
+	suspect uint64
 }
 
-// reopenedBy returns the Gap of the rows that a job with some version has removed.
-func (s State) reopenedBy(job uint64, version mvcc.Timestamp) (gap Gap) {
+// reopenedBy returns the Gap of the rows that a job with some version has removed, and its first suspect.
+func (s State) reopenedBy(job uint64, version mvcc.Timestamp) (gap Gap, suspect uint64) {
 	for _, e := range s.ended {
 		if version < e.by.At || e.by.At == 0 && job < e.by.Job {
-			gap = gap.join(e.Gap)
+			gap, suspect = gap.join(e.Gap), cmp.Or(suspect, e.suspect)
 		}
 	}
-	return gap
+	return gap, suspect
 }
 
 // Withdrawals changes whenever a file may have ceased to be loaded.
@@ -152,7 +159,11 @@ func (s *State) apply(e event) {
 	}
 	s.seeLoss(e.LossSeen)
 	if e.FoundEmpty {
-		s.Gap, s.ended = Gap{}, append(s.ended, endedGap{s.Gap, e})
+		s.Watched = max(s.Watched, s.UnknownUntil)
+		s.Gap, s.ended = Gap{}, append(s.ended, endedGap{Gap: s.Gap, by: e})
+	}
+	for i := 0; i < len(s.ended) && e.Predates; i++ {
+		s.ended[i].suspect, s.Watched = cmp.Or(s.ended[i].suspect, e.Job), 0
 	}
 	s.Declared = s.Declared || e.Declares && s.Gap != Gap{}
 	s.Gap = s.join(e.Summary.Gap)

@@ -126,13 +126,24 @@ func (j *judge) concerns(p probe, m mark) bool {
 	case bareContent:
 		return m.Folders.mayGiveSameRows(p.file.Folders)
 	case sameName:
-		return sharesRow(p, m) || j.doubtsName(p.file) && (j.undone == 0 || m.By.Job > j.undone && !m.Reused)
+		return sharesRow(p, m) || j.mayBeReordered(p, m) || j.doubtsName(p.file) && (j.undone == 0 || m.By.Job > j.undone && !m.Reused)
 	default:
 		return true
 	}
 }
 
+// isEdition is false if the marks under the probe are of the very same file.
+func (p probe) isEdition() bool { return p.likeness == sameName || p.likeness == sameRun }
+
 func sharesRow(p probe, m mark) bool { return m.Sample.Overlaps(p.file.Sample) }
+
+// mayBeReordered is for a table with a key, which samples only the ends of its files. Another order keeps a text's size.
+// skip_loaded reads such a file ahead, and knows better: see Namesakes.
+func (j *judge) mayBeReordered(p probe, m mark) bool {
+	own := p.load.Holding.Reading
+	return j.KeysNotice && !j.SkipsLoaded && j.from == "" && j.undone == 0 && !p.file.Reused &&
+		m.Size > 0 && m.Size == p.file.Size && own != 0 && own == p.load.restate(m).Holding.Reading
+}
 
 // doubtsName reports whether a file's name alone puts it in doubt. No sample proves that it lacks an earlier edition's
 // rows, nor would a comparison of all of them, since a correction may have changed each.
@@ -202,7 +213,7 @@ func (j *judge) doubt(p probe, m mark) {
 		j.known[d.What] = true
 	}
 	// Only on_duplicate can tell skip_loaded what to do with the rows of a file that has changed.
-	isKept := !held.Undone || j.Once && p.likeness != sameName && p.likeness != sameRun
+	isKept := !held.Undone || j.Once && !p.isEdition()
 	if j.SkipsLoaded && !j.Replaces && isKept && (d.Cause != otherEdition && d.Cause != reusedName || !j.ResolvesDuplicates) {
 		if j.skipRefusal == nil || j.skipRefusal.What == d.What && d.Cause < j.skipRefusal.Cause {
 			j.skipRefusal = new(d)
@@ -212,7 +223,7 @@ func (j *judge) doubt(p probe, m mark) {
 	if !held.Queried {
 		j.doubtLoad(p, own, held, d)
 	}
-	if j.undone == 0 && !held.Undone && (j.from == "" || held.Filter == 0) {
+	if j.undone == 0 && !held.Undone && (j.from == "" || held.Filter == 0) && (d.Cause != reusedName || !j.KeysNotice) {
 		j.doubtQueries(p, held, d)
 	}
 }
@@ -230,6 +241,11 @@ func (j *judge) doubtLoad(p probe, own, held Holding, d Doubt) {
 	if isRekeyed || isApart || own.Origins != held.Origins || own.Origins.First != own.Origins.Last && own.Since != held.Since {
 		j.add(own, Holding{Lo: held.Lo, Hi: held.Hi, Mingled: held.Mingled}, d)
 	}
+	// The row that a correction met may not have had its first key, so no key tells where it has gone since.
+	if held.Mingled && !held.Undone && d.Relation.By == lineup.FirstKey && j.from == "" && j.undone == 0 && !p.isEdition() {
+		d.Relation = lineup.Relation{Added: own.rows(), Stored: held.rows(), OnlyMoved: true}
+		j.add(own, Holding{Mingled: true, Partial: true}, d)
+	}
 }
 
 // doubtQueries is for the rows that queries may have made of those.
@@ -239,13 +255,13 @@ func (j *judge) doubtQueries(p probe, held Holding, d Doubt) {
 		d.Cause = queriedSince
 	}
 	hasItsKeys := held.Queried && held.Reading == keysKept && own.Reading != 0
-	if hasItsKeys {
-		d.Relation = lineup.Relation{Added: own.rows(), Stored: queried, By: lineup.FirstKey}
+	if hasItsKeys || own.Reading != 0 && j.from == "" { // a query may have put its rows back, and an UPDATE moved them
+		d.Relation = lineup.Relation{Added: own.rows(), Stored: since.Space.QueriesSince(since.At), By: lineup.FirstKey}
 		j.add(own, Holding{Queried: true}, d)
 	}
 	generates := j.Into.MayGenerateKey() && !hasItsKeys
 	// One row made from another must not stop a standing upsert, whose input keeps changing.
-	if isEdition := p.likeness == sameName || p.likeness == sameRun; !generates && j.ResolvesDuplicates && (isEdition || j.from != "") {
+	if !generates && j.ResolvesDuplicates && (p.isEdition() || j.from != "") {
 		return
 	}
 	d.Relation = lineup.Relation{Added: own.rows(), Stored: since.Space.RepeatsSince(since.At)}
@@ -275,7 +291,7 @@ func (j *judge) causeOf(p probe, m mark) cause {
 		return copied
 	case p.file.isLake:
 		return sameLake
-	case p.likeness == sameName || p.likeness == sameRun:
+	case p.isEdition():
 		return otherEdition
 	case m.Holding.Queried:
 		return rebuilt

@@ -378,7 +378,7 @@ func (l Ledger) NoteUndo(ctx context.Context, job catalog.Job, undone Undone) (s
 	}
 	e := event{Job: job.ID}
 	if undone.RestoresRows {
-		e.Summary.Gap = state.reopenedBy(undone.Job, undone.Version)
+		e.Summary.Gap, _ = state.reopenedBy(undone.Job, undone.Version)
 	}
 	if !undone.FreesFiles && e.Summary.Gap == (Gap{}) {
 		return false, nil

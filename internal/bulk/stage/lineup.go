@@ -99,7 +99,9 @@ func (l *Load) keepDryRows(ctx context.Context) (map[int]placement.NodeID, error
 
 // clears reports whether no shard keeps a related row, or the primary key decides for all. A dry run may not have its rows at hand yet.
 func (l *Load) clears(seen plan.Glimpse, relations []lineup.Relation) bool {
-	lacksKeys := func(r lineup.Relation) bool { return r.By == lineup.Always }
+	met := l.Totals.Corrected
+	addsNone := met.Replaced+int64(met.Skipped.Count) > 0 && int64(l.Totals.Rows.Count) <= met.Replaced
+	lacksKeys := func(r lineup.Relation) bool { return r.By == lineup.Always && !r.OnlyMoved && !addsNone }
 	keysDecide := seen.Unmoved == seen.Shards && !l.Plan.Options.DryRun && !slices.ContainsFunc(relations, lacksKeys)
 	return seen.Shards == l.Plan.Table.Shards && (seen.Keeping == 0 || keysDecide)
 }
