@@ -77,8 +77,7 @@ func TestACommandAttachesToANightWhoseListingIsSlow(t *testing.T) {
 		_, err := sqlclient.Submit(k.Context(), k.db, sqlclient.Import{
 			Table: "t", URLs: []string{"s3://files/night/*.csv"}, Options: map[string]string{"label": "night"},
 		})
-		require.True(k, err == nil || sqlclient.Retryable(err), err)
-		knownbug.Open(k.T, "labelled-night-exits-75-if-its-listing-is-slow", func() error { return err })
+		require.NoError(k, err)
 	})
 }
 

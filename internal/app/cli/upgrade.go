@@ -66,7 +66,9 @@ func countReleases(metas []health.Meta, nodes []health.Node) (counted []string) 
 }
 
 func upgradeLine(u placement.Upgrade) string {
-	if u.Newest == u.Active {
+	if u.Converting {
+		return fmt.Sprintf("The upgrade to version %d has yet to convert some tables. Run bulkhead upgrade finish, unless that is still running.", u.Active)
+	} else if u.Newest == u.Active {
 		return fmt.Sprintf("The cluster is at version %d, and no upgrade is under way.", u.Active)
 	}
 	next := "Every member runs the new release, so bulkhead upgrade finish can end it"

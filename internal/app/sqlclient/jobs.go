@@ -242,36 +242,29 @@ func Cancel(ctx context.Context, db *sql.DB, id uint64) (Job, error) {
 }
 
 // insist runs a repeatable statement that returns one job.
-func insist(ctx context.Context, db *sql.DB, statement string) (Job, error) {
-	return insistThrough(ctx, db, db, statement)
-}
-
-func insistThrough(ctx context.Context, db *sql.DB, through Querier, statement string) (job Job, err error) {
-	err = persist(ctx, db, func(ctx context.Context) error {
-		jobs, err := jobsOf(Query(ctx, through, statement))
-		if err == nil && len(jobs) != 1 {
-			return fault.New(fault.NotFound, "no such job")
-		}
-		if err == nil {
-			job = jobs[0]
-		}
+func insist(ctx context.Context, db *sql.DB, statement string) (job Job, err error) {
+	err = persist(ctx, db, func(ctx context.Context) (err error) {
+		job, err = queryJob(ctx, db, statement)
 		return err
 	})
 	return job, err
 }
 
-// persist repeats attempt while the cluster is out of reach, up to outageLimit.
-func persist(ctx context.Context, db *sql.DB, attempt func(context.Context) error) error {
-	for start := time.Now(); ; {
-		limited, cancel := context.WithTimeout(ctx, attemptLimit)
-		err := attempt(limited)
-		cancel()
-		if !fault.Is(err, fault.Unavailable) || time.Since(start) > outageLimit {
-			return err
-		}
-		if !wait.Sleep(ctx, retryPause) {
-			return ctx.Err()
-		}
-		moveOn(db)
+func queryJob(ctx context.Context, db Querier, statement string) (Job, error) {
+	jobs, err := jobsOf(Query(ctx, db, statement))
+	if err != nil {
+		return Job{}, err
+	} else if len(jobs) != 1 {
+		return Job{}, fault.New(fault.NotFound, "no such job")
 	}
+	return jobs[0], nil
+}
+
+// persist repeats a quick attempt while the cluster is out of reach, up to outageLimit.
+func persist(ctx context.Context, db *sql.DB, attempt func(context.Context) error) error {
+	return outlast(ctx, db, func() error {
+		limited, cancel := context.WithTimeout(ctx, attemptLimit)
+		defer cancel()
+		return attempt(limited)
+	})
 }

@@ -11,19 +11,30 @@ import (
 
 // Repeat is Query for a statement that is safe to send again, however long it takes. It goes on
 // through another node if its own is lost, cut off or silent, for up to outageLimit after that.
-func Repeat(ctx context.Context, db *sql.DB, statement string, args ...any) (Result, error) {
+func Repeat(ctx context.Context, db *sql.DB, statement string, args ...any) (result Result, err error) {
 	if err := reach(ctx, db); err != nil {
 		return Result{}, err
 	}
+	err = outlast(ctx, db, func() (err error) {
+		result, err = queryWatched(ctx, db, statement, args...)
+		return err
+	})
+	return result, err
+}
+
+// outlast repeats an attempt through other nodes, for up to outageLimit after the first has failed.
+func outlast(ctx context.Context, db *sql.DB, attempt func() error) error {
 	var failed time.Time
 	for {
 		began := time.Now()
-		result, err := queryWatched(ctx, db, statement, args...)
+		err := attempt()
 		if failed.IsZero() || time.Since(began) > outageLimit {
 			failed = time.Now()
 		}
-		if !fault.Is(err, fault.Unavailable) || time.Since(failed) > outageLimit || !wait.Sleep(ctx, retryPause) {
-			return result, err
+		if !fault.Is(err, fault.Unavailable) || time.Since(failed) > outageLimit {
+			return err
+		} else if !wait.Sleep(ctx, retryPause) {
+			return ctx.Err()
 		}
 		moveOn(db)
 	}

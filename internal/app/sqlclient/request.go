@@ -18,12 +18,23 @@ func submitOnce(ctx context.Context, db *sql.DB, statement string) (Job, error) 
 		return err
 	})
 	if err != nil && fault.From(err).Code == erParse { // a node of 0.8.0 has only the label
-		return insist(ctx, db, statement)
+		return submitThrough(ctx, db, db, statement)
 	} else if err != nil {
 		return Job{}, err
 	}
 	statement += fmt.Sprintf(", request = '%s', request_revision = %d", rand.Text(), shown.Rows[0]["revision"])
-	return insistThrough(ctx, db, &tries{db: db}, statement)
+	return submitThrough(ctx, db, &tries{db: db}, statement)
+}
+
+// submitThrough waits for as long as the node answers, since a statement that attaches to a label first lists its files.
+func submitThrough(ctx context.Context, db *sql.DB, through Querier, statement string) (job Job, err error) {
+	err = outlast(ctx, db, func() error {
+		return watched(ctx, db, func(ctx context.Context) (err error) {
+			job, err = queryJob(ctx, through, statement)
+			return err
+		})
+	})
+	return job, err
 }
 
 // tries tells the node of each but the first that it is a repeat.

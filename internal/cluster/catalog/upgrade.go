@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/compat"
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -58,7 +59,13 @@ func (c *Catalog) FinishUpgrade(ctx context.Context) error {
 		return err
 	}
 	compat.Reach(c.mirror.state.Load().Map.Version)
+	testhook.Wait(ctx, "before-converting-tables")
 	return c.repeat(ctx, func(tx *kv.Tx) (bool, error) { return tables.Convert(tx), nil })
+}
+
+// Converting is tables.Converting.
+func (c *Catalog) Converting(ctx context.Context) (bool, error) {
+	return result(ctx, c, func(tx *kv.Tx) (bool, error) { return tables.Converting(tx), nil })
 }
 
 // repeat makes a change for as long as it finds more to do.

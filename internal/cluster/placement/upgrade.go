@@ -16,6 +16,8 @@ type Upgrade struct {
 	// Metas and Nodes name those that must run the new release before the upgrade can be finished.
 	Metas []string `json:"metas_to_upgrade,omitempty"`
 	Nodes []string `json:"nodes_to_upgrade,omitempty"`
+	// Converting is set from when a finish has raised the version until it has converted all tables. A Map does not know that.
+	Converting bool `json:"converting_tables,omitempty"`
 }
 
 // Upgrade takes the newest version of each meta, or 0 for one that does not answer. A node that is down counts

@@ -142,12 +142,13 @@ func caughtUp(layout *placement.Map, self Answer) error {
 func (r *Reporter) Survey(ctx context.Context) (*Report, error) {
 	layout, _ := r.config.Catalog.Map()
 	var (
-		asking   sync.WaitGroup
-		metas    []catalog.MetaStatus
-		fences   []Fence
-		blind    error
-		view     *catalog.View
-		shortage past.Shortage
+		asking     sync.WaitGroup
+		metas      []catalog.MetaStatus
+		fences     []Fence
+		blind      error
+		view       *catalog.View
+		shortage   past.Shortage
+		converting bool
 	)
 	asking.Go(func() { metas, _ = r.config.Catalog.Metas(ctx) }) // if none answers, fences fails too
 	asking.Go(func() { fences, blind = r.fences(ctx) })
@@ -156,6 +157,7 @@ func (r *Reporter) Survey(ctx context.Context) (*Report, error) {
 		defer cancel()
 		_, view, _ = r.config.Catalog.Now(brief) // if this fails, fences does too
 		shortage, _ = r.config.Catalog.LastShortage(brief)
+		converting, _ = r.config.Catalog.Converting(brief)
 	})
 	answers := wire.Survey(ctx, r.config.Client, ask, layout.Addrs(func(n placement.Node) bool { return !n.GivenUp }), struct{}{})
 	maps.DeleteFunc(answers, func(id placement.NodeID, answer Answer) bool { return answer.Node != id })
@@ -168,6 +170,10 @@ func (r *Reporter) Survey(ctx context.Context) (*Report, error) {
 	if time.Since(shortage.Noted) < shortageShownFor {
 		report.Healthy, report.Problems = false, append(report.Problems, "the disk of "+title("node", shortage.Node)+
 			" is short of room, so the oldest past has been given up: UNDO, UNDROP and AS OF reach less far")
+	}
+	if report.Upgrade.Converting = converting; converting {
+		report.Healthy, report.Problems = false, append(report.Problems, "jobs are refused until the upgrade has converted all tables: "+
+			"run bulkhead upgrade finish, unless that is still running")
 	}
 	if blind != nil || view == nil {
 		report.Unsafe = "the catalog does not answer, so no statement can run"
