@@ -240,6 +240,17 @@ func (d Declared) Selected() Declared {
 	return d.by(byQuery)
 }
 
+// Regrouped is the type of a result that MySQL keeps in a temporary table, to group or number rows.
+// That has no column for a computed YEAR, which drivers would read as a date.
+func (d Declared) Regrouped() Declared {
+	if d.kind == sqltypes.Year && d.stored == nil {
+		if d.kind = sqltypes.Int32; d.maker == byAggregate {
+			d.kind = sqltypes.Int64
+		}
+	}
+	return d
+}
+
 // Outgrows reports whether d is an integer that may not fit the bytes in which a prepared statement sends other.
 func (d Declared) Outgrows(other Declared) bool {
 	return other.isWhole() && other.kind != sqltypes.Int64 && other.kind != sqltypes.Bit && (!d.isWhole() || mergeIntegers([]Declared{other, d}).kind != other.kind || other.unsigned && !d.unsigned)
