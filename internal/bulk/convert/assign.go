@@ -20,6 +20,7 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
+	"bulkhead/internal/data/sqljson"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/data/timezone"
 )
@@ -222,7 +223,7 @@ func (a Assigner) documentField(ctx *sql.Context, document sql.JSONWrapper) (for
 		return field, err
 	}
 	scalar, err := document.ToInterface(ctx)
-	switch scalar.(type) {
+	switch scalar = sqljson.Untimed(scalar); scalar.(type) {
 	case nil, []any, map[string]any:
 	case string:
 		fraction := (kind == schema.Int || kind == schema.Year) && bytes.ContainsAny(field.Text, ".eE")

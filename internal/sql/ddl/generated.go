@@ -20,7 +20,7 @@ import (
 // readGenerated reads the expression of a generated column or of an index.
 func readGenerated(e ast.Expr, where string) (*schema.Generated, error) {
 	names, err := inspect(e, where, changing)
-	g := &schema.Generated{Expression: sqlexpr.Spell(withoutParentheses(e), nil)}
+	g := &schema.Generated{Expression: sqlexpr.Spell(withoutParentheses(e), nil), KeepsTimes: true}
 	for _, name := range names {
 		if !slices.ContainsFunc(g.Names, func(known string) bool { return strings.EqualFold(known, name) }) {
 			g.Names = append(g.Names, name)
@@ -69,10 +69,12 @@ func apply(ctx *sql.Context, change schema.Change, t *schema.Table) (*schema.Tab
 		return nil, err
 	}
 	for _, clause := range change.Clauses {
-		if !repeatsExpression(clause, t) {
-			if err := keepCollation(ctx, final, clause.Column, false); err != nil {
-				return nil, err
-			}
+		if repeatsExpression(clause, t) {
+			position, _ := t.Column(clause.Name)
+			kept := *clause.Column.Generated
+			kept.KeepsTimes, clause.Column.Generated = t.Columns[position].Generated.KeepsTimes, &kept
+		} else if err := keepCollation(ctx, final, clause.Column, false); err != nil {
+			return nil, err
 		}
 		for _, hidden := range clause.Expressions {
 			// A plain index may do without a collation that keys lack. It then serves no comparison under that.

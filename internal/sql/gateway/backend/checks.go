@@ -68,6 +68,7 @@ func (e *editor) readingsOf(ctx *sql.Context, text string, made bool) (all []sql
 		return all, failure
 	}
 	add(sqlexpr.WithOrderOfJSON(ctx), e.stored)
+	add(sqlexpr.WithUntimedJSON(ctx), e.stored)
 	// One that needs its BINARY excuses nothing.
 	if condition, err := sqltype.BindWithoutBinary(sqlexpr.WithOldEquality(ctx), e.stored.WithOldWeights(), text); err == nil {
 		all = append(all, sqltype.Reading{Session: sqlexpr.WithFlatContains(ctx), Condition: condition})
