@@ -125,10 +125,15 @@ func (it *Iter) Only(fields pages.Fields) { it.only = fields }
 
 // Within confines it to the user keys from lo up to hi, which must not span indexes.
 func (it *Iter) Within(lo, hi []byte) {
-	it.releaseBulkPlaces()
-	if it.sources = it.sources[:0]; it.plain != nil {
+	if it.plain != nil {
 		it.plain.SetBounds(mvcc.Bare(lo), mvcc.Bare(hi))
 	}
+	it.confineRuns(lo, hi)
+}
+
+func (it *Iter) confineRuns(lo, hi []byte) {
+	it.releaseBulkPlaces()
+	it.sources = it.sources[:0]
 	prefix := lo[:codec.PrefixLen]
 	it.lo, it.hi, it.lookup = bytes.Clone(lo[codec.PrefixLen:]), nil, nil
 	if rest, ok := bytes.CutPrefix(hi, prefix); ok {

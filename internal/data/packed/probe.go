@@ -107,7 +107,7 @@ type Prober struct {
 }
 
 // Guess has Hits go by the filters alone, and so name some keys that the index lacks. That is for a caller who expects
-// to find most of its keys, and will read their pages anyway.
+// to find most of its keys, and will read their pages anyway. It must find the plain ones through Plain itself.
 func (p *Prober) Guess() { p.guesses = true }
 
 // laneProber has an iterator for pages and one for filters, so that each can read ahead.
@@ -214,6 +214,8 @@ type Hit struct {
 	Bare []byte
 	// Run, unless nil, has the only packed entry of the key that matters.
 	Run *Run
+	// OnlyPacked says that it has no plain entry. That is known only if the prober guesses.
+	OnlyPacked bool
 }
 
 type packedEntry struct {
@@ -247,6 +249,7 @@ func (p *Prober) Hits(
 		if isPlain {
 			plain = plain[1:]
 		}
+		hit.OnlyPacked = p.guesses && !isPlain
 		isPacked := len(p.newest) > 0 && p.newest[i].run != nil
 		if isPacked && !p.newest[i].rivalled && (p.guesses || decides(p.newest[i].version)) {
 			hit.Run = p.newest[i].run

@@ -84,8 +84,16 @@ func (it *Iter) Newest(snapshot mvcc.Snapshot) bool {
 	return it.start(false, it.plain != nil && it.plain.First(), func(p *place) bool { return slices.Contains(found, p) })
 }
 
-// FirstIn is First for a span of one key, but leaves out all runs but one.
-func (it *Iter) FirstIn(run *Run) bool {
+// FirstOf confines it to a hit's key, and is First without the runs that cannot matter. It leaves the plain entries out
+// too, if the hit is known to have none. Within must come before any other seek.
+func (it *Iter) FirstOf(hit Hit) bool {
+	key, run := hit.Bare[:len(hit.Bare)-1], hit.Run
+	after := append(slices.Clip(key), 0)
+	if run != nil && hit.OnlyPacked {
+		it.confineRuns(key, after)
+	} else if it.Within(key, after); run == nil {
+		return it.First()
+	}
 	it.openLanes(everyLane)
 	if it.holder.run != run {
 		it.holder.run, it.holder.lane = run, slices.IndexFunc(it.places, func(p *place) bool {
@@ -93,7 +101,7 @@ func (it *Iter) FirstIn(run *Run) bool {
 			return i < len(p.lane) && p.lane[i] == run
 		})
 	}
-	return it.start(false, it.plain.First(), func(p *place) bool {
+	return it.start(false, !hit.OnlyPacked && it.plain.First(), func(p *place) bool {
 		return p.number == it.holder.lane && p.seekGE(it.lo, it.hi)
 	})
 }

@@ -21,6 +21,8 @@ type Page struct {
 	picks, pickedAt int
 	unpacked        bool
 	picked          []byte
+	// picking is set while payloads has the literals of the last pick.
+	picking bool
 	// stored is how many entries it was built with, and kept is nil unless Keep has hidden some.
 	stored int
 	kept   []uint32
@@ -29,6 +31,7 @@ type Page struct {
 // Open decodes a page's keys. It keeps referring to encoded. After an error the page is empty.
 func (p *Page) Open(encoded []byte) error {
 	p.entries, p.only, p.picks, p.picked, p.unpacked, p.kept = 0, nil, 0, p.picked[:0], false, nil
+	p.picking = false
 	h, err := parseHeader(encoded)
 	if err != nil {
 		return err
@@ -110,20 +113,22 @@ func (p *Page) Keys() []columns.Column {
 
 // Only lets Payload, until the next Open, give NULLs for the other fields, and end after the last of these.
 // The layout is then more than a hint: the page must have been built with the right one, or with none.
-func (p *Page) Only(fields Fields) { p.only = fields }
+func (p *Page) Only(fields Fields) { p.only, p.picking = fields, false }
 
 var errPayloads = fault.New(fault.Corrupt, "the payloads of a page cannot be decoded")
 
 // Payload returns the payload of entry i. A scan, which begins at 0 or asks for a neighbour, has the columns of all decoded.
 func (p *Page) Payload(i int) ([]byte, error) {
 	if p.mayPick(i) {
+		if !p.picking {
+			p.payloads.begin(p.stored)
+		}
 		p.picks, p.pickedAt = p.picks+1, i
 		if p.kept != nil {
 			i = int(p.kept[i])
 		}
-		var ok bool
 		start := len(p.picked)
-		if p.picked, ok = p.payloads.pick(p.picked, p.packedPayloads, p.stored, i, p.only); !ok {
+		if p.picked, p.picking = p.payloads.pick(p.picked, p.packedPayloads, p.stored, i, p.only); !p.picking {
 			return nil, errPayloads
 		}
 		return p.picked[start:len(p.picked):len(p.picked)], nil
@@ -148,7 +153,8 @@ func (p *Page) mayPick(i int) bool {
 func (p *Page) DecodePayloads() error {
 	if p.unpacked {
 		return nil
-	} else if p.unpacked = p.payloads.decode(p.packedPayloads, p.stored, p.only); !p.unpacked {
+	}
+	if p.picking, p.unpacked = false, p.payloads.decode(p.packedPayloads, p.stored, p.only); !p.unpacked {
 		return errPayloads
 	}
 	if p.kept != nil {

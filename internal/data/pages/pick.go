@@ -16,9 +16,9 @@ const skipped = -1
 // leastToPick is the number of entries below which decoding all of them is as quick.
 const leastToPick = 32
 
-// pick appends what decode and entry would give for one entry.
+// pick appends what decode and entry would give for one entry. The picks since begin must be alike but for i, and
+// share the literals that the first has inflated.
 func (d *decoder) pick(dst []byte, s section, entries, i int, only Fields) (_ []byte, ok bool) {
-	d.begin(entries)
 	next := 0
 	ok = d.eachField(s, only, func(field int) {
 		dst, next = append(dst, make([]byte, field-next)...), field+1

@@ -243,7 +243,7 @@ func (v *storeView) judgeHits(
 	}
 	for _, hit := range hits {
 		key := hit.Bare[:len(hit.Bare)-1]
-		collides := v.seekIn(hit.Run, key)
+		collides := v.iter.FirstOf(hit)
 		if collides {
 			collides, err = by.collides(v.iter)
 		}
@@ -255,15 +255,6 @@ func (v *storeView) judgeHits(
 		}
 	}
 	return nil
-}
-
-// seekIn is seekKey for one run, or for all if that is nil.
-func (v *storeView) seekIn(run *packed.Run, key []byte) bool {
-	if run == nil {
-		return seekKey(v.iter, key)
-	}
-	v.iter.Within(key, keySpan(key).Hi)
-	return v.iter.FirstIn(run)
 }
 
 // stepsBeforeSeek is how many keys one side of a merge passes before a seek is cheaper.

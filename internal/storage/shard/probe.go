@@ -60,7 +60,7 @@ func (v *storeView) probe(
 		return err
 	}
 	prober.Expect(f, v.m.newRunFiles(v.state))
-	plain := plainProber{view: v, index: index, all: prober.Plain}
+	plain := plainProber{view: v, index: index, all: prober.Plain, seeks: by.decides == nil}
 	keys := keyChunks.Get().(*packed.Keys)
 	defer func() {
 		keyChunks.Put(keys)
@@ -93,6 +93,8 @@ type plainProber struct {
 	view  *storeView
 	index Span
 	all   *pebble.Iterator
+	// seeks is set if it may not ask the files, which can have lost a deletion that the view still has.
+	seeks bool
 
 	unflushed *pebble.Iterator
 	files     []*storedFile
@@ -105,7 +107,7 @@ func (p *plainProber) shared(keys *packed.Keys) ([][]byte, error) {
 		// The bytes stored for each key, between which filters pay. A seek reads a block, and a filter is an eighth of its file.
 		sparse, dense = 4, 8 * 32 << 10
 	)
-	if n := uint64(len(keys.Bare)); n >= fewKeys && !p.unstable {
+	if n := uint64(len(keys.Bare)); n >= fewKeys && !p.unstable && !p.seeks {
 		last := keys.Bare[n-1]
 		stored, err := p.view.m.diskUsage(Span{keys.Bare[0][:len(keys.Bare[0])-1], last})
 		if err != nil {
