@@ -52,6 +52,9 @@ func (c *importing) planFor(ctx context.Context, table *schema.Table) (*plan.Pla
 	return c.planAt(ctx, table, origin)
 }
 
+// A task's output has a part for each shard, which costs its builder as much as several rows do.
+const leastTaskPerShard = 1 << 10
+
 // planAt takes the recipe's Origin.
 func (c *importing) planAt(ctx context.Context, table *schema.Table, origin mvcc.Timestamp) (*plan.Plan, error) {
 	recipe, err := plan.NewRecipe(c.Spec, table, time.Now())
@@ -62,7 +65,7 @@ func (c *importing) planAt(ctx context.Context, table *schema.Table, origin mvcc
 	if c.Spec.From != nil {
 		return plan.Copy(recipe), nil
 	}
-	cutter := &plan.Cutter{Dialect: c.Spec.Options.Dialect, Workers: c.Participants.Workers}
+	cutter := &plan.Cutter{Dialect: c.Spec.Options.Dialect, Workers: c.Participants.Workers, Least: leastTaskPerShard * int64(table.Shards)}
 	asked := false
 	readAhead := func(files int) {
 		if !asked && files >= readAheadFrom {
