@@ -62,7 +62,7 @@ func (l *Load) Build(ctx context.Context) error {
 	var todo []shardWork
 	for shard, staged := range l.staged {
 		if l.staged[shard] = staged || !mayFill(shard) && !l.keepsDraft(shard); !l.staged[shard] {
-			todo = append(todo, shardWork{shard: shard, owner: l.Participants.Owners[shard], prepared: l.rechecking})
+			todo = append(todo, shardWork{shard: shard, owner: l.ownerOf(shard), prepared: l.rechecking})
 		}
 	}
 	l.unstaged = len(todo)
@@ -81,7 +81,8 @@ func (l *Load) Build(ctx context.Context) error {
 	layout, _ := l.Catalog.Map()
 	go l.showBuild(round, layout, l.Totals.Bytes)
 	err = schedule.Work[shardWork, []worker.Built]{
-		Fleet: l.Fleet, Map: l.Catalog.Map, Slots: l.buildsAtOnce, Brief: l.Order.MostlyRetires() && orders.request().IsInline(),
+		Fleet: l.Fleet, Map: l.Catalog.Map, Slots: l.buildsAtOnce,
+		Brief: l.Order.MostlyRetires() && orders.request().IsInline() || l.isSmallCorrection(),
 		Items: todo, Place: l.placeShards, Run: orders.run, Lists: orders.lists(), Began: orders.began, Failed: orders.failed(layout),
 		Done: l.acceptAll, Held: l.Relay.MayStage,
 	}.Do(ctx)
@@ -118,13 +119,13 @@ func (l *Load) announce(ctx context.Context) error {
 	}
 }
 
-// placeShards lets any node build, unless the build compares its keys with the shard as it goes.
+// placeShards lets any node build, unless the build compares its keys with the shard as it goes, or costs less than one more copy.
 func (l *Load) placeShards(todo []shardWork) (units []schedule.Unit) {
 	for _, work := range todo {
 		unit := l.Fleet.Hosted(work.shard)
 		if work.prepared {
 			unit.Light = true
-		} else if unit.Portable = !l.Plan.Options.DryRun && !l.Plan.SetsAside(); unit.Portable || slices.Contains(unit.Hosts, work.owner) {
+		} else if unit.Portable = !l.Plan.Options.DryRun && !l.Plan.SetsAside() && !l.isSmallCorrection(); unit.Portable || slices.Contains(unit.Hosts, work.owner) {
 			unit.Owner = work.owner
 		}
 		units = append(units, unit)

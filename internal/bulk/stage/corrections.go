@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"bulkhead/internal/base/compat"
@@ -13,6 +14,7 @@ import (
 	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/schema"
 )
 
@@ -90,7 +92,9 @@ func (l *Load) input() *plan.Results { return cmp.Or(l.drafting, l.Results) }
 // endDraft returns what the job must remember of it.
 func (l *Load) endDraft() *plan.Drafted {
 	l.drafting, l.hasSmallDraft = l.Results, l.isSmall()
-	l.drafted = plan.DraftInput{Results: l.Results, BadRows: l.Totals.BadRows}
+	if l.drafted = (plan.DraftInput{Results: l.Results, BadRows: l.Totals.BadRows}); l.hasSmallDraft {
+		l.quickest = maps.Clone(l.checkedBy)
+	}
 	return &plan.Drafted{
 		Version: l.Job.Version, Rows: l.Totals.Rows, Dropped: l.Built.Report.Dropped, Edits: l.Built.Report.Inherited.Edits,
 		MaxID: l.Totals.MaxID, NeedIDs: l.Totals.NeedIDs, BadRows: len(l.Totals.BadRows),
@@ -99,19 +103,34 @@ func (l *Load) endDraft() *plan.Drafted {
 
 func (l *Load) isSmall() bool { return l.Plan.IsSmall(l.Totals.Bytes) }
 
-// buildsAtOnce gives a node all of its shards together in both passes of a small correction.
+// isSmallCorrection reports whether the load is either pass of one. A node then gets all of its shards together, and
+// the last of them are soon tried on their other replicas too: see schedule.Work.Brief.
+func (l *Load) isSmallCorrection() bool {
+	return l.Plan.Pass == plan.DraftPass && l.isSmall() || l.Plan.Pass == plan.FinalPass && l.hasSmallDraft
+}
+
 func (l *Load) buildsAtOnce(cores int) int {
-	if l.isSmall() && (l.Plan.Pass == plan.DraftPass || l.Plan.Pass == plan.FinalPass && l.hasSmallDraft) {
+	if l.isSmallCorrection() {
 		return l.ShardsAtOnce(cores)
 	}
 	return l.BuildsAtOnce(cores)
 }
 
-// noteLocal tells the builders which outputs they can do without. Every attempt at a task makes the same entries.
-func (l *Load) noteLocal() {
+// noteOutputs tells the builders which outputs they can do without, since every attempt at a task makes the same entries.
+// A small correction's shards are built where their tasks ran.
+func (l *Load) noteOutputs() {
 	l.Order.Local = nil
 	for _, shard := range l.Totals.Corrected.Local {
 		l.Order.Local.Add(shard)
+	}
+	if !l.hasSmallDraft {
+		return
+	}
+	for _, source := range l.Results.Sources() {
+		for _, output := range source.Outputs {
+			shard, _ := l.Plan.Correction.Host(plan.Task{ID: output.Task()})
+			l.quickest[shard] = source.Producer.Node
+		}
 	}
 }
 
@@ -121,10 +140,16 @@ func (l *Load) keepsDraft(shard int) bool { return slices.Contains(l.Totals.Corr
 func (c *Pipeline) correctorOf(shard int) schedule.Unit {
 	unit := c.Fleet.Hosted(shard)
 	unit.Needs = c.keepers[shard]
-	if near := cmp.Or(unit.Needs, c.Participants.Owners[shard]); slices.Contains(unit.Hosts, near) { // its rows then need not travel
+	if near := cmp.Or(unit.Needs, c.ownerOf(shard)); slices.Contains(unit.Hosts, near) { // its rows then need not travel
 		unit.Owner = near
 	}
 	return unit
+}
+
+// ownerOf returns the node that should work on a shard. Where another replica has overtaken the owner in one round of a
+// small correction, the owner would be as slow in the next.
+func (c *Pipeline) ownerOf(shard int) placement.NodeID {
+	return cmp.Or(c.quickest[shard], c.Participants.Owners[shard])
 }
 
 // VerifyDeletions holds those that are staged to the rows that were found to go, in every index.

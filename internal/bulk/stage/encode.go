@@ -37,7 +37,7 @@ func (l *Load) Encode(ctx context.Context) error {
 		}
 	}
 	if l.Plan.Pass == plan.FinalPass { // the input has been counted
-		l.noteLocal()
+		l.noteOutputs()
 		l.Progress.Update(func(p *catalog.Progress) { p.SkippedRows = max(p.SkippedRows, int64(len(l.Totals.BadRows))) })
 		return nil
 	}
@@ -89,12 +89,12 @@ func (c *Pipeline) RunTasks(ctx context.Context, order worker.Order, feed <-chan
 	if order.Recipe.Pass == plan.FinalPass {
 		keepers = c.keepers
 	}
-	slots := c.TasksAtOnce
-	if order.MostlyRetires() || order.Recipe.Pass == plan.FinalPass && c.hasSmallDraft {
+	slots, brief := c.TasksAtOnce, order.MostlyRetires() || order.Recipe.Pass == plan.FinalPass && c.hasSmallDraft
+	if brief {
 		slots = c.ShardsAtOnce
 	}
 	return schedule.Work[plan.Assignment, plan.Result]{
-		Fleet: c.Fleet, Map: c.Catalog.Map, Slots: slots, Brief: order.MostlyRetires(), More: feed,
+		Fleet: c.Fleet, Map: c.Catalog.Map, Slots: slots, Brief: brief, More: feed,
 		Place: func(todo []plan.Assignment) (units []schedule.Unit) {
 			if source.IsRemote(c.Spec.URL) {
 				plan.Scatter(todo)

@@ -36,6 +36,8 @@ type Pipeline struct {
 	drafted plan.DraftInput
 	// hasSmallDraft is set if that had little for each shard.
 	hasSmallDraft bool
+	// quickest then has, by shard, the replica that was the first to finish its latest step.
+	quickest map[int]placement.NodeID
 	// keepers has, by shard, the node with the draft of a dry run.
 	keepers map[int]placement.NodeID
 	// checkedBy has, by shard, the replica that checked the latest load's keys.
