@@ -55,6 +55,8 @@ type night struct {
 	lapses float64
 	// laggards is the share that have a third to a half of the usual speed throughout.
 	laggards float64
+	// stalls is the share of attempts at tasks that get a fifth of their speed, as on a bad connection.
+	stalls float64
 	// spread is how many times faster the fastest machine is than the slowest. It is 2 unless set.
 	spread float64
 	// sway is the standard deviation of the logarithm of a machine's speed over a second.
@@ -124,6 +126,7 @@ func (n *night) beginPhase(slots int) (*Fleet, *placement.Map) {
 type reading struct {
 	*trial
 	files float64 // that it has read
+	speed float64
 }
 
 // listing gives the scheduler its tasks as a coordinator does that reads ahead.
@@ -186,10 +189,15 @@ func (n *night) encode(t testing.TB) (p phase) {
 		input.end()
 	}
 	var running []*reading
+	random := rand.New(rand.NewPCG(n.seed, 0))
 	read, possible, c := 0, 0.0, n.newCourier(3)
 	c.succeeded = func(unit int) { read += len(input.tasks[unit].Pieces) }
 	c.begin = func(t *trial) {
-		running = append(running, &reading{trial: t})
+		r := &reading{trial: t, speed: 1}
+		if random.Float64() < n.stalls {
+			r.speed = 0.2
+		}
+		running = append(running, r)
 		cores[t.Node].users++
 		stores[t.Node/2].users++
 	}
@@ -198,7 +206,7 @@ func (n *night) encode(t testing.TB) (p phase) {
 		c.step(input.advance(len(c.inbox) > 0))
 		var ended []*reading
 		running = slices.DeleteFunc(running, func(r *reading) bool {
-			r.files += filesPerNode * min(n.share(&cores[r.Node])/encodeSeconds, n.share(&stores[r.Node/2])/storeSeconds)
+			r.files += r.speed * filesPerNode * min(n.share(&cores[r.Node])/encodeSeconds, n.share(&stores[r.Node/2])/storeSeconds)
 			stops := int(r.files) == len(input.tasks[r.Unit].Pieces) || r.stopped
 			if stops {
 				ended = append(ended, r)
@@ -361,12 +369,17 @@ func TestMachinesThatDifferByTwoTimesEndNearlyTogether(t *testing.T) {
 }
 
 // measuredFleet builds as real machines did: see journal/fewer-guests.md.
-var measuredFleet = night{nodes: 399, shardsPerNode: 8, coordinated: true, spread: 1.5, sway: 0.15}
+var measuredFleet = night{nodes: 399, shardsPerNode: 8, coordinated: true, spread: 1.5, sway: 0.15, stalls: 0.02}
 
 func TestFewShardsAreBuiltWithoutAReplica(t *testing.T) {
 	building := meanOf(10, measuredFleet, (*night).build)
 	require.Less(t, building.took-building.least, 3.0, "in virtual seconds")
 	require.Less(t, building.strangers, measuredFleet.nodes*measuredFleet.shardsPerNode/25)
+}
+
+func TestTheLastTasksOutrunASecondAttemptThatStalls(t *testing.T) {
+	encoding := meanOf(8, measuredFleet, func(n *night) phase { return n.encode(t) })
+	require.Less(t, encoding.took-encoding.least, 2.8, "in virtual seconds")
 }
 
 func TestIdleMachinesOvertakeTheLastTasks(t *testing.T) {

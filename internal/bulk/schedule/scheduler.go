@@ -57,6 +57,8 @@ const (
 	leastTrail = 250 * time.Millisecond
 	// Brief work is in its tail once at most one unit in tailOf is left.
 	tailOf = 20
+	// The last tasks are one for so many nodes.
+	lastTasksOf = 8
 )
 
 type unit struct {
@@ -450,7 +452,8 @@ func (s *Scheduler) attempt(a Attempt) *attempt {
 	return &attempts[slices.IndexFunc(attempts, func(t attempt) bool { return t.node == a.Node })]
 }
 
-// overdue lists the units whose only attempt has run far longer than is usual or is on a slow node, the oldest first.
+// overdue lists the units whose only attempt has run far longer than is usual or is on a slow node, and the tasks that
+// hold up a fleet. The oldest come first.
 func (s *Scheduler) overdue(now time.Time) (ids []int) {
 	mean := assumedMean
 	if won := len(s.units) - s.left; won > 0 {
@@ -462,10 +465,14 @@ func (s *Scheduler) overdue(now time.Time) (ids []int) {
 	}
 	for id := range s.running {
 		u := &s.units[id]
-		if u.done || len(u.attempts) != 1 || s.holding && u.attempts[0].released {
+		if u.done || s.holding && u.attempts[0].released {
 			continue
 		}
-		if a, seen := u.attempts[0], s.knownUntil(u.attempts[0], now); seen.Sub(a.since) > limit || s.node(a.node).Slow || s.hasLapsed(u, mean, seen) || s.trails(u, seen) {
+		if s.holdsUpFleet(u, now) {
+			ids = append(ids, id)
+		} else if len(u.attempts) > 1 {
+			continue
+		} else if a, seen := u.attempts[0], s.knownUntil(u.attempts[0], now); seen.Sub(a.since) > limit || s.node(a.node).Slow || s.hasLapsed(u, mean, seen) || s.trails(u, seen) {
 			ids = append(ids, id)
 		}
 	}
@@ -517,14 +524,25 @@ func (s *Scheduler) hasLapsed(u *unit, mean time.Duration, now time.Time) bool {
 // trails reports whether a task has taken longer than the fleet usually needs for one of its size, or its slow node will need
 // half of that still. Unlike a build, which sends copies, its second attempt costs only a machine that had nothing to do.
 func (s *Scheduler) trails(u *unit, now time.Time) bool {
-	isTask, usual := u.Hosts == nil && u.Owner == 0, s.forecast.pace.of(u.size())
-	if !isTask || !s.onOwnMachines() || usual == 0 {
+	usual := s.forecast.pace.of(u.size())
+	if !u.isTask() || !s.onOwnMachines() || usual == 0 {
 		return false
 	}
 	age := now.Sub(u.attempts[0].since)
 	left := s.node(u.attempts[0].node).pace.of(u.size()) - age
 	return age > max(usual, leastTrail) || left > max(usual/2, leastTrail) && s.node(u.attempts[0].node).pace > s.forecast.pace*tolerance
 }
+
+// holdsUpFleet reports whether a task is one of the last few, and an idle node would have done it since its latest attempt
+// began. That is far less than the usual time, in which tasks share their node. A second attempt can be as slow as the first.
+func (s *Scheduler) holdsUpFleet(u *unit, now time.Time) bool {
+	if !u.isTask() || len(u.attempts) >= tries || s.left*lastTasksOf > len(s.order) || s.expectsMore || s.forecast.pace == 0 || !s.onOwnMachines() {
+		return false
+	}
+	return now.Sub(u.attempts[len(u.attempts)-1].since) > max(s.forecast.pace.of(u.size()/2), leastTrail)
+}
+
+func (u *Unit) isTask() bool { return u.Hosts == nil && u.Owner == 0 }
 
 func (s *Scheduler) onOwnMachines() bool { return len(s.free) == len(s.order) }
 
@@ -543,7 +561,9 @@ func (s *Scheduler) again(n *node, now time.Time, overdue []int, asHost bool) (i
 		return 0, false
 	}
 	for _, id := range overdue {
-		if u := &s.units[id]; len(u.attempts) == 1 && !isItsOwn(id) && (!asHost || slices.Contains(u.Hosts, n.ID)) && s.may(n, id, now) {
+		u := &s.units[id]
+		isTaken := slices.ContainsFunc(u.attempts, func(a attempt) bool { return a.node == n.ID || a.since.Equal(now) })
+		if !isTaken && (!asHost || slices.Contains(u.Hosts, n.ID)) && s.may(n, id, now) {
 			return id, true
 		}
 	}
