@@ -23,8 +23,8 @@ type hotRow struct {
 	*testing.T
 	*Cluster
 	gateways []*sql.DB
-	// others are the nodes that have neither clients nor a replica.
-	others, replicas []*Member
+	// Each node has clients, a replica or neither.
+	served, replicas, others []*Member
 	// confirmed is the highest version that any client has been told of.
 	confirmed atomic.Int64
 	longest   atomic.Int64
@@ -46,11 +46,8 @@ func withHotRow(t *testing.T, test func(*hotRow)) {
 				execute(t, db, "UPDATE t SET version = version + 1")
 			}
 		})))
-		for _, node := range nodes[:5] {
-			h.gateways = append(h.gateways, node.DB("d"))
-			h.gateways[len(h.gateways)-1].SetMaxIdleConns(hotReads)
-		}
-		h.others, h.replicas = nodes[5:len(nodes)-3], nodes[len(nodes)-3:]
+		h.replicas = nodes[len(nodes)-3:]
+		h.connect(nodes[:len(nodes)-3])
 		for _, replica := range h.replicas {
 			for _, node := range c.Nodes {
 				c.Delay(replica, node, 3*time.Millisecond)
@@ -59,6 +56,16 @@ func withHotRow(t *testing.T, test func(*hotRow)) {
 		test(h)
 		require.Zero(t, h.wrong.Load())
 	})
+}
+
+// connect moves the clients to the first of some nodes.
+func (h *hotRow) connect(nodes []*Member) {
+	h.gateways, h.served, h.others = nil, nodes[:5], nodes[5:]
+	for _, node := range h.served {
+		db := node.DB("d")
+		db.SetMaxIdleConns(hotReads)
+		h.gateways = append(h.gateways, db)
+	}
 }
 
 func by(counts map[*Member]int64) func(a, b *Member) int {
@@ -123,16 +130,18 @@ func (h *hotRow) run(seconds int) {
 	clients.Wait()
 }
 
-// relays returns those among the others.
-func (h *hotRow) relays() (relays []*Member) {
-	packets := h.spentDuring((*Member).Packets, func() { h.run(1) })
-	for _, node := range h.others {
-		if packets[node] > hotReads/8 {
-			relays = append(relays, node)
+// relay returns one that has no clients. If all have some, it moves those first.
+func (h *hotRow) relay() *Member {
+	for range 2 {
+		h.run(2)
+		packets := h.spentDuring((*Member).Packets, func() { h.run(1) })
+		if busiest := slices.MaxFunc(h.others, by(packets)); packets[busiest] > hotReads/8 {
+			return busiest
 		}
+		h.connect(slices.Concat(h.others, h.served))
 	}
-	require.NotEmpty(h, relays)
-	return relays
+	h.Fatal("no node relays")
+	return nil
 }
 
 func TestAHotRowsLeaderGetsFewOfItsReadsAsCalls(t *testing.T) {
@@ -162,8 +171,7 @@ func TestAHotRowsReadsOutlastTheLossOfARelay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			withHotRow(t, func(h *hotRow) {
-				h.run(2)
-				lose(h, h.relays()[0])
+				lose(h, h.relay())
 				h.run(2)
 				require.Less(h, time.Duration(h.longest.Load()), 6*time.Second)
 			})
