@@ -9,24 +9,34 @@ const (
 	longestTick = 30 * time.Second
 	// A tick should take leastAim, unless a light one takes over half of that.
 	leastAim = 3 * time.Second
-	// Loads are parts of the largest tick. A line begins with firstLoad. Up to lightLoad, the rows are not what takes the time.
-	firstLoad, lightLoad = 1.0 / 4, 1.0 / 16
 	// mostGrowth also divides the load of a tick that has run out of time.
 	mostGrowth = 4
 )
 
 func (s *Service) tickLimit() time.Duration { return min(longestTick, s.StallLimit()/2) }
 
-// cut is the load that a table's next tick may have.
+// cut is the load that a table's next tick may have. Loads are parts of the largest tick.
 type cut struct {
 	load float64
+	// Up to lightLoad, the rows are not what takes the time. It never changes.
+	lightLoad float64
 	// light is the time of the last light tick. Each pays that for its shards and its slowest node, so less load would only pay it more often.
 	light time.Duration
 }
 
+// newCut takes the Cost of the largest tick. One node's memory bounds that, so in a large cluster it brings each little.
+func newCut(room int64, nodes int) cut {
+	const leastLight, mostLight, lightPerNode = 1.0 / 16, 1.0 / 2, 128 << 10
+	light := leastLight
+	if nodes >= leastRelayed {
+		light = min(max(float64(nodes)*lightPerNode/float64(room), leastLight), mostLight)
+	}
+	return cut{load: min(mostGrowth*light, 1), lightLoad: light}
+}
+
 // note takes the load and the time of a tick that was staged in time.
 func (c *cut) note(load float64, took, limit time.Duration) {
-	if load <= lightLoad {
+	if load <= c.lightLoad {
 		c.light = took
 	}
 	aim := min(max(leastAim, 2*c.light), limit/2)
@@ -34,9 +44,9 @@ func (c *cut) note(load float64, took, limit time.Duration) {
 	switch {
 	case took <= aim:
 		c.load = min(max(c.load, fits), 1)
-	case load > lightLoad:
-		c.load = min(c.load, max(fits, lightLoad))
-	case c.load <= lightLoad: // or it has only waited out an outage
+	case load > c.lightLoad:
+		c.load = min(c.load, max(fits, c.lightLoad))
+	case c.load <= c.lightLoad: // or it has only waited out an outage
 		c.load = min(c.load, fits)
 	}
 }

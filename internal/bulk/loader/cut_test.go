@@ -7,6 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const room = 100 << 20
+
+func wholeCut(nodes int) cut {
+	c := newCut(room, nodes)
+	c.load = 1
+	return c
+}
+
 // backlog runs full ticks that take a fixed time, and more for their load. It returns the last, and how many timed out.
 func backlog(c *cut, fixed, perLoad time.Duration) (load float64, took time.Duration, timeouts int) {
 	for range 12 {
@@ -23,7 +31,7 @@ func backlog(c *cut, fixed, perLoad time.Duration) (load float64, took time.Dura
 
 func TestTicksAreCutToWhatTheirLoaderManages(t *testing.T) {
 	for _, perLoad := range []time.Duration{10 * time.Second, time.Minute, 5 * time.Minute, 30 * time.Minute} {
-		c := cut{load: 1}
+		c := wholeCut(3)
 		_, took, timeouts := backlog(&c, time.Second/2, perLoad)
 		require.LessOrEqual(t, took, longestTick*2/3, perLoad)
 		require.LessOrEqual(t, timeouts, 4, perLoad)
@@ -34,13 +42,24 @@ func TestTicksAreCutToWhatTheirLoaderManages(t *testing.T) {
 }
 
 func TestTicksThatAreSlowWhateverTheirLoadStayWhole(t *testing.T) {
-	c := cut{load: firstLoad}
+	c := newCut(room, 3)
 	load, _, _ := backlog(&c, 6*time.Second, time.Second)
 	require.EqualValues(t, 1, load)
 }
 
 func TestALightTickThatWaitsOutAnOutageCutsNoOther(t *testing.T) {
-	c := cut{load: 1}
-	c.note(lightLoad/4, 20*time.Second, longestTick)
+	c := wholeCut(3)
+	c.note(c.lightLoad/4, 20*time.Second, longestTick)
 	require.EqualValues(t, 1, c.load)
+}
+
+func TestAFleetsTicksBeginWholeAndAreNotCutForAStraggler(t *testing.T) {
+	c := newCut(room, 400)
+	require.EqualValues(t, 1, c.load)
+	c.note(0.3, 5*time.Second, longestTick)
+	require.EqualValues(t, 1, c.load)
+
+	_, took, timeouts := backlog(&c, time.Second/2, 5*time.Minute)
+	require.LessOrEqual(t, took, longestTick*2/3, "but they are for their rows")
+	require.LessOrEqual(t, timeouts, 4)
 }

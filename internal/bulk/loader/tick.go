@@ -99,7 +99,7 @@ func (t *tick) open(ctx context.Context) (err error) {
 
 // fail keeps the members of a tick that was too large for its time, since the next is smaller. It cannot be if it had only one.
 func (t *tick) fail(cause error) {
-	wasTooLarge := t.hasTimedOut && t.load > lightLoad
+	wasTooLarge := t.hasTimedOut && t.load > t.cut.lightLoad
 	for _, m := range t.members {
 		switch m.isUrgent = true; {
 		case wasTooLarge && len(t.boarded) == 1:
