@@ -59,13 +59,13 @@ func (t *tick) assemble(removals []order.Removal) *assembly {
 
 // requestFor returns what a relay must do for those of its shards that have entries.
 func (a *assembly) requestFor(shards []int) (req relayRequest) {
-	for i, shard := range shards {
-		if slices.ContainsFunc(a.shares, func(s *share) bool { return s.Routed.sizeFor(shards[i:i+1]) > 0 }) {
+	for _, shard := range shards {
+		if slices.ContainsFunc(a.shares, func(s *share) bool { return s.Routed.Reached.Has(shard) }) {
 			req.Shards = append(req.Shards, shard)
 		}
 	}
 	for member, s := range a.shares {
-		if s.Routed.sizeFor(req.Shards) == 0 {
+		if !s.Routed.reachesAny(req.Shards) {
 			continue
 		}
 		from := source{Member: member, Shift: int64(s.files.Files.Origin - s.Files.Files.Origin), Read: s.read}

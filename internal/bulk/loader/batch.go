@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -43,6 +44,8 @@ type Header struct {
 type batch struct {
 	Header
 	Routed routed
+	// Enclosed has the parts of all shards, if they are short.
+	Enclosed parcel `cbor:",omitempty"`
 	// Age counts from its statement, and RoutedAge from Routed.Read.
 	Age, RoutedAge time.Duration
 	// WasExpected is set if a loader has said that it has room, so that no work is wasted on one that it turns away.
@@ -62,10 +65,11 @@ func (b *batch) isLateAfter(waited time.Duration) bool {
 type routed struct {
 	// ID names it at its Gateway, and at the relays.
 	ID, Gateway string
-	// Parts has each shard's, and Sizes their lengths. A loader gets the Parts only if they are short.
-	Parts []part `cbor:",omitempty"`
-	Sizes []uint32
-	Size  int64
+	// Parts has each shard's. A loader gets them only if they are Enclosed.
+	Parts []part `cbor:"-"`
+	// Reached are the shards whose parts have entries, and Size is the length of all.
+	Reached placement.ShardSet
+	Size    int64
 	// Cost is its load on a tick, in bytes. It counts the entries of every index, and the stored rows that must be checked.
 	Cost int64
 	// Sample has the lowest hashes of its unique keys. A false match only costs a batch its tick.
@@ -90,12 +94,7 @@ type meeting struct {
 	HasSkips bool
 }
 
-func (r *routed) sizeFor(shards []int) (bytes int) {
-	for _, shard := range shards {
-		bytes += int(r.Sizes[shard])
-	}
-	return bytes
-}
+func (r *routed) reachesAny(shards []int) bool { return slices.ContainsFunc(shards, r.Reached.Has) }
 
 // Outcome is what has become of a batch for certain.
 type Outcome uint8

@@ -109,8 +109,8 @@ func (s *Service) sendOnce(ctx context.Context, in *Input, to placement.Node) (A
 	}
 	in.Member.Token, in.Member.Since = rand.Text(), entries.Read.At.Revision()
 	b := in.batch()
-	if b.Insists = s.successions.of(in.Table, to.ID) != 0; !isEnclosed {
-		b.Routed.Parts = nil
+	if b.Insists = s.successions.of(in.Table, to.ID) != 0; isEnclosed {
+		b.Enclosed = entries.parcelFor(everyShard(in.Shards))
 	}
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()

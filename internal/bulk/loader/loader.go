@@ -76,8 +76,12 @@ func (s *Service) LargestBatch(shards int) int64 {
 }
 
 func (s *Service) load(ctx context.Context, b batch) (Answer, error) {
-	if r := &b.Routed; len(r.Sizes) != b.Shards || r.Parts != nil && len(r.Parts) != b.Shards {
-		return Answer{}, errMalformed
+	if b.Enclosed != nil {
+		var isWhole bool
+		if b.Routed.Parts, isWhole = b.Enclosed.open(everyShard(b.Shards)); !isWhole {
+			return Answer{}, errMalformed
+		}
+		b.Enclosed = nil
 	}
 	if record := b.Member.Record; record != nil {
 		b.Member.Permit = s.PermitFor(record.Access)

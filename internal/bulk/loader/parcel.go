@@ -43,12 +43,24 @@ type fetchRequest struct {
 type parcel []byte
 
 func (r *routed) parcelFor(shards []int) parcel {
-	plain := pool.Get(r.sizeFor(shards) + 2*binary.MaxVarintLen32*len(shards))[:0]
+	most := 2 * binary.MaxVarintLen32 * len(shards)
+	for _, shard := range shards {
+		most += len(r.Parts[shard])
+	}
+	plain := pool.Get(most)[:0]
 	for _, shard := range shards {
 		p := r.Parts[shard]
 		plain = append(binary.AppendUvarint(binary.AppendUvarint(plain, uint64(shard)), uint64(len(p))), p...)
 	}
 	return compress(plain)
+}
+
+func everyShard(count int) []int {
+	shards := make([]int, count)
+	for shard := range shards {
+		shards[shard] = shard
+	}
+	return shards
 }
 
 // compress recycles plain.
@@ -62,6 +74,7 @@ func compress(plain []byte) []byte {
 // open returns the parts of some shards, which ascend, or false if it lacks one.
 func (p parcel) open(shards []int) (parts []part, ok bool) {
 	plain, err := s2.Decode(nil, p)
+	parts = make([]part, 0, len(shards))
 	for err == nil && len(plain) > 0 && len(parts) < len(shards) {
 		var numbers [2]uint64
 		if plain, ok = cutNumbers(numbers[:], plain); !ok || numbers[1] > uint64(len(plain)) {
@@ -98,7 +111,7 @@ func (d *depot) offer(r *routed) (withdraw func()) {
 // depositAll returns once most relays have their parcels, which shows that this node has sent them all. It goes on for the others.
 func (s *Service) depositAll(ctx context.Context, r *routed, relays []relay) {
 	const spareShare = 4
-	relays = slices.DeleteFunc(slices.Clone(relays), func(to relay) bool { return r.sizeFor(to.shards) == 0 })
+	relays = slices.DeleteFunc(slices.Clone(relays), func(to relay) bool { return !r.reachesAny(to.shards) })
 	ended := make(chan struct{}, len(relays))
 	var sending goroutines.Group
 	for _, to := range relays {

@@ -143,8 +143,10 @@ func (r *router) routeAll(ctx context.Context) error {
 	lowest := append(r.others, r.added[:min(len(r.added), sampled)]...)
 	slices.Sort(lowest)
 	r.out.Sample = slices.Clone(lowest[:min(len(lowest), sampled)])
-	for _, p := range r.out.Parts {
-		r.out.Sizes, r.out.Size = append(r.out.Sizes, uint32(len(p))), r.out.Size+int64(len(p))
+	for shard, p := range r.out.Parts {
+		if r.out.Size += int64(len(p)); len(p) > 0 {
+			r.out.Reached.Add(shard)
+		}
 	}
 	return nil
 }

@@ -52,11 +52,8 @@ func (l *line) fetchAhead() {
 func (l *line) fetch(m *member, from source, shards int) {
 	ctx, cancel := context.WithTimeout(l.Life, LongestWait)
 	defer cancel()
-	began, all := time.Now(), make([]int, shards)
-	for shard := range all {
-		all[shard] = shard
-	}
-	parts, err := goroutines.Try("a fetch of entries", func() ([]part, error) { return l.partsOf(ctx, from, all) })
+	began := time.Now()
+	parts, err := goroutines.Try("a fetch of entries", func() ([]part, error) { return l.partsOf(ctx, from, everyShard(shards)) })
 	if time.Since(began) > fetchPatience/2 {
 		l.noteTardy(from.Gateway)
 	}
