@@ -212,7 +212,7 @@ func (l *line) finish(t *tick) {
 	}
 	left := slices.DeleteFunc(slices.Clone(t.boarded), func(m *member) bool { return m.isAnswered })
 	if l.pace.end(left, len(t.boarded)); t.staged != nil {
-		l.pace.took = time.Since(t.began)
+		l.pace.noteStaged(time.Since(t.began), t.times)
 	}
 	l.changeWaiting(func(waiting []*member) []*member {
 		if t.staged != nil {

@@ -13,6 +13,8 @@ type pace struct {
 	began, ended time.Time
 	// took is the time of the last tick that was staged.
 	took time.Duration
+	// usualCall is what its median node has taken, if it had many. Otherwise it is 0.
+	usualCall time.Duration
 	// restUntil follows a tick that has answered no batch, as when a migration has the table.
 	restUntil time.Time
 	// sender is that of the last tick's batch, if it had only one.
@@ -39,6 +41,23 @@ func (p *pace) linger() time.Duration { return p.every + 250*time.Millisecond }
 // mostly waits for one stall, which the next need not wait for too. If all are slow, more would only make them slower.
 const overlapAfter = time.Second
 
+// alone is that time. Among many nodes most are done with a tick long before the slowest, and so can begin the next.
+// The median one then still spends three quarters of its time on other things.
+func (p *pace) alone() time.Duration {
+	const callsBetween = 4
+	if p.usualCall == 0 {
+		return max(overlapAfter, 2*p.took)
+	}
+	return max(overlapAfter, min(2*p.took, max(p.took/mostTicks, callsBetween*p.usualCall)))
+}
+
+// noteStaged takes the time of a whole tick, and those of its nodes.
+func (p *pace) noteStaged(took time.Duration, nodes []stageTimes) {
+	if p.took, p.usualCall = took, 0; len(nodes) >= leastRelayed {
+		p.usualCall = max(slices.SortedFunc(slices.Values(nodes), compareWaits)[len(nodes)/2].wait(), 1)
+	}
+}
+
 // pauseFor returns how much longer some batches should wait. If they hurry, they wait for no company.
 func (p *pace) pauseFor(waiting []*member, overlaps, hurry bool) time.Duration {
 	isUrgent := slices.ContainsFunc(waiting, func(m *member) bool { return m.isUrgent })
@@ -47,7 +66,7 @@ func (p *pace) pauseFor(waiting []*member, overlaps, hurry bool) time.Duration {
 	case time.Now().Before(p.restUntil):
 		return time.Until(p.restUntil)
 	case overlaps:
-		return max(overlapAfter, 2*p.took) - time.Since(p.began)
+		return p.alone() - time.Since(p.began)
 	case hurry || isUrgent || isLone:
 		return 0
 	}

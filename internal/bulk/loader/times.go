@@ -24,14 +24,16 @@ type stageTimes struct {
 	Outrun bool
 }
 
-func compareWaits(a, b stageTimes) int { return cmp.Compare(a.Gather+a.Call, b.Gather+b.Call) }
+func (t stageTimes) wait() time.Duration { return t.Gather + t.Call }
+
+func compareWaits(a, b stageTimes) int { return cmp.Compare(a.wait(), b.wait()) }
 
 // own is the part that does not depend on its relay.
 func (t stageTimes) own() time.Duration { return t.Pack + t.Prepare + t.Check }
 
 func longestWait(nodes []stageTimes) (longest time.Duration) {
 	for _, t := range nodes {
-		longest = max(longest, t.Gather+t.Call)
+		longest = max(longest, t.wait())
 	}
 	return longest
 }
@@ -64,7 +66,7 @@ func logWaits(tick uint64, nodes []stageTimes, relays *relayTimes) {
 		return
 	}
 	t := slices.MaxFunc(nodes, compareWaits)
-	if t.Gather+t.Call+slices.Max(relays.beyond) < slowStaging {
+	if t.wait()+slices.Max(relays.beyond) < slowStaging {
 		return
 	}
 	slog.Info("a tick has waited for a node", "log", "timeline", "job", tick, "node", t.Addr, "gather_ms", t.Gather.Milliseconds(),
