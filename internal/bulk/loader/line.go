@@ -57,7 +57,7 @@ type line struct {
 
 func (s *Service) newLine(first *member) *line {
 	layout, _ := s.Catalog.Map()
-	room := s.room(first.Shards)
+	room := s.tickRoom(first.Shards, len(layout.Nodes))
 	return &line{
 		Service: s, table: first.Table, room: room, pace: paceFor(first.Shards), cut: newCut(room, len(layout.Nodes)),
 		arrived: make(chan struct{}, 1), ended: make(chan *tick, mostTicks), fetching: map[string]bool{},

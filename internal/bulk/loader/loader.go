@@ -60,13 +60,19 @@ func onceUpgraded[Req, Resp any](s *Service, handle func(context.Context, Req) (
 	}
 }
 
-// roomShare is the part of a node's memory that the largest tick may cost.
+// roomShare is the part of a node's memory that the largest batch may cost.
 const roomShare = 16
 
-// room is the Cost of the largest tick.
+// room is the Cost of the largest batch.
 func (s *Service) room(shards int) int64 {
 	const perShard = 512 << 10
 	return min(max(worker.InlineLimit(shards), perShard*int64(shards)), s.Memory/roomShare)
+}
+
+// tickRoom is the Cost of the largest tick. Many relays share its entries, unless the loader must stand in for them all.
+func (s *Service) tickRoom(shards, nodes int) int64 {
+	const nodesPerRoom, mostRooms = 200, 2
+	return int64(float64(s.room(shards)) * min(max(float64(nodes)/nodesPerRoom, 1), mostRooms))
 }
 
 // LargestBatch bounds an input that gains by a tick. A larger one costs by its rows, which all nodes can share.

@@ -33,7 +33,7 @@ func (s *Service) awaitsEntries(m *member) bool {
 	return m.Routed.Parts == nil && time.Now().Before(s.tardyUntil[m.Routed.Gateway])
 }
 
-// fetchAhead needs mu. It takes one batch at a time from each gateway, until the line has the entries of the largest tick.
+// fetchAhead needs mu. It takes one batch at a time from each gateway, until the line has as many entries as the largest batch.
 func (l *line) fetchAhead() {
 	var atHand int64
 	for _, m := range l.waiting {
@@ -42,7 +42,7 @@ func (l *line) fetchAhead() {
 		}
 	}
 	for _, m := range l.waiting {
-		if from := m.Routed; atHand < l.room && l.awaitsEntries(m) && !l.fetching[from.Gateway] {
+		if from := m.Routed; atHand < l.Service.room(m.Shards) && l.awaitsEntries(m) && !l.fetching[from.Gateway] {
 			l.fetching[from.Gateway] = true
 			go l.fetch(m, source{Routing: from.ID, Gateway: from.Gateway}, m.Shards)
 		}
