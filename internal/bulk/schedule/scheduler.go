@@ -92,7 +92,6 @@ type node struct {
 	queued        []int // those that it has been sent beyond its slots
 	queuedFor     int   // the slots that it had then
 	pace          pace
-	helps         []int // others' units that balance has for it
 	released      int
 }
 
@@ -232,7 +231,6 @@ func (s *Scheduler) Start(now time.Time) (started []Attempt) {
 	overdue := s.overdue(now)
 	s.forecast = s.foresee(now)
 	s.stragglers = s.straggling(now)
-	s.balance(now)
 	var behind *node
 	served := s.served(now)
 	for _, pick := range []func(*node) (int, bool){
@@ -342,8 +340,12 @@ func (s *Scheduler) startLight(now time.Time) (started []Attempt) {
 // first is next, but a node with time to spare begins with a unit whose owner would end after the rest. Were all
 // to help at the end, the slowest machines would get most of their copies just as they build their last shard.
 func (s *Scheduler) first(n *node, now time.Time, behind **node, fits func(int) bool) (int, bool) {
-	if len(n.owned) <= 3 {
-		if id, ok := s.help(n, now, fits); ok {
+	if len(n.owned) > 0 && s.hasTimeToSpare(n, now) {
+		if id, ok := s.stealHosted(n, now, s.forecast.ends, fits); ok {
+			*behind = nil
+			return id, true
+		}
+		if id, ok := s.stealAny(n, now, s.forecast.ends, behind, fits); ok {
 			return id, true
 		}
 	}
