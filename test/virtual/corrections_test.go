@@ -50,7 +50,9 @@ func TestCorrectionsCallEveryPeerOnlyForWhatMustTravel(t *testing.T) {
 			c.WriteFile(fmt.Sprintf("updates/%02d.csv", f), chargedFile(f, rowsPerFile, "T", 3))
 			c.WriteFile(fmt.Sprintf("numbers/%02d.csv", f), chargedFile(f, rowsPerFile, "X", 4))
 		}
+		c.WriteFile("night/others.csv", chargedFile(files, 2*rowsPerFile, "T", 0))
 		execute(t, db, "IMPORT INTO t FROM 's3://files/night/*.csv'")
+		c.WriteFile("night/99.csv", "id,tracking,charge\n-1,new,0\n")
 		for _, from := range c.Members() {
 			for _, to := range c.Members() {
 				if from != to {
@@ -58,11 +60,12 @@ func TestCorrectionsCallEveryPeerOnlyForWhatMustTravel(t *testing.T) {
 				}
 			}
 		}
+		defer testhook.Set("before-count")() // a census would read the whole night, so none may be needed
 		spent := map[string]correctionCosts{}
 		for i, job := range [][2]string{{"night", "replace"}, {"charges", "replace"}, {"updates", "update"}, {"numbers", "replace"}} {
 			time.Sleep(3 * time.Second)
 			before, began := wire.Sent(), time.Now()
-			execute(t, db, fmt.Sprintf("IMPORT INTO t FROM 's3://files/%s/*.csv' WITH on_duplicate = '%s'", job[0], job[1]))
+			execute(t, db, fmt.Sprintf("IMPORT INTO t FROM 's3://files/%s/??.csv' WITH on_duplicate = '%s'", job[0], job[1]))
 			spent[job[0]] = correctionCosts{wire.Sent().Plus(-1, before), float64(time.Since(began)) / float64(roundTrip)}
 			require.Equal(t, files*rowsPerFile*(i+1), count(t, db, "SELECT SUM(charge) FROM t"))
 		}

@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 
+	"bulkhead/internal/bulk/lineup"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog/skips"
 	"bulkhead/internal/data/mvcc"
@@ -145,24 +146,11 @@ type Corrected struct {
 	// Edits are of the draft's rows that the builder had not given the origins of those that they replace, or of all partial ones.
 	Edits verify.Edits `cbor:",omitzero"`
 	// Glimpse is of the shards whose tasks were asked for one.
-	Glimpse Glimpse `cbor:",omitzero"`
+	Glimpse lineup.Glimpse `cbor:",omitzero"`
 	// Local are the shards whose tasks have made entries for no other.
 	Local []int `cbor:",omitempty"`
 	// Keeping are the shards from whose draft nothing more must be taken out. Their tasks send only its unique entries.
 	Keeping []int `cbor:",omitempty"`
-}
-
-// Glimpse is what some shards can tell, without a look at each row, of the rows of some origins that a job keeps.
-type Glimpse struct {
-	// Shards counts them, and Keeping those that have such a row.
-	Shards, Keeping int
-	// Unmoved counts those on which all such rows, and all added ones, are known to have their first keys.
-	Unmoved int
-}
-
-// Merge adds other shards.
-func (g *Glimpse) Merge(o Glimpse) {
-	*g = Glimpse{g.Shards + o.Shards, g.Keeping + o.Keeping, g.Unmoved + o.Unmoved}
 }
 
 // RemovedRows counts all that go.

@@ -23,23 +23,26 @@ func TestUnchangedEntriesCountOnlyInAFinishedIndex(t *testing.T) {
 	}
 }
 
-func TestTheTasksGlimpsesClearOnlyWhatAllShardsWereAsked(t *testing.T) {
-	relationTo := func(origin schema.Origin, by lineup.By) []lineup.Relation {
-		return []lineup.Relation{{Added: schema.OriginSet{{First: 9, Last: 9}}, Stored: schema.OriginSet{{First: origin, Last: origin}}, By: by}}
+func TestTheTasksGlimpsesSettleOnlyWhatAllShardsWereAsked(t *testing.T) {
+	relationTo := func(origin schema.Origin, by lineup.By) lineup.Relation {
+		return lineup.Relation{Added: schema.OriginSet{{First: 9, Last: 9}}, Stored: schema.OriginSet{{First: origin, Last: origin}}, By: by}
 	}
-	asked := relationTo(1, lineup.FirstKey)
-	cleared := func(resumed bool, seen plan.Glimpse, relations []lineup.Relation) bool {
+	keyed, keyless := relationTo(1, lineup.FirstKey), relationTo(3, lineup.Always)
+	both := []lineup.Relation{keyed, keyless}
+	left := func(resumed bool, seen lineup.Glimpse, relations []lineup.Relation) []lineup.Relation {
 		l := &Load{Pipeline: &Pipeline{Resumed: resumed}, Plan: &plan.Plan{Recipe: plan.Recipe{Table: &schema.Table{Shards: 3}}}}
-		l.ExpectComparison(asked)
+		l.ExpectComparison(both)
 		l.Totals.Corrected.Glimpse = seen
-		return l.tasksHaveCleared(relations)
+		open, _ := l.leftByTasks(relations)
+		return open
 	}
-	unmoved := plan.Glimpse{Shards: 3, Keeping: 3, Unmoved: 3}
-	require.True(t, cleared(false, unmoved, asked))
-	require.True(t, cleared(false, plan.Glimpse{Shards: 3}, relationTo(1, lineup.Always)))
-	require.False(t, cleared(false, unmoved, relationTo(1, lineup.Always)), "there are no keys to decide")
-	require.False(t, cleared(false, plan.Glimpse{Shards: 3, Keeping: 3, Unmoved: 2}, asked))
-	require.False(t, cleared(false, plan.Glimpse{Shards: 2}, asked), "one shard has not said")
-	require.False(t, cleared(false, unmoved, relationTo(2, lineup.FirstKey)))
-	require.False(t, cleared(true, unmoved, asked))
+	unmoved := lineup.Glimpse{Shards: 3, Keyed: 3, Unmoved: 3}
+	require.Empty(t, left(false, unmoved, both))
+	require.Empty(t, left(false, lineup.Glimpse{Shards: 3}, both))
+	require.Equal(t, both[1:], left(false, lineup.Glimpse{Shards: 3, Keyed: 3, Unmoved: 3, Keyless: 1}, both))
+	require.Equal(t, both[:1], left(false, lineup.Glimpse{Shards: 3, Keyed: 3, Unmoved: 2}, both))
+	require.Equal(t, both, left(false, lineup.Glimpse{Shards: 2}, both), "one shard has not said")
+	require.Equal(t, both, left(true, unmoved, both))
+	other := []lineup.Relation{relationTo(2, lineup.FirstKey), keyless}
+	require.Equal(t, other, left(false, unmoved, other))
 }

@@ -20,13 +20,23 @@ const rowsPerPart, mostParts = 1 << 20, 16
 // ExpectComparison comes before the last pass of a draft. The shards guard its keys already, so that pass's tasks can
 // answer the first round of CompareRows. Those of an earlier coordinator may have been asked something else.
 func (l *Load) ExpectComparison(relations []lineup.Relation) {
-	if !l.Resumed {
-		l.Order.GlanceAt = lineup.Union(lineup.Condense(relations), lineup.Kept)
+	if condensed := lineup.Condense(relations); len(condensed) > 0 && !l.Resumed {
+		l.Order.GlanceAt = new(lineup.SoughtBy(condensed))
 	}
 }
 
-func (l *Load) tasksHaveCleared(relations []lineup.Relation) bool {
-	return slices.Equal(l.Order.GlanceAt, lineup.Union(relations, lineup.Kept)) && l.clears(l.Totals.Corrected.Glimpse, relations)
+// leftByTasks returns the relations that their glimpses leave open, if they have taken the right ones.
+func (l *Load) leftByTasks(relations []lineup.Relation) (open []lineup.Relation, glanced bool) {
+	if l.Order.GlanceAt == nil || !l.Order.GlanceAt.Equal(lineup.SoughtBy(relations)) {
+		return relations, false
+	}
+	return l.Totals.Corrected.Glimpse.Open(relations, l.Plan.Table.Shards), true
+}
+
+// addsNoRow reports whether on_duplicate has met a stored row for each of the input's.
+func (l *Load) addsNoRow() bool {
+	met := l.Totals.Corrected
+	return !l.Plan.Options.DryRun && met.Replaced+int64(met.Skipped.Count) > 0 && int64(l.Totals.Rows.Count) <= met.Replaced
 }
 
 // CompareRows returns a row that the table keeps and that the load would store again, or nil. The load must be staged and
@@ -34,16 +44,21 @@ func (l *Load) tasksHaveCleared(relations []lineup.Relation) bool {
 //
 // It asks in up to three rounds: whether any related row is kept or has moved, how many each side has, and which have equal first keys.
 func (l *Load) CompareRows(ctx context.Context, relations []lineup.Relation) (*lineup.Clash, error) {
-	condensed := lineup.Condense(relations)
-	if len(condensed) == 0 || l.tasksHaveCleared(condensed) {
+	condensed, glanced := l.leftByTasks(lineup.Condense(relations))
+	if l.addsNoRow() { // such relations are only about the rows that take no stored one's place
+		condensed = slices.DeleteFunc(condensed, func(r lineup.Relation) bool { return r.By == lineup.Always })
+	}
+	if len(condensed) == 0 {
 		return nil, nil
 	}
 	rows, err := l.lineUp(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if seen, err := l.glance(ctx, rows, condensed); err != nil || l.clears(seen, condensed) {
-		return nil, err
+	if !glanced {
+		if condensed, err = l.glance(ctx, rows, condensed); len(condensed) == 0 {
+			return nil, err
+		}
 	}
 	if rows.DryRun && rows.OnDuplicate == "" {
 		if rows.Keepers, err = l.keepDryRows(ctx); err != nil {
@@ -97,25 +112,21 @@ func (l *Load) keepDryRows(ctx context.Context) (map[int]placement.NodeID, error
 	return l.keepers, draft.EncodeBuildAndStage(ctx)
 }
 
-// clears reports whether no shard keeps a related row, or the primary key decides for all. A dry run may not have its rows at hand yet.
-func (l *Load) clears(seen plan.Glimpse, relations []lineup.Relation) bool {
-	met := l.Totals.Corrected
-	addsNone := met.Replaced+int64(met.Skipped.Count) > 0 && int64(l.Totals.Rows.Count) <= met.Replaced
-	lacksKeys := func(r lineup.Relation) bool { return r.By == lineup.Always && !r.OnlyMoved && !addsNone }
-	keysDecide := seen.Unmoved == seen.Shards && !l.Plan.Options.DryRun && !slices.ContainsFunc(relations, lacksKeys)
-	return seen.Shards == l.Plan.Table.Shards && (seen.Keeping == 0 || keysDecide)
-}
-
-func (l *Load) glance(ctx context.Context, rows worker.Lineup, relations []lineup.Relation) (all plan.Glimpse, _ error) {
+// glance returns the relations that are still open after the first round.
+func (l *Load) glance(ctx context.Context, rows worker.Lineup, relations []lineup.Relation) ([]lineup.Relation, error) {
 	order, err := l.OrderToRead(l.Plan.Table)
 	if err != nil {
-		return all, err
+		return nil, err
 	}
-	err = job.ShardWork[worker.GlanceRequest, plan.Glimpse]{
-		Table: l.Plan.Table, Unit: l.Fleet.Hosted, Method: worker.Glance,
-		Request: worker.GlanceRequest{Order: order, Lineup: rows, Origins: lineup.Union(relations, lineup.Kept)}, Done: all.Merge,
+	var all lineup.Glimpse
+	err = job.ShardWork[worker.GlanceRequest, lineup.Glimpse]{
+		Table: l.Plan.Table, Unit: l.Fleet.Hosted, Method: worker.Glance, Brief: true,
+		Request: worker.GlanceRequest{Order: order, Lineup: rows, Sought: lineup.SoughtBy(relations)}, Done: all.Merge,
 	}.Do(ctx, l.Coordinator)
-	return all, err
+	if err != nil {
+		return nil, err
+	}
+	return all.Open(relations, l.Plan.Table.Shards), nil
 }
 
 func (l *Load) takeCensus(ctx context.Context, rows worker.Lineup, relations []lineup.Relation) (all lineup.Census, _ error) {

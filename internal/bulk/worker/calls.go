@@ -5,6 +5,7 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/content"
 	"bulkhead/internal/bulk/format"
+	"bulkhead/internal/bulk/lineup"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/bulk/worklist"
@@ -59,8 +60,8 @@ type Order struct {
 	Shared bool `cbor:",omitempty"`
 	// Removals, for a draft, are the unfinished ones that come before its job.
 	Removals []order.Removal `cbor:",omitempty"`
-	// GlanceAt, for the last pass of a draft, has each task take a plan.Glimpse at the rows of these origins.
-	GlanceAt schema.OriginSet `cbor:",omitempty"`
+	// GlanceAt, for the last pass of a draft, has each task take a lineup.Glimpse.
+	GlanceAt *lineup.Sought `cbor:",omitempty"`
 	// Local, for the builds of that pass, are the shards whose tasks have made entries for no other.
 	Local placement.ShardSet `cbor:",omitempty"`
 	// Retiring, unless nil, has the rows that the load removes without deletions.

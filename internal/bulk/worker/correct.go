@@ -70,8 +70,8 @@ func (t *task) applyDraft(ctx context.Context, kind plan.ApplyDraft) (plan.Resul
 	result, err := t.correct(ctx, func(c *corrector) error {
 		c.generatedFrom = kind.GeneratedFrom
 		err := c.applyDraft(ctx, t.req.Keepers[c.shard], t.req.Assignment)
-		if err == nil && len(t.req.GlanceAt) > 0 {
-			req := GlanceRequest{Lineup: LineupOf(c.recipe), Origins: t.req.GlanceAt}
+		if err == nil && t.req.GlanceAt != nil {
+			req := GlanceRequest{Lineup: LineupOf(c.recipe), Sought: *t.req.GlanceAt}
 			req.Lineup.Snapshot = c.snapshot
 			c.result.Corrected.Glimpse, err = c.glance(ctx, req, c.shard)
 		}

@@ -24,7 +24,7 @@ import (
 // The calls by which a job compares its rows with those that its table keeps: see package lineup.
 const (
 	// Glance tells whether a shard keeps a row of some origins.
-	Glance = worklist.Method[GlanceRequest, int, plan.Glimpse]("bulk.glance")
+	Glance = worklist.Method[GlanceRequest, int, lineup.Glimpse]("bulk.glance")
 	// CountRows takes the census of a shard.
 	CountRows = worklist.Method[CountRowsRequest, int, lineup.Census]("bulk.countrows")
 	// JoinRows does one part of a join, on any node. It pulls that part's entries from every shard.
@@ -62,8 +62,8 @@ func LineupOf(r *plan.Recipe) Lineup {
 // GlanceRequest goes to a replica of each shard.
 type GlanceRequest struct {
 	Order
-	Lineup  Lineup
-	Origins schema.OriginSet
+	Lineup Lineup
+	Sought lineup.Sought
 }
 
 // CountRowsRequest goes to a replica of each shard.
@@ -86,22 +86,35 @@ type entriesRequest struct {
 	Shards []int
 }
 
-func (s *session) glance(ctx context.Context, req GlanceRequest, shard int) (found plan.Glimpse, err error) {
+func (s *session) glance(ctx context.Context, req GlanceRequest, shard int) (found lineup.Glimpse, err error) {
 	found.Shards = 1
-	err = s.withLineup(ctx, req.Lineup, shard, func(rows *linedUp) error {
-		err := rows.eachKept(ctx, req.Origins, nil, func(lineup.Row) error { return errEnough })
-		if !errors.Is(err, errEnough) {
+	err = s.withLineup(ctx, req.Lineup, shard, func(rows *linedUp) (err error) {
+		if found.Keyless, err = rows.keepsAny(ctx, req.Sought.Keyless); err != nil {
+			return err
+		} else if found.Keyed, err = rows.keepsAny(ctx, req.Sought.Keyed); found.Keyed == 0 {
 			return err
 		}
-		found.Keeping = 1
-		if err = rows.stopAtMoved(ctx, req.Origins); err == nil {
+		// A dry run may not have its rows at hand yet.
+		if err = rows.stopAtMoved(ctx, req.Sought.Keyed); err == nil && !rows.DryRun {
 			found.Unmoved = 1
-		} else if !errors.Is(err, errEnough) {
-			return err
+		} else if errors.Is(err, errEnough) {
+			return nil
 		}
-		return nil
+		return err
 	})
 	return found, err
+}
+
+// keepsAny is 1 if the shard keeps a row of some origins, and otherwise 0.
+func (l *linedUp) keepsAny(ctx context.Context, origins schema.OriginSet) (int, error) {
+	if len(origins) == 0 {
+		return 0, nil
+	}
+	err := l.eachKept(ctx, origins, nil, func(lineup.Row) error { return errEnough })
+	if errors.Is(err, errEnough) {
+		return 1, nil
+	}
+	return 0, err
 }
 
 var bothSides = []lineup.Side{lineup.Added, lineup.Kept}
