@@ -10,7 +10,11 @@
 //     several outcomes at a time. One that falls behind gives back what it has not begun. See schedule/ahead.go, and
 //     package worklist.
 //   - A unit that is 2.5 times as late as usual runs again on a quick node, once the others would be waiting for it.
-//     See schedule/forecast.go.
+//     The last few tasks get up to three attempts much sooner. See schedule/forecast.go.
+//   - A node with time to spare builds for its fellow replicas first. Any other shard costs it a third copy, so it
+//     takes one only from an owner that is far behind.
+//   - If a worker is lost during the builds, only those that miss its outputs wait for its tasks to run again. See
+//     stage/manifest.go.
 //   - Each pair of nodes moves its entries in a few large pulls while tasks run. The last begins when a node runs out
 //     of tasks, and ends when its source does. See worker/collect.go.
 //   - A node that builds another's shard takes what that has collected, or asks the sources if it is slow or the end is
