@@ -19,6 +19,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/liveness"
+	"bulkhead/internal/base/network"
 )
 
 const (
@@ -305,6 +306,7 @@ func (s *session) add(st *stream, id uint64) {
 }
 
 func (s *session) expectData(st *stream) {
+	network.DelayAcks(s.socket.raw)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	st.receiving = true
@@ -354,8 +356,8 @@ func (s *session) keepChecking() {
 }
 
 func (s *session) check() {
-	unsent := s.socket.unstick() // a reply may wait there after its call has ended here
-	s.socket.expectCalls()
+	unsent := s.socket.unstick()    // a reply may wait there after its call has ended here
+	network.DelayAcks(s.socket.raw) // for the next request
 	s.mu.Lock()
 	s.missed++
 	if peer := s.peer.Load(); peer != nil && peer.HeardWithin(2*checkEvery) && s.missed > 1 {

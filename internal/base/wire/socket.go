@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bulkhead/internal/base/brief"
+	"bulkhead/internal/base/network"
 )
 
 // keepAlive keeps a firewall from forgetting an idle connection, and ends one whose other machine is gone.
@@ -72,6 +73,9 @@ func (s *socket) Read(p []byte) (int, error) {
 		}
 		if s.readErr != nil {
 			return 0, s.readErr
+		}
+		if len(s.unread) > smallFrame {
+			network.DelayAcks(s.raw)
 		}
 		s.onRead()
 	}

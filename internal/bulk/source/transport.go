@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -19,6 +20,9 @@ import (
 // firstSilence is how long a connection may be silent before a new one is tried. That one gets all of retryFor,
 // so a dead connection costs little and a slow store can still answer.
 const firstSilence = 15 * time.Second
+
+// longRead is more than a record of TLS. More bytes are likely to follow it.
+const longRead = 32 << 10
 
 const regionHeader = "X-Amz-Bucket-Region"
 
@@ -69,10 +73,12 @@ func newTransport(links network.Network, settings aws.Config, silence time.Durat
 			if err != nil {
 				return nil, err
 			}
+			watched := watchedConn{Conn: conn, silence: silence}
 			if tcp, ok := conn.(*net.TCPConn); ok {
 				widenWindow(tcp)
+				watched.raw, _ = tcp.SyscallConn() // the first read will fail too
 			}
-			return watchedConn{conn, silence}, nil
+			return watched, nil
 		},
 		MaxIdleConnsPerHost: maxAhead,
 		IdleConnTimeout:     firstSilence / 2,
@@ -89,13 +95,18 @@ func newTransport(links network.Network, settings aws.Config, silence time.Durat
 type watchedConn struct {
 	net.Conn
 	silence time.Duration
+	raw     syscall.RawConn // or nil
 }
 
 func (c watchedConn) Read(p []byte) (int, error) {
 	if err := c.SetReadDeadline(time.Now().Add(c.silence)); err != nil {
 		return 0, err
 	}
-	return c.Conn.Read(p)
+	n, err := c.Conn.Read(p)
+	if n >= longRead {
+		network.DelayAcks(c.raw)
+	}
+	return n, err
 }
 
 // Write also extends the read that is already waiting for the reply.
@@ -103,5 +114,6 @@ func (c watchedConn) Write(p []byte) (int, error) {
 	if err := c.SetDeadline(time.Now().Add(c.silence)); err != nil {
 		return 0, err
 	}
+	network.DelayAcks(c.raw)
 	return c.Conn.Write(p)
 }
