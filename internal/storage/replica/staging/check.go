@@ -6,9 +6,11 @@ import (
 	"os"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"bulkhead/internal/base/direct"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/headroom"
 )
@@ -44,8 +46,10 @@ func (s *Store) Distrust(shard int, files []File) {
 // Recheck hashes a file whatever is known of it, and fetches it again if it is damaged. If that fails though
 // a peer may have a good copy, it is fault.Unavailable.
 func (s *Store) Recheck(ctx context.Context, shard int, f File) error {
-	if s.compare(key{shard, f}) == nil {
+	if s.isIntact(ctx, key{shard, f}) {
 		return nil
+	} else if ctx.Err() != nil {
+		return ctx.Err()
 	}
 	s.Distrust(shard, []File{f})
 	err := s.Secure(ctx, shard, []File{f})
@@ -53,6 +57,26 @@ func (s *Store) Recheck(ctx context.Context, shard int, f File) error {
 		return err
 	}
 	return fault.New(fault.Unavailable, "a staged file of shard %d cannot be replaced: %v", shard, err)
+}
+
+// isIntact is compare for a file that nobody will read soon, which it does not draw into the page cache.
+func (s *Store) isIntact(ctx context.Context, k key) bool {
+	if k.File.Size < extentSize {
+		return s.compare(k) == nil
+	}
+	file, err := direct.Open(ctx, vfs.Default, s.path(k))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	hash, size := xxh3.New(), int64(0)
+	for {
+		loaded, err := file.Load(size, direct.MaxLoad)
+		_, _ = hash.Write(loaded) // it never fails
+		if size += int64(len(loaded)); err != nil || len(loaded) < direct.MaxLoad {
+			return err == nil && File{hash.Sum128().Bytes(), size} == k.File
+		}
+	}
 }
 
 // Secure makes files whole and durable here, fetching the missing and the damaged from peers.

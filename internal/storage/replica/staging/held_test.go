@@ -2,6 +2,7 @@ package staging
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -134,5 +135,28 @@ func TestABuildThatEndsGivesItsBuffersBack(t *testing.T) {
 		builder.awaitFreeBuffers(t, all)
 		_, err = io.ReadAll(w.Held())
 		require.ErrorIs(t, err, context.Canceled, "another file may have its buffers")
+	}
+}
+
+func TestRecheckFindsDamageThatLeavesTheTimeAlone(t *testing.T) {
+	t.Parallel()
+	nodes := openNodes(t)
+	builder := nodes[1]
+	for _, size := range []int{extentSize + 1, 4 * extentSize} {
+		w, data := builder.writeHeld(t.Context(), t, size)
+		require.NoError(t, errors.Join(w.Close(), w.Durable(t.Context())))
+		for _, n := range nodes[1:] {
+			require.NoError(t, n.Secure(t.Context(), 0, []File{w.File()}))
+		}
+		k := key{0, w.File()}
+		for _, at := range []int{0, size - 1, size} {
+			require.True(t, builder.isIntact(t.Context(), k))
+			file, err := os.OpenFile(builder.path(k), os.O_WRONLY, 0)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte{^data[at%size]}, int64(at))
+			require.NoError(t, errors.Join(err, file.Close(), seal(builder.path(k))))
+			require.NoError(t, builder.Recheck(t.Context(), 0, k.File))
+			requireContent(t, builder.path(k), data)
+		}
 	}
 }
