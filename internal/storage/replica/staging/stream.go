@@ -107,6 +107,7 @@ func (st *stream) grow(size int64) {
 
 // complete says that the partial file will grow no more.
 func (st *stream) complete(f File) {
+	st.written.Store(f.Size)
 	st.whole.Store(&f)
 	wait.Nudge(st.grown)
 }

@@ -86,8 +86,10 @@ func (w *Writer) flush() error {
 		return err
 	}
 	w.buffer = w.buffer[:0]
-	for _, st := range w.streams {
-		st.grow(w.partial.size)
+	if w.partial.size%extentSize == 0 { // each burst ends in a packet that is not full, and wakes both ends
+		for _, st := range w.streams {
+			st.grow(w.partial.size)
+		}
 	}
 	return nil
 }
