@@ -36,7 +36,7 @@ func (a *Attachment) Confirm(tx *kv.Tx) (_ *order.Blocker, holds bool) {
 	if err != nil {
 		return nil, false
 	}
-	holder, found := sameLabel(tx, Job{Kind: Import, Label: a.Earlier.Label, Database: table.Database, TableName: table.Name}, table.ID)
+	holder, found := sameLabel(tx, Job{Kind: Import, Label: a.Earlier.Label, Database: table.Database, TableName: table.Name}, table)
 	return nil, found && holder.ID == a.Earlier.ID
 }
 

@@ -130,7 +130,7 @@ func (j Job) judgeClaim(tx *kv.Tx, claim Claim) (table *schema.Table, isStale bo
 	if err := checkJob(tx, j, table); err != nil {
 		return nil, false, err
 	}
-	if earlier, found := loadedUnderLabel(tx, j, table.ID); found {
+	if earlier, found := loadedUnderLabel(tx, j, table); found {
 		return nil, false, fault.New(fault.BadInput, "another table has taken the name %s, and job %d has already loaded label '%s' into it", j.Name(), earlier.ID, j.Label)
 	}
 	return table, table.ID != claim.Table || table.Generation != claim.Generation, nil

@@ -74,7 +74,7 @@ func Attach(tx *kv.Tx, job Job) (_ Job, attached bool, err error) {
 	if err := checkJob(tx, job, table); err != nil {
 		return Job{}, false, err
 	}
-	earlier, found := sameLabel(tx, job, table.ID)
+	earlier, found := sameLabel(tx, job, table)
 	switch {
 	case !found:
 		return Job{}, false, nil
@@ -97,7 +97,7 @@ func (j Job) labelled() bool { return j.Label != "" && j.Kind == Import }
 
 // sameLabel finds the import that makes job needless. A label goes with its job's name
 // while that runs, and with the table that got the rows once it has succeeded.
-func sameLabel(tx *kv.Tx, job Job, table schema.TableID) (Job, bool) {
+func sameLabel(tx *kv.Tx, job Job, table *schema.Table) (Job, bool) {
 	if earlier, found := loadedUnderLabel(tx, job, table); found || !job.labelled() {
 		return earlier, found
 	}

@@ -41,11 +41,11 @@ func archived(tx *kv.Tx, marks, name string) (job uint64) {
 }
 
 // loadedUnderLabel gives only the ID of a job whose label is archived.
-func loadedUnderLabel(tx *kv.Tx, job Job, table schema.TableID) (earlier Job, found bool) {
+func loadedUnderLabel(tx *kv.Tx, job Job, table *schema.Table) (earlier Job, found bool) {
 	if !job.labelled() {
 		return Job{}, false
 	}
-	labels := tableLabels(tx, table)
+	labels := labelsOf(table.FirstID())
 	if tx.Get(labels+job.Label, &earlier) && earlier.State == Succeeded {
 		return earlier, true
 	}

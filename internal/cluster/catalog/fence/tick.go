@@ -148,7 +148,7 @@ func (j Job) memberJob(tx *kv.Tx, m Member) (Job, error) {
 	} else if isStale {
 		return job, errOtherTable
 	}
-	if _, taken := sameLabel(tx, job, table.ID); taken { // it would have attached
+	if _, taken := sameLabel(tx, job, table); taken { // it would have attached
 		return job, fault.New(fault.Exists, "a job has the batch's label")
 	}
 	job.Database, job.TableName = table.Database, table.Name
