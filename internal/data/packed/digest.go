@@ -80,6 +80,7 @@ func (it *Iter) CheckedDigest(ctx context.Context, layout columns.Layout) (_ Dig
 			return yield.Pause(ctx)
 		},
 	}
+	defer check.borrowUnpacker()()
 	// Each page is sought anew, since the check of the filters moves the same iterator.
 	for next := run.PagesFrom(nil); it.records.SeekGE(next); next = run.PagesFrom(append(slices.Clip(check.seen.Last), 0)) {
 		bound, isPage := run.id.keyOf(it.records.Key(), kindPage)

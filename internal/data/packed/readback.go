@@ -3,6 +3,7 @@ package packed
 import (
 	"bytes"
 	"errors"
+	"sync"
 
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/wire"
@@ -22,6 +23,7 @@ func ReadBack(file File, begin func(*Run) (columns.Layout, error), visit func(*c
 	defer func() { err = errors.Join(err, sst.Close()) }()
 	var head Run
 	r := &runCheck{begin: begin, visit: visit}
+	defer r.borrowUnpacker()()
 	seen := &r.seen
 	r.filters.next = func() (filter, bound []byte, err error) { return sst.nextFilter(&seen.id) }
 	for stored, value, ok := sst.Next(); ok; stored, value, ok = sst.Next() {
@@ -80,8 +82,23 @@ type runCheck struct {
 
 	seen     Run
 	layout   columns.Layout
-	unpacker pages.Unpacker
+	unpacker *pages.Unpacker
 	filters  filterCheck
+	// hadLongPage is set if the unpacker has grown too large to keep.
+	hadLongPage bool
+}
+
+// unpackers keeps their memory, which is many times that of a small run.
+var unpackers = sync.Pool{New: func() any { return new(pages.Unpacker) }}
+
+func (r *runCheck) borrowUnpacker() (giveBack func()) {
+	r.unpacker = unpackers.Get().(*pages.Unpacker)
+	return func() {
+		if !r.hadLongPage {
+			unpackers.Put(r.unpacker)
+		}
+		r.unpacker = nil
+	}
 }
 
 // describedBy compares a head with all the pages.
@@ -102,6 +119,7 @@ func (r *runCheck) page(encoded, bound []byte) (err error) {
 			return err
 		}
 	}
+	r.hadLongPage = r.hadLongPage || pages.SizeOf(encoded) >= pages.Oversized
 	batch, err := r.unpacker.Unpack(encoded, r.layout, nil)
 	if err != nil {
 		return err
