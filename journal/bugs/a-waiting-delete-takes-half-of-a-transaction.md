@@ -12,6 +12,6 @@
 
 **Cost:** A look at the node's copy of the queue, for commits of several rows. The metas are asked only if that has such a removal, or is older than the row.
 
-**Left:** A small DELETE that has no ticket, and runs again after a conflict, is unknown to the transaction.
+**Left:** [A small DELETE that has no ticket](repeated-delete-takes-half-of-a-transaction.md), which was fixed later.
 
 **Test:** `TestAWaitingDeleteTakesNoHalfOfATransaction`.

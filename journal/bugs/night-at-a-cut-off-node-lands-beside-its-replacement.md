@@ -4,8 +4,10 @@
 
 **Showed.** A plain import went to a node that was cut off. A `replace_where` was confirmed by another node 2 s later. When the link healed the first succeeded too, and both editions were stored.
 
-**Cause** (read). `session.CheckNotPassed` looks only at statements that lay in their socket, and a cut-off node reads its socket on time.
+**Cause.** Only a statement that had lain in its socket counted as late, and a cut-off node reads its socket on time.
 
-**Fix.** None yet. 0.8.0 has the bug too.
+**Fix.** Any import that is late has [the number of its arrival](../the-timestamp-of-an-arrival.md), and the write that accepts it refuses it if its replacement has begun.
 
-**Test.** `TestANightAtACutOffNodeDoesNotLandBesideItsReplacement`, expected to fail.
+**Cost.** It gets 1213 then, as a batch does that was passed while its node was silent.
+
+**Test.** `TestANightAtACutOffNodeDoesNotLandBesideItsReplacement`.

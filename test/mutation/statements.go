@@ -1,9 +1,13 @@
 package mutation
 
-// These keep a statement's meaning when it becomes a job or runs again. test/corrections shows that each is needed.
+// These keep a statement's meaning when it becomes a job or runs again. test/corrections and test/virtual show that each is needed.
 var statements = []Mutation{
 	{"no-hiding-of-later-rows", "sql/gateway/backend/later.go", "if !session.HidesLater(ctx) {", "if !session.HidesLater(ctx) || MUTATED {"},
 	{"no-refusal-of-later-rows", "sql/gateway/backend/editor.go", "if !e.codec.IsLater(row, e.line) {", "if !e.codec.IsLater(row, e.line) || MUTATED {"},
+	{"no-line-of-an-arrival", "sql/session/line.go", "s.arrival.isLate()", "s.arrival.isLate() && !MUTATED"},
+	{"no-number-of-an-arrival", "cluster/catalog/order/arrival.go", "if a.IsLate(now) {", "if a.IsLate(now) && !MUTATED {"},
+	{"no-refusal-of-a-late-drop", "cluster/catalog/fence/since.go", "return ErrLatePlace", "if !MUTATED { return ErrLatePlace }"},
+	{"no-refusal-of-half-a-transaction", "storage/txn/halves.go", "last.Ticket > s.Line", "last.Ticket > s.Line && !MUTATED"},
 	{"no-line-for-a-job", "sql/admin/delete.go", "where.Line = line", "if !MUTATED { where.Line = line }"},
 	{"no-line-for-on-duplicate", "bulk/worker/correct.go", "c.table.IsLater(row, c.recipe.Ticket)", "c.table.IsLater(row, c.recipe.Ticket) && !MUTATED"},
 	{"no-wait-for-corrections", waits, "r == Amend &&", "r == Amend && !MUTATED &&"},

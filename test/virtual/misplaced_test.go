@@ -155,22 +155,65 @@ func TestALaterReplacementWaitsForEveryKindOfImportInABusyNodesLine(t *testing.T
 	}
 }
 
+// splitLaterRow imports a row, and has a transaction change that and add another.
+func (k *ticking) splitLaterRow(added string) {
+	k.succeeds(k.send(1, k.batch("2,whole,5", "")))
+	clerk := k.Nodes[1].DB("d")
+	clerk.SetMaxOpenConns(1)
+	execute(k.T, clerk, "BEGIN", "UPDATE t SET code = 'part' WHERE id = 2", "INSERT INTO t VALUES "+added, "COMMIT")
+}
+
 func TestASmallDeleteThatRunsAgainTakesNoHalfOfATransaction(t *testing.T) {
-	withHooks(t, func(k *ticking) {
-		k.load("1,a,5", "")
-		release := testhook.Set("before-prewrite")
-		deletion := k.run("DELETE FROM t WHERE n = 5")
-		time.Sleep(moment)
-		testhook.LetOthersPass("before-prewrite")
-		execute(k.T, k.db, "UPDATE t SET code = 'changed' WHERE id = 1") // so the first try loses
-		k.load("2,whole,5", "")
-		clerk := k.Nodes[1].DB("d")
-		clerk.SetMaxOpenConns(1)
-		execute(k.T, clerk, "BEGIN", "UPDATE t SET code = 'part' WHERE id = 2", "INSERT INTO t VALUES (3, 'rest', 5)", "COMMIT")
-		release()
-		require.NoError(k, <-deletion)
-		knownbug.Open(k.T, "repeated-delete-takes-half-of-a-transaction", k.leaves("2,part,5"))
-	})
+	for name, c := range map[string]struct {
+		where, added, want string
+		isRefused, elects  bool
+	}{
+		"by an index":         {"n = 5", "(3, 'rest', 5)", "1,changed,5 2,part,5 3,rest,5", true, false},
+		"by a scan":           {"n + 0 = 5", "(3, 'rest', 5)", "1,changed,5 2,part,5 3,rest,5", true, false},
+		"after an election":   {"n = 5", "(3, 'rest', 5)", "1,changed,5 2,part,5 3,rest,5", true, true},
+		"of none of its rows": {"n = 5", "(3, 'rest', 6)", "2,part,5 3,rest,6", false, false},
+		"of no later row":     {"id IN (1, 3)", "(3, 'rest', 5)", "2,part,5", false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withHooks(t, func(k *ticking) {
+				k.load("1,a,5", "")
+				release := testhook.Set("before-prewrite")
+				deletion := k.run("DELETE FROM t WHERE " + c.where)
+				time.Sleep(moment)
+				testhook.LetOthersPass("before-prewrite")
+				execute(k.T, k.db, "UPDATE t SET code = 'changed' WHERE id = 1") // so the first try loses
+				if k.splitLaterRow(c.added); c.elects {
+					k.Meta.Kill()
+					k.Meta.Start()
+				}
+				if release(); c.isRefused {
+					require.ErrorContains(k, <-deletion, "together with a row of an import")
+				} else {
+					require.NoError(k, <-deletion)
+				}
+				require.Equal(k, c.want, k.rows())
+			})
+		})
+	}
+}
+
+// deleteBesideSplit has splitLaterRow come while a DELETE's node is paused.
+func (k *ticking) deleteBesideSplit() error {
+	return k.sendThrough(func() {
+		k.pauseFirst()
+		time.AfterFunc(2*moment, func() { k.splitLaterRow("(3, 'rest', 5)") })
+	}, 12*time.Second, "DELETE FROM t WHERE n = 5", "SELECT 1")
+}
+
+func TestADeleteOnAPausedNodeTakesNoHalfOfATransaction(t *testing.T) {
+	for _, hook := range []string{"no-hook", "delete-as-job", "divert-writes"} {
+		t.Run(hook, func(t *testing.T) {
+			withHooks(t, func(k *ticking) {
+				require.ErrorContains(k, k.deleteBesideSplit(), "together with a row of an import")
+				require.Equal(k, "2,part,5 3,rest,5", k.rows())
+			}, hook)
+		})
+	}
 }
 
 func TestAReplacingCopyAndALaterCopyStoreTheirSourceOnce(t *testing.T) {

@@ -37,6 +37,11 @@ func (c *Catalog) FindLocks(ctx context.Context, q locklog.Query) (locklog.Set, 
 	return call(ctx, c.metas, metarpc.FindLocks, q, hedgeAfter)
 }
 
+// LastFollowed is as of the commits that had their timestamps before the call.
+func (c *Catalog) LastFollowed(ctx context.Context, rows []uint32) (metarpc.Followed, error) {
+	return call(ctx, c.metas, metarpc.LastFollowed, rows, hedgeAfter)
+}
+
 // Reserve keeps a reservation until release. If the meta does not hear of either, the statement may lose, or the reservation lapses.
 func (c *Catalog) Reserve(ctx context.Context, r precedence.Reservation) (release func()) {
 	send := func(ctx context.Context, r precedence.Reservation) {

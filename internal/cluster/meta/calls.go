@@ -68,6 +68,7 @@ func (s *server) handle(calls *wire.Server) {
 	elected(s, calls, metarpc.TakeIDs, (*term).takeIDs)
 	elected(s, calls, metarpc.TakeRows, (*term).takeRows)
 	elected(s, calls, metarpc.LeaveRows, (*term).leaveRows)
+	elected(s, calls, metarpc.LastFollowed, (*term).lastFollowed)
 	elected(s, calls, metarpc.FindLocks, (*term).findLocks)
 	elected(s, calls, metarpc.ReserveRows, (*term).reserveRows)
 }

@@ -44,6 +44,7 @@ type oracle struct {
 	last    mvcc.Timestamp
 	// lockedAt has the last commit timestamp of a lock, by its hash.
 	lockedAt [lockSlots]mvcc.Timestamp
+	followed followed
 	locks    locklog.Log
 	reserved precedence.Book
 	commits  metarpc.LastCommits
@@ -179,6 +180,7 @@ func (o *oracle) exchange(locks metarpc.RowLocks, at mvcc.Timestamp) mvcc.Timest
 	for _, hash := range locks.Locked {
 		o.lockedAt[hash%lockSlots] = at
 	}
+	o.followed.note(locks.Followers)
 	if len(locks.Spans) > 0 {
 		o.locks.Add(locks.Spans, at)
 	} else if len(locks.Locked) > 0 {

@@ -168,7 +168,7 @@ func (g *Gateway) tryInTurn(ctx *sql.Context, stmt Statement, kind session.Kind)
 func lost(err error) bool {
 	wasPassed := errors.Is(err, fence.ErrOvertaken) || errors.Is(err, fence.ErrTableTaken)
 	if errors.Is(err, txn.ErrUnknown) || errors.Is(err, backend.ErrLaterRow) || wasPassed || skips.IsRefusal(err) ||
-		errors.Is(err, catalog.ErrIsolated) {
+		errors.Is(err, txn.ErrHalved) || errors.Is(err, catalog.ErrIsolated) {
 		return false
 	}
 	return fault.Is(err, fault.Conflict, fault.TooOld, fault.Unavailable, fault.NotLeader)

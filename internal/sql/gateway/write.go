@@ -245,7 +245,8 @@ func (g *Gateway) asJob(ctx *sql.Context, stmt Statement, job workersJob) (sql.S
 	heading, rows, err := g.runAsJob(ctx, stmt, job.Statement())
 	// The workers' job goes by all of its source. A diverted statement knows what it has read, and runs again if it loses.
 	// None can be SERIALIZABLE.
-	if !hasFailed(ctx, err) || !fault.Is(err, fault.Conflict, fault.Unsupported) || job.IsSerializable() || skips.IsRefusal(err) {
+	if !hasFailed(ctx, err) || !fault.Is(err, fault.Conflict, fault.Unsupported) || job.IsSerializable() || skips.IsRefusal(err) ||
+		errors.Is(err, txn.ErrHalved) {
 		return heading, rows, err
 	}
 	return g.divert(ctx, stmt, ddl.Definition{})

@@ -11,6 +11,7 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/txn"
 )
 
@@ -84,7 +85,20 @@ func DrawLine(ctx *sql.Context, table catalog.Name) (mvcc.Timestamp, error) {
 		return 0, err
 	}
 	testhook.Wait(ctx, "after-line")
+	if t, err := s.first.view.Find(table); err == nil {
+		if err := s.CheckUnfollowed(ctx, t.ID); err != nil {
+			return 0, err
+		}
+	}
 	return s.Line(), s.checkNoImportSince(ctx, table, s.first.known)
+}
+
+// CheckUnfollowed is for a job. While it was held up, a transaction may have changed a later row without knowing of it.
+func (s *Session) CheckUnfollowed(ctx context.Context, table schema.TableID) error {
+	if !s.IsBackdated() {
+		return nil
+	}
+	return s.txns.CheckUnfollowed(ctx, table, s.Line())
 }
 
 // DrawLineOfJob comes before a write becomes a job, which cannot learn its line once it runs.

@@ -47,6 +47,8 @@ func (t *Txn) Commit(ctx context.Context) error {
 	}
 	if err := t.checkWaitingRemovals(ctx, p); err != nil {
 		return err
+	} else if err := t.checkHalves(ctx, p); err != nil {
+		return err
 	}
 	leaveRoom, err := t.awaitRoom(ctx, p.size)
 	if err != nil {
@@ -147,6 +149,7 @@ func (t *Txn) stamp(ctx context.Context, p *Protocol) (mvcc.Timestamp, *catalog.
 	var writes []metarpc.Slot
 	if p != nil {
 		locks, writes = t.rowLocks(p), p.slots()
+		locks.Followers = t.followers(p)
 	}
 	statement := precedenceOf(ctx)
 	if statement != nil {

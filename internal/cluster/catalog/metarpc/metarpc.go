@@ -126,6 +126,8 @@ type RowLocks struct {
 	Spans []locklog.Span `cbor:",omitempty"`
 	// Owner is that of the statement's own precedence.Reservation, or 0.
 	Owner mvcc.Timestamp `cbor:",omitempty"`
+	// Followers are among the Written.
+	Followers []Followers `cbor:",omitempty" since:"8"`
 }
 
 // Reserved is the LastLocked of a commit that should give way to a precedence.Reservation.

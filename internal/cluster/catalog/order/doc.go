@@ -70,7 +70,7 @@
 //   - A replace_where also waits for a LOAD DATA that runs as a transaction, and for a DELETE or UPDATE that waits for
 //     a job.
 //   - A transaction that changes a later import's row gets 1213 if it also writes a row that a queued removal would take.
-//     A small DELETE or UPDATE that has no ticket may take that row, and leave the other.
+//     A small DELETE or UPDATE that has no ticket gets 1213 instead, if it would take that row and leave the other.
 //   - A table's copy into itself with replace_where neither removes nor copies the later rows that meet the condition.
 //   - Under SERIALIZABLE, the job of a DELETE or UPDATE gets 1213 if any import brings a row that meets its condition
 //     and that it would leave. A LOAD DATA that runs as a transaction waits for the job instead. Such an UPDATE is

@@ -37,6 +37,8 @@ type hiding struct {
 	line mvcc.Timestamp
 	// then, unless it is nil, has the keys whose later rows are seen.
 	then *txn.Txn
+	// sparing is set for a table whose rows the statement changes.
+	sparing *txn.Sparing
 }
 
 // HideLater takes all of a DELETE's or an UPDATE's references to tables, and those of them whose rows it changes.
@@ -60,7 +62,15 @@ func HideLater(ctx *sql.Context, all, changed []*Table) error {
 			if t.stored.LastAmend > s.Line() && slices.ContainsFunc(all, isSecond) {
 				return ErrLaterRow
 			}
-			t.hiding = hiding{line: s.Line()}
+			tx, err := session.Txn(ctx)
+			if err == nil && Diverts(ctx) {
+				err = s.CheckUnfollowed(ctx, t.stored.ID)
+			}
+			if err != nil {
+				return err
+			}
+			t.hiding = hiding{line: s.Line(), sparing: &txn.Sparing{Table: t.stored.ID, Line: s.Line(), First: s.AtLine()}}
+			tx.Spare(t.hiding.sparing)
 		case slices.ContainsFunc(changed, func(target *Table) bool { return target.stored.ID == t.stored.ID }):
 			if then, found := s.AtLine().View().TableByID(t.stored.ID); found && s.IsBackdated() && then.LastLoad > s.Line() {
 				return ErrLaterRow // since no snapshot shows which rows the table had at the line
@@ -80,6 +90,9 @@ func (t *Table) wantTicket(want []bool) {
 
 // hidingOnNodes reports false if only the gateway can tell which rows to hide.
 func (t *Table) hidingOnNodes() (_ parallel.Hiding, ok bool) {
+	if t.hiding.sparing != nil {
+		t.hiding.sparing.Unseen.Store(true)
+	}
 	if t.hiding.then == nil {
 		return parallel.Hiding{Line: t.hiding.line}, true
 	}
@@ -120,6 +133,8 @@ func (r *earlierRows) Next(ctx context.Context, row []codec.Value) error {
 			return err
 		} else if r.table.hiding.then != nil {
 			r.end = r.readAhead(ctx, slices.Clone(row))
+		} else {
+			r.table.hiding.sparing.Hid.Store(true)
 		}
 	}
 	if len(r.ahead) == 0 {
