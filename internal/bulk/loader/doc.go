@@ -29,7 +29,8 @@
 //
 // Batches go to a loader once the table's shards multiplied by its loads are 96 or more, and for as long as ticks go
 // on. Ticks begin up to 5 ms apart for each shard, and at most 1 s. A client that waits for each batch gets its tick at
-// once. A second may begin beside one that takes twice as long as the last.
+// once. A second may begin beside one that takes twice as long as the last. From 16 nodes on it may begin sooner: after
+// half of the last one's time, and four times that of its median node (pace.go).
 //
 //   - Read (gateway). Take a timestamp, which gives the rows their ticket, and read the files.
 //   - Route (gateway). Read the stored rows that corrections meet, settle on_duplicate, and part every index's entries
@@ -49,6 +50,11 @@
 //     is lost. The smallest batches bring their entries to the loader. In a smaller cluster it is the only relay, and
 //     fetches the others' as their tick begins. A tick waits 5 s for that. The batches of a slower gateway then board
 //     only once their entries have come (tardy.go).
+//   - There a relay repeats a late call on another replica, and takes the first answer (repeat.go). A call is late after
+//     250 ms, and twice the time of three quarters of the relay's calls.
+//   - A leader that takes three times as long as the median one, and 250 ms, in two ticks of three is marked as crowded
+//     (late.go). For five to ten minutes its partners then lead its shards, and it is no relay. It works on as before.
+//     That is for up to a twelfth of the nodes, of which no two share a shard.
 //   - On a node of one or two cores, other bulk work stays back (yield/ahead.go) while a batch is read, routed or
 //     packed.
 //   - A tick is a hidden job with an ordinary ticket and claim, and has ids in reserve for its members. Their rows get
@@ -68,8 +74,10 @@
 // # Backlogs
 //
 //   - A tick takes as much as the last ones have shown to fit in 3 s, or in twice the time of a light one (cut.go).
-//     Jobs get in first. One that is not staged in 30 s is aborted, and the next has a quarter of its load.
+//     Up to 128 KiB for each node is light. Jobs get in first. One that is not staged in 30 s is aborted, and the next
+//     has a quarter of its load.
 //   - A loader whose tick has taken a second races other nodes, and hands the table to a far faster one (choice.go).
+//     One with relays does not count its wait for the slowest node. A successor keeps the table for at least 10 s.
 //   - A batch is refused as overloaded before it is read if it would wait 3 s behind two of the largest ticks, or 30 s
 //     behind any, or if the waiting batches times the seconds of each of two ticks in a row pass 768. So is one that
 //     would become a job while its table has 128, or 32 if only its source is slow.

@@ -41,6 +41,8 @@
 //   - A node is starved or its link is full: noticed when its polls of the elected meta lag by 150 ms, and four times
 //     the others'; or by 300 ms, and 16 times those of half the nodes. Others take its jobs, in a fleet after up to 12
 //     s, lead its shards and do its work. A job stays once the slowness has followed it through three moves.
+//   - A node is only crowded: noticed by a loader whose ticks keep waiting for it. Others lead its shards, until the
+//     elected meta clears the mark after five to ten minutes.
 //   - A link that drops only some packets, as with a wrong MTU: noticed after 15 s in which nothing sent was
 //     acknowledged (Linux). The connection is closed, and its calls go elsewhere.
 //   - One link: noticed by two lost pings. Another replica serves the reads and passes on the writes. A coordinator
