@@ -6,6 +6,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/lanes"
 )
@@ -84,8 +85,8 @@ type decoder struct {
 	places []cell // in joined; those of length 0 are yet to be joined
 
 	padded []byte
-	cells  scratch[cell]
-	ints   scratch[int64]
+	cells  pool.Scratch[cell]
+	ints   pool.Scratch[int64]
 }
 
 // section is the two parts of a page that hold its keys, or its payloads.
@@ -177,8 +178,8 @@ func (d *decoder) nulls(n int) {
 // field adds the strips of a field's columns.
 func (d *decoder) field() {
 	for len(d.rest) > 0 {
-		d.cells.reset()
-		d.ints.reset()
+		d.cells.Reset()
+		d.ints.Reset()
 		d.column(d.entries, 0)
 	}
 }
@@ -263,7 +264,7 @@ func (d *decoder) constant(c cell, n int) {
 func (d *decoder) gather(positions []int64, n, depth int) {
 	start := len(d.strips)
 	d.column(n, depth+1)
-	from := d.cells.take(n)
+	from := d.cells.Take(n)
 	for ; start < len(d.strips) && !d.failed; start += d.entries {
 		strip := d.strips[start:][:len(positions)]
 		copy(from, d.strips[start:])
@@ -281,7 +282,7 @@ func (d *decoder) either(marks []int64, depth int) {
 		return
 	}
 	// An entry has cells in the strips of one column only, so the two can share them.
-	positions, both := interleave(d.ints.take(n), marks, int64(unmarked)), d.cells.take(n)
+	positions, both := interleave(d.ints.Take(n), marks, int64(unmarked)), d.cells.Take(n)
 	size := max(second-first, len(d.strips)-second)
 	for at := 0; at < size; at += d.entries {
 		if clear(both); first+at < second {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/lanes"
 )
@@ -18,6 +19,8 @@ const (
 	asEither            // for each cell, which of two columns it is in
 	asNumeral           // a column of heads, digits as integers, and a column of tails
 )
+
+type cell = columns.Cell
 
 // maxDepth bounds how columns nest.
 const maxDepth = 10
@@ -33,8 +36,8 @@ type encoder struct {
 	shared      int
 
 	dictionary dictionary
-	cells      scratch[cell]
-	ints       scratch[int64]
+	cells      pool.Scratch[cell]
+	ints       pool.Scratch[int64]
 }
 
 // pack makes a section of some columns of a batch, and leaves them as they are.
@@ -79,8 +82,8 @@ func (e *encoder) endField(inAll bool) {
 	}
 	e.fields = appendCounted(binary.AppendUvarint(e.fields, header), e.out)
 	e.out, e.shared = e.out[:0], len(e.literals)
-	e.cells.reset()
-	e.ints.reset()
+	e.cells.Reset()
+	e.ints.Reset()
 }
 
 func appendCounted(dst, b []byte) []byte {
@@ -93,7 +96,7 @@ func (e *encoder) numeric(c *columns.Column) {
 		e.numbers(c.Numbers)
 		return
 	}
-	values, whole := e.ints.take(len(c.Numbers)), true
+	values, whole := e.ints.Take(len(c.Numbers)), true
 	if c.Field == columns.Instant {
 		whole = columns.SplitInstants(values, c.Numbers)
 	} else {
@@ -102,7 +105,7 @@ func (e *encoder) numeric(c *columns.Column) {
 	if c.Cells == nil {
 		e.numbers(values)
 	} else {
-		marks, n := e.ints.take(len(values)), 0
+		marks, n := e.ints.Take(len(values)), 0
 		for i, cell := range c.Cells {
 			values[n], marks[i] = values[i], int64(min(cell.At, 1))
 			n += 1 - int(marks[i])
@@ -124,7 +127,7 @@ func (e *encoder) numeric(c *columns.Column) {
 }
 
 func (e *encoder) fractions(c *columns.Column) {
-	cells := e.cells.take(len(c.Numbers))
+	cells := e.cells.Take(len(c.Numbers))
 	e.raw = columns.Resize(&e.spelled, 4*len(cells)+2*columns.Slack)
 	for i, v := range c.Numbers {
 		_, fraction := columns.SplitInstant(v)
@@ -144,16 +147,16 @@ func (e *encoder) numbers(values []int64) {
 		e.frame(values[:1], 0, 0)
 		return
 	}
-	start, work := len(e.out), append(e.ints.take(len(values))[:0], values...)
+	start, work := len(e.out), append(e.ints.Take(len(values))[:0], values...)
 	e.out = append(e.out, asNumbers)
 	if e.integers(work); len(e.out)-start <= 3*len(values) || !e.dictionary.mayRepeat(values) {
 		return
 	}
 	// Values that lie far apart may yet be few.
-	raw, cells := e.raw, e.cells.take(len(values))
+	raw, cells := e.raw, e.cells.Take(len(values))
 	e.raw = columns.Resize(&e.spelled, columns.MaxNumberLen*len(cells)+2*columns.Slack)
 	columns.WriteNumbers(e.raw, columns.Slack, cells, values)
-	if words, ok := e.dictionary.build(e.raw, cells, nil, e.cells.take(len(cells))[:0], work); ok {
+	if words, ok := e.dictionary.build(e.raw, cells, nil, e.cells.Take(len(cells))[:0], work); ok {
 		e.out = e.out[:start]
 		e.codes(work, len(words))
 		e.column(words, 1)
@@ -167,7 +170,7 @@ func (e *encoder) nullable(cells []cell, lens columns.Lens, parts columns.Parts)
 		e.described(cells, parts, 0)
 		return
 	}
-	marks := e.ints.take(len(cells))
+	marks := e.ints.Take(len(cells))
 	for i, c := range cells {
 		marks[i] = (int64(c.Len) - 2) >> 63 & 1
 	}
@@ -178,7 +181,7 @@ func (e *encoder) nullable(cells []cell, lens columns.Lens, parts columns.Parts)
 
 // either begins asEither. The caller writes the two columns that it returns.
 func (e *encoder) either(cells []cell, marks []int64) (unmarked, marked []cell) {
-	unmarked, marked = e.cells.take(len(cells)), e.cells.take(len(cells))
+	unmarked, marked = e.cells.Take(len(cells)), e.cells.Take(len(cells))
 	n := 0
 	for i, c := range cells {
 		unmarked[i-n], marked[n] = c, c
@@ -209,9 +212,9 @@ func (e *encoder) described(cells []cell, parts columns.Parts, depth int) {
 		e.literals = append(e.literals, cells[0].In(e.raw)...)
 		return
 	}
-	values := e.ints.take(len(cells))
+	values := e.ints.Take(len(cells))
 	if depth < maxDepth {
-		if words, ok := e.dictionary.build(e.raw, cells, heads, e.cells.take(len(cells))[:0], values); ok {
+		if words, ok := e.dictionary.build(e.raw, cells, heads, e.cells.Take(len(cells))[:0], values); ok {
 			e.codes(values, len(words))
 			e.column(words, depth+1)
 			return
@@ -235,14 +238,14 @@ func (e *encoder) numeral(cells []cell, known columns.Parts, n numeral, depth in
 	var heads columns.Parts
 	if n == (numeral{known.Alphabet, known.Digits, known.Tail}) {
 		for _, values := range known.Lanes[1:] {
-			words = append(words, append(e.ints.take(len(cells))[:0], values[known.First:][:len(cells)]...))
+			words = append(words, append(e.ints.Take(len(cells))[:0], values[known.First:][:len(cells)]...))
 		}
 		heads = columns.Parts{Lanes: known.Lanes[:1], First: known.First}
 	} else {
-		marks := e.ints.take(len(cells))
+		marks := e.ints.Take(len(cells))
 		clear(marks)
 		for left := n.digits; left > 0; left -= columns.FirstWord(left) {
-			values := e.ints.take(len(cells))
+			values := e.ints.Take(len(cells))
 			columns.Alphabets[n.alphabet].Read(e.raw, cells, n.back+left-columns.FirstWord(left), columns.FirstWord(left), values, marks)
 			words = append(words, values)
 		}
@@ -257,7 +260,7 @@ func (e *encoder) numeral(cells []cell, known columns.Parts, n numeral, depth in
 	}
 
 	e.out = append(e.out, asNumeral)
-	parts := e.cells.take(len(cells))
+	parts := e.cells.Take(len(cells))
 	e.described(columns.Trim(parts, cells, 0, n.back+n.digits), heads, depth+1)
 	e.out = append(e.out, byte(n.alphabet), byte(n.digits))
 	for _, values := range words {

@@ -34,8 +34,8 @@ func (u *Unpacker) Field(encoded []byte, inKey bool, fields []columns.Field) (*c
 func (u *Unpacker) oneField(packed section, layout []columns.Field, entries, field int) bool {
 	clear(columns.Resize(&u.only, field+1))
 	u.only[field] = true
-	u.cells.reset()
-	u.numbers.reset()
+	u.cells.Reset()
+	u.numbers.Reset()
 	u.batch.Reset(columns.Layout{Payload: layout}, entries)
 	return u.section(&u.payloads, packed, u.batch.Columns, u.only)
 }

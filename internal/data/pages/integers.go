@@ -41,7 +41,7 @@ func (e *encoder) integers(values []int64) {
 // ascends reports whether differences would take fewer bits than values, by every stride'th.
 func (e *encoder) ascends(values []int64, stride int) bool {
 	n := (len(values) + stride - 2) / stride
-	sample, steps, descents := e.ints.take(n), e.ints.take(n), 0
+	sample, steps, descents := e.ints.Take(n), e.ints.Take(n), 0
 	for k := range sample {
 		v, step := values[k*stride+1], values[k*stride+1]-values[k*stride]
 		if sample[k], steps[k], descents = v, step, descents+int(uint64(step)>>63); descents > n/4 {
@@ -117,11 +117,11 @@ func (e *encoder) frame(values []int64, flags byte, stride int) {
 
 	var places []int64
 	if width < widest || base != least || widest == 64 {
-		places = lanes.Narrow(e.ints.take(len(values))[:0], values, base, uint(shift), uint(width))
+		places = lanes.Narrow(e.ints.Take(len(values))[:0], values, base, uint(shift), uint(width))
 	} else if width > 0 {
 		lanes.Rebase(values, base, uint(shift))
 	}
-	highs := e.ints.take(len(places))
+	highs := e.ints.Take(len(places))
 	for i, place := range places {
 		highs[i] = values[place] >> width
 		values[place] -= highs[i] << width
@@ -142,7 +142,7 @@ func (e *encoder) frame(values []int64, flags byte, stride int) {
 
 // integers reads a sequence of n, at least one.
 func (d *decoder) integers(n int) []int64 {
-	values := d.ints.take(n)
+	values := d.ints.Take(n)
 	flags := d.byte()
 	if flags&byDifference == 0 {
 		d.frame(values, flags)
@@ -187,7 +187,7 @@ func (d *decoder) frame(values []int64, flags byte) {
 // patches reads those of a sequence of n.
 func (d *decoder) patches(n int) (places, highs []int64) {
 	count := d.count(n)
-	places, highs = d.ints.take(count), d.ints.take(count)
+	places, highs = d.ints.Take(count), d.ints.Take(count)
 	d.frame(places, d.byte()&shiftMask)
 	d.frame(highs, d.byte()&shiftMask)
 	return d.below(places, n), highs

@@ -23,7 +23,7 @@ func (d *decoder) pick(dst []byte, s section, entries, i int, only Fields) (_ []
 	ok = d.eachField(s, only, func(field int) {
 		dst, next = append(dst, make([]byte, field-next)...), field+1
 		for len(d.rest) > 0 {
-			d.ints.reset()
+			d.ints.Reset()
 			dst = d.pickCell(dst, entries, i, 0)
 		}
 	})

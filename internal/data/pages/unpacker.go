@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/pool"
 	"bulkhead/internal/data/columns"
 )
 
@@ -12,8 +13,8 @@ import (
 type Unpacker struct {
 	batch          columns.Batch
 	keys, payloads decoder
-	cells          scratch[cell]
-	numbers        scratch[int64]
+	cells          pool.Scratch[cell]
+	numbers        pool.Scratch[int64]
 	strips         []columns.Strip
 	only           []bool
 
@@ -38,8 +39,8 @@ func (u *Unpacker) UnpackSome(
 		return nil, err
 	}
 	if h.entries > 0 && bytes.HasPrefix(layout.Key, h.layout.Key) && bytes.HasPrefix(layout.Payload, h.layout.Payload) {
-		u.cells.reset()
-		u.numbers.reset()
+		u.cells.Reset()
+		u.numbers.Reset()
 		u.batch.Reset(layout, h.entries)
 		if u.section(&u.keys, h.packedKeys, u.batch.Key()[:len(h.layout.Key)], nil) &&
 			u.section(&u.payloads, h.packedPayloads, u.batch.Payload()[:len(h.layout.Payload)], only) {
@@ -67,7 +68,7 @@ func (u *Unpacker) section(d *decoder, s section, into []columns.Column, only Fi
 			continue
 		}
 		if c.Text = d.text; columns.Numeric(c.Field) {
-			c.ParseNumbers(u.numbers.take(d.entries))
+			c.ParseNumbers(u.numbers.Take(d.entries))
 		}
 	}
 	return ok
@@ -78,7 +79,7 @@ func (u *Unpacker) column(d *decoder, c *columns.Column) {
 	if columns.Numeric(c.Field) && d.rest[0] == asNumbers {
 		all := d.rest
 		d.byte()
-		d.ints.reset()
+		d.ints.Reset()
 		if values := d.integers(d.entries); len(d.rest) == 0 && u.setNumbers(c, values) {
 			return
 		}
@@ -88,7 +89,7 @@ func (u *Unpacker) column(d *decoder, c *columns.Column) {
 	if d.field(); d.failed {
 		return
 	}
-	switch c.Cells = u.cells.take(d.entries); len(d.strips) {
+	switch c.Cells = u.cells.Take(d.entries); len(d.strips) {
 	case 0:
 		c.Cells = nil
 	case d.entries:
@@ -111,7 +112,7 @@ func (u *Unpacker) column(d *decoder, c *columns.Column) {
 
 // setNumbers reports false for integers that are no whole Instants.
 func (u *Unpacker) setNumbers(c *columns.Column, values []int64) bool {
-	numbers := u.numbers.take(len(values))
+	numbers := u.numbers.Take(len(values))
 	if c.Field != columns.Instant {
 		copy(numbers, values)
 	} else if !columns.JoinWholeInstants(numbers, values) {

@@ -17,8 +17,8 @@ func (b *Builder) AppendVersions(dst []byte, versions []int64) []byte {
 	}
 	e := b.encoder()
 	e.out = e.out[:0]
-	e.ints.reset()
-	e.integers(append(e.ints.take(len(versions))[:0], versions...))
+	e.ints.Reset()
+	e.integers(append(e.ints.Take(len(versions))[:0], versions...))
 	dst = appendCounted(append(dst, versionedFormat), e.out)
 	e.out = e.out[:0]
 	return dst
@@ -32,7 +32,7 @@ func (u *Unpacker) Versions(dst []int64, encoded []byte) ([]int64, error) {
 	}
 	d := &u.keys
 	d.reader = reader{rest: h.versions}
-	d.ints.reset()
+	d.ints.Reset()
 	dst = append(slices.Grow(dst, h.entries), d.integers(h.entries)...)
 	if d.failed || len(d.rest) > 0 {
 		return nil, fault.New(fault.Corrupt, "the versions of a page cannot be decoded")

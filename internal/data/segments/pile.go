@@ -27,11 +27,44 @@ type pile struct {
 	values []block // by lane
 	words  records
 
+	*survey
+
 	// spelled is where intern lays out a codebook's words.
 	spelled struct {
 		text  []byte
 		cells []columns.Cell
 	}
+}
+
+// survey is what a pile knows of its parts while it is filled. On a fleet that is megabytes, which pass from sort to sort.
+type survey struct {
+	sources   map[*Codebook]*source
+	order     []*source
+	stretches []stretch
+	// stretchOf has the position of each part's.
+	stretchOf []int32
+
+	allSources pool.Scratch[source]
+	allSpans   pool.Scratch[span]
+	allLanes   pool.Scratch[sourceLane]
+	allParts   pool.Scratch[[]byte]
+}
+
+// surveys keep what their last use referred to, but only until the next collection, which frees both.
+var surveys pool.Spares[survey]
+
+func newSurvey() *survey {
+	s := surveys.Take()
+	if s == nil {
+		return &survey{sources: map[*Codebook]*source{}}
+	}
+	clear(s.sources)
+	s.order, s.stretches, s.stretchOf = s.order[:0], s.stretches[:0], s.stretchOf[:0]
+	s.allSources.Reset()
+	s.allSpans.Reset()
+	s.allLanes.Reset()
+	s.allParts.Reset()
+	return s
 }
 
 // pileColumn is a column in one shape. Parts that have it in another are spelled out, and taken as odd.
@@ -93,11 +126,13 @@ var (
 
 // newPile keeps no reference to the parts. With ordered, the lanes of its keys can be ranked.
 func newPile(layout columns.Layout, parts []Part, ordered bool, pause func() error) (*pile, error) {
-	p := &pile{layout: layout}
-	stretches, order, literals, err := p.survey(parts, ordered)
+	p := &pile{layout: layout, survey: newSurvey()}
+	defer func() { surveys.Put(p.survey); p.survey = nil }()
+	literals, err := p.surveyParts(parts, ordered)
 	if err != nil {
 		return nil, err
 	}
+	order := p.order
 	for i, field := range slices.Concat(layout.Key, layout.Payload) {
 		p.columns = append(p.columns, pileColumn{field: field, shape: chooseShape(order, i, ordered && i < len(layout.Key))})
 	}
@@ -137,7 +172,7 @@ func newPile(layout columns.Layout, parts []Part, ordered bool, pause func() err
 	}
 	p.rankWords(pause)
 	p.buckets = newBuckets(p.entries, p.frame.words(), settled)
-	return p, p.fill(stretches, pause)
+	return p, p.fill(p.stretches, pause)
 }
 
 // foreignSize is about what spellForeign adds to the text, which would otherwise be copied again and again as it grew.
@@ -178,40 +213,50 @@ func (p *pile) newLanes(c *pileColumn) (lanes []*pileLane) {
 	return lanes
 }
 
-// survey gathers the parts into stretches, in their order unless they will be sorted, and joins the spans of each codebook's.
-func (p *pile) survey(parts []Part, anyOrder bool) (stretches []stretch, order []*source, literals int, err error) {
-	sources := map[*Codebook]*source{}
-	for _, part := range parts {
-		s := sources[part.Codebook]
+// surveyParts gathers the parts into stretches, in their order unless they will be sorted, and joins the spans of each codebook's.
+func (p *pile) surveyParts(parts []Part, anyOrder bool) (literals int, err error) {
+	for i := range parts {
+		part := &parts[i]
+		s := p.sources[part.Codebook]
 		if s == nil {
-			s = &source{latest: -1}
+			s = &p.allSources.Take(1)[0]
+			*s = source{latest: -1}
 			if s.entries, err = part.Codebook.entries(); err != nil || len(s.entries) != len(p.layout.Key)+len(p.layout.Payload) {
-				return nil, nil, 0, errDamaged
+				return 0, errDamaged
 			}
-			sources[part.Codebook], order = s, append(order, s)
+			p.sources[part.Codebook], p.order = s, append(p.order, s)
 		}
-		if s.latest < 0 || !anyOrder && s.latest < len(stretches)-1 || !bytes.Equal(stretches[s.latest].encoded, part.Frame) {
+		if s.latest < 0 || !anyOrder && s.latest < len(p.stretches)-1 || !bytes.Equal(p.stretches[s.latest].encoded, part.Frame) {
 			if !p.frame.parse(part.Frame) {
-				return nil, nil, 0, errDamaged
+				return 0, errDamaged
+			} else if n := len(p.frame.fields); s.latest < 0 {
+				s.spans = p.allSpans.Take(n)[:0]
 			}
 			s.widen(&p.frame)
-			s.latest, s.size, stretches = len(stretches), p.frame.bytes(), append(stretches, stretch{source: s, encoded: part.Frame})
+			s.latest, s.size, p.stretches = len(p.stretches), p.frame.bytes(), append(p.stretches, stretch{source: s, encoded: part.Frame})
 		}
 		n, expanded := part.counts()
 		text := len(part.Data) - int(n)*s.size // with the counts
 		if text < 0 {
-			return nil, nil, 0, errDamaged
+			return 0, errDamaged
 		}
-		stretches[s.latest].parts = append(stretches[s.latest].parts, part.Data)
+		p.stretches[s.latest].count++
+		p.stretchOf = append(p.stretchOf, int32(s.latest))
 		s.count, p.entries, literals = s.count+int(n), p.entries+int(n), literals+text+int(expanded)
 	}
+	for i, at := range p.stretchOf {
+		to := &p.stretches[at]
+		if to.parts == nil {
+			to.parts = p.allParts.Take(to.count)[:0]
+		}
+		to.parts = append(to.parts, parts[i].Data)
+	}
 	p.frame.reset()
-	return stretches, order, literals, nil
+	return literals, nil
 }
 
 func (s *source) widen(f *frame) {
 	known := len(s.spans)
-	s.spans = slices.Grow(s.spans, max(len(f.fields)-known, 0))
 	for k := range f.fields {
 		if x := f.fields[k].span; k >= known {
 			s.spans = append(s.spans, x)
@@ -273,7 +318,7 @@ func chooseShape(sources []*source, column int, key bool) (best shape) {
 
 // connect maps a source's lanes and codes to the pile's, and returns how many blocks reading it takes.
 func (p *pile) connect(s *source) (blocks int) {
-	blocks, s.lanes = len(p.lanes), make([]sourceLane, 0, len(s.spans))
+	blocks, s.lanes = len(p.lanes), p.allLanes.Take(len(s.spans))[:0]
 	for i := range s.entries {
 		e, c := &s.entries[i], &p.columns[i]
 		if !slices.Equal(e.Shape, c.shape) {

@@ -9,6 +9,7 @@ import (
 type stretch struct {
 	source  *source
 	encoded []byte
+	count   int
 	parts   [][]byte // their Data
 }
 

@@ -38,9 +38,10 @@ func fleetParts(segments int) (layout columns.Layout, parts []Part, entries []st
 
 func TestAWritersPartsAreSortedAsAFewStretches(t *testing.T) {
 	layout, parts, _ := fleetParts(300)
-	stretches, _, _, err := (&pile{layout: layout}).survey(parts, true)
+	p := &pile{layout: layout, survey: newSurvey()}
+	_, err := p.surveyParts(parts, true)
 	require.NoError(t, err)
-	require.Less(t, len(stretches), len(parts)/6)
+	require.Less(t, len(p.stretches), len(parts)/6)
 }
 
 func TestSmallPartsOfWritersThatTakeTurnsComeBack(t *testing.T) {

@@ -29,6 +29,11 @@ type Config struct {
 // mostInMemory keeps the places in a sort's text within 32 bits.
 const mostInMemory = 2 << 30
 
+// partLists pass from sort to sort if they have room for manyParts. On a fleet each has ten thousand.
+var partLists pool.Spares[[]segments.Part]
+
+const manyParts = 1024
+
 // Sorter takes entries in any order and gives them back sorted, once.
 // It is for one goroutine at a time.
 type Sorter struct {
@@ -80,6 +85,11 @@ func (s *Sorter) add(ctx context.Context, part segments.Part, borrowed bool) err
 		part.Data = s.copies.Copy(part.Data)
 	}
 	s.longest = max(s.longest, len(part.Data)/part.Len())
+	if s.parts == nil {
+		if spare := partLists.Take(); spare != nil {
+			s.parts = *spare
+		}
+	}
 	if len(s.parts) == cap(s.parts) { // append alone would copy a fleet's parts five times over
 		s.parts = slices.Grow(s.parts, len(s.parts)+1)
 	}
@@ -94,6 +104,9 @@ func (s *Sorter) sortInMemory(ctx context.Context, emit segments.Emit) error {
 }
 
 func (s *Sorter) release() {
+	if clear(s.parts); cap(s.parts) >= manyParts {
+		partLists.Put(new(s.parts[:0]))
+	}
 	s.parts = nil
 	s.copies.Release()
 	pool.SweepAfter(s.longest)
