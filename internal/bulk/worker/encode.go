@@ -19,7 +19,7 @@ const readerMemory = 3 << 20
 
 // segmentMemory gives each shard enough of a segment to be worth its own bookkeeping. Within that, smaller ones stay in the cache.
 func (s *session) segmentMemory() int {
-	const perShard, least, most = 12 << 10, 1 << 20, 12 << 20
+	const perShard, least, most = 12 << 10, 1 << 20, 20 << 20
 	size := min(max(s.recipe.Table.Shards*perShard, least), most, int(s.Memory/16))
 	if set := s.Catalog.Settings().SortMemory; set > 0 { // a sort takes a shard's part whole
 		size = min(size, int(set)*s.recipe.Table.Shards/4)
