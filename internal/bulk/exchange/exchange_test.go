@@ -107,7 +107,7 @@ func TestInboxKeepsOnlyWholeOutputs(t *testing.T) {
 	} {
 		budget := &Budget{Limit: int64(c.memory)}
 		inbox := NewInbox(budget, allShards)
-		outputs, err := inbox.Collect(bytes.NewReader(c.stream), func(int) error { return nil })
+		outputs, err := inbox.Collect(bytes.NewReader(c.stream), func() error { return nil })
 		require.ErrorIs(t, err, c.err, name)
 		require.Equal(t, 2, outputs, name)
 		got := map[partition][]string{}
@@ -143,7 +143,7 @@ func TestFlippedBitOnDiskIsNoticed(t *testing.T) {
 
 func TestAnInboxForwardsOnlyTheShardsThatItCollected(t *testing.T) {
 	o, want := fill(t, 1<<30)
-	owned, goOn := []int{1, 3}, func(int) error { return nil }
+	owned, goOn := []int{1, 3}, func() error { return nil }
 	var network bytes.Buffer
 	require.NoError(t, o.Send(&network, []plan.OutputID{0, 1}, owned))
 	owner := NewInbox(&Budget{Limit: 1 << 30}, owned)
@@ -168,7 +168,7 @@ func TestInboxKeepsACodebookThatComesAgainOnce(t *testing.T) {
 	o, _ := fill(t, 1<<30)
 	inbox, ids := NewInbox(&Budget{Limit: 1 << 30}, allShards), []plan.OutputID{0, 1, 2}
 	for _, id := range ids {
-		_, err := inbox.Collect(send(t, o, id), func(int) error { return nil })
+		_, err := inbox.Collect(send(t, o, id), func() error { return nil })
 		require.NoError(t, err)
 	}
 	codebooks := map[*segments.Codebook]bool{}

@@ -18,6 +18,19 @@ import (
 // ErrFull ends a transfer into an Inbox that has used its share of the budget. What it has stays.
 var ErrFull = errors.New("the inbox is full")
 
+// Pace spaces out the pauses between parts. A fleet's have a kilobyte each, and take less time than a pause. Its zero value is ready.
+type Pace struct{ left int }
+
+// After pauses after the first part, and then every few dozen kilobytes.
+func (p *Pace) After(e Entries, pause func() error) error {
+	const every = 32 << 10
+	if p.left -= len(e.Data); p.left > 0 {
+		return nil
+	}
+	p.left = every
+	return pause()
+}
+
 // Inbox holds what a node has collected for the shards that it owns. A task gives the same
 // entries wherever it runs, so these stay good when their worker is lost. It is safe for concurrent use, until Close.
 type Inbox struct {
@@ -51,13 +64,14 @@ func (in *Inbox) Full() bool {
 	return in.full
 }
 
-// Collect reads what Send wrote for its shards, and returns how many outputs came whole. It calls pause between parts.
-func (in *Inbox) Collect(r io.Reader, pause func(bytes int) error) (outputs int, err error) {
+// Collect reads what Send wrote for its shards, and returns how many outputs came whole. It calls pause now and then.
+func (in *Inbox) Collect(r io.Reader, pause func() error) (outputs int, err error) {
 	var entries []Entries
+	var pace Pace
 	err = sink{
 		room:     in.room,
 		codebook: in.codebook,
-		entries:  func(e Entries) error { entries = append(entries, e); return pause(len(e.Data)) },
+		entries:  func(e Entries) error { entries = append(entries, e); return pace.After(e, pause) },
 		whole: func(id plan.OutputID) {
 			in.mu.Lock()
 			defer in.mu.Unlock()

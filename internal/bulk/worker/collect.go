@@ -219,7 +219,7 @@ func (c *collector) collect(ctx context.Context, from placement.NodeID, req pull
 	req.Shards = c.inbox.Shards()
 	err = c.pull(ctx, from, req, func(r io.Reader) (err error) {
 		answered()
-		outputs, err = c.inbox.Collect(r, func(int) error { return yield.Pause(ctx) })
+		outputs, err = c.inbox.Collect(r, func() error { return yield.Pause(ctx) })
 		return err
 	})
 	return outputs, err

@@ -70,7 +70,7 @@ func (s *session) buildAll(ctx context.Context, req InlineRequest) ([]Built, err
 	}
 	inbox := exchange.NewInbox(budget, req.Shards)
 	defer inbox.Close()
-	_, err := inbox.Collect(bytes.NewReader(req.Enclosed), func(int) error { return nil })
+	_, err := inbox.Collect(bytes.NewReader(req.Enclosed), func() error { return nil })
 	if err != nil && !errors.Is(err, exchange.ErrFull) {
 		return nil, err
 	}

@@ -132,8 +132,9 @@ type shardPull struct {
 	perOutput  int64
 	receive    exchange.Receiver
 
-	mu  wait.Mutex
-	err error // after which the rest is thrown away
+	mu   wait.Mutex
+	pace exchange.Pace
+	err  error // after which the rest is thrown away
 }
 
 func (g *shardPull) from(ctx context.Context, source plan.Source) (err error) {
@@ -145,7 +146,7 @@ func (g *shardPull) from(ctx context.Context, source plan.Source) (err error) {
 			g.err = g.receive(e)
 		}
 		pool.SweepAfter(len(e.Data))
-		return yield.Pause(ctx) // under the lock, so that all pulls take one turn
+		return g.pace.After(e, func() error { return yield.Pause(ctx) }) // under the lock, so that all pulls take one turn
 	}
 	shards := []int{g.shard}
 	if source.Producer.Node == g.Node {
