@@ -26,6 +26,8 @@ The Reading could not simply be replaced. A name keeps 16 marks and joins the ol
 | Scan for rows of queries at RENAME | One node would read the table, and it misses a table that is filled after it has the name. |
 | **A Gap that only rows of queries keep open** | Chosen. The next import checks it as any doubt, on all nodes, and ends it if there are none. |
 
+[A record of what queries read](what-a-query-hands-on.md) has since replaced that Gap.
+
 Wrong guesses:
 
 - That any name which is given up hands on a doubt. A pipeline that fills `t_new` from `t` and a new file, and swaps, was then refused every night. A table that takes another's place leaves no vacancy.

@@ -1,11 +1,13 @@
-# A label attaches over a file that another WHERE has loaded
+# A label attached over a file that another WHERE had loaded
 
 **Found by** a tester (a model), who tried to break the fixes.
 
 **Showed.** A manifest's file was exchanged for an older one of the same size, which had been loaded under another WHERE. The label attached, and that file's other rows never loaded.
 
-**Cause** (read). `mayPrecede` (95fefddc) ignores the Filter.
+**Cause.** A WHERE's hash changes with the clock or a column's type, and a restored job has another id. So `mayPrecede` (95fefddc) took any earlier load of a file for the label's own.
 
-**Fix.** None yet. 0.8.0 has the bug too.
+**Fix.** A job records its WHERE's hash, which backups keep with the label (04933c38). A load vouches only under that hash or today's.
 
-**Test.** `TestALabelDoesNotAttachOverAFileThatAnotherWhereLoaded`, expected to fail.
+**Cost.** A label from before 0.9.0 has no such record. If it has a WHERE, and has skipped files or been restored, it still takes any earlier load.
+
+**Test.** `TestALabelDoesNotAttachOverAFileThatAnotherWhereLoaded`, and against needless refusals `TestALabelAttachesAlthoughItsWhereIsNoLongerRecognized`.

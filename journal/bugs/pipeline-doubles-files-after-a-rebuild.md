@@ -8,6 +8,6 @@
 
 **Fix.** The shortcut is deleted, so a pipeline meets the same doubt as any import. Its error no longer advises RETRY with FILE there.
 
-**Cost.** If no key would notice repeated rows, new files fail after such a rebuild until the old ones are marked. Those from before the RENAME need an import with `reload`. To spare them, the ledger of the old table would have to be asked.
+**Cost.** At first, new files failed after such a rebuild until the old ones were marked. The table now [inherits the old one's ledger](../what-a-query-hands-on.md), so they load.
 
-**Tests.** `TestAPipelineRepeatsNoFileOfATableThatAQueryRebuilt`. `TestAFileThatCameDuringARebuildLoads` shows the cost, as an open bug.
+**Tests.** `TestAPipelineRepeatsNoFileOfATableThatAQueryRebuilt`, `TestAFileThatCameDuringARebuildLoads`.

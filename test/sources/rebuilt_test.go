@@ -74,13 +74,16 @@ func TestATableThatAQueryRebuiltRefusesItsOldFilesAndNoOthers(t *testing.T) {
 func TestARebuildThatRunsAsAJobHandsOnItsFiles(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Hooks: true})
 	cluster.Hook("write-as-job")
+	cluster.Hook("always-group") // the first import is then a batch with no record
 	for _, name := range []string{"swapped", "created as select", "refilled"} {
 		c := connect(t, cluster, keyless)
 		standing := importOf(c.write("a.csv", numbered(0, 5)), "skip_loaded")
 		c.run(standing)
 		c.rebuild(rebuilds[name])
-		c.refused(standing, "took the name")
 		c.load(c.write("b.csv", numbered(5, 9)), "")
+		c.refused(standing, "took the name")
+		c.refused(importOf(c.url("a.csv"), ""), "took the name")
+		c.load(c.write("c.csv", numbered(9, 12)), "")
 	}
 }
 

@@ -13,16 +13,14 @@ import (
 // A table that a query has rebuilt takes in the files of its schema.Donors, so that it refuses those and no others.
 // Nothing says which of their rows the query has picked, so skip_loaded leaves none of them out until it is marked.
 
-// OpenFor is Open for a job that adds rows. Its id is 0 if it has no record.
+// OpenFor is Open for a job that adds rows. A batch with no record has the id 0, and may be told to become one.
 func (l Ledger) OpenFor(ctx context.Context, job uint64) (State, error) {
 	state, err := l.Open(ctx)
 	if err != nil || len(state.pending) == 0 {
 		return state, err
 	}
-	if job == 0 {
-		if job, err = l.Catalog.LastJobID(ctx); err != nil {
-			return state, err
-		}
+	if job == 0 { // a large ledger would outlast each batch's deadline
+		return state, fault.New(fault.Unavailable, "only a job can take in the files of a rebuilt table")
 	}
 	var e event
 	// The newest may have the files of the others, which are the likelier to be gone.
