@@ -110,12 +110,8 @@ func TestTheQueueShowsAnUploadThatHoldsUpACorrection(t *testing.T) {
 		require.NoError(k, rest.Close())
 		require.NoError(k, <-upload)
 		k.succeeds(correction)
-		knownbug.Open(k.T, "queue-hides-an-upload-that-others-wait-for", func() error {
-			if len(queue) < 2 {
-				return fmt.Errorf("the queue has only %s", queue)
-			}
-			return nil
-		})
+		require.Len(k, queue, 2)
+		require.Contains(k, queue[0], "upload")
 	})
 }
 
@@ -128,11 +124,7 @@ func TestSendTakesNoMoreTablesThanAnImportCanHave(t *testing.T) {
 			execute(k.T, k.db, "CREATE TABLE "+tables[i]+" LIKE t")
 		}
 		pipe("")
-		knownbug.Open(k.T, "send-takes-any-number-of-tables", func() error {
-			if _, err := k.db.Exec("SEND LOCAL INFILE 'Reader::pipe' FOR TABLE " + strings.Join(tables, ", ")); err != nil {
-				return nil
-			}
-			return fmt.Errorf("it took %d tables", len(tables))
-		})
+		_, err := k.db.Exec("SEND LOCAL INFILE 'Reader::pipe' FOR TABLE " + strings.Join(tables, ", "))
+		require.ErrorContains(k, err, "more than 16 tables")
 	})
 }

@@ -114,6 +114,8 @@ func (c client) printStatus(r health.Report) error {
 		line := fence.Table + " is free"
 		if fence.Holder != 0 {
 			line = fmt.Sprintf("%s is held by job %d", fence.Table, fence.Holder)
+		} else if fence.Upload {
+			line = fence.Table + " is held by a client's upload"
 		}
 		var waiters []string
 		for _, waiter := range fence.Waiters {

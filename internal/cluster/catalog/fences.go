@@ -17,7 +17,9 @@ type Fence struct {
 	Database, TableName string
 	// Holder is the job that holds the table or the oldest that shares it, or else the build that has reserved it.
 	// It is 0 between two turns.
-	Holder  uint64
+	Holder uint64
+	// Upload is set if a client's file, which is no job yet, keeps a waiter back.
+	Upload  bool
 	Waiters []Waiter
 }
 
@@ -60,7 +62,8 @@ func (c *Catalog) Fences(ctx context.Context) ([]Fence, error) {
 		}
 	}
 	for _, ticket := range state.Queue {
-		if ticket.HasBegun() || ticket.Stage == order.Listing {
+		isUpload := ticket.Stage == order.Listing && ticket.Job == 0 && state.Queue.HoldsUp(ticket.ID)
+		if ticket.HasBegun() || ticket.Stage == order.Listing && !isUpload {
 			continue
 		}
 		waiter := Waiter{ticket.Job, ticket.What, ticket.Since, state.Queue.AwaitedJob(ticket)}
@@ -71,7 +74,11 @@ func (c *Catalog) Fences(ctx context.Context) ([]Fence, error) {
 			}
 		}
 		for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
-			edit(id, func(f *Fence) { f.Waiters = append(f.Waiters, waiter) })
+			edit(id, func(f *Fence) {
+				if f.Upload = f.Upload || isUpload; !isUpload {
+					f.Waiters = append(f.Waiters, waiter)
+				}
+			})
 		}
 	}
 	return slices.SortedFunc(maps.Values(fences), func(a, b Fence) int { return cmp.Compare(a.Table, b.Table) }), nil

@@ -175,13 +175,25 @@ func (a *Admin) showErrors(id uint64) ast.Statement {
 	})
 }
 
-// place is a waiter's place in its table's queue, from 1.
+// place is a waiter's place in its table's queue, from 1. An upload that they wait for has 0.
 type place struct {
 	fence  catalog.Fence
 	number int
 }
 
-func (p place) waiter() catalog.Waiter { return p.fence.Waiters[p.number-1] }
+func (p place) waiter() catalog.Waiter {
+	if p.number == 0 {
+		return catalog.Waiter{What: "upload"}
+	}
+	return p.fence.Waiters[p.number-1]
+}
+
+func (p place) waitingFor() uint64 {
+	if p.number == 0 {
+		return 0
+	}
+	return cmp.Or(p.waiter().For, p.fence.Holder)
+}
 
 var queue = result[place]{
 	{"database_name", types.Text, func(p place) any { return p.fence.Database }},
@@ -189,7 +201,7 @@ var queue = result[place]{
 	{"place", types.Int64, func(p place) any { return int64(p.number) }},
 	{"statement", types.LongText, func(p place) any { return p.waiter().What }},
 	{"job_id", types.Uint64, func(p place) any { return orNull(p.waiter().Job) }},
-	{"waiting_for", types.Uint64, func(p place) any { return orNull(cmp.Or(p.waiter().For, p.fence.Holder)) }},
+	{"waiting_for", types.Uint64, func(p place) any { return orNull(p.waitingFor()) }},
 	{"since", types.DatetimeMaxPrecision, func(p place) any { return instant(p.waiter().Since) }},
 }
 
@@ -203,6 +215,9 @@ func (a *Admin) showQueue() ast.Statement {
 		for _, fence := range fences {
 			table := statement.Name{Database: fence.Database, Table: fence.TableName}
 			if slices.ContainsFunc(seeing, func(privilege sql.PrivilegeType) bool { return call.Has(table, privilege) }) {
+				if fence.Upload {
+					places = append(places, place{fence, 0})
+				}
 				for i := range fence.Waiters {
 					places = append(places, place{fence, i + 1})
 				}

@@ -93,6 +93,9 @@ func (c *Client) receive(call *statement.Call, theirs, ours string, use upload.U
 func (a *Admin) readSend(t *tokens) ast.Statement {
 	theirs, ours, tables, without := readSendClauses(t)
 	return statement.As(session.Defines, statement.Exec("SEND LOCAL INFILE", func(call *statement.Call) error {
+		if len(tables) > fence.MaxJointTables { // every node would keep their names
+			return fault.NotSupported("an import of more than %d tables", fence.MaxJointTables)
+		}
 		names := make([]statement.Name, len(tables))
 		for i, table := range tables {
 			var err error

@@ -93,6 +93,7 @@ const (
 type Fence struct {
 	Table   string   `json:"table"`
 	Holder  uint64   `json:"holder_job,omitempty"`
+	Upload  bool     `json:"held_by_upload,omitempty" since:"8"`
 	Waiters []Waiter `json:"waiters"` // in the order that they will be served
 }
 

@@ -189,7 +189,7 @@ func (r *Reporter) fences(ctx context.Context) (fences []Fence, err error) {
 	defer cancel()
 	held, err := r.config.Catalog.Fences(ctx)
 	for _, f := range held {
-		fence := Fence{Table: f.Database + "." + f.TableName, Holder: f.Holder, Waiters: []Waiter{}}
+		fence := Fence{Table: f.Database + "." + f.TableName, Holder: f.Holder, Upload: f.Upload, Waiters: []Waiter{}}
 		for _, waiter := range f.Waiters {
 			fence.Waiters = append(fence.Waiters, Waiter{Job: waiter.Job, What: waiter.What, Since: waiter.Since})
 		}

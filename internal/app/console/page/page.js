@@ -85,7 +85,7 @@ function showFences(fences, now) {
   const waiter = (w) => `${w.job ? `job ${w.job}` : w.what} (${duration(secondsBetween(w.since, now))})`;
   const lines = fences.map((fence) => element("li", {},
     element("b", {}, fence.table),
-    fence.holder_job ? ` is held by job ${fence.holder_job}.` : " is changing hands.",
+    fence.holder_job ? ` is held by job ${fence.holder_job}.` : fence.held_by_upload ? " is held by a client's upload." : " is changing hands.",
     fence.waiters.length ? ` Waiting: ${fence.waiters.map(waiter).join(", then ")}.` : ""));
   byId("fences").replaceChildren(...(lines.length ? lines : [element("li", {}, quiet("No table is held."))]));
 }

@@ -24,8 +24,8 @@ import (
 //
 // They have one number in the order, hold no table before the admission, and give up their claims together.
 
-// maxJointTables bounds the write that publishes them.
-const maxJointTables = 16
+// MaxJointTables bounds the write that publishes them.
+const MaxJointTables = 16
 
 // Joint is a job's part in a joint load. Any other job has the zero Joint.
 type Joint struct {
@@ -102,8 +102,8 @@ func SubmitJoint(tx *kv.Tx, token string, jobs []Job, now time.Time) ([]Job, err
 }
 
 func checkJoint(jobs []Job) error {
-	if len(jobs) > maxJointTables {
-		return fault.NotSupported("an import of more than %d tables", maxJointTables)
+	if len(jobs) > MaxJointTables {
+		return fault.NotSupported("an import of more than %d tables", MaxJointTables)
 	}
 	var names []order.Name
 	for _, job := range jobs {
