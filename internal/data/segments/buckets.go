@@ -48,6 +48,7 @@ func (b *buckets) add(words records, n int) {
 			bucket := uint64(words[0][done]) >> (64 - b.bits)
 			first := uint32(len(b.owners) * chunkLen)
 			at[done], b.next[bucket], b.owners = first*uint32(b.stride), first+1, append(b.owners, uint16(bucket))
+			lanes.PrefetchAll(b.records[at[done]:][:chunkLen*b.stride]) // or each of its lines would hold up a store
 			done++
 		}
 	}
