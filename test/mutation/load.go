@@ -36,6 +36,9 @@ var load = []Mutation{
 	{"no-generated-check", "bulk/verify/files.go", "r.generator != nil", "r.generator != nil && !MUTATED"},
 	{"no-verdict", "bulk/stage/verify.go", "	if err != nil {\n		return NotVerified(", "if err != nil && !MUTATED { return NotVerified("},
 	{"no-index-check", "bulk/migrate/indexcheck.go", "len(differing) > 0", "len(differing) > 0 && !MUTATED"},
+	// These remove the guards of a file that its builder holds in memory.
+	{"held-file-is-named-before-it-is-written", "storage/replica/staging/partial.go", "if pf.held != nil {\n\t\tif err :=", "if pf.held != nil && !MUTATED {\n\t\tif err :="},
+	{"held-file-is-not-awaited", "storage/replica/staging/backlog.go", "r.landing > 0 &&", "r.landing > 0 && !MUTATED &&"},
 }
 
 const (

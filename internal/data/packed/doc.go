@@ -35,8 +35,9 @@
 //
 // Jobs, large queries and merges order only the keys of overlapping runs, and then gather each column. They read a run
 // from its own file, past the block cache, unless one of its pages has changed. A query uses the cache if its index
-// would fit there. Each index has its own files on each shard. On a node with over 512 such parts, those of one table
-// that have under about 32,768 entries share files.
+// would fit there. A load's check of keys reads the files too, of runs that have no union and at most 32 times its keys.
+// Each index has its own files on each shard. On a node with over 512 such parts, those of one table that have under
+// about 32,768 entries share files.
 //
 // # Skipping
 //
