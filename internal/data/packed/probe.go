@@ -179,7 +179,7 @@ const passKeys = 32
 // A lane that they will pass over whole is read from its files.
 func (p *Prober) Expect(file *Iter, files Files) {
 	p.ahead = file
-	keys := Lane(slices.Concat(file.runs.Of(p.prefix)...)).entries()
+	keys := slices.Concat(file.runs.Of(p.prefix)...).entries()
 	for _, g := range p.groups {
 		for _, l := range slices.Concat(g.lanes...) {
 			if g.union == nil && l.pages.lane.entries() <= passKeys*keys {
