@@ -25,7 +25,7 @@ An [earlier trial](replication.md#how-files-reach-the-disk) had found `O_DIRECT`
 a MiB of ordinary memory is 256 pieces to the device, and the page cache had been handing it large ones. The first draft of this change made the same mistake.
 
 So a replica receives into huge pages and writes directly, but for the last 32 KiB, which the link reads. The builder writes through the cache, for its
-read-back. If it holds no replica, its copy is never written back or synced, and goes once a majority has the file.
+read-back. If it holds no replica, its copy is never written back or synced, and goes once a majority has the file. ([Later](fresh-pages.md) most of a builder's files passed the cache too.)
 
 `BenchmarkLoad/2GB-alone` puts 6 GiB on one disk, for which the table above gives 1.7 s. Two runs each, at a load average of 60 on 32 cores:
 
