@@ -24,15 +24,16 @@ That is why no local profile had shown it. Garbage counts too, since the collect
 
 | Change | Commit | By itself |
 |---|---|---|
-| A builder holds its file in buffers that pass from build to build, and writes it past the page cache | 2da8e3de | Fresh pages under the builder's writes took 1.18 s in two nights on 12 such machines, and now 0.19. |
+| A builder holds its file in buffers that pass from build to build, and writes it past the page cache | 2da8e3de | Fresh pages under the builder's writes took 1.18 s in a profile of 12 such machines, and now 0.31. |
 | The hash before the publication reads past that cache too | 6e2ad027 | Without it, that step rose from 0.2 s to 0.8. |
-| The check of keys reads earlier nights from their files, and not into the block cache | ce7ade90 | 32 MB less fresh heap for a node and night. Its faults took 0.21 s in those two nights, and now 0.02. |
+| The check of keys reads earlier nights from their files, and not into the block cache | ce7ade90 | 32 MB less fresh heap for a node and night. Its faults took 0.21 s in that profile, and now 0.03. |
 | A sort passes its lists of parts and sources on | c535f273 | `BenchmarkNode` allocates 8 to 9 MB less for a shard. Its time is within the noise. |
 | A fleet's task is sealed as one segment | e9758e5c | By calculation, a task of 32 MiB gives half as many parts. Not timed. |
 | Small parts pause every 32 KiB, and not each | db694b75 | Those pauses were 31 ns on the fleet. |
 | A bucket's chunk is prefetched when it is begun | c8e0ebe7 | Filing a row: 26.7 and 25.6 ns, then 14.5 and 16.0 |
 
-In all, faults and fresh pages on those 12 machines fell from 2.8 s to 0.9 in two nights, with the first and third of these. No stored byte changed.
+In all, faults and fresh pages fell from 2.8 s to 1.5 there, with the first and third of these. The first profile has about two nights. The second is shorter, and is scaled by the read-back's time.
+No stored byte changed.
 
 ### What a held file costs
 
@@ -61,7 +62,7 @@ That is about 100 ns of a row's 1,500. The 400 machines had no AVX-512, and gain
 
 | Tried | Result |
 |---|---|
-| The held file alone | Its process took 1.2 s less, and the night as long. The hash before the publication took the same fresh pages, while all other machines waited. |
+| The held file alone | Its process took 1.2 s less, and the night as long. The hash before the publication then drew the files into the cache, while the whole fleet waited. |
 | Freeing `VPMULLQ` from its last result, which I took for the stall | 3.80 ns against 3.79 |
 | Prefetching the parts that a pull sends | 6.5 to 11.5 ns against 8.7 to 12.5 |
 | Prefetching a segment before its records are placed | 45.5 and 46.3 ns against 45.6 and 47.2 |
