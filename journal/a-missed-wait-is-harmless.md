@@ -23,7 +23,7 @@ Only the primary index is looked at, since an entry changes only with its row.
 
 - **One check of all unique indexes, in place of the queue.** An index build's slices rightly write entries that a running load then deletes, so those would need an exception. A tick also could not blame the batch on a shard that lacks the row. My first version dropped the queue's check for deletions and looked only at rows. An existing test, which deletes from a unique index alone, failed, so both checks stay.
 - **Deletions as rivals of another load's additions.** That load either deletes the row too, or fails as a duplicate. A stream of refused batches would only keep a DELETE checking.
-- **Checking a retirement against later loads.** It ends only entries up to its own snapshot, in every index, so a later load's entries stay whole.
+- **Checking a retirement against later loads.** It ends only entries up to its own snapshot, in every index, so a later load's entries stay whole. That ceased to hold once a correction [left unchanged entries](corrections-by-their-rows.md), and a retirement now has both checks.
 - **Beginning again after such a failure.** The check fails only after a wait was missed, and an error that says so is easier to find than a silent retry.
 
 ## Evidence

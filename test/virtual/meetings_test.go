@@ -38,13 +38,14 @@ func (k *ticking) newMeeting() meeting {
 	return meeting{k, k.load("1,a,1 2,b,1 3,c,1 4,d,1", ""), last}
 }
 
-// Each load wants the row 1, or a code that the deleted night has had. Codes that end in the mark are its own.
+// Each load wants the row 1, or a code that the deleted night has had. Codes that end in the mark are its own. The updating
+// import leaves the row 3 its code, and so its entry.
 var meetingLoads = map[string]func(m meeting, mark string) string{
 	"import": func(m meeting, mark string) string { return m.batch("3"+mark+",gone,3", "") },
 	"replacing import": func(m meeting, mark string) string {
 		return m.batch(fmt.Sprintf("1,r%s,4 4%[1]s,a,4", mark), replacing)
 	},
-	"updating import":  func(m meeting, mark string) string { return m.batch("1,u"+mark+",5", "on_duplicate = 'update'") },
+	"updating import":  func(m meeting, mark string) string { return m.batch("1,u"+mark+",5 3,c,5", "on_duplicate = 'update'") },
 	"replace_where":    func(m meeting, mark string) string { return m.batch("1,w"+mark+",1 2,a,1", "replace_where = 'n = 1'") },
 	"DELETE":           func(meeting, string) string { return "DELETE FROM t WHERE n = 1" },
 	"UPDATE":           func(_ meeting, mark string) string { return "UPDATE t SET id = id + 10" + mark + " WHERE n = 1" },
@@ -121,6 +122,32 @@ func TestLoadsThatMeetAtAnyStepKeepEveryIndexRight(t *testing.T) {
 				assert.Empty(k, broken)
 				assert.Empty(k, unverified)
 			})
+		})
+	}
+}
+
+func TestARetirementNeverTakesTheEntryThatACorrectionHasLeft(t *testing.T) {
+	t.Parallel()
+	if mutation.Rerun(t) {
+		return
+	}
+	meetBoth := func(k *ticking) (broken, unverified []string) {
+		broken, unverified = k.meet("updating import")
+		alsoBroken, alsoUnverified := k.meet("DELETE")
+		return append(broken, alsoBroken...), append(unverified, alsoUnverified...)
+	}
+	t.Run("with every wait", func(t *testing.T) {
+		withMeetings(t, func(k *ticking) {
+			broken, unverified := meetBoth(k)
+			require.Empty(k, append(broken, unverified...))
+		}, "retire-any-rows")
+	})
+	for _, guard := range []string{"no-rivals-of-a-retirement", "no-check-of-retired-rows"} {
+		t.Run(guard, func(t *testing.T) {
+			withMeetings(t, func(k *ticking) {
+				broken, _ := meetBoth(k)
+				require.NotEmpty(k, broken)
+			}, "loads-follow-no-load", "imports-see-no-removals", "passed-jobs-go-on", "retire-any-rows", guard)
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
+	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
 	"bulkhead/internal/data/schema"
@@ -77,8 +78,8 @@ const CodeRowChanged = 1020
 func (f LoadFile) deletesRows() bool { return f.Deletes && f.Index == schema.PrimaryID }
 
 // checkUntouched does not take the job's word that nobody has changed the rows that it removes, by whatever means.
-// The garbage queue has each key that a transaction has overwritten. Other loads leave nothing there, and matter only
-// to deletions, since a retirement ends no entry that its job has not seen.
+// The garbage queue has each key that a transaction has overwritten. Other loads leave nothing there. They matter to
+// a retirement too, since one that replaces a row may leave that its old unique entries.
 func (v *storeView) checkUntouched(load *Load, deleted deletedKeys) error {
 	read, touched := max(load.Version, load.ReadAt), false
 	err := walk(v.m.db, queueFrom(v.state.id, load.Table, read), func(stored, _ []byte) (_ bool, err error) {
@@ -91,6 +92,9 @@ func (v *storeView) checkUntouched(load *Load, deleted deletedKeys) error {
 		if f.deletesRows() && !touched && err == nil {
 			touched, err = v.m.deletesChanged(v.state.id, load, f, read)
 		}
+	}
+	if !touched && err == nil {
+		touched, err = v.retiresChanged(load, read)
 	}
 	if !touched || err != nil {
 		return err
@@ -121,4 +125,26 @@ func (m *Machine) deletesChanged(shard int, load *Load, f LoadFile, read mvcc.Ti
 	found := &findings{limit: 1}
 	err = merge(deletions, v.iter, found, func(iter *packed.Iter) (bool, error) { return !seen.Sees(iter.ChangedAt()), nil })
 	return found.full(), errors.Join(err, v.iter.Close())
+}
+
+// retiresChanged is deletesChanged for the rows that a load retires.
+func (v *storeView) retiresChanged(load *Load, read mvcc.Timestamp) (changed bool, err error) {
+	retired := load.Retires.in(schema.PrimaryID, unpublished)
+	if retired == nil {
+		return false, nil
+	}
+	later, err := v.m.viewOf(v.state.id)
+	if err != nil {
+		return false, err
+	}
+	rows, seen, iter := IndexSpan(v.state.id, load.Table, schema.PrimaryID), mvcc.Snapshot{At: read, LastLoad: read}, later.iter
+	iter.Since(rows.Lo, seen, read)
+	iter.Where([]columns.Constraint{{InKey: true, Interval: retired.Ranks.Hull()}}) // which spares it a new night
+	iter.Within(rows.Lo, rows.Hi)
+	for valid := iter.First(); valid && !changed && err == nil; valid = iter.NextKey() {
+		if !seen.Sees(iter.Version()) && retired.HasRow(iter.Key()) {
+			changed, err = v.hadRetired(load, iter.Key())
+		}
+	}
+	return changed, errors.Join(err, iter.Close())
 }

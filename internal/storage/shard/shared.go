@@ -45,7 +45,7 @@ func (l Load) publishedAs(version mvcc.Timestamp) *Load {
 }
 
 // Overlapping returns the other prepared loads that guard a unique key which a shared load adds or has in its draft, and
-// those that remove a row which it deletes. A load that only adds such a row's key cannot be published before it anyway.
+// those that remove a row which it removes. A load that only adds such a row's key cannot be published before it anyway.
 func (m *Machine) Overlapping(ctx context.Context, shard int, id LoadID) (overlapping []Load, _ error) {
 	s := m.shard(shard)
 	s.mu.RLock()
@@ -83,6 +83,9 @@ func (m *Machine) overlap(ctx context.Context, shard int, own, other *Load) (boo
 	}
 	if deletes, err := m.deletesRetired(shard, own, other); deletes || err != nil {
 		return deletes, err
+	}
+	if retires, err := m.deletesRetired(shard, other, own); retires || err != nil {
+		return retires, err
 	}
 	if may, err := mayOverlap(own, other); !may || err != nil {
 		return false, err
