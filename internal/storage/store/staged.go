@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,9 +48,8 @@ func (s *Store) StagedRows(ctx context.Context, id int, table schema.TableID, ve
 // It is fault.Corrupt if no replica has a good copy of one. It calls progressed after each step.
 //
 // A shard's replica in known is asked first, since another may still be taking its copies. A whole cluster waits for
-// the last answer, so once half have come, the others get as long again before a further replica is asked too.
+// the last answer, so a further replica is asked too once the first is late: see patienceAfter.
 func (s *Store) CheckStaged(ctx context.Context, ids []int, known map[int]placement.NodeID, table schema.TableID, version mvcc.Timestamp, progressed func()) error {
-	const leastPatience = 250 * time.Millisecond
 	layout, _ := s.catalog.Map()
 	groups := slices.Collect(maps.Values(byReplicas(layout, ids, known)))
 	firsts := make([]wire.Addressed[stagedFiles], len(groups))
@@ -60,6 +60,7 @@ func (s *Store) CheckStaged(ctx context.Context, ids []int, known map[int]placem
 	calls, ctx := goroutines.NewGroup(ctx)
 	firstAnswer := checkStagedCall.CallMany(ctx, s.client, firsts)
 	began, late := time.Now(), make(chan struct{})
+	giveUp := sync.OnceFunc(func() { close(late) })
 	var answered atomic.Int64
 	for i, group := range groups {
 		calls.Go(func() error {
@@ -77,13 +78,25 @@ func (s *Store) CheckStaged(ctx context.Context, ids []int, known map[int]placem
 				}
 				return nil
 			})
-			if answered.Add(1) == int64(len(groups)+1)/2 {
-				time.AfterFunc(max(time.Since(began), leastPatience), func() { close(late) })
+			if patience, begins := patienceAfter(int(answered.Add(1)), len(groups), time.Since(began)); begins {
+				time.AfterFunc(patience, giveUp)
 			}
 			return err
 		})
 	}
 	return calls.Wait()
+}
+
+// patienceAfter is how long the others get, once so many have answered. After half that is as long again.
+// After nine in ten it is less, since few calls are then repeated, and a fleet always has a slow machine.
+func patienceAfter(answered, asked int, took time.Duration) (_ time.Duration, begins bool) {
+	switch answered {
+	case (asked + 1) / 2:
+		return max(took, 250*time.Millisecond), true
+	case asked - asked/10:
+		return max(took/5, 50*time.Millisecond), true
+	}
+	return 0, false
 }
 
 // shardGroup is some shards that have the same replicas, in the order in which those are to be asked.

@@ -41,3 +41,13 @@ func TestALateOrAbsentReplicaIsJoinedByTheNext(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLastTenthOfAFleetGetsLittlePatience(t *testing.T) {
+	patience := map[int]time.Duration{}
+	for answered := 1; answered <= 400; answered++ {
+		if after, begins := patienceAfter(answered, 400, time.Second); begins {
+			patience[answered] = after
+		}
+	}
+	require.Equal(t, map[int]time.Duration{200: time.Second, 360: time.Second / 5}, patience)
+}
