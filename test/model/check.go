@@ -293,7 +293,7 @@ func (s *search) try(next *step) (afters []state, objections []string) {
 		}
 		return nil, []string{"no later statement can have taken its table"}
 	}
-	if next.cameLate() && slices.ContainsFunc(s.steps, next.mayTakeRowsOf) {
+	if next.cameLate() && slices.ContainsFunc(s.steps, next.mayTakeRowsOf) || next.mayHalve(s.steps) {
 		return []state{s.now()}, nil
 	}
 	for _, read := range s.snapshots(next) {

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -75,6 +76,24 @@ func (s *step) mayTakeRowsOf(other *step) bool {
 	takes := func(name string) bool { return slices.Contains(s.place.empties, name) }
 	return !other.precedes(s) && other.sent <= s.ended && slices.ContainsFunc(other.place.imports, takes)
 }
+
+// mayHalve reports whether the step was refused for taking half of a transaction, and some steps justify that: an import
+// that was not surely sent first, and an UPDATE or an upsert that can have changed its rows while the step ran.
+func (s *step) mayHalve(steps []*step) bool {
+	if s.outcome != refused || !strings.Contains(s.err.Error(), "together with a row of an import") {
+		return false
+	}
+	return slices.ContainsFunc(steps, func(later *step) bool {
+		changesItsRows := func(other *step) bool {
+			isInBoth := func(name string) bool { return slices.Contains(s.tables, name) && slices.Contains(other.tables, name) }
+			return other != s && other.outcome != refused && changesStoredRows.MatchString(other.text) &&
+				later.sent <= other.ended && other.sent <= s.ended && slices.ContainsFunc(later.place.imports, isInBoth)
+		}
+		return later.outcome != refused && !later.precedes(s) && slices.ContainsFunc(steps, changesItsRows)
+	})
+}
+
+var changesStoredRows = regexp.MustCompile(`\b(UPDATE|REPLACE|DELETE) `)
 
 // takesSkipped reports whether an unqueued removal picks a row whose key a later import has skipped.
 func (s *step) takesSkipped(t *table, picked []row) bool {

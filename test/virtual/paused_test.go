@@ -12,6 +12,8 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/internal/base/testhook"
 )
 
 // These tests hold a statement up between its client and its place.
@@ -98,6 +100,20 @@ func TestATruncateWhoseNodeStallsBrieflyTakesNoLaterBatch(t *testing.T) {
 		k.load("1,a,5", "")
 		require.ErrorContains(k, k.sendThrough(k.pauseFirst, 3*moment, "TRUNCATE t", k.batch("2,b,5", "detached")), "sent after")
 	})
+}
+
+func TestALaterImportThatHasNotBegunWaitsForALateTruncate(t *testing.T) {
+	for _, options := range []string{"", "skip_loaded"} {
+		t.Run(options, func(t *testing.T) {
+			onBothPaths(t, func(k *ticking) {
+				k.load("1,a,5", "")
+				time.AfterFunc(4*time.Second, testhook.Set("before-group"))
+				time.AfterFunc(4*time.Second, testhook.Set("before-claim"))
+				require.NoError(k, k.sendThrough(k.pauseFirst, 3*moment, "TRUNCATE t", k.batch("2,b,5", options)))
+				require.Equal(k, "2,b,5", k.rows())
+			})
+		})
+	}
 }
 
 func TestALateTruncateIsNotRefusedForAnIdleTick(t *testing.T) {

@@ -118,5 +118,8 @@ func ArrivalOfImport(ctx *sql.Context, place fence.Place, overwrites bool) (orde
 // WithArrival returns the context in which a TRUNCATE, a DROP or a RENAME asks for its turn.
 func WithArrival(ctx *sql.Context) (context.Context, error) {
 	a, err := Arrival(ctx)
+	if Of(ctx).first.known == 0 { // batches of the same revision may be earlier too
+		a.Line = max(a.Line, a.Number)
+	}
 	return catalog.WithArrival(ctx, a), err
 }

@@ -102,7 +102,7 @@ func (r Request) acceptDrop(tx *kv.Tx, ticket *order.Ticket) error {
 		return nil
 	}
 	if ticket.Number = nextNumber(tx); r.Arrival.IsLate(time.Now()) {
-		if err := shutOutImports(tx, ticket.Names, r.Arrival.Line); err != nil {
+		if err := shutOutImports(tx, ticket, r.Arrival); err != nil {
 			return err
 		}
 	}

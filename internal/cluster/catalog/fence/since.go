@@ -37,17 +37,18 @@ func MayHaveImportSince(tx *kv.Tx, name order.Name, line mvcc.Timestamp) (bool, 
 	if name.Table != "" && !tables.Exists(tx, name) {
 		return false, tables.NoSuchTable(name)
 	}
-	return hasImportSince(tx, name, line) || len(ticksOf(tx, name)) > 0, nil
+	return hasImportSince(tx, name, line, order.Last) || len(ticksOf(tx, name)) > 0, nil
 }
 
-// hasImportSince leaves out the batches that have no record yet.
-func hasImportSince(tx *kv.Tx, name order.Name, line mvcc.Timestamp) bool {
+// hasImportSince leaves out the batches that have no record yet, and the jobs above a number that have not begun.
+func hasImportSince(tx *kv.Tx, name order.Name, line, number mvcc.Timestamp) bool {
 	isLoadedSince := func(id schema.TableID) bool {
 		table, found := tables.Get(tx, id)
 		return found && cmp.Or(table.LastTicket, table.LastLoad) > line
 	}
 	isLater := func(t *order.Ticket) bool {
-		return t.Role.IsLoad() && t.Role != order.Remove && !t.Seatless && t.Number > line && name.Overlaps(t.Names...)
+		canWait := t.Number > number && !t.HasBegun()
+		return t.Role.IsLoad() && t.Role != order.Remove && !t.Seatless && t.Number > line && !canWait && name.Overlaps(t.Names...)
 	}
 	uploaded, _ := receipts.Find(tx, uploadedToken(name))
 	return slices.ContainsFunc(tables.Resolve(tx, name), isLoadedSince) || mvcc.Timestamp(uploaded) > line ||
@@ -64,13 +65,20 @@ func ticksOf(tx *kv.Tx, name order.Name) (jobs []uint64) {
 	return jobs
 }
 
-// shutOutImports is part of the write that accepts a late TRUNCATE, DROP or RENAME, which waits for all that have
-// tickets. None may be above its line. A tick may be idle, so it is ended instead: its batches are then refused.
-func shutOutImports(tx *kv.Tx, names []order.Name, line mvcc.Timestamp) error {
-	if slices.ContainsFunc(names, func(name order.Name) bool { return hasImportSince(tx, name, line) }) {
+// shutOutImports is part of the write that accepts a late TRUNCATE, DROP or RENAME, which enters the queue's past. No
+// later import may have begun. A tick may be idle, so it is ended instead: its later batches then wait for the ticket.
+func shutOutImports(tx *kv.Tx, ticket *order.Ticket, a order.Arrival) error {
+	names := ticket.Names
+	ticket.Number = cmp.Or(a.Number, ticket.Number)
+	if slices.ContainsFunc(names, func(name order.Name) bool { return hasImportSince(tx, name, a.Line, ticket.Number) }) {
 		return ErrLatePlace
 	}
+	tx.Get(grantedKey, nil)
+	tx.Put(grantedKey, true) // which fails the claims that are under way
 	for _, name := range names {
+		for _, table := range tables.Resolve(tx, name) {
+			Sharers(tx, table) // so that this write fails if a claim comes first
+		}
 		for _, id := range ticksOf(tx, name) {
 			if tick, found := activeJob(tx, id); found && !tick.Ended() {
 				fail(tx, tick, fault.New(fault.Unavailable, "an earlier statement takes the tick's table"), time.Now())

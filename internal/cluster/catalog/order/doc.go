@@ -42,7 +42,7 @@
 //   - A statement's place is that of its arrival at its node's machine, to within OnTime. One that is held up by a
 //     pause, a cut or a busy node gets the timestamp of that moment from the meta. An import then enters the queue's
 //     past, and gets 1213 if a statement that should follow it has begun. TRUNCATE, DROP and RENAME can spare no row,
-//     and are refused if the table has had a later import.
+//     and are refused if a later import has begun on the table.
 //   - The moment is in doubt if more bytes followed the statement while its node stood still, or if an earlier meta
 //     worked on after it. A write is then refused where it would take a row that was imported meanwhile, and a job or a
 //     correction if the table has had any such import.
