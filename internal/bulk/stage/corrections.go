@@ -22,7 +22,7 @@ import (
 // nobody may write them, or it would undo that write. A condition is known at the claim, which has all writers apply it.
 // The input's keys are known only once they are sorted. So a job with on_duplicate first stages its rows as a draft,
 // whose keys the shards guard, and only then takes the version at which it reads the store and makes its real load.
-// That load keeps the draft's files, unless a writer has changed meanwhile which rows are to be skipped.
+// That load keeps the draft's files, unless it was only sorted or a writer has meanwhile changed what it went by.
 
 // draftShare is the part of such a job's time that its draft takes.
 const draftShare = 0.7

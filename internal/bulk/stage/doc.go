@@ -25,13 +25,23 @@
 // Only stretches of about 20,000 rows or more are retired. Rows between rows that stay get deletions if over one in 17
 // stays, or over 16,384 in all. That falls to 1,024 for a table of 2,048 shards.
 //
+// # Small corrections
+//
+// Under about 1 MiB a shard, a draft that replaces rows is only sorted, like any of on_duplicate = 'update'. Each
+// shard's task then looks its rows up once, and makes the new rows and the deletions together.
+//
+//   - A unique entry that a row and the one that it replaces both call for stays as it is, unless its index is being
+//     built. So only changed values leave their shard. Verification counts one digest of the others on both sides.
+//   - Once 95% of a round's shards are done, the rest are tried on another replica too. The next round goes to
+//     whichever was first.
+//
 // # Comparing rows
 //
 // Each row has an origin and a first key. If the origins of a job's rows are related to some that the table may hold,
 // stage/lineup.go compares the staged rows with those that the table keeps.
 //
 //  1. Each shard says whether it keeps a row of those origins, and whether any has left its first key. Runs' bounds
-//     rule most out.
+//     rule most out. A correction asks that with its shards' tasks.
 //  2. If both may be so, each counts both sides, and the rows that have left their first key. Where none has, the
 //     primary key decides.
 //  3. Otherwise up to 16 nodes each pull a share of the first keys from all shards, and sort them within a budget.
