@@ -11,6 +11,14 @@ import (
 // JDBC makes a date of a YEAR. The types are those that MySQL 8.4 sends.
 func TestAGroupedYearIsSentAsAnInteger(t *testing.T) {
 	c := connect(t, "CREATE TABLE t (due DATE, y YEAR)", "INSERT INTO t VALUES ('2027-01-31', 2027)")
+	unrun, err := c.QueryContext(t.Context(), "SELECT DISTINCT YEAR(due) FROM t LIMIT 0")
+	require.NoError(t, err)
+	defer unrun.Close()
+	declared, err := unrun.ColumnTypes()
+	require.False(t, unrun.Next())
+	require.NoError(t, errors.Join(err, unrun.Err()))
+	require.Equal(t, "YEAR", declared[0].DatabaseTypeName())
+
 	for query, want := range map[string]string{
 		"SELECT YEAR(due) FROM t WHERE $":                                "YEAR",
 		"SELECT YEAR(due) FROM t WHERE $ GROUP BY 1":                     "UNSIGNED INT",

@@ -164,7 +164,7 @@ func (b *binder) result(stmt ast.SelectStatement) sql.Node {
 	for _, o := range q.outputs {
 		described := &sql.Column{Name: o.name, Type: sqlexpr.ResultType(b.ctx, o.value), Nullable: sqlexpr.MayBeNull(b.ctx, o.value)}
 		told := Heading{Declared: b.declarer().Declare(o.value)}
-		if q.combined == nil && (q.distinct || len(q.groupBy)+len(q.windows) > 0) {
+		if q.combined == nil && (q.distinct || len(q.groupBy)+len(q.windows) > 0) && (q.limit == nil || q.limit.Count > 0) {
 			told.Declared = told.Regrouped()
 		}
 		if c := b.columnOf(o.value); c != nil && c.source != nil {
