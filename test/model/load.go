@@ -21,6 +21,8 @@ type load struct {
 	label    string
 	// again is empty, reload or skip_loaded.
 	again string
+	// isRepeat is set if some table may have had the batch.
+	isRepeat bool
 }
 
 const attachedAnswer, skippedAnswer = "attached", "skipped its files"
@@ -62,6 +64,10 @@ func importOf(loads ...load) *step {
 	for _, l := range loads {
 		s.tables, s.place.imports = append(s.tables, l.table), append(s.place.imports, l.table)
 		s.refusals = append(s.refusals, refusedIf(`\breload\b`, l.mayRepeatRows), refusedIf(duplicateKey.String(), l.meetsItsCopy))
+		s.refusals = append(s.refusals, refusedIf(`whose files it does not know`, func(m moment) bool { // its donor has expired, or it was restored
+			t := m.now[l.table]
+			return !t.keyed && t.hasDonor && slices.ContainsFunc(t.rows, isQueried)
+		}))
 		if l.source != "" {
 			s.tables, s.readsEarlier = append(s.tables, l.source), true
 		} else {
@@ -159,7 +165,7 @@ func (l load) store(m moment, input, removed []row) result {
 			continue
 		}
 		if replaced := indexOfKey(removed, r.id); settles && replaced >= 0 {
-			r.identity, r.replacement = removed[replaced].identity, r.identity
+			r.identity, r.replacement, r.moved = removed[replaced].identity, r.identity, removed[replaced].moved
 			r = l.over(removed[replaced], r)
 		} else {
 			r = l.over(row{importer: r.importer}, r)
@@ -169,8 +175,7 @@ func (l load) store(m moment, input, removed []row) result {
 	}
 	next := t.changed(change{m.step, removed, added}).edited(func(t *table) {
 		t.records = append(t.records, l.records(m)...)
-		isQueried := func(r row) bool { return strings.HasPrefix(r.identity.source, queried) }
-		t.tookName = t.tookName || l.source != "" && m.read[l.source].tookName && slices.ContainsFunc(input, isQueried)
+		t.hasDonor = t.hasDonor || l.source != "" && m.read[l.source].hasDonor && slices.ContainsFunc(input, isQueried)
 	})
 	r := result{state: m.now.with(l.table, next), answer: loadAnswer(len(added), len(input)-len(added), len(removed))}
 	if l.again != "reload" && l.replaces == nil {
@@ -214,6 +219,8 @@ func (l load) records(m moment) []record {
 	return where([]record{{l.batch.name, m.step, surely}, {l.label, m.step, surely}}, func(r record) bool { return r.name != "" })
 }
 
+func isQueried(r row) bool { return strings.HasPrefix(r.identity.source, queried) }
+
 // mayRepeatRows reports whether an import may be refused for lack of reload.
 func (l load) mayRepeatRows(m moment) bool {
 	t := m.now[l.table]
@@ -228,6 +235,18 @@ func (l load) mayRepeatRows(m moment) bool {
 	if l.again == "skip_loaded" && t.knows(l.batch.name) != never {
 		return true // it never guesses
 	}
+	// A query may have given it the rows of a table whose name it has, or its own by way of another.
+	mayBeKnown := l.isRepeat || l.source != "" || l.label != "" || l.again != ""
+	if t.hasDonor && mayBeKnown && (l.again == "skip_loaded" || slices.ContainsFunc(t.rows, isQueried)) {
+		return true
+	}
+	// A row that has moved may be one that an earlier load of the file has met.
+	hasMet := func(r record) bool {
+		return r.name == l.batch.name && (r.by.mayHaveMetRows() || r.certainty == possibly)
+	}
+	if l.source == "" && slices.ContainsFunc(t.records, hasMet) && slices.ContainsFunc(t.rows, func(r row) bool { return r.moved }) {
+		return true
+	}
 	// Any older row of the source may be one of a correction's file: see the known issues.
 	isSharedCorrection := func(r record) bool { return r.by.mayHaveMetRows() && t.knows(r.name) != never }
 	if l.source != "" && len(l.input(m)) > 0 && slices.ContainsFunc(m.read[l.source].records, isSharedCorrection) {
@@ -237,10 +256,8 @@ func (l load) mayRepeatRows(m moment) bool {
 		return slices.ContainsFunc(t.rows, func(kept row) bool {
 			// An INSERT may have put one of the file's rows back, where keys are made up or it has read its own table.
 			isFrom := func(kind string) bool { return strings.HasPrefix(kept.identity.source, kind) }
-			putBack := (!t.keyed && isFrom("insert") || isFrom(repeated) && l.onDuplicate == "") && t.knows(r.identity.source) != never
-			// A query may have given it the rows of the table whose name it has taken.
-			handedOn := t.tookName && isFrom(queried) && (!t.keyed || l.again == "skip_loaded" && l.onDuplicate != "")
-			return putBack || handedOn || r.sharesSource(kept)
+			putBack := (!t.keyed && isFrom("insert") || isFrom(repeated) && (l.onDuplicate == "" || l.source == "")) && t.knows(r.identity.source) != never
+			return putBack || r.sharesSource(kept)
 		})
 	})
 }

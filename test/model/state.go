@@ -33,11 +33,13 @@ type row struct {
 	replacement identity
 	// importer is the last import or INSERT … SELECT that brought the row, if any.
 	importer *step
+	// moved is set once it has had another key.
+	moved bool
 }
 
 // with returns the same row with other values.
 func (r row) with(v values) row {
-	r.values = v
+	r.values, r.moved = v, r.moved || v.id != r.id
 	return r
 }
 
@@ -79,8 +81,8 @@ type table struct {
 	birth *step
 	// keyed says that id is the primary key. Otherwise the table makes up its own.
 	keyed bool
-	// tookName is set once it has taken another table's, or copied the rows of a query from one that has.
-	tookName             bool
+	// hasDonor is set once a query has read another table for it, or it has copied such rows.
+	hasDonor             bool
 	hasUnique, hasColumn bool
 	rows                 []row
 	records              []record
@@ -107,7 +109,7 @@ func (t *table) edited(edit func(*table)) *table {
 	edit(&next)
 	next.rows = slices.SortedFunc(slices.Values(next.rows), func(a, b row) int { return a.compare(b.values) })
 	next.duplicate = next.keyed && repeats(next.rows, idOf) || next.hasUnique && repeats(next.rows, func(r row) int64 { return r.u })
-	next.hash = maphash.Comparable(hashSeed, [...]any{next.birth, next.tookName, next.hasUnique, next.hasColumn, hashOfSet(next.rows), hashOfSet(next.records)})
+	next.hash = maphash.Comparable(hashSeed, [...]any{next.birth, next.hasDonor, next.hasUnique, next.hasColumn, hashOfSet(next.rows), hashOfSet(next.records)})
 	for _, c := range next.changes {
 		next.hash += c.hash
 	}

@@ -191,6 +191,7 @@ func (c *client) insertFrom(source, known string) {
 					values: values{r.id + by, r.night, r.u + by, r.v}, identity: identity{fmt.Sprint(kind, by), int64(line)}, importer: m.step,
 				})
 			}
+			m.now = m.now.with(name, m.now[name].edited(func(t *table) { t.hasDonor = t.hasDonor || source != name }))
 			return []result{commit(m, name, change{by: m.step, added: added}, affected(len(added)))}
 		},
 	}, pick(c, nil, []string{"write-as-job"}, []string{"divert-writes"})...)
