@@ -42,7 +42,7 @@ Jobs that begin together each copy the ledger, which was not measured.
 - **The transaction's view has the notes.** It lacks those of the transaction's own earlier statements, so a renumbering through a spare table between BEGIN and COMMIT would have passed.
 - **Files that a copy has only been promised need not be inherited.** They are the expired nights, and came back after a refill from that copy.
 - **One more relation is free.** Any that has no keys made a repeated correction count all rows again. It now does so only if the correction adds a row.
-- **`bulk/loaded` would shrink.** The guesses went from the catalog, but the package grew by about 170 lines.
+- **`bulk/loaded` would shrink.** The guesses went from the catalog, but the package grew by about 200 lines.
 
 ## What is left
 
