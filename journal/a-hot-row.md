@@ -1,0 +1,63 @@
+# A hot row, and the packets of a statement
+
+## The problem
+
+[The rush hour](thirty-nights.md#the-rush-hour-failed) had failed on 400 one-core machines, with four suspects. A run of `7a341146` kept each machine's counters. In its first 30 s, before any job, 58% of the reads and 35% of the batches failed.
+
+| With no job | Busy | Packets a second, in and out |
+|---|--:|--:|
+| The median node in a busy hour | 28% | 207, 186 |
+| At rush hour | 49% | 644, 717 |
+| The leader of the hottest row | **100%** | 2,599, 2,224 |
+| That of the second | 63% | 1,270, 1,237 |
+| The elected meta, of four cores | 56% | 13,591, 12,104 |
+
+So the cluster was half idle. One row gets 1,070 reads a second, and a packet each way costs such a machine about 0.35 ms, mostly outside the process. The lookups were 4% of that core.
+The clients' connections filled with reads of that row, and most slow ticks had waited for its leader or for a node that shares its shards.
+
+## Options for the hot row
+
+| Option | Outcome, by arithmetic unless it was built |
+|---|---|
+| The leader shares one lookup among reads | It saves that 4%, and no packet. |
+| Each gateway merges its own reads | Each of 264 has four a second, so there is nothing to merge. |
+| All three replicas answer | Each gets 360 calls a second, or a third of its core, and the followers must still ask the leader. |
+| Gateways keep the row until the meta reports a change | The row is updated three times a second, and each tick may change it too. Most reads would miss. |
+| **A few relays gather the reads** | Chosen (`f6c4cf64`). With n relays that each gather n reads for a call, the leader and each relay get an nth of the calls. |
+
+A relay keeps no value, and each read travels with its own snapshot. So nothing about staleness had to be argued anew, except that one call carries the latest of its readers' news of leaders.
+A reader whose relay fails or is silent asks the shard itself. One whose relay is only waiting stays: if all left after a timeout, a leader that had once fallen behind would never recover.
+
+The price is a wait of up to 0.1 s. So a leader asks for relays only while its processors are idle for under a quarter of the time, and drops them one by one once they are idle for half. A write's read never takes one.
+
+| 40 processes, 8,000 reads a second. The hot row's leader shares a core with a busy loop. One run each. | `6e1913a7` | `f6c4cf64` |
+|---|--:|--:|
+| That leader's writing system calls a second, beyond the median node's | 1,172 | 354 |
+| 99% of reads, ms | 29 | 97 |
+
+That machine had no tunnel, so its leader was full and still quick, and the relays only cost time. A relay therefore now rests for at most 16 times as long as its last call took (`36c31bf7`).
+
+## Packets
+
+On 30 processes at the rush hour's rates for each node, 375 writes and 750 reads a second made 25,400 TCP segments. A fifth were bare acknowledgements, a quarter Raft's, and most others calls to the metas and to leaders.
+
+| Change | Its own gain | Its cost |
+|---|---|---|
+| A quiet connection acknowledges a request with its reply (`9333b0d8`) | 40 processes whose pairs talk as seldom as those of 400: 5,690 segments a second to 5,480 | A system call a second for each connection in use |
+| A busy link's heartbeats go with its other messages (`e93589d7`) | 25,370 to 24,360. Raft's fell from 5,630 to 4,960. | They are up to 33 ms later. |
+| A crowded follower gets its entries together (`4479ce1d`) | On the virtual clock, its packets fell from 68 a second to 32, and its syncs from 52 to 22. | If the other follower stalls, a write waits up to 67 ms longer. |
+
+The first two are means of three stretches of 5 s, in one run of each build.
+
+| Weighed, and not built | Why not |
+|---|---|
+| Entries go to one follower first, in every shard | It would save 15% of the packets, or 4% of a core. But a write would no longer go by the quicker of two machines that each stand still for a part of every 100 ms. |
+| A full node sends to each partner only every 20 ms | 18% of the packets, for about 35 ms more in each write beside any night |
+| A commit tells one meta, which tells another | 3% of a gateway's packets, and one more hop in each write |
+| Relays for a correction's lookups | Its gateway would make 20 calls and not 330, but all nodes together more, and it would still wait for the slowest. |
+
+## Wrong guesses
+
+- **The elected meta** was not full, and a batch costs it about nine calls, which is 3% of what the statements do.
+- **A batch's own work on its gateway** is 4.5 ms for 2,200 rows, and 4% of all that the nodes do for batches.
+- **A statement's code.** The process is 22% of a fleet's core at rush hour. Its profile is flat: the gateway 15%, applying the log 12%, the scheduler 12% and syncs 11%.
