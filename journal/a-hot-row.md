@@ -36,6 +36,7 @@ The price is a wait of up to 0.1 s. So a leader asks for relays only while its p
 | 99% of reads, ms | 29 | 97 |
 
 That machine had no tunnel, so its leader was full and still quick, and the relays only cost time. A relay therefore now rests for at most 16 times as long as its last call took (`36c31bf7`).
+Sixteen nodes on the same busy cores still paid 3.5% more for each read. So a leader asks for no relays if most nodes share its processors.
 
 ## Packets
 
@@ -61,3 +62,20 @@ The first two are means of three stretches of 5 s, in one run of each build.
 - **The elected meta** was not full, and a batch costs it about nine calls, which is 3% of what the statements do.
 - **A batch's own work on its gateway** is 4.5 ms for 2,200 rows, and 4% of all that the nodes do for batches.
 - **A statement's code.** The process is 22% of a fleet's core at rush hour. Its profile is flat: the gateway 15%, applying the log 12%, the scheduler 12% and syncs 11%.
+
+## Have statements become slower since 0.8.0?
+
+No. One client sent statements in turn to 16 nodes with three metas, on an idle machine. Each cell has three alternating runs of the median, in ms, and checks the count of rows.
+
+| | `6e1913a7` | `c7e80244` |
+|---|---|---|
+| A read by key | 1.33, 1.18, 1.30 | 1.58, 1.25, 1.30 |
+| An INSERT with a unique key | 5.40, 4.56, 4.88 | 5.18, 4.64, 5.16 |
+| An UPDATE by key | 6.39, 5.43, 5.79 | 6.24, 5.20, 5.64 |
+| A DELETE by key | 6.69, 6.12, 6.70 | 6.84, 5.79, 6.07 |
+| A DELETE of three rows by a range | 10.33, 9.33, 10.37 | 9.81, 8.96, 9.20 |
+
+A read's CPU was 1.82, 1.63 and 1.77 ms against 2.32, 1.75 and 1.84, which may be a rise of 4%. Profiles show no one cause. Builds that counted each call found the same numbers of every kind.
+
+- [Only a removal's job asks the gateways](removals-ask-the-gateways.md), and through relays. A DELETE that runs as a transaction asks none. One with a range reads from every node, as any range does.
+- The catalog's part of a batch on its loader had risen from 0.24 ms to 0.56. Two fifths of that decoded the table, three times at each look. It is now decoded once (`c7e80244`). The accounts were 2%.

@@ -13,6 +13,7 @@ import (
 
 	"bulkhead/internal/base/idle"
 	"bulkhead/internal/base/testhook"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/store/remote"
 )
 
@@ -36,7 +37,7 @@ const (
 
 // heat counts the reads of single keys.
 type heat struct {
-	// cores is how many the node has to itself, and spare the share of their time that was idle since its last call.
+	// cores is coresToRelieve, and spare the share of their time that was idle since its last call.
 	cores func() int
 	spare func() float64
 
@@ -69,7 +70,7 @@ func (s *Store) newHeat() *heat {
 				return 1
 			}
 			layout, _ := s.catalog.Map()
-			return max(layout.OwnCores(s.node), 1)
+			return coresToRelieve(layout, s.node)
 		},
 		spare: func() float64 {
 			if testhook.On("one-full-core") {
@@ -78,6 +79,15 @@ func (s *Store) newHeat() *heat {
 			return meter.Share()
 		},
 	}
+}
+
+// coresToRelieve is 0 if most nodes run on the same processors, since relays would then only add to their work.
+func coresToRelieve(layout *placement.Map, node placement.NodeID) int {
+	own := layout.Nodes[node].CPUSet()
+	if 2*len(layout.Addrs(func(other placement.Node) bool { return other.CPUSet() == own })) > len(layout.Nodes) {
+		return 0
+	}
+	return max(layout.OwnCores(node), 1)
 }
 
 func (s *Store) getOne(ctx context.Context, req remote.OneKey) (answers remote.Answers, err error) {
@@ -126,7 +136,7 @@ func (h *heat) judge(now time.Time) {
 			continue
 		}
 		perSecond, most := float64(d.reads)/counted.Seconds(), 0
-		if perSecond >= callsPerCore && d.reads*hotAmong >= h.reads {
+		if perSecond >= callsPerCore && d.reads*hotAmong >= h.reads && cores() > 0 {
 			most = min(int(math.Round(perSecond/float64(cores()*callsPerCore))), mostRelays)
 		}
 		relays := d.relays

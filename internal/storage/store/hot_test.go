@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/storage/store/remote"
 )
 
@@ -51,6 +52,7 @@ func TestOnlyAKeyThatFillsItsNodeGetsRelays(t *testing.T) {
 		{cores: 1, perSecond: 400, others: 2, relays: 4},
 		{cores: 1, perSecond: 120},
 		{cores: 16, perSecond: 1000},
+		{cores: 0, perSecond: 1000},
 		{cores: 1, perSecond: 1000, idle: 0.3},
 		{cores: 1, perSecond: 1000, others: 20},
 	} {
@@ -58,6 +60,17 @@ func TestOnlyAKeyThatFillsItsNodeGetsRelays(t *testing.T) {
 		h.read(c.perSecond, c.others, 3*time.Second)
 		require.Equal(t, c.relays, h.asked.Relays, "%+v", c)
 		require.InDelta(t, float64(c.relays*c.relays)/float64(c.perSecond), h.asked.Apart.Seconds(), 0.005, "%+v", c)
+	}
+}
+
+func TestNodesOnOneMachineRelieveNoneOfEachOther(t *testing.T) {
+	for machines, cores := range map[int]int{1: 0, 4: 2, 16: 8} {
+		layout := &placement.Map{Nodes: map[placement.NodeID]placement.Node{}}
+		for id := range placement.NodeID(16) {
+			machine := fmt.Sprint("machine", int(id)%machines)
+			layout.Nodes[id] = placement.Node{ID: id, Live: true, Cores: 8, Addr: machine + ":1", BootID: machine}
+		}
+		require.Equal(t, cores, coresToRelieve(layout, 1), machines)
 	}
 }
 
