@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
@@ -44,11 +45,11 @@ func MayHaveImportSince(tx *kv.Tx, name order.Name, line mvcc.Timestamp) (bool, 
 func hasImportSince(tx *kv.Tx, name order.Name, line, number mvcc.Timestamp) bool {
 	isLoadedSince := func(id schema.TableID) bool {
 		table, found := tables.Get(tx, id)
-		return found && cmp.Or(table.LastTicket, table.LastLoad) > line
+		return found && (table.LastTicket > line || compat.Active() < 8 && table.LastLoad > line)
 	}
 	isLater := func(t *order.Ticket) bool {
 		canWait := t.Number > number && !t.HasBegun()
-		return t.Role.IsLoad() && t.Role != order.Remove && !t.Seatless && t.Number > line && !canWait && name.Overlaps(t.Names...)
+		return t.What == string(Import) && t.Number > line && !canWait && name.Overlaps(t.Names...)
 	}
 	uploaded, _ := receipts.Find(tx, uploadedToken(name))
 	return slices.ContainsFunc(tables.Resolve(tx, name), isLoadedSince) || mvcc.Timestamp(uploaded) > line ||
