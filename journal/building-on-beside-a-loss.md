@@ -5,7 +5,7 @@
 On two fleets of 400 machines, half of the nights redid one node's work with no fault. A node was silent for 4 s, or its host starved it until the metas called it slow.
 On the second fleet two such nights took 34.1 and 33.7 s, and one without took 28.7.
 
-The node's tasks were only 1.4 s of work for 18 others. But the coordinator stopped all 400 builds under way, ran those tasks with the rest idle, and began again. Each node sorted 9.3 shards in place of 8.
+The node's tasks were only 1.4 s of work for a few others. But the coordinator stopped all 400 builds under way, ran those tasks with the rest idle, and began again. Each node sorted 9.3 shards in place of 8.
 
 Hardly any build needed that node. Owners had collected its outputs before the builds began, and an output's id does not say who made it. Only guests that ask the sources missed it.
 
@@ -34,7 +34,7 @@ One 32-core machine, with data on tmpfs and an address for each node. One node w
 | 36 nodes on 12 cores, 3.75 million rows each | 29.0, 17.8, 17.3 | 15.2, 16.3, 15.1 |
 | 24 nodes on 24 cores, 7.5 million rows each | 23.3, 13.0, 13.3 | 14.9, 14.0, 13.5 |
 
-In the first row the builds took 9.0 to 9.5 s in one round, against 11.1 and 11.5 in two with the tasks between them.
+In the first row the builds took 9.0 to 9.5 s in one round, against 11.2 and 11.5 in two with the tasks between them.
 
 **The second row gains nothing, and may lose half a second.** The round stopped 0.2 s after the loss, since most builds missed the node. Probably the inboxes had no room for twice the rows.
 So the gain is for nights whose shuffled entries fit in memory twice, once as outputs and once in inboxes.
