@@ -74,6 +74,26 @@ The model leaves out that nodes without tasks are still pulling their entries. O
 
 A second attempt also goes to a replica before a stranger, and never to a node whose own units are late (a7d18823). That matters for small corrections, whose slow nodes hold eight units each.
 
+## On 400 machines
+
+A third fleet ran these changes among many others (`ec10f69d`), so its times say nothing of any one. Its machines were more uneven: 0.27 to 0.31 between nodes, and 0.21 to 0.24 within one.
+
+| | Before: four nights | After: four nights |
+|---|---|---|
+| Nights, s | 35.2, 28.9, 34.2, 33.8 | 28.7, 24.1, 25.4, 24.2 |
+| Guests' builds, and MB that a node sent, in the second | 430, 550 | 480, 550 |
+| From 50 tasks left to the end of all, s | 2.9, 0.9, 1.3, 1.0 | 0.4, 0.3, 0.7, 0.4 |
+| The last hashing, s | 0.6, 1.0, 0.7, 0.4 | 0.4, 0.3, 0.3, 0.4 |
+| From 50 builds left to the end of all, s | 2.1, 1.0, 1.0, 0.9 | 3.3, 2.3, 1.4, 2.6 |
+
+**So no fewer guests were shown, and the builds' tail was longer.** The model gives about 700 guests for speeds that uneven, but no older commit ran there, so the gain is the model's alone.
+The last hashing now asks a second replica once nine in ten have answered and a fifth of that time has passed again (6eaaa52c).
+
+The last builds were those of machines at a quarter of the usual speed, and of their fellow replicas. Such a machine is the first to be idle, and it was then given the second attempts: one needed 6.9 s for its only build, and then 4.6 for another's.
+Preferring replicas had made that likelier. A node that is 1.6 times as slow as usual now leaves a second attempt to quicker ones. The model shows no gain or loss from such a rule.
+
+Repeating the last builds sooner, as is done for tasks, lost 0.3 to 1 s in the model with uneven speeds, and up to 2.5 s with laggards. Each attempt sends copies to the very machines that are behind.
+
 ## What stands in the way
 
 - **The stores set the pace of the first five seconds.** A node got 55 to 62 MB/s then, and idled for a quarter of the time. From then on it also shuffled, got 36 to 42 MB/s, and idled for 6%.

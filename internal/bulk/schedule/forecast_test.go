@@ -85,3 +85,16 @@ func TestALateUnitRunsAgainOnAHostThatIsNotLateItself(t *testing.T) {
 	}
 	require.ElementsMatch(t, []Attempt{{late - 1, host}, {alsoLate - 1, host}}, s.Start(now.Add(time.Second)))
 }
+
+func TestASlowHostRepeatsAUnitOnlyIfNoQuickNodeCan(t *testing.T) {
+	const hung, slow, quick = 1, 2, 3
+	for _, want := range []placement.NodeID{quick, slow} {
+		s, now := New(new(Backoffs)), time.Now()
+		s.SetWorkers([]Worker{{hung, 1, 1, true, false}, {slow, 2, 1, true, false}, {quick, 3, 1, true, false}}[:want])
+		s.Add(Unit{Hosts: []placement.NodeID{hung, slow}, Portable: true})
+		require.Equal(t, []Attempt{{0, hung}}, s.Start(now))
+		s.Release(Attempt{0, hung}, now.Add(time.Second))
+		s.node(slow).pace, s.node(quick).pace = pace(5*time.Second), pace(time.Second)
+		require.Equal(t, []Attempt{{0, want}}, s.Start(now.Add(time.Minute)))
+	}
+}

@@ -563,11 +563,21 @@ func (s *Scheduler) again(n *node, now time.Time, overdue []int, asHost bool) (i
 	for _, id := range overdue {
 		u := &s.units[id]
 		isTaken := slices.ContainsFunc(u.attempts, func(a attempt) bool { return a.node == n.ID || a.since.Equal(now) })
-		if !isTaken && (!asHost || slices.Contains(u.Hosts, n.ID)) && s.may(n, id, now) {
+		if !isTaken && (!asHost || slices.Contains(u.Hosts, n.ID)) && s.may(n, id, now) && !s.leavesToQuicker(n, u, now) {
 			return id, true
 		}
 	}
 	return 0, false
+}
+
+// leavesToQuicker reports whether n is too slow to repeat a unit that may run anywhere. Slow nodes are the first
+// to be idle, since others have taken their units, and their attempt would keep a quick node from making one.
+func (s *Scheduler) leavesToQuicker(n *node, u *unit, now time.Time) bool {
+	limit := s.forecast.pace * handicap
+	if u.Hosts != nil && !u.Portable || limit == 0 || s.paceOf(n, now) <= limit {
+		return false
+	}
+	return slices.ContainsFunc(s.order, func(other *node) bool { return s.isUntried(other, u, now) && s.paceOf(other, now) <= limit })
 }
 
 func (s *Scheduler) begin(id int, n *node, now time.Time) Attempt {
