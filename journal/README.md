@@ -5,6 +5,7 @@ Each entry records one design decision: the problem, the options with their figu
 
 ## Measurements and fleets
 
+- [Speed at full size](speed-at-full-size.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Thirty nights on 400 machines, and a rush hour that failed](thirty-nights.md)
 - [Why statements were slow on the second fleet of 400](the-slow-fleet.md)
@@ -31,6 +32,7 @@ Each entry records one design decision: the problem, the options with their figu
 ## The order of jobs
 
 - [Making a missed wait harmless](a-missed-wait-is-harmless.md)
+- [The timestamp of an arrival](the-timestamp-of-an-arrival.md)
 - [A place on arrival](a-place-on-arrival.md)
 - [A removal asks the gateways for earlier batches](removals-ask-the-gateways.md)
 - [The fence](fence.md)
@@ -50,6 +52,7 @@ Each entry records one design decision: the problem, the options with their figu
 
 ## Loading each file once
 
+- [What a query hands on](what-a-query-hands-on.md)
 - [What a file is, and what a name hands on](files-and-names.md)
 - [A ledger of files, and one check](a-ledger-of-files.md)
 - [Whether an input is already in a table](is-it-already-loaded.md)
@@ -83,6 +86,8 @@ Each entry records one design decision: the problem, the options with their figu
 
 ## The cost of a row
 
+- [Fresh pages](fresh-pages.md)
+- [The price of a packet](the-price-of-a-packet.md)
 - [The price of a bit, and the parts of a large fleet](the-price-of-a-bit.md)
 - [The bytes and passes of a row](bytes-and-passes-of-a-row.md)
 - [Columns from the file to the page](columnar-pipeline.md)
@@ -100,6 +105,8 @@ Each entry records one design decision: the problem, the options with their figu
 - [One scheduler and one exchange for a fleet](one-scheduler.md)
 - [Lists of work, and a night's idle ends](lists-of-work.md)
 - [The idle ends of a night](idle-ends-of-a-night.md)
+- [Fewer guests](fewer-guests.md)
+- [Building on beside a loss](building-on-beside-a-loss.md)
 - [Who may build a shard](guest-builds.md)
 - [One core coordinates 400 nodes](one-core-for-400-nodes.md)
 - [Copying staged files](staged-copies.md)
@@ -166,6 +173,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Who owns the rules of accounts](accounts.md)
 - [Salting passwords without locking drivers out](passwords.md)
 - [Views](views.md)
+- [A hot row](a-hot-row.md)
 - [Cheaper statements](cheaper-statements.md)
 - [Small statements](small-statements.md)
 - [Correcting a collation's weights](collation-weights.md)

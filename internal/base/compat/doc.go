@@ -34,7 +34,9 @@
 //     variables. BIT, FLOAT(M,D), and the collations of utf8mb3 and ascii. In a plan: an object store's profile,
 //     an export's past time, and what a copy spares or an undo looks for. The past that a short disk has given up. A
 //     table's predecessors under its name. In the ledger: a file's traits, ending and shape, and the rows that a
-//     correction met. The index of labels by job, which earlier members ignore.
+//     correction met. The index of labels by job, which earlier members ignore. The tables whose rows a query gave to
+//     another, and the files that it inherits. A job's WHERE, and the keys that it overwrote or left to later imports.
+//     A table's last ticket. Dates and times in JSON. The calls that date an arrival, and that relay a hot key's reads.
 //
 // Version 5 adds:
 //
