@@ -186,6 +186,7 @@ func (p *Peer) Overdue() bool {
 		return now-doubted > half && now-heard > 2*half
 	}
 	if now-heard > half && p.doubtedAt.CompareAndSwap(doubted, now) {
+		p.askedAt.Store(now) // Answers needs no probe of its own
 		p.detector.probe(p.addr)
 	}
 	return false

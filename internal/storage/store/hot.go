@@ -18,19 +18,21 @@ import (
 )
 
 // A node decides which of its keys' reads should come through relays: see remote/hot.go. With n relays that each
-// gather n reads for a call, it and each relay get an nth of the calls. A read then waits for up to n times the time
-// between two that its relay gets, so a node that has time to spare asks for none.
+// gather n reads for a call, it and each relay get an nth of the calls. A read must wait for its company, so a node
+// that has any time to spare asks for none.
 
 const (
 	// Reads are counted for heatWindow at a time, and only those of the first mostCounted keys. A hot one is among those.
 	heatWindow, mostCounted = 500 * time.Millisecond, 256
-	// A key gets a relay for each callsPerCore of its reads a second, and at most mostRelays. One alone would gain nothing.
-	callsPerCore, leastRelays, mostRelays = 100, 2, 10
-	// A hot key has at least one in hotAmong of the node's reads.
-	hotAmong = 8
+	// A hot key has at least leastPerCore reads a second, and one in hotAmong of the node's.
+	leastPerCore, hotAmong = 30, 16
+	// It gets a relay for each callsPerCore of its reads a second, and at most mostRelays.
+	callsPerCore, mostRelays = 100, 10
+	// However few they are, each gathers leastGathered reads, unless that takes longer than longestApart.
+	leastGathered, longestApart = 5, 100 * time.Millisecond
 	// With less than scant of its time to spare, a node asks for all the relays. With more than ample, it drops one in
-	// each window, which at most doubles the calls.
-	scant, ample = 0.25, 0.5
+	// each window.
+	scant, ample = 0.1, 0.5
 	// longestRelayed keeps a relay's calls small.
 	longestRelayed = 16 << 10
 )
@@ -136,25 +138,26 @@ func (h *heat) judge(now time.Time) {
 			continue
 		}
 		perSecond, most := float64(d.reads)/counted.Seconds(), 0
-		if perSecond >= callsPerCore && d.reads*hotAmong >= h.reads && cores() > 0 {
-			most = min(int(math.Round(perSecond/float64(cores()*callsPerCore))), mostRelays)
+		if perSecond >= leastPerCore && d.reads*hotAmong >= h.reads && cores() > 0 && perSecond >= float64(cores()*leastPerCore) {
+			most = min(max(int(math.Round(perSecond/float64(cores()*callsPerCore))), 1), mostRelays)
 		}
 		relays := d.relays
 		if last, judged := before[hash]; judged { // which some readers have yet to hear
 			relays = last.Relays
 		}
 		switch {
-		case most < leastRelays:
+		case most == 0:
 		case spare() < scant:
 			relays = most
 		case spare() > ample:
 			relays--
 		}
-		if relays = min(relays, most); relays < leastRelays {
+		if relays = min(relays, most); relays <= 0 {
 			h.reliefs[hash] = remote.Relief{}
 			continue
 		}
-		h.reliefs[hash] = remote.Relief{Relays: relays, Apart: time.Duration(float64(relays*relays) / perSecond * float64(time.Second))}
+		apart := time.Duration(float64(relays*max(relays, leastGathered)) / perSecond * float64(time.Second))
+		h.reliefs[hash] = remote.Relief{Relays: relays, Apart: min(apart, longestApart)}
 		h.logging.Do(func() {
 			slog.Info("a hot key's reads come through relays", "reads_per_second", int(perSecond), "relays", relays)
 		})

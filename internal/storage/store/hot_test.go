@@ -29,7 +29,7 @@ func newHeated(cores int, idle float64) *heated {
 func (h *heated) read(perSecond, others int, length time.Duration) (fewest int) {
 	fewest = mostRelays
 	for end, n := h.now.Add(length), 0; h.now.Before(end); {
-		reads := max(h.asked.Relays, 1)
+		reads := max(h.asked.Relays, leastGathered*min(h.asked.Relays, 1), 1)
 		h.now = h.now.Add(time.Duration(reads) * time.Second / time.Duration(perSecond))
 		h.asked = h.note([]byte("hot"), reads, h.asked, h.now)
 		for range reads * others {
@@ -50,16 +50,17 @@ func TestOnlyAKeyThatFillsItsNodeGetsRelays(t *testing.T) {
 		{cores: 1, perSecond: 1000, relays: 10},
 		{cores: 1, perSecond: 30_000, relays: 10},
 		{cores: 1, perSecond: 400, others: 2, relays: 4},
-		{cores: 1, perSecond: 120},
-		{cores: 16, perSecond: 1000},
+		{cores: 1, perSecond: 60, others: 3, relays: 1},
+		{cores: 1, perSecond: 20},
+		{cores: 16, perSecond: 400},
 		{cores: 0, perSecond: 1000},
-		{cores: 1, perSecond: 1000, idle: 0.3},
+		{cores: 1, perSecond: 1000, idle: 0.2},
 		{cores: 1, perSecond: 1000, others: 20},
 	} {
 		h := newHeated(c.cores, c.idle)
 		h.read(c.perSecond, c.others, 3*time.Second)
 		require.Equal(t, c.relays, h.asked.Relays, "%+v", c)
-		require.InDelta(t, float64(c.relays*c.relays)/float64(c.perSecond), h.asked.Apart.Seconds(), 0.005, "%+v", c)
+		require.InDelta(t, float64(c.relays*max(c.relays, leastGathered))/float64(c.perSecond), h.asked.Apart.Seconds(), 0.01, "%+v", c)
 	}
 }
 
@@ -89,7 +90,7 @@ func TestRelaysStayWhileTheyAreNeeded(t *testing.T) {
 
 	h.idle = 0.9
 	require.GreaterOrEqual(t, h.read(1000, 0, time.Second), 7)
-	require.Zero(t, h.read(1000, 0, 5*time.Second))
+	require.Zero(t, h.read(1000, 0, 6*time.Second))
 
 	h.idle = 0
 	h.read(1000, 0, 2*time.Second)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/storage/shard"
@@ -32,6 +33,45 @@ type peers struct {
 
 func (p peers) ReadBarrier(ctx context.Context, id int) error {
 	return p.store.host.ReadBarrier(ctx, id)
+}
+
+// inquiriesApart is the least time between two that a node makes for the readers behind one transaction's locks. A hot
+// row has hundreds of those when its commit is slow, and their questions would make that slower.
+const inquiriesApart = 100 * time.Millisecond
+
+// sharedInquiry has its answer once done is closed.
+type sharedInquiry struct {
+	done    chan struct{}
+	outcome shard.Outcome
+	err     error
+}
+
+func (p peers) Status(ctx context.Context, q remote.Inquiry) (shard.Outcome, error) {
+	if !q.ForReader {
+		return p.Client.Status(ctx, q)
+	}
+	s := p.store
+	known, isAsked := s.inquiries.LoadOrStore(q.Txn.Start, &sharedInquiry{done: make(chan struct{})})
+	shared := known.(*sharedInquiry)
+	if !isAsked {
+		goroutines.Go(func() {
+			shared.outcome, shared.err = p.Client.Status(s.life, q)
+			if s.life.Err() != nil {
+				shared.err = fault.New(fault.Unavailable, "the node is shutting down")
+			}
+			close(shared.done)
+			if shared.err == nil {
+				wait.Sleep(s.life, inquiriesApart)
+			}
+			s.inquiries.Delete(q.Txn.Start)
+		})
+	}
+	select {
+	case <-shared.done:
+		return shared.outcome, shared.err
+	case <-ctx.Done():
+		return shard.Outcome{}, ctx.Err()
+	}
 }
 
 func (p peers) LoadOutcome(ctx context.Context, load shard.LoadID) (shard.End, error) {

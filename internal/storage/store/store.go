@@ -83,6 +83,8 @@ type Store struct {
 	idleTimes idleTimes
 	barriers  barriers
 	heat      *heat
+	// inquiries has a sharedInquiry for the start of each transaction that readers have just waited for.
+	inquiries sync.Map
 
 	// life ends when Close begins. users counts all that may touch the machine.
 	life    context.Context

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bulkhead/internal/base/admission"
+	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/testhook"
@@ -255,8 +256,11 @@ func (c *Client) cleanUp(ctx context.Context, proposals []remote.Proposal) {
 // keepAlive tells the primary that a slow commit is not an abandoned one.
 func (c *Client) keepAlive(ctx context.Context, txn shard.Txn) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(remote.KeepAlive, func() {
-		for ticks := time.Tick(remote.KeepAlive); ctx.Err() == nil; <-ticks {
+	// In a large cluster a full node is what makes most commits slow, and these calls add to its work.
+	layout, _ := c.catalog.Map()
+	every := remote.KeepAlive + min(deadline.Leeway(len(layout.Nodes))/4, remote.KeepAlive)
+	timer := time.AfterFunc(every, func() {
+		for ticks := time.Tick(every); ctx.Err() == nil; <-ticks {
 			_, _ = c.shards.Status(ctx, remote.Inquiry{Txn: txn, Own: true}) // at worst, the commit is refused
 		}
 	})

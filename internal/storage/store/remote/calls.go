@@ -35,7 +35,7 @@ func (c *Client) Propose(ctx context.Context, p Proposal) (shard.Result, error) 
 	return onLeader(ctx, c, p.Shard, ProposeCall, p)
 }
 
-// KeepAlive is how often a committing transaction tells its primary that it lives.
+// KeepAlive is how often a committing transaction tells its primary that it lives. In a large cluster it is half as often.
 const KeepAlive = 500 * time.Millisecond
 
 // Inquiry asks a transaction's primary for its outcome.
@@ -45,6 +45,8 @@ type Inquiry struct {
 	Own bool
 	// Patient is set if nobody waits for its locks. Its silence is then timed, but it is not rolled back.
 	Patient bool
+	// ForReader is set if the asker only waits, and can do with an answer that is a moment old.
+	ForReader bool `cbor:"-"`
 }
 
 // Status returns a transaction's outcome. One that has been silent for too long is rolled back.

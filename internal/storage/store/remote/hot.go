@@ -33,8 +33,8 @@ const (
 	mostHot = 1024
 	// A relay rests for at most longestRest times its last call. A leader that is full and still quick needs little relief.
 	longestRest = 16
-	// relayPatience outlasts an election, and the rollback of an abandoned lock.
-	relayPatience = 5 * time.Second
+	// A relay waits for a shard for relayPatience, unless it has heard from none of the replicas for cutOffAfter.
+	relayPatience, cutOffAfter = patience / 2, 3 * time.Second
 )
 
 // Relief is what a leader asks of a key's readers. The zero value has them call it directly.
@@ -64,7 +64,7 @@ type Answers struct {
 type hotKeys struct {
 	mu      sync.Mutex
 	reliefs map[string]Relief
-	// failedAt has the relays that were silent or slow.
+	// failedAt has the relays that have failed a read.
 	failedAt  map[placement.NodeID]time.Time
 	gathering map[string]*batch.Batcher[OneKey, Answers]
 }
@@ -157,15 +157,9 @@ func (c *Client) askRelay(ctx context.Context, read OneKey) Answers {
 	}
 	asking, giveUp := context.WithTimeout(ctx, relayPatience)
 	defer giveUp()
-	defer time.AfterFunc(slow+read.Relief.Apart, func() {
-		for pauses := (wait.Backoff{First: slow, Longest: 8 * slow}); asking.Err() == nil; pauses.Sleep(asking) {
-			if c.doubted(asking, relay) {
-				giveUp()
-			}
-		}
-	}).Stop()
+	ended := c.whenDoubted(asking, m, relay, read.Relief.Apart, giveUp)
 	answers, err := relayCall.Call(asking, c.wire, m.Nodes[relay].Addr, read)
-	if err != nil && ctx.Err() == nil {
+	if ended(err); len(answers.Items) == 0 && ctx.Err() == nil {
 		c.hot.shun(relay)
 	}
 	return answers
@@ -200,12 +194,24 @@ func (c *Client) gathererOf(key []byte) *batch.Batcher[OneKey, Answers] {
 func (c *Client) passOn(reads []OneKey) []Answers {
 	ctx, cancel := context.WithTimeout(context.Background(), relayPatience)
 	defer cancel()
+	defer time.AfterFunc(cutOffAfter/3, func() { // it may have been cut off for the last call too
+		for ctx.Err() == nil && c.hearsReplica(codec.ShardOf(reads[0].Reads.Keys[0].Key)) {
+			wait.Sleep(ctx, slow)
+		}
+		cancel()
+	}).Stop()
 	all, err := c.askShard(ctx, together(reads))
 	answers := make([]Answers, len(reads))
 	for i := 0; err == nil && i < len(reads); i++ {
 		answers[i] = Answers{Items: all.Items[i : i+1], Relief: all.Relief}
 	}
 	return answers
+}
+
+func (c *Client) hearsReplica(shard int) bool {
+	m, _ := c.directory.Map()
+	isHeard := func(id placement.NodeID) bool { return c.wire.Liveness(m.Nodes[id].Addr).HeardWithin(cutOffAfter) }
+	return shard < len(m.Shards) && slices.ContainsFunc(m.Shards[shard].Holders(), isHeard)
 }
 
 // together has the LastLead that asks the most of the leader: the latest, unless one is not known.

@@ -51,11 +51,15 @@ type Client struct {
 	// lastMap is the one by which it last routed a call.
 	lastMap *placement.Map
 	outages map[placement.NodeID]*outage
+	late    map[placement.NodeID]lateAnswer
 }
 
 // NewClient returns a client that knows no leaders yet.
 func NewClient(directory Directory, client *wire.Client) *Client {
-	return &Client{directory: directory, wire: client, leaders: map[int]placement.NodeID{}, outages: map[placement.NodeID]*outage{}}
+	return &Client{
+		directory: directory, wire: client,
+		leaders: map[int]placement.NodeID{}, outages: map[placement.NodeID]*outage{}, late: map[placement.NodeID]lateAnswer{},
+	}
 }
 
 // Shards returns the number of shards, which is 0 until the cluster has its nodes.

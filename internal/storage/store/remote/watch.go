@@ -2,10 +2,12 @@ package remote
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
+	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
@@ -18,8 +20,61 @@ const LeaderCall = wire.Method[int, placement.NodeID]("shard.leader")
 // ProbeCall returns once each of some shards has such a leader.
 const ProbeCall = wire.Method[[]int, struct{}]("shard.probe")
 
-// slow is how long a call runs before its node is doubted, and how long that then has to answer a ping.
+// slow is the least that a call runs before its node is doubted, and that this then has to answer a ping.
 const slow = 250 * time.Millisecond
+
+// lateFor is how long a late answer says what to expect of its node.
+const lateFor = 15 * time.Second
+
+// lateAnswer is a node's last, if that took longer than slow.
+type lateAnswer struct {
+	took time.Duration
+	at   time.Time
+}
+
+// allowances returns how long a call may run before its node is doubted, and how long a ping may then take.
+//
+// A doubt costs that node and its partners more than the call does. In a large cluster each caller has its own, so a
+// node that had once fallen behind would get three times the packets, and stay there. So it is allowed the more, the
+// more nodes there are and the later it has just answered.
+func (c *Client) allowances(m *placement.Map, node placement.NodeID) (call, ping time.Duration) {
+	leeway, ping := deadline.Leeway(len(m.Nodes)), slow
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last, isLate := c.late[node]; isLate && time.Since(last.at) < lateFor {
+		ping = min(2*last.took, slow+leeway)
+	}
+	return max(ping, slow+leeway/8), ping
+}
+
+func (c *Client) noteAnswer(node placement.NodeID, took time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if took > slow {
+		c.late[node] = lateAnswer{took, time.Now()}
+	} else {
+		delete(c.late, node)
+	}
+}
+
+// whenDoubted calls doubt from time to time while a call's node is doubted, until ctx ends. The call is expected to
+// wait for so long by itself. ended takes its error.
+func (c *Client) whenDoubted(ctx context.Context, m *placement.Map, node placement.NodeID, waits time.Duration, doubt func()) (ended func(error)) {
+	began := time.Now()
+	forCall, forPing := c.allowances(m, node)
+	watch := time.AfterFunc(waits+forCall, func() {
+		for pauses := (wait.Backoff{First: forCall, Longest: max(forCall, 8*slow)}); ctx.Err() == nil; pauses.Sleep(ctx) {
+			if c.doubted(ctx, node, forPing) {
+				doubt()
+			}
+		}
+	})
+	return func(err error) {
+		if watch.Stop(); ctx.Err() == nil && !errors.Is(err, wire.ErrUnreachable) {
+			c.noteAnswer(node, time.Since(began)-waits)
+		}
+	}
+}
 
 // watched makes a call to a node, and gives it up with fault.Unavailable as soon as the
 // node is silent or slow, and another replica can do better. Neither alone is a reason,
@@ -28,16 +83,14 @@ func (c *Client) watched(ctx context.Context, m *placement.Map, node placement.N
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	errLeft := make(chan error, 1)
-	watch := time.AfterFunc(slow, func() {
-		for pauses := (wait.Backoff{First: slow, Longest: 8 * slow}); ctx.Err() == nil; pauses.Sleep(ctx) {
-			if c.doubted(ctx, node) && c.avoidable(ctx, m, node, shard) {
-				errLeft <- fault.New(fault.Unavailable, "node %s is silent or slow, and shard %d answers elsewhere", m.Nodes[node].Name, shard)
-				cancel()
-			}
+	ended := c.whenDoubted(ctx, m, node, 0, func() {
+		if c.avoidable(ctx, m, node, shard) {
+			errLeft <- fault.New(fault.Unavailable, "node %s is silent or slow, and shard %d answers elsewhere", m.Nodes[node].Name, shard)
+			cancel()
 		}
 	})
-	defer watch.Stop()
 	err := call(ctx)
+	ended(err)
 	if err != nil && len(errLeft) > 0 {
 		return <-errLeft
 	}
@@ -46,10 +99,10 @@ func (c *Client) watched(ctx context.Context, m *placement.Map, node placement.N
 
 // doubted reports whether a node is silent, long before package liveness gives its verdict, or whether the metas call
 // it slow by now. A slow link is never silent, and may take minutes over one call.
-func (c *Client) doubted(ctx context.Context, id placement.NodeID) bool {
+func (c *Client) doubted(ctx context.Context, id placement.NodeID, forPing time.Duration) bool {
 	m, _ := c.directory.Map()
 	peer := c.wire.Liveness(m.Nodes[id].Addr)
-	return m.Nodes[id].Slow || peer.Overdue() || !peer.Answers(ctx, slow) && ctx.Err() == nil
+	return m.Nodes[id].Slow || peer.Overdue() || !peer.Answers(ctx, forPing) && ctx.Err() == nil
 }
 
 // avoidable reports whether the shard has left a doubted node, or only the link to that is cut.

@@ -75,7 +75,7 @@ func (r Replica) awaitLocks(ctx context.Context, writer mvcc.Timestamp, owners [
 	for _, h := range owners {
 		pauses := wait.Backoff{First: 2 * grace, Longest: 10 * grace}
 		for pause := grace; !r.Peers.Await(ctx, h.Released, pause); pause = pauses.Next() {
-			outcome, err := r.Peers.Status(ctx, remote.Inquiry{Txn: h.Txn})
+			outcome, err := r.Peers.Status(ctx, remote.Inquiry{Txn: h.Txn, ForReader: writer == 0})
 			switch {
 			case err != nil:
 				return err
