@@ -28,7 +28,7 @@ The clients' connections filled with reads of that row, and most slow ticks had 
 A relay keeps no value, and each read travels with its own snapshot. So nothing about staleness had to be argued anew, except that one call carries the latest of its readers' news of leaders.
 A reader whose relay fails or is silent asks the shard itself. One whose relay is only waiting stays: if all left after a timeout, a leader that had once fallen behind would never recover.
 
-The price is a wait of up to 0.1 s. So a leader asks for relays only while its processors are idle for under a quarter of the time, and drops them one by one once they are idle for half. A write's read never takes one.
+The price is a wait of up to 0.1 s. So a leader asks for relays only while its processors are idle for under a tenth of the time, at first a quarter, and drops them one by one once they are idle for half. A write's read never takes one.
 
 | 40 processes, 8,000 reads a second. The hot row's leader shares a core with a busy loop. One run each. | `6e1913a7` | `f6c4cf64` |
 |---|--:|--:|
@@ -57,11 +57,37 @@ The first two are means of three stretches of 5 s, in one run of each build.
 | A commit tells one meta, which tells another | 3% of a gateway's packets, and one more hop in each write |
 | Relays for a correction's lookups | Its gateway would make 20 calls and not 330, but all nodes together more, and it would still wait for the slowest. |
 
+## The next fleet: a node that falls behind stays there
+
+`ec10f69d` had all of the above. With no job, 366 of 300,000 reads failed where 173,491 had, and 99% took under 3.6 s. The hottest row's leader had 1,000 packets a second and two fifths of its time to spare.
+**But the rush hour failed again.** From the night on a fifth of the reads timed out, and most batches failed. After the night the median node was half idle, while four to ten stayed full, with 2,000 to 2,800 packets a second.
+
+Those nodes were slower machines that led rows of about 100 reads a second, too few for relays, or that led for a crowded partner. Once their answers took over 250 ms, the means of getting round a dead node fed on them:
+
+| What grew | Change, all in `b94d13ab` | Its own gain |
+|---|---|---|
+| Each caller pinged the node twice, and asked both followers who leads. Answering pings was 6% of one such process. | The two pings are one. A call on 400 nodes may take 0.6 s before any, or twice as long as the node's last answer did, up to 3.25 s. | On 64 virtual nodes, a leader that answers 0.4 s late got 706 packets for a prompt one's 271. Now it gets 372 for 274. |
+| Each reader behind a lock asked the primary, four or more times a second. | A node's readers share one question, and its answer for 0.1 s. Writers still ask for themselves, since an old answer could cost them a 1213. | 100 readers made 1,097 calls in 2 s, and now under 100. |
+| Each slow commit told its primary twice a second that it lives. | Once a second, on 200 nodes or more | Not measured |
+| A relay's readers left it after 5 s, for the leader. | They stay for 15 s, unless the relay hears no replica. | Not measured |
+| A full node's rows of 30 to 150 reads a second | They get one relay, which gathers five reads. | A fifth of the calls, by arithmetic |
+
+The price is that a frozen leader of 400 nodes is left 0.4 s later, or up to 6 s later by a caller to which it had just been slow. Its followers notice it as before while the shard is awake.
+
 ## Wrong guesses
 
+- **That one relay alone gains nothing.** It moves the calls from a full machine to one that is not.
+- **That the hot row was the only cause.** It hid the loop above, which any slow machine can start.
 - **The elected meta** was not full, and a batch costs it about nine calls, which is 3% of what the statements do.
 - **A batch's own work on its gateway** is 4.5 ms for 2,200 rows, and 4% of all that the nodes do for batches.
 - **A statement's code.** The process is 22% of a fleet's core at rush hour. Its profile is flat: the gateway 15%, applying the log 12%, the scheduler 12% and syncs 11%.
+
+## What stands in the way
+
+- **A night leaves no slack.** Statements and batches alone keep the median machine 54% busy. Beside the night it is 85%, and 46 are full. Some lose half of their core to their host, and statements alone fill those.
+- **One slow shard stops every client.** The benchmark has eight connections to each gateway for its reads. A node that takes 25 s over its 60 reads a second holds 1,500 of those 2,112.
+- **A row takes one update for each commit's length.** The hottest gets three a second, so a commit of over 0.3 s makes a queue that only grows.
+- **A leader with entries still to apply asks a majority for each read,** and a slow one always has some. It could wait for those entries instead. Not built.
 
 ## Have statements become slower since 0.8.0?
 
