@@ -35,10 +35,15 @@ That is why no local profile had shown it. Garbage counts too, since the collect
 In all, faults and fresh pages fell from 2.8 s to 1.5 there, with the first and third of these. The first profile has about two nights. The second is shorter, and is scaled by the read-back's time.
 No stored byte changed.
 
+On 400 machines (ec10f69d) the process then took 7.4 to 7.9 s of a later night, against 9.8 to 10.5, and its calls to the kernel 1.7 to 1.9 s against 3.0. The hash before the publication took 0.3 s against 1.0.
+That fleet had other changes too, and other machines, of which some had AVX-512. In ns a row, the builder's cached writes fell from 165 to 28, surveying a sort's parts from 47 to 16, and handing them over from 45 to 14.
+
 ### What a held file costs
 
-- Up to 64 MiB outside Go's heap, which is under 2% of `--memory`. Nodes below about 1 GiB hold nothing. What finds no buffer goes through the page cache, as before, so a large machine is little changed.
+- Up to 64 MiB outside Go's heap, which is under 2% of `--memory`. Nodes below about 1 GiB hold nothing. What finds no buffer goes through the page cache, as before.
 - The first reader of a night's rows goes to the disk on all three replicas, and not on two.
+- With three nodes on 32 cores, publishing took 0.11 to 0.16 s where it took 0.04 to 0.05, and a second night of 20 million rows 1.96, 2.04 and 2.06 s against 1.96, 1.87 and 1.99 (in turn, with real MD5 ETags).
+  All builds run at once there, so no buffer is used twice. A replica therefore holds files only if it owns four shards for each core. That rule was not timed again.
 - Files that the check of keys will read stay in the cache: those of unique indexes, and rows whose key is not one number. If such numbers lie among the table's, the check reads the rows from the disk.
 - Reading from the block cache was quicker while that had the blocks: `BenchmarkConflicts` takes 83 and 92 ns a key against three nights, where it took 71 and 76.
 
@@ -56,7 +61,7 @@ and such a core forwards no load from the upper half of that store. They are now
 | Digest of 24 bytes | 5.3 | 2.2 to 2.8 | 1.7 |
 | Reading digits | 2.9 | 0.9 | 1.3 |
 
-That is about 100 ns of a row's 1,500. The 400 machines had no AVX-512, and gain nothing.
+That is about 100 ns of a row's 1,500. The machines of the first fleet had no AVX-512, and gain nothing.
 
 ## What failed
 

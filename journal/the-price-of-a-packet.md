@@ -26,6 +26,8 @@ No download took longer. Linux undoes the option whenever an acknowledgement has
 On 12 such machines a node then had 21,400 and 20,200 packets in and 16,600 and 16,000 out, against 22,100 and 19,700. Its kernel took 5.2 to 5.5 s against 5.7.
 Nights took 14.6 to 15.6 s against 14.9 to 16.0, with [other changes](fresh-pages.md), on machines that drifted by a second.
 
+On 400 machines a night had 26,400 packets in and 22,800 out, for the same bytes as above (ec10f69d).
+
 A staged file now leaves 1 MiB at a time (3924f4ec). Each 256 KiB had filled 4.4 packets, and taken five. By calculation that is a tenth of the copies' packets. It was not timed.
 
 ## Not built

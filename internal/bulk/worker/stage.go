@@ -143,12 +143,20 @@ func (b *builder) create(ctx context.Context, as store.LoadFile) (io.WriteCloser
 	var file fileWriter = new(inlineFile)
 	if !b.unstaged.inline {
 		staged := b.Store.Host().CreateFile(b.unstaged.ctx, b.req.Shard)
-		if file = staged; !b.mayReadAgain(as) {
+		if file = staged; b.buildsInTurns() && !b.mayReadAgain(as) {
 			staged.PassCache()
 		}
 	}
 	b.unstaged.files = append(b.unstaged.files, stagedFile{as, file})
 	return pacedFile{file, pace}, nil
+}
+
+// buildsInTurns reports whether a file's buffers would serve later builds. If all run at once, passing
+// the page cache spares no fresh page, and the hash before the publication only has to wait for the disk.
+func (b *builder) buildsInTurns() bool {
+	const shardsPerCore = 4
+	layout, _ := b.Catalog.Map()
+	return len(b.req.Owned) >= shardsPerCore*max(layout.OwnCores(b.Node), 1)
 }
 
 // mayReadAgain reports whether the job is likely to read a file after verifying it. The check of keys reads
