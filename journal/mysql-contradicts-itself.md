@@ -97,3 +97,5 @@ but for that of 1810023, which was reduced earlier. Here `u` has the ids 1 and 2
 | 830098, 81 | `SELECT * FROM (SELECT 'b' FROM t EXCEPT SELECT a_null FROM t) d` | No rows | 'b' without the derived table |
 | 1810023, 26 | `SELECT * FROM (SELECT n FROM t INTERSECT SELECT 0.0 FROM t) d`, with a NULL and no 0 in `n` | 0.0 | As above: no rows without the derived table |
 | 1850001, 41 | `WITH w AS (SELECT c FROM g INTERSECT SELECT c FROM g WHERE c < 3) SELECT * FROM w l JOIN w r ON l.c <> r.c` | 3 on the right side | No 3 on the left side, which is the same `w` |
+
+Seed 1005010, statement 36, has `EXISTS (SELECT DISTINCT x.n FROM t x JOIN t y ON … WHERE x.id = o.id LIMIT 2, 3)`. That subquery has one row at most, so nothing follows its offset, but MySQL finds a row. It probably drops the DISTINCT. A model judged this by reading.

@@ -27,9 +27,9 @@ var housekeeping = []string{
 	"storage/store.GetHere", "storage/store.Open", "storage/store.place", "storage/store.resolveLingering", "storage/store.startRewriting",
 	"storage/store/remote.findLeader", "storage/store/remote.recheck",
 	"bulk/job.HelpersAmong", "bulk/loader.close", "bulk/loader.link", "bulk/schedule.letProceed", "bulk/schedule.tellWithdrawn",
-	"storage/store.askInTurn",
+	"storage/store.askInTurn", "storage/store.Status", "bulk/schedule.postpone",
 	// These only fetch bytes.
-	"bulk/worker.duringTask", "bulk/worker.callAll", "sql/parallel.open",
+	"bulk/worker.start", "bulk/worker.callAll", "sql/parallel.open",
 	// These recover further in, so that they can still fail their job, tick or item.
 	"bulk/job.drive", "bulk/worklist.advance",
 }
