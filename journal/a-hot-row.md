@@ -62,11 +62,11 @@ The first two are means of three stretches of 5 s, in one run of each build.
 `ec10f69d` had all of the above. With no job, 366 of 300,000 reads failed where 173,491 had, and 99% took under 3.6 s. The hottest row's leader had 1,000 packets a second and two fifths of its time to spare.
 **But the rush hour failed again.** From the night on a fifth of the reads timed out, and most batches failed. After the night the median node was half idle, while four to ten stayed full, with 2,000 to 2,800 packets a second.
 
-Those nodes were slower machines that led rows of about 100 reads a second, too few for relays, or that led for a crowded partner. Once their answers took over 250 ms, the means of getting round a dead node fed on them:
+Their profiles suggest slower machines with rows of about 100 reads a second, too few for relays. Two also led for a crowded partner. Once their answers took over 250 ms, the means of getting round a dead node fed on them:
 
 | What grew | Change, all in `b94d13ab` | Its own gain |
 |---|---|---|
-| Each caller pinged the node twice, and asked both followers who leads. Answering pings was 6% of one such process. | The two pings are one. A call on 400 nodes may take 0.6 s before any, or twice as long as the node's last answer did, up to 3.25 s. | On 64 virtual nodes, a leader that answers 0.4 s late got 706 packets for a prompt one's 271. Now it gets 372 for 274. |
+| Each caller pinged the node twice, and asked both followers who leads. Answering pings was 5% of one such process. | The two pings are one. A call on 400 nodes may take 0.6 s before any, or twice as long as the node's last answer did, up to 3.25 s. | On 64 virtual nodes, a leader that answers 0.4 s late got 706 packets for a prompt one's 271. Now it gets 372 for 274. |
 | Each reader behind a lock asked the primary, four or more times a second. | A node's readers share one question, and its answer for 0.1 s. Writers still ask for themselves, since an old answer could cost them a 1213. | 100 readers made 1,097 calls in 2 s, and now under 100. |
 | Each slow commit told its primary twice a second that it lives. | Once a second, on 200 nodes or more | Not measured |
 | A relay's readers left it after 5 s, for the leader. | They stay for 15 s, unless the relay hears no replica. | Not measured |
