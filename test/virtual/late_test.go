@@ -162,3 +162,22 @@ func TestALoaderThatWaitsForANodeKeepsItsTable(t *testing.T) {
 		require.Zero(f, f.Logged("to a faster loader"))
 	})
 }
+
+func TestALoaderThatRemembersNoKeysFetchesThoseOfATickTogether(t *testing.T) {
+	withHooks(t, func(k *ticking) {
+		const batches, roundTrip = 60, 20 * time.Millisecond
+		release := testhook.Set("before-group")
+		var all []outcome
+		for i := range batches {
+			all = append(all, k.send(0, k.batch(fmt.Sprintf("%d,c%[1]d,1", i), fmt.Sprintf("label = 'b%d'", i))))
+		}
+		for _, node := range k.Nodes {
+			k.Delay(node, k.Meta, roundTrip)
+		}
+		defer testhook.Set("forget-catalog-keys")()
+		began := time.Now()
+		release()
+		k.allSucceed(all)
+		require.Less(k, time.Since(began), 80*roundTrip)
+	}, "always-group")
+}

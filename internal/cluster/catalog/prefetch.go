@@ -2,10 +2,12 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -18,13 +20,25 @@ func (c *Catalog) commitRehearsed(ctx context.Context, transition func(*kv.Tx) e
 	return c.commitThrough(ctx, &prefetcher{Catalog: c}, transition)
 }
 
+// A rehearsal that lacks one key, such as a table's, may end before hundreds that a tick reads. So after mostMisses
+// calls for single keys, which have brought that one, the transition is rehearsed again.
+const mostMisses, mostRehearsals = 6, 4
+
+var errMisrehearsed = errors.New("a transition reads other keys than its rehearsal")
+
 func (c *Catalog) commitThrough(ctx context.Context, p *prefetcher, transition func(*kv.Tx) error) (revision int64, err error) {
 	err = c.inLine(ctx, c.rehearsed, func() error {
-		known := c.mirror.state.Load()
-		p.began = time.Now()
-		p.wanted = c.recollection.Rehearse(known.Revision, known.Entries, transition)
-		revision, err = commitTo(ctx, p, transition)
-		return err
+		if p.began = time.Now(); testhook.On("forget-catalog-keys") {
+			c.recollection.Forget()
+		}
+		for rehearsals := 1; ; rehearsals++ {
+			known := c.mirror.state.Load()
+			p.wanted = c.recollection.Rehearse(known.Revision, known.Entries, transition)
+			p.misses, p.mayRehearseAgain = 0, rehearsals < mostRehearsals
+			if revision, err = commitTo(ctx, p, transition); !errors.Is(err, errMisrehearsed) {
+				return err
+			}
+		}
 	})
 	return revision, err
 }
@@ -49,6 +63,9 @@ type prefetcher struct {
 	began    time.Time
 	// insists is set for those of a tick, on which many batches wait.
 	insists bool
+	// misses counts the reads that it has not fetched. mayRehearseAgain ends with its first commit, which may have landed.
+	misses           int
+	mayRehearseAgain bool
 	// state and fetched are of one revision.
 	state   *fence.State
 	fetched map[kv.Span][]kv.Entry
@@ -77,6 +94,9 @@ func (p *prefetcher) Read(ctx context.Context, q kv.Query) (kv.Result, error) {
 		} else if entries, found := p.fetched[q.Span]; found {
 			return kv.Result{Revision: q.Revision, Entries: slices.Clone(entries)}, nil
 		}
+	}
+	if p.misses++; p.misses > mostMisses && p.mayRehearseAgain {
+		return kv.Result{}, errMisrehearsed
 	}
 	result, err := p.metas.Read(ctx, q)
 	if err == nil && !mirrored {
@@ -113,6 +133,7 @@ func (p *prefetcher) open(ctx context.Context) error {
 }
 
 func (p *prefetcher) Commit(ctx context.Context, c kv.Commit) (kv.Committed, error) {
+	p.mayRehearseAgain = false
 	request := metarpc.CloseRequest{After: p.mirror.state.Load().Revision, Commit: c, Insists: p.insists}
 	closed, err := call(ctx, p.metas, metarpc.Close, request, hedgeAfter)
 	if err != nil || !closed.Committed.OK {

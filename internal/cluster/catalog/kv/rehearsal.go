@@ -38,6 +38,13 @@ func (r *Recollection) Note(span Span, entries []Entry) {
 	r.spans[span] = entries
 }
 
+// Forget empties it, as Note does whenever it is full.
+func (r *Recollection) Forget() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.spans, r.bytes = nil, 0
+}
+
 // NoteCommit is Note for the writes of a commit that went through.
 func (r *Recollection) NoteCommit(c Commit, revision int64) {
 	for _, write := range c.Writes {
