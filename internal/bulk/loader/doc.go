@@ -52,7 +52,7 @@
 //     only once their entries have come (tardy.go).
 //   - There a relay repeats a late call on another replica, and takes the first answer (repeat.go). A call is late after
 //     250 ms, and twice the time of three quarters of the relay's calls.
-//   - A leader that takes three times as long as the median one, and 250 ms, in two ticks of three is marked as crowded
+//   - A leader that takes 2.5 times as long as nine in ten, and 250 ms, in two ticks of seven is marked as crowded
 //     (late.go). For five to ten minutes its partners then lead its shards, and it is no relay. It works on as before.
 //     That is for up to a twelfth of the nodes, of which no two share a shard.
 //   - On a node of one or two cores, other bulk work stays back (yield/ahead.go) while a batch is read, routed or

@@ -18,23 +18,32 @@ import (
 // They answer the metas in time, and can do their share of a night. So the loader has only their leads moved.
 
 const (
-	// A node is late if it takes over lateFactor times as long as the median one, and over leastLate.
-	lateFactor, leastLate = 3, 250 * time.Millisecond
-	// Each tick adds one to the score of a node that is late, and keeps keptScore of the rest. Two of three pass markingScore.
-	keptScore, markingScore = 0.75, 1.5
+	// A node is late if it takes over lateFactor times as long as nine in ten, and over leastLate. When a night keeps all
+	// busy, the median one is still quick, and a bar by that would be passed by dozens in turn.
+	lateFactor, leastLate = 2.5, 250 * time.Millisecond
+	// Each tick adds one to the score of a node that is late, and keeps keptScore of the rest. Two of seven pass markingScore.
+	keptScore, markingScore = 0.9, 1.5
 	// markEvery spaces the changes of the map. After each, every shard's next read must ask a majority.
 	markEvery = 3 * time.Second
+	// mostMarked bounds the nodes of one change, since few can be marked in all.
+	mostMarked = 4
 )
 
 // lateness has the nodes that a loader's ticks have waited for, by their addresses.
 type lateness struct {
 	mu       sync.Mutex
-	scores   map[string]float64
+	records  map[string]record
 	markedAt time.Time
 }
 
-// note takes a tick's times. It returns the nodes that were late in that and keep being so, the latest first.
-func (l *lateness) note(times []stageTimes) (late []string) {
+type record struct {
+	score float64
+	// lateAt is the end of the last tick that has added to it. One that was under way by then has met the same stall.
+	lateAt time.Time
+}
+
+// note takes a tick that has just ended. It returns the nodes that were late in that and keep being so, the worst first.
+func (l *lateness) note(began time.Time, times []stageTimes) (late []string) {
 	own := map[string]time.Duration{}
 	for _, t := range times {
 		if t.Led {
@@ -44,32 +53,36 @@ func (l *lateness) note(times []stageTimes) (late []string) {
 	if len(own) == 0 {
 		return nil
 	}
-	scores := map[string]float64{}
-	for addr, score := range l.scores {
-		if score *= keptScore; score > markingScore/10 {
-			scores[addr] = score
+	records := map[string]record{}
+	for addr, r := range l.records {
+		if r.score *= keptScore; r.score > markingScore/10 {
+			records[addr] = r
 		}
 	}
-	bar := max(lateFactor*slices.Sorted(maps.Values(own))[len(own)/2], leastLate)
+	most := slices.Sorted(maps.Values(own))[(len(own)-1)*9/10]
+	bar := max(time.Duration(lateFactor*float64(most)), leastLate)
 	for addr, took := range own {
-		if took <= bar {
-			continue
-		} else if scores[addr]++; scores[addr] >= markingScore {
+		if r := records[addr]; took > bar && !began.Before(r.lateAt) {
+			records[addr] = record{r.score + 1, time.Now()}
+		}
+		if took > bar && records[addr].score >= markingScore {
 			late = append(late, addr)
 		}
 	}
-	l.scores = scores
-	slices.SortFunc(late, func(a, b string) int { return cmp.Compare(own[b], own[a]) })
+	l.records = records
+	slices.SortFunc(late, func(a, b string) int {
+		return cmp.Or(cmp.Compare(records[b].score, records[a].score), cmp.Compare(own[b], own[a]))
+	})
 	return late
 }
 
-func (s *Service) passLateLeaders(times []stageTimes) {
+func (s *Service) passLateLeaders(began time.Time, times []stageTimes) {
 	if testhook.On("no-slow-verdict") {
 		return
 	}
 	s.lateness.mu.Lock()
 	defer s.lateness.mu.Unlock()
-	late := s.lateness.note(times)
+	late := s.lateness.note(began, times)
 	if len(late) == 0 || time.Since(s.lateness.markedAt) < markEvery {
 		return
 	}
@@ -85,7 +98,7 @@ func (s *Service) passLateLeaders(times []stageTimes) {
 	if nodes = layout.Spare(nodes); len(nodes) == 0 {
 		return
 	}
-	s.lateness.markedAt = time.Now()
+	s.lateness.markedAt, nodes = time.Now(), nodes[:min(len(nodes), mostMarked)]
 	new(goroutines.Group).Go(func() error {
 		ctx, cancel := context.WithTimeout(s.Life, markEvery)
 		defer cancel()

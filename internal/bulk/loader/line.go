@@ -202,7 +202,7 @@ func (l *line) changeWaiting(change func([]*member) []*member) {
 // finish takes back the members that a tick has not answered.
 func (l *line) finish(t *tick) {
 	l.underWay--
-	l.passLateLeaders(t.times)
+	l.passLateLeaders(t.began, t.times)
 	t.claims.endedAt, t.claims.isPublished = time.Now(), t.isPublished
 	if t.standby.ID != 0 {
 		l.standbys = append(l.standbys, t.standby)

@@ -59,13 +59,18 @@ func (s *Service) stageOn(ctx context.Context, addr string, req stageRequest, in
 	began, end := time.Now(), in.begin()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	firstEnded := make(chan struct{})
+	firstEnded, isLate := make(chan struct{}), in.isLate
+	select {
+	case <-isLate: // so this is a second try itself, for shards whose nodes already have too much to do
+		isLate = nil
+	default:
+	}
 	var repeated *stageResult
 	var repeating goroutines.Group
 	repeating.Go(func() error {
 		select {
 		case <-firstEnded:
-		case <-in.isLate:
+		case <-isLate:
 			if repeated = s.repeat(ctx, addr, req); repeated != nil {
 				cancel()
 			}

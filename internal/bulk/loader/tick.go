@@ -139,6 +139,9 @@ func (t *tick) run(ctx context.Context) error {
 	err = both.Wait()
 	if t.times = staged.Times; isExcused {
 		slowest := longestWait(t.times)
+		if err != nil { // the slowest has not answered
+			slowest = time.Since(t.began)
+		}
 		t.reviewing.Reset(time.Until(t.began.Add(slowest + max(overlapAfter, slowest))))
 	}
 	if err != nil {
