@@ -12,9 +12,7 @@ import (
 const (
 	// handicap is how much longer a unit takes away from its owner, which has collected its input. A node that does not
 	// host it has the strangersHandicap, since it must send one more copy and leave a check to others.
-	handicap, strangersHandicap = 1.6, 2.2
-	// Paces that differ by less than tolerance may do so by chance.
-	tolerance = 1.3
+	handicap, strangersHandicap = 1.3, 2.2
 	// inertia is the weight of a node's earlier units in its pace.
 	inertia = 0.6
 	// A straggler has taken so many times as long as usual, and at least leastStraggle.

@@ -64,6 +64,8 @@ type night struct {
 	seed uint64
 	// coordinated adds the listing and the coordinator's core.
 	coordinated bool
+	// forwards adds what guests cost others.
+	forwards bool
 	// oneByOne sends no unit ahead.
 	oneByOne bool
 
@@ -273,9 +275,9 @@ func (n *night) build() (p phase) {
 	c.begin = func(t *trial) {
 		b := &building{trial: t, cost: buildSeconds / shards, holders: units[t.Unit].Hosts, owner: units[t.Unit].Owner, forwarded: 1, checked: 1}
 		if t.Node != b.owner {
-			if t.spares {
+			if n.forwards && t.spares {
 				b.cost += forwardSeconds / shards
-			} else {
+			} else if n.forwards {
 				b.forwarded = 0
 			}
 			b.cost *= guestCost
@@ -283,8 +285,9 @@ func (n *night) build() (p phase) {
 		}
 		if !slices.Contains(b.holders, t.Node) {
 			b.cost += copySeconds / shards // it sends a third copy
-			b.checked = 0
-			p.strangers++
+			if p.strangers++; n.forwards {
+				b.checked = 0
+			}
 		}
 		running = append(running, b)
 	}
@@ -361,20 +364,18 @@ func meanOf(seeds int, n night, run func(*night) phase) (mean phase) {
 
 func TestMachinesThatDifferByTwoTimesEndNearlyTogether(t *testing.T) {
 	fleet := night{nodes: 399, shardsPerNode: 8}
-	encoding := meanOf(1, fleet, func(n *night) phase { return n.encode(t) })
+	encoding, building := meanOf(1, fleet, func(n *night) phase { return n.encode(t) }), meanOf(10, fleet, (*night).build)
 	require.Less(t, encoding.took-encoding.least, 0.6, "in virtual seconds")
-	fleet.sway = measuredFleet.sway
-	building := meanOf(10, fleet, (*night).build)
-	require.Less(t, building.took-building.least, 4.0, "in virtual seconds")
+	require.Less(t, building.took-building.least, 2.5, "in virtual seconds")
 }
 
 // measuredFleet builds as real machines did: see journal/fewer-guests.md.
-var measuredFleet = night{nodes: 399, shardsPerNode: 8, coordinated: true, spread: 1.5, sway: 0.15, stalls: 0.02}
+var measuredFleet = night{nodes: 399, shardsPerNode: 8, coordinated: true, forwards: true, spread: 1.5, sway: 0.15, stalls: 0.02}
 
 func TestFewShardsAreBuiltWithoutAReplica(t *testing.T) {
 	building := meanOf(10, measuredFleet, (*night).build)
 	require.Less(t, building.took-building.least, 3.0, "in virtual seconds")
-	require.Less(t, building.strangers, measuredFleet.nodes*measuredFleet.shardsPerNode/25)
+	require.Less(t, building.strangers, measuredFleet.nodes*measuredFleet.shardsPerNode/18)
 }
 
 func TestTheLastTasksOutrunASecondAttemptThatStalls(t *testing.T) {

@@ -236,7 +236,7 @@ func (s *Scheduler) Start(now time.Time) (started []Attempt) {
 	for _, pick := range []func(*node) (int, bool){
 		func(n *node) (int, bool) { return s.overtake(n, now) },
 		func(n *node) (int, bool) { return s.first(n, now, &behind, anyUnit) },
-		func(n *node) (int, bool) { return s.steal(n, now, &behind) },
+		func(n *node) (int, bool) { return s.steal(n, now, 0, &behind, anyUnit) },
 		func(n *node) (int, bool) { return s.again(n, now, overdue, true) },
 		func(n *node) (int, bool) { return s.again(n, now, overdue, false) },
 	} {
@@ -271,7 +271,7 @@ func (s *Scheduler) fillSlots(n *node, now time.Time) (started []Attempt) {
 			unit, ok = s.first(n, now, new(*node), anyUnit)
 		}
 		if !ok {
-			unit, ok = s.steal(n, now, new(*node))
+			unit, ok = s.steal(n, now, 0, new(*node), anyUnit)
 		}
 		if !ok {
 			break
@@ -337,15 +337,11 @@ func (s *Scheduler) startLight(now time.Time) (started []Attempt) {
 	return started
 }
 
-// first is next, but a node with time to spare begins with a unit whose owner would end after the rest. Were all
+// first is next, but a node with time to spare begins with a unit whose owner would end well after the rest. Were all
 // to help at the end, the slowest machines would get most of their copies just as they build their last shard.
 func (s *Scheduler) first(n *node, now time.Time, behind **node, fits func(int) bool) (int, bool) {
 	if len(n.owned) > 0 && s.hasTimeToSpare(n, now) {
-		if id, ok := s.stealHosted(n, now, s.forecast.ends, fits); ok {
-			*behind = nil
-			return id, true
-		}
-		if id, ok := s.stealAny(n, now, s.forecast.ends, behind, fits); ok {
+		if id, ok := s.steal(n, now, s.forecast.ends, behind, fits); ok {
 			return id, true
 		}
 	}
@@ -371,20 +367,20 @@ func (s *Scheduler) next(n *node, now time.Time, fits func(int) bool) (int, bool
 	return 0, false
 }
 
-// steal takes a waiting unit whose owner would finish it later than n, and prefers one that n hosts.
-func (s *Scheduler) steal(n *node, now time.Time, behind **node) (int, bool) {
-	if id, ok := s.stealHosted(n, now, s.paceOf(n, now).of(handicap), anyUnit); ok {
+// steal takes a waiting unit whose owner would finish it later than n by the margin, and prefers one that n hosts.
+func (s *Scheduler) steal(n *node, now time.Time, margin time.Duration, behind **node, fits func(int) bool) (int, bool) {
+	if s.waiting == 0 {
+		return 0, false
+	}
+	if id, ok := s.stealHosted(n, now, margin+s.paceOf(n, now).of(handicap), fits); ok {
 		*behind = nil
 		return id, true
 	}
-	return s.stealAny(n, now, 0, behind, anyUnit)
+	return s.stealAny(n, now, margin, behind, fits)
 }
 
 // stealHosted takes a unit that n hosts, from an owner that needs longer than the limit.
 func (s *Scheduler) stealHosted(n *node, now time.Time, limit time.Duration, fits func(int) bool) (int, bool) {
-	if s.waiting == 0 {
-		return 0, false
-	}
 	for _, id := range slices.Backward(n.hosted) {
 		if u := &s.units[id]; !u.done && len(u.attempts) == 0 && u.Owner != n.ID && fits(id) && s.take(n, id, now, limit) {
 			return id, true
@@ -396,7 +392,7 @@ func (s *Scheduler) stealHosted(n *node, now time.Time, limit time.Duration, fit
 // stealAny takes the last unit of the node that is furthest behind, if that would finish it later than n by the margin.
 // It remembers that node for the next thief.
 func (s *Scheduler) stealAny(n *node, now time.Time, margin time.Duration, behind **node, fits func(int) bool) (int, bool) {
-	if s.waiting == 0 || !n.Active {
+	if !n.Active {
 		return 0, false
 	}
 	if *behind == nil {
@@ -518,7 +514,7 @@ func (s *Scheduler) limitRebuilds(overdue []int) []int {
 // must then have slowed down. That is worth a second attempt sooner, but only if the second has another machine.
 func (s *Scheduler) hasLapsed(u *unit, mean time.Duration, now time.Time) bool {
 	n, age := s.node(u.attempts[0].node), now.Sub(u.attempts[0].since)
-	return s.onOwnMachines() && n.pace > 0 && age > mean+max(mean, overdueSlack) && age > n.pace.of(u.size()*tolerance)
+	return s.onOwnMachines() && n.pace > 0 && age > mean+max(mean, overdueSlack) && age > n.pace.of(u.size()*handicap)
 }
 
 // trails reports whether a task has taken longer than the fleet usually needs for one of its size, or its slow node will need
@@ -530,7 +526,7 @@ func (s *Scheduler) trails(u *unit, now time.Time) bool {
 	}
 	age := now.Sub(u.attempts[0].since)
 	left := s.node(u.attempts[0].node).pace.of(u.size()) - age
-	return age > max(usual, leastTrail) || left > max(usual/2, leastTrail) && s.node(u.attempts[0].node).pace > s.forecast.pace*tolerance
+	return age > max(usual, leastTrail) || left > max(usual/2, leastTrail) && s.node(u.attempts[0].node).pace > s.forecast.pace*handicap
 }
 
 // holdsUpFleet reports whether a task is one of the last few, and an idle node would have done it since its latest attempt
