@@ -14,7 +14,7 @@ A shard gets 4,900 rows, scattered through its 470,000. That fleet's timelines s
 |---|---|
 | Look up in the draft, store the old rows beside it, and recheck only later writes | Not built. It needs one more replicated file, and the whole lookup remains for a shard with a hot row. |
 | The same, with the old rows kept on the builder alone | Not built. Any other replica would look them up again, which is just the case of the tails. |
-| **Only sort a small draft, and look up in the last pass** (`8d7a1749`) | The rows are written twice, but a shard's take 13 ms and their lookup 45. `'update'` already worked so. |
+| **Only sort a small draft, and look up in the last pass** (`8d7a1749`) | The rows are written twice, but in a profile a shard's lookup cost about three times their build. `'update'` already worked so. |
 
 A draft of over 1 MiB a shard still inherits in its builder and keeps its files, since there the rows cost more than the lookups. The limit is the one that was already used for small loads, and was not tuned. `'skip'` is unchanged.
 
@@ -31,7 +31,7 @@ Two mistakes were found by reading, and by no test that existed.
 ## The comparison of rows
 
 The last pass's tasks answer its first round, since the draft guards the keys by then (`8d7a1749`). That round had taken 0.7 s.
-It also lumped all origins together, so one relation without keys brought the census of the whole night back, though the table kept none of that relation's rows. Such a relation had just been added for files that come again, and it doubled the job's CPU time.
+It also lumped all origins together, so one relation without keys brought the census of the whole night back, though the table kept none of that relation's rows. Such a relation had just been added for files that come again, and it nearly doubled the job's CPU time.
 The two kinds are now asked apart, and the census gets only the relations that stay open (`4ad0e46c`). A test holds the census's hook, so that it hangs if one is taken.
 
 ## Each change
@@ -45,7 +45,8 @@ Three nodes of one thread, 12 shards of 470,000 rows, and 1% of them corrected. 
 | `'replace'`, other values in both indexes too | 1.50 (1.14 to 1.81) | 1.22 (1.07 to 1.26) |
 | `'update'`, other charges | 1.26 (1.11 to 2.24) | 1.05 (0.91 to 1.28) |
 
-Only the first two gains lie outside the runs' range. The other changes matter on many nodes, and the two fleets had other machines and other changes too.
+Only the first two gains lie outside the runs' range. `0ec8a084` took the last three cases together from 3.13 s (2.71 to 4.74) to 2.81 (2.73 to 3.06), which lies within it too.
+The other changes matter on many nodes, and the two fleets had other machines and other changes too.
 
 | Change | Where it was measured | Before | After |
 |---|---|--:|--:|
@@ -54,7 +55,7 @@ Only the first two gains lie outside the runs' range. The other changes matter o
 | No seek of plain entries for a key that has none, and one inflating for a page (`0ec8a084`) | A node's CPU time for one lookup of its rows, in the fleets' profiles | 0.6 s | 0.4 s |
 | A task has at least 1 KiB for each shard (`c6ae377f`) | Tasks on the fleet | 4,189 | 963 |
 | | The median gather of a draft's shard | 0.60 s | 0.10 s |
-| The last 5% of a round run on another replica too, and a shard stays with the quicker (`de354a9d`) | The three tails together, from the median node to the last | 15.2 s | 6.1 s |
+| The last 5% of a round run on another replica too, and a shard stays with the quicker (`de354a9d`) | The three tails together, from the median node to the last | 15 s | 6 s |
 
 ## On 400 machines
 
@@ -76,7 +77,7 @@ The median node needs about 5.5 s in all, and the goal is missed by the tails.
 
 - **Three rounds each wait for their last shard.** One machine lost nine tenths of its core for 4 s. Its shards' second builds each pulled from 400 sources, which took 0.75 s. In the last round two quick replicas waited 1.5 s for their shards' logs, whose third replica was slow.
   The last two rounds could be one if no unique value changed anywhere. But that is known only when all tasks have ended, and a shard's first prepare is final. So a wrong guess would have to cost the job a new version. That was not built.
-- **Half of a lookup is reading the night's files,** since five keys fall on every page and a block is checked whole. Fewer bytes would need the columns stored apart. This round got no quicker on the fleet: it now also makes the rows, and no draft has read the pages before it.
+- **Half of a lookup is reading the night's files,** since five keys fall on every page and a block is checked whole. Fewer bytes would need the columns stored apart. This round got no quicker on the fleet: it now also makes the rows.
 - **Reading does not begin during the listing** with `on_duplicate`, since a draft numbers its tasks in file order. That would save up to 1 s.
 - **The ledger takes 2 s for 800 known files,** beside the draft. It would be next once that has no tail.
 - **In the rush hour the job took about 110 s.** All three replicas of a few shards were full, and each check of their keys gave up after 2 s, for a minute.
