@@ -24,7 +24,7 @@ var All = sync.OnceValue(func() []string {
 	return slices.Concat(hours, strings.Fields(changing), others)
 })
 
-// changing has one name for each history of offsets that is not constant, from Go's zoneinfo.zip.
+// changing has one name for each history of offsets that is not constant. Databases differ on which names are only links.
 const changing = `
 Africa/Algiers Africa/Bissau Africa/Cairo Africa/Casablanca Africa/Ceuta Africa/El_Aaiun Africa/Juba Africa/Khartoum Africa/Monrovia Africa/Ndjamena
 Africa/Sao_Tome Africa/Tripoli Africa/Tunis Africa/Windhoek America/Adak America/Anchorage America/Araguaina America/Argentina/Buenos_Aires
@@ -58,4 +58,4 @@ Europe/Kirov Europe/Lisbon Europe/Madrid Europe/Malta Europe/Minsk Europe/Monaco
 Europe/Simferopol Europe/Sofia Europe/Tallinn Europe/Tirane Europe/Ulyanovsk Europe/Vienna Europe/Vilnius Europe/Volgograd Europe/Warsaw
 Indian/Chagos Indian/Mauritius Kwajalein NZ-CHAT Pacific/Apia Pacific/Bougainville Pacific/Efate Pacific/Enderbury Pacific/Fakaofo Pacific/Fiji
 Pacific/Galapagos Pacific/Guam Pacific/Kiritimati Pacific/Kosrae Pacific/Nauru Pacific/Norfolk Pacific/Noumea Pacific/Pitcairn Pacific/Rarotonga
-Pacific/Tongatapu`
+Pacific/Tongatapu America/Santiago Europe/Athens WET`
