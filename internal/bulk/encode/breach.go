@@ -38,7 +38,7 @@ func NewStrictBreach(ctx context.Context, table *codec.Table, constraint schema.
 func NewStoredBreach(ctx context.Context, table *codec.Table, constraint schema.Constraint) (*Breach, error) {
 	b, err := NewStrictBreach(ctx, table, constraint)
 	if zoned, _ := sqltype.DependsOnZone(table.Schema, constraint.BrokenBy.Expression); zoned && err == nil {
-		err = b.matcher.ExcuseOtherZones(constraint.Check)
+		err = b.matcher.ExcuseOtherZones(constraint)
 	}
 	return b, err
 }
@@ -54,7 +54,7 @@ func NewBreach(ctx context.Context, table *codec.Table, constraint schema.Constr
 	if err != nil {
 		return nil, err
 	}
-	check, err := sqltype.BindCondition(session, t, constraint.Check)
+	check, err := sqltype.BindCheck(session, t, constraint.Check, constraint.KeepsTimes)
 	if err != nil {
 		return nil, err
 	}

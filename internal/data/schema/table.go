@@ -115,6 +115,8 @@ type Check struct {
 	Expression string `json:"expression"`
 	// Columns are the positions that Expression names.
 	Columns []int `json:"columns,omitempty"`
+	// KeepsTimes is set unless it takes a date or time in JSON for a string, as before 0.9.0.
+	KeepsTimes bool `json:"keeps_times,omitempty" since:"8"`
 }
 
 // Condition picks rows, and gives one answer for one row on any node at any time.
@@ -131,13 +133,14 @@ type Condition struct {
 	Shown string `json:"shown,omitempty"`
 	// Line, unless 0, leaves out the rows of the imports that were accepted after it: see IsLater.
 	Line mvcc.Timestamp `json:"line,omitempty" since:"7"`
-	// InDefinition is set by Constraint.Breaking, and is never stored.
+	// InDefinition and UntimedJSON are set by Constraint.Breaking, and are never stored.
 	InDefinition bool `json:"-"`
+	UntimedJSON  bool `json:"-"`
 }
 
 // Breaking is BrokenBy, to be evaluated as the table's CHECKs are.
 func (c Constraint) Breaking() Condition {
-	c.BrokenBy.InDefinition = true
+	c.BrokenBy.InDefinition, c.BrokenBy.UntimedJSON = true, !c.NotNull && !c.KeepsTimes
 	return c.BrokenBy
 }
 

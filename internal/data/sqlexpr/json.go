@@ -23,6 +23,16 @@ func WithUntimedJSON(ctx *sql.Context) *sql.Context {
 	return ctx.WithContext(context.WithValue(ctx.Context, untimedKey{}, true))
 }
 
+// Untimed makes strings of the dates and times in a JSON value.
+func Untimed(e sql.Expression) sql.Expression {
+	return wrap("untimed", e, types.JSON, func(_ *sql.Context, value any) (any, error) {
+		if document, ok := value.(types.JSONDocument); ok {
+			value = types.JSONDocument{Val: sqljson.WithScalars(document.Val, sqljson.Untimed)}
+		}
+		return value, nil
+	})
+}
+
 // asJSON makes a JSON scalar of any other value, and so a string of text.
 func asJSON(ctx *sql.Context, e sql.Expression) sql.Expression {
 	e = unpadded(e)

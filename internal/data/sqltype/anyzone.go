@@ -83,10 +83,10 @@ func AnyPasses(readings []Reading, row sql.Row) bool {
 }
 
 // ExcuseOtherZones is for the matcher of the rows that break a CHECK. It then leaves out those that meet it in some zone.
-func (m *Matcher) ExcuseOtherZones(check string) (err error) {
+func (m *Matcher) ExcuseOtherZones(c schema.Constraint) (err error) {
 	m.isBox = false
 	m.otherZones, err = NewZoneSearch(m.table, m.ctx.QueryTime(), ConnectionOf(m.ctx), func(ctx *sql.Context) ([]Reading, error) {
-		condition, err := BindCondition(sqlvalue.InDefinition(ctx), m.table, check)
+		condition, err := BindCheck(sqlvalue.InDefinition(ctx), m.table, c.Check, c.KeepsTimes)
 		return []Reading{{ctx, condition}}, err
 	})
 	return err

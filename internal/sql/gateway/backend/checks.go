@@ -40,8 +40,8 @@ func (e *editor) enforce(ctx *sql.Context, restores bool) (err error) {
 	}
 	for _, stored := range e.stored.Checks {
 		c := check{Check: stored, restores: restores}
-		if c.condition, err = sqltype.BindCondition(sqlvalue.InDefinition(ctx), e.stored, stored.Expression); err == nil && restores {
-			read := func(ctx *sql.Context) ([]sqltype.Reading, error) { return e.readingsOf(ctx, stored.Expression, made) }
+		if c.condition, err = sqltype.BindCheck(sqlvalue.InDefinition(ctx), e.stored, stored.Expression, stored.KeepsTimes); err == nil && restores {
+			read := func(ctx *sql.Context) ([]sqltype.Reading, error) { return e.readingsOf(ctx, stored, made) }
 			if c.dependsOnZone, err = sqltype.DependsOnZone(e.stored, stored.Expression); err == nil {
 				c.readings, err = read(ctx)
 			}
@@ -58,9 +58,9 @@ func (e *editor) enforce(ctx *sql.Context, restores bool) (err error) {
 }
 
 // readingsOf binds a CHECK as each release did. Made says that it has come with the rows.
-func (e *editor) readingsOf(ctx *sql.Context, text string, made bool) (all []sqltype.Reading, failure error) {
+func (e *editor) readingsOf(ctx *sql.Context, c schema.Check, made bool) (all []sqltype.Reading, failure error) {
 	add := func(session *sql.Context, t *schema.Table) {
-		condition, err := sqltype.BindCondition(session, t, text)
+		condition, err := sqltype.BindCheck(session, t, c.Expression, c.KeepsTimes)
 		all, failure = append(all, sqltype.Reading{Session: ctx, Condition: condition}), cmp.Or(failure, err)
 	}
 	add(sqlvalue.InDefinition(ctx), e.stored)
@@ -70,7 +70,7 @@ func (e *editor) readingsOf(ctx *sql.Context, text string, made bool) (all []sql
 	add(sqlexpr.WithOrderOfJSON(ctx), e.stored)
 	add(sqlexpr.WithUntimedJSON(ctx), e.stored)
 	// One that needs its BINARY excuses nothing.
-	if condition, err := sqltype.BindWithoutBinary(sqlexpr.WithOldEquality(ctx), e.stored.WithOldWeights(), text); err == nil {
+	if condition, err := sqltype.BindWithoutBinary(sqlexpr.WithOldEquality(ctx), e.stored.WithOldWeights(), c.Expression); err == nil {
 		all = append(all, sqltype.Reading{Session: sqlexpr.WithFlatContains(ctx), Condition: condition})
 	}
 	return all, failure
