@@ -152,6 +152,20 @@ func TestTheCheckerTellsSoundHistoriesFromDoctoredOnes(t *testing.T) {
 	}
 }
 
+func TestOnlyAnHeirMayRefuseAFileThatItHasNotHad(t *testing.T) {
+	for _, isNew := range []bool{false, true} {
+		for _, sharesName := range []bool{false, true} {
+			files := load{table: "a", batch: rowsOf("x", 1), again: "skip_loaded", inputs: &inputs{}}
+			if !isNew {
+				at(0, 1, importOf(load{table: "b", batch: files.batch, inputs: files.inputs}), "")
+			}
+			start := state{"a": emptyTable("a").edited(func(t *table) { t.hasDonor, t.sharesName = true, sharesName })}
+			err := newChecker(start).add([]*step{failed(2, 3, importOf(files), refused, "add reload")})
+			assert.Equal(t, sharesName && !isNew, err == nil, "new: %t, shares a name: %t", isNew, sharesName)
+		}
+	}
+}
+
 func TestTheCheckerGoesBackForWhatNoQueryShowed(t *testing.T) {
 	for _, answer := range []string{skippedAnswer, loadAnswer(1, 0, 0)} {
 		judge := newChecker(state{"a": emptyTable("a")})

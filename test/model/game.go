@@ -36,6 +36,7 @@ type game struct {
 	// audited is the state after the last round.
 	audited  state
 	loads    list[load]
+	inputs   inputs
 	undoable list[*step]
 	piped    list[*step]
 	stories  []string

@@ -20,7 +20,7 @@ func (c *client) runImport(loads ...load) *step {
 		} else if l.onDuplicate == "update" {
 			loads[i].omits = pick(c, "v", "v", "night")
 		}
-		if l.source == "" {
+		if loads[i].inputs = &c.inputs; l.source == "" {
 			c.loads.add(l)
 		}
 	}
@@ -82,7 +82,7 @@ func importAgain(again string) func(*client) {
 		if earlier.batch.name == "" {
 			earlier.batch = c.newBatch(c.smallShape())
 		}
-		c.runImport(load{table: c.table, batch: earlier.batch, isRepeat: true, again: again, onDuplicate: pick(c, "", "", "skip", "replace", "update")})
+		c.runImport(load{table: c.table, batch: earlier.batch, again: again, onDuplicate: pick(c, "", "", "skip", "replace", "update")})
 	}
 }
 

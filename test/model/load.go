@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,8 +22,8 @@ type load struct {
 	label    string
 	// again is empty, reload or skip_loaded.
 	again string
-	// isRepeat is set if some table may have had the batch.
-	isRepeat bool
+	// inputs is nil if no other statement has the batch.
+	inputs *inputs
 }
 
 const attachedAnswer, skippedAnswer = "attached", "skipped its files"
@@ -66,8 +67,12 @@ func importOf(loads ...load) *step {
 		s.refusals = append(s.refusals, refusedIf(`\breload\b`, l.mayRepeatRows), refusedIf(duplicateKey.String(), l.meetsItsCopy))
 		s.refusals = append(s.refusals, refusedIf(`whose files it does not know`, func(m moment) bool { // its donor has expired, or it was restored
 			t := m.now[l.table]
-			return !t.keyed && t.hasDonor && slices.ContainsFunc(t.rows, isQueried)
+			isGuarded := l.again != "reload" && l.replaces == nil && (!t.keyed || l.again == "skip_loaded")
+			return isGuarded && t.isHeir() && slices.ContainsFunc(t.rows, isQueried)
 		}))
+		if l.inputs != nil {
+			l.inputs.add(input{cmp.Or(l.source, l.batch.name), s})
+		}
 		if l.source != "" {
 			s.tables, s.readsEarlier = append(s.tables, l.source), true
 		} else {
@@ -175,7 +180,9 @@ func (l load) store(m moment, input, removed []row) result {
 	}
 	next := t.changed(change{m.step, removed, added}).edited(func(t *table) {
 		t.records = append(t.records, l.records(m)...)
-		t.hasDonor = t.hasDonor || l.source != "" && m.read[l.source].hasDonor && slices.ContainsFunc(input, isQueried)
+		if source := m.read[l.source]; l.source != "" && source.hasDonor && slices.ContainsFunc(input, isQueried) {
+			t.hasDonor, t.sharesName = true, t.sharesName || source.sharesName || l.inputs.wasRead(l.table, m.step)
+		}
 	})
 	r := result{state: m.now.with(l.table, next), answer: loadAnswer(len(added), len(input)-len(added), len(removed))}
 	if l.again != "reload" && l.replaces == nil {
@@ -236,8 +243,8 @@ func (l load) mayRepeatRows(m moment) bool {
 		return true // it never guesses
 	}
 	// A query may have given it the rows of a table whose name it has, or its own by way of another.
-	mayBeKnown := l.isRepeat || l.source != "" || l.label != "" || l.again != ""
-	if t.hasDonor && mayBeKnown && (l.again == "skip_loaded" || slices.ContainsFunc(t.rows, isQueried)) {
+	if t.isHeir() && len(l.input(m)) > 0 && (l.again == "skip_loaded" || slices.ContainsFunc(t.rows, isQueried)) &&
+		(l.source != "" || l.inputs.wasRead(l.batch.name, m.step)) {
 		return true
 	}
 	// A row that has moved may be one that an earlier load of the file has met.

@@ -93,7 +93,13 @@ func swapOf(x, y string) *step {
 		text: fmt.Sprintf("RENAME TABLE %s TO parked, %s TO %[1]s, parked TO %[2]s", x, y), tables: []string{x, y},
 		place: place{empties: []string{x, y}}, refusals: []refusal{mayBeRefused(`allow_stale_copy`)},
 		effect: func(m moment) []result {
-			return only(m.now.with(x, m.now[y]).with(y, m.now[x]))
+			moved := func(name string) *table {
+				if m.now[name] == nil {
+					return nil
+				}
+				return m.now[name].edited(func(t *table) { t.sharesName = true })
+			}
+			return only(m.now.with(x, moved(y)).with(y, moved(x)))
 		},
 	}
 }

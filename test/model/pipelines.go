@@ -28,7 +28,7 @@ func pipeFile(c *client) {
 	}
 	folder := fmt.Sprintf("pipe-%s/%d", c.table, c.fresh())
 	b.url = c.url(folder + onlyFile)
-	l := load{table: c.table, batch: b, again: "skip_loaded"}
+	l := load{table: c.table, batch: b, again: "skip_loaded", inputs: &c.inputs}
 	s := importOf(l)
 	s.text, s.place.unknown, s.renames = "a pipeline finds "+b.url, true, isCopy
 	// A file that the table has had under another name is known only once it has been read, and its keys may be found first.

@@ -82,7 +82,9 @@ type table struct {
 	// keyed says that id is the primary key. Otherwise the table makes up its own.
 	keyed bool
 	// hasDonor is set once a query has read another table for it, or it has copied such rows.
-	hasDonor             bool
+	hasDonor bool
+	// sharesName is set once it has taken another table's name, or rows of its own name may have come back to it.
+	sharesName           bool
 	hasUnique, hasColumn bool
 	rows                 []row
 	records              []record
@@ -109,7 +111,7 @@ func (t *table) edited(edit func(*table)) *table {
 	edit(&next)
 	next.rows = slices.SortedFunc(slices.Values(next.rows), func(a, b row) int { return a.compare(b.values) })
 	next.duplicate = next.keyed && repeats(next.rows, idOf) || next.hasUnique && repeats(next.rows, func(r row) int64 { return r.u })
-	next.hash = maphash.Comparable(hashSeed, [...]any{next.birth, next.hasDonor, next.hasUnique, next.hasColumn, hashOfSet(next.rows), hashOfSet(next.records)})
+	next.hash = maphash.Comparable(hashSeed, [...]any{next.birth, next.hasDonor, next.sharesName, next.hasUnique, next.hasColumn, hashOfSet(next.rows), hashOfSet(next.records)})
 	for _, c := range next.changes {
 		next.hash += c.hash
 	}
@@ -196,3 +198,6 @@ func (s state) hash() (sum uint64) {
 func (s state) hasDuplicate() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(s)), func(t *table) bool { return t.duplicate })
 }
+
+// isHeir reports whether queries may have given it the rows of files that were loaded under its name.
+func (t *table) isHeir() bool { return t.hasDonor && t.sharesName }

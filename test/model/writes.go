@@ -180,7 +180,7 @@ func (c *client) insertFrom(source, known string) {
 	if source == name {
 		kind = repeated
 	}
-	c.write(&step{
+	s := &step{
 		text: fmt.Sprintf("INSERT INTO %s (%s) SELECT id + %d, night, u + %[3]d, v, 0, '' FROM %s WHERE %s AND id %% 2 = 0",
 			name, columns, by, known, picks.text),
 		tables: []string{name, source}, readsEarlier: true,
@@ -191,10 +191,17 @@ func (c *client) insertFrom(source, known string) {
 					values: values{r.id + by, r.night, r.u + by, r.v}, identity: identity{fmt.Sprint(kind, by), int64(line)}, importer: m.step,
 				})
 			}
-			m.now = m.now.with(name, m.now[name].edited(func(t *table) { t.hasDonor = t.hasDonor || source != name }))
+			if source != name {
+				cameBack := c.inputs.wasRead(name, m.step)
+				m.now = m.now.with(name, m.now[name].edited(func(t *table) { t.hasDonor, t.sharesName = true, t.sharesName || cameBack }))
+			}
 			return []result{commit(m, name, change{by: m.step, added: added}, affected(len(added)))}
 		},
-	}, pick(c, nil, []string{"write-as-job"}, []string{"divert-writes"})...)
+	}
+	if source != name {
+		c.inputs.add(input{source, s})
+	}
+	c.write(s, pick(c, nil, []string{"write-as-job"}, []string{"divert-writes"})...)
 }
 
 // transaction reads a table, thinks for a while, updates it and inserts into another.
