@@ -239,6 +239,33 @@ func TestAWaitingFileLeavesALaterOneAloneThatAnotherImportLoaded(t *testing.T) {
 	})
 }
 
+func TestAWaitingFileLeavesALaterOneAloneThatSkipLoadedWouldNotPassOver(t *testing.T) {
+	inEachMode(t, []string{"sent again", "picked", "rebuilt"}, func(c *client, cluster *virtual.Cluster, mode string) {
+		if mode == "sent again" { // an object would keep its ETag
+			c.top = "file://in/"
+			c.put = func(name, content string) { c.putLocal(cluster, "in/"+name, content) }
+		}
+		c.put("1.csv", "id,note\n1,first\n")
+		c.put("2.csv", "id,note\n1,later\n2,later\n")
+		statement := "IMPORT INTO t FROM '$/2.csv'"
+		if mode == "picked" {
+			statement += " WHERE id = 1"
+		}
+		c.run(keyed, statement+under("replace"))
+		switch mode {
+		case "sent again":
+			time.Sleep(idle)
+			c.put("2.csv", "id,note\n1,later\n2,later\n")
+		case "rebuilt":
+			c.run("CREATE TABLE fresh LIKE t", "INSERT INTO fresh SELECT * FROM t", "RENAME TABLE t TO old, fresh TO t")
+		}
+		c.run(create + under("replace"))
+		c.await("SELECT COUNT(*) FROM information_schema.pipeline_files WHERE state <> 'waiting'", "2")
+		require.Equal(c, []string{"later"}, c.run("SELECT note FROM t WHERE id = 1"))
+		require.Contains(c, c.run("SELECT error FROM information_schema.pipeline_files ORDER BY url")[0], "the later file")
+	})
+}
+
 func TestAHeldUpFileLeavesALaterOneAloneThatIsImportedMeanwhile(t *testing.T) {
 	inEachMode(t, []string{"replace", "update"}, func(c *client, cluster *virtual.Cluster, mode string) {
 		cluster.StallObjects("in/1", false, 20*time.Second)

@@ -140,3 +140,55 @@ func TestABackupOfARebuiltTableKeepsItsOldFiles(t *testing.T) {
 		require.Equal(t, inherits, err == nil, err)
 	}
 }
+
+func TestAFileThatWasUndoneBeforeARebuildLoadsAgain(t *testing.T) {
+	for _, options := range []string{"", "skip_loaded"} {
+		c := connect(t, shared.Get(t), keyless)
+		c.load(c.write("a.csv", numbered(0, 5)), "")
+		before, after := c.write("b.csv", numbered(5, 10)), c.write("c.csv", numbered(10, 15))
+		c.run("UNDO IMPORT JOB " + c.load(before, "")["job_id"])
+		c.run(createFresh)
+		job := c.load(after, "")["job_id"]
+		c.run(fillFresh, "UNDO IMPORT JOB "+job, fillFresh+" WHERE id = 0", swapFresh)
+		c.load(before, options)
+		c.refused(importOf(after, options), "took the name")
+	}
+}
+
+func TestAQueryThatGaveNoRowHandsOnNoFile(t *testing.T) {
+	for _, empty := range [][]string{
+		{"CREATE TABLE fresh AS SELECT * FROM t LIMIT 0"}, {"CREATE TABLE fresh AS SELECT * FROM t WHERE 1 = 0"}, {createFresh, fillFresh + " WHERE id < 0"},
+	} {
+		c := connect(t, shared.Get(t), keyless)
+		standing := importOf(c.write("a.csv", numbered(0, 5)), "skip_loaded")
+		c.run(standing)
+		c.run(empty...)
+		c.run(swapFresh, standing)
+		c.requireCount(5)
+	}
+}
+
+func TestAnUndoDoesNotDoubleAFileOfARebuiltTable(t *testing.T) {
+	c := connect(t, shared.Get(t), keyless)
+	first, second := c.write("a.csv", numbered(0, 5)), c.write("b.csv", numbered(5, 10))
+	c.run(importOf(first, ""), importOf(second, ""), createFresh, fillFresh, swapFresh, importOf(second, "replace_where = 'id >= 5'"))
+	replaceFirst := func() (undo string) {
+		return "UNDO IMPORT JOB " + c.load(c.write("c.csv", numbered(10, 15)), "replace_where = 'id < 5 OR id >= 10'")["job_id"]
+	}
+	c.run(replaceFirst()) // the second file was loaded again before that job
+	undo := replaceFirst()
+	c.load(first, "")
+	c.refused(undo, "holds rows that the job removed again")
+	c.requireCount(15)
+}
+
+func TestATableThatWasFilledAcrossATruncateDoubtsItsEarlierFiles(t *testing.T) {
+	c := connect(t, shared.Get(t), keyless)
+	first := importOf(c.write("a.csv", numbered(0, 5)), "")
+	c.run(createFresh, first, fillFresh, "TRUNCATE t", importOf(c.write("b.csv", numbered(5, 10)), ""), fillFresh)
+	// A staging table that looks a row up there is not its heir for that.
+	c.run("TRUNCATE t", "INSERT INTO t SELECT * FROM fresh LIMIT 1", importOf(c.write("c.csv", numbered(10, 15)), ""))
+	c.run(swapFresh)
+	c.refused(first, "took the name", "mark_loaded")
+	c.requireCount(10)
+}

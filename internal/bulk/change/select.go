@@ -105,7 +105,7 @@ func (c *changing) runSelection(ctx context.Context) error {
 
 // noteFlow gives the rows their origin, and has the table remember where they come from: see schema.Donor.
 func (c *changing) noteFlow(ctx context.Context, p *plan.Plan) error {
-	flow := schema.Flow{From: p.Source().Table}
+	flow := schema.Flow{From: p.Source().Table, Read: p.Source().Table.LastLoad}
 	for _, a := range c.Spec.Transform.Set {
 		if a.Value.IsInput && strings.EqualFold(a.Value.Reads[0], convert.InputPrefix+a.Column) {
 			flow.Kept = append(flow.Kept, a.Column)

@@ -48,12 +48,13 @@
 //
 // A query's target notes the tables with files behind its rows: see schema.Donor. If it has or takes one of their names, its
 // next import takes in their files, which then count for all its rows from queries. They are compared by their keys if
-// the query kept those, and skip_loaded refuses them until they are marked. Other files load as ever.
+// the query kept those, and skip_loaded refuses them until they are marked. Other files load as ever, and so do those that
+// were undone before the first query. An undo may not bring rows of queries back beside a later load of such a file.
 //
 // # Gaps
 //
 // A table may hold files that it has no record of: after a dump's restore or an accepted loss, and if its donor had
-// expired before that import, or it was restored from a backup before it. It then asks for mark_loaded, unless a key
+// expired or been displaced before that import, or it was restored from a backup before it. It then asks for mark_loaded, unless a key
 // would notice. A marked file needs reload for as long as any older row is left. If the table holds no file, the user
 // loads one with reload and marks that. A load that finds no row in doubt ends the Gap, until an undo brings one back.
 // That needs reload if the table has meanwhile loaded a file from before the Gap.

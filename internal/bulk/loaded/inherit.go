@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/txn"
 )
@@ -32,7 +33,7 @@ func (l Ledger) OpenFor(ctx context.Context, job uint64) (State, error) {
 		if err != nil {
 			return state, err
 		}
-		if known.Converted { // its records cannot tell a file that was touched
+		if known.Converted || donor.Displaces { // converted records cannot tell a file that was touched
 			known.Gap = known.join(queriedGap())
 		}
 		if known.OnlyQueries = known.Gap != (Gap{}); known.Former {
@@ -54,6 +55,19 @@ func (l Ledger) OpenFor(ctx context.Context, job uint64) (State, error) {
 		return state, err
 	}
 	return l.Open(ctx)
+}
+
+// TakeIn is OpenFor for a reader that must know the files before the next job does.
+func (l Ledger) TakeIn(ctx context.Context) error {
+	state, err := l.Open(ctx)
+	if err != nil || len(state.pending) == 0 {
+		return err
+	}
+	last, err := l.Catalog.LastJobID(ctx)
+	if err == nil {
+		_, err = l.OpenFor(ctx, last+1)
+	}
+	return err
 }
 
 func (s State) hasInherited(d schema.Donor) bool { return slices.Contains(s.inherited, d.Key()) }
@@ -82,7 +96,7 @@ func (l Ledger) inherit(ctx context.Context, donor schema.Donor) (known State, _
 			return from.within(ctx, begin, func(r *reader) (err error) {
 				known, err = from.exportLoads(ctx, r, 0, func(load Load) error {
 					h := load.Holding
-					if step(); h.Origins == (schema.OriginRange{}) || h.Origins.First.IsInserted() {
+					if step(); h.Origins == (schema.OriginRange{}) || h.Origins.First.IsInserted() || r.wasUndoneBy(donor.FirstRead, h) {
 						return nil
 					}
 					load.Holding = Holding{Origins: h.Origins, Since: Moment{Space: h.Since.Space, Job: h.Since.Job}, Filter: h.Filter, Partial: true, Queried: true}
@@ -100,6 +114,13 @@ func (l Ledger) inherit(ctx context.Context, donor schema.Donor) (known State, _
 		return State{Summary: Summary{Gap: queriedGap()}}, nil
 	}
 	return known, err
+}
+
+// wasUndoneBy reports whether a snapshot with some LastLoad already lacked a Holding's rows.
+func (r *reader) wasUndoneBy(lastLoad mvcc.Timestamp, h Holding) bool {
+	return h.Undone && !h.Queried && h.Since.Space == r.tx.Origins() && slices.ContainsFunc(r.state.undos, func(u undo) bool {
+		return u.Job == h.Since.Job && u.ByVersion != 0 && u.ByVersion <= lastLoad
+	})
 }
 
 // keysKept is the Reading of a Queried Holding whose rows came under the keys that they had.

@@ -137,12 +137,40 @@ func (l Ledger) MayBeLoaded(ctx context.Context, files []source.Object) (suspect
 		return nil, nil
 	}
 	for i, file := range files {
-		mayBeIt := func(m mark) bool { return m.Size == file.Size || m.Size < 0 || format.MayBePacked(file.URL) }
+		mayBeIt := func(m mark) bool { return m.mayBeOf(file) }
 		if len(marks[i]) >= maxMarks || slices.ContainsFunc(marks[i], mayBeIt) {
 			suspects = append(suspects, file)
 		}
 	}
 	return suspects, err
+}
+
+// mayBeOf is for a mark under the file's name.
+func (m mark) mayBeOf(file source.Object) bool {
+	return m.Size == file.Size || m.Size < 0 || format.MayBePacked(file.URL)
+}
+
+// MayHaveRowsOf returns the files that may have given the table rows: also under another WHERE, by way of a query, or before they were sent again.
+func (l Ledger) MayHaveRowsOf(ctx context.Context, files []source.Object) (map[string]bool, error) {
+	state, err := l.Open(ctx)
+	if err != nil {
+		return nil, unlessGone(err)
+	}
+	// Each file has two places: for its version, and for its name.
+	marks, err := l.lookUp(ctx, 2*len(files), func(i int) []Digest {
+		if i%2 == 0 {
+			return state.byName(files[i/2], "")
+		}
+		return []Digest{byName(files[i/2])}
+	})
+	urls := map[string]bool{}
+	for i := range marks {
+		file := files[i/2]
+		if slices.ContainsFunc(standing(marks[i]), func(m mark) bool { return m.Holding.Origins != schema.OriginRange{} && (i%2 == 0 || m.mayBeOf(file)) }) {
+			urls[file.URL] = true
+		}
+	}
+	return urls, unlessGone(err)
 }
 
 // Recognize returns the URLs of the files that were loaded with the same name and content. With renew it marks

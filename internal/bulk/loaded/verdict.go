@@ -117,7 +117,9 @@ func (j *judge) enter(ctx context.Context, produce func(add func(stamp, Load) er
 // concerns reports whether a mark that a probe has found is of another job, and of rows that its file may have too.
 func (j *judge) concerns(p probe, m mark) bool {
 	own, none := p.load.Holding, schema.OriginRange{}
-	if m.By.Job == j.Job.ID || own.Origins == none || own.HeirOf != 0 || own.Queried || m.Holding.Origins == none {
+	if m.By.Job == j.Job.ID || own.Origins == none || own.HeirOf != 0 || m.Holding.Origins == none {
+		return false
+	} else if own.Queried && (j.undone == 0 || m.By.Job <= j.undone) { // only a load since the undone job can have repeated its rows
 		return false
 	}
 	switch p.likeness {
@@ -220,7 +222,13 @@ func (j *judge) doubt(p probe, m mark) {
 		}
 		return
 	}
-	if !held.Queried {
+	if own.Queried {
+		d.Relation, d.Exact = lineup.Relation{Added: queried, Stored: schema.Origins(held.Origins)}, false
+		if own.Reading == keysKept && held.Reading != 0 {
+			d.Relation.By = lineup.FirstKey
+		}
+		j.add(Holding{Queried: true}, Holding{}, d)
+	} else if !held.Queried {
 		j.doubtLoad(p, own, held, d)
 	}
 	if j.undone == 0 && !held.Undone && (j.from == "" || held.Filter == 0) && (d.Cause != reusedName || !j.KeysNotice) {

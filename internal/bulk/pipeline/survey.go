@@ -87,6 +87,9 @@ func (a attempt) renewSurvey(ctx context.Context) error {
 	if err != nil || basis == v.basis {
 		return err
 	}
+	if err := a.imports.LedgerOf(basis.table).TakeIn(ctx); err != nil {
+		return err
+	}
 	var unsettled []source.Object
 	for i := 0; i < len(a.pollers) && basis.lastUnpiped != 0; i++ { // it may have loaded a file that no poll has found
 		more, err := a.pollers[i].pollNow(ctx)
@@ -149,7 +152,7 @@ func (a attempt) surveyUnsettled(ctx context.Context, s *sheet, objects []source
 	return a.lookUp(ctx, slices.DeleteFunc(files, File.wasLoaded))
 }
 
-// lookUp adds to the survey those files that the ledger has.
+// lookUp adds to the survey those files that the table may have rows of.
 func (a attempt) lookUp(ctx context.Context, files []File) error {
 	if len(files) == 0 {
 		return nil
@@ -158,8 +161,8 @@ func (a attempt) lookUp(ctx context.Context, files []File) error {
 	for i, f := range files {
 		objects[i] = f.Object
 	}
-	had, err := a.imports.Loaded(ctx, a.statement, objects)
-	files = slices.DeleteFunc(files, func(f File) bool { return had[f.Object.URL] == nil || had[f.Object.URL].Empty })
+	had, err := a.imports.LedgerOf(a.statement.Table.ID).MayHaveRowsOf(ctx, objects)
+	files = slices.DeleteFunc(files, func(f File) bool { return !had[f.Object.URL] })
 	byPlace := func(a, b File) int { return bytes.Compare(a.placedAs(), b.placedAs()) }
 	all := slices.SortedFunc(slices.Values(append(a.survey.imported, files...)), byPlace)
 	all = slices.CompactFunc(all, func(a, b File) bool { return byPlace(a, b) == 0 })

@@ -21,14 +21,20 @@ type Donor struct {
 	// FirstID and LastLoad are its own, as a query saw them.
 	FirstID  TableID        `json:"first_id"`
 	LastLoad mvcc.Timestamp `json:"last_load,omitempty"`
+	// FirstRead is the least LastLoad of the snapshots that queries have read, or 0. They had no row of a job that was undone by then.
+	FirstRead mvcc.Timestamp `json:"first_read,omitempty"`
 	// Names has hashes of its names until then, and of those of the tables that it is a copy of.
 	Names []uint32 `json:"names"`
 	// Rekeyed is set if the rows may have got other primary keys on their way.
 	Rekeyed bool `json:"rekeyed,omitempty"`
+	// Displaces is set if it has taken the place of an earlier Donor with its names, whose files are then unknown.
+	Displaces bool `json:"displaces,omitempty"`
 }
 
 // Key stands for what a ledger gains from the Donor.
-func (d Donor) Key() uint64 { return xxh3.HashString(fmt.Sprint(d.FirstID, d.LastLoad, d.Rekeyed)) }
+func (d Donor) Key() uint64 {
+	return xxh3.HashString(fmt.Sprint(d.FirstID, d.LastLoad, d.FirstRead, d.Rekeyed))
+}
 
 func hashOfName(full string) uint32 { return uint32(xxh3.HashString(full)) }
 
@@ -65,6 +71,8 @@ func (t *Table) asDonor() Donor {
 // Flow is a table whose rows a query may hand on.
 type Flow struct {
 	From *Table
+	// Read is the LastLoad of the snapshot that the query reads, or 0.
+	Read mvcc.Timestamp
 	// Kept names the target's columns that get the value of its column with the same name.
 	Kept []string
 }
@@ -99,7 +107,9 @@ func (t *Table) DonorsIn(flows []Flow) (donors []Donor, repeats bool) {
 		}
 		rekeys, behind := f.rekeys(t), slices.Clone(f.From.Lineage.Donors)
 		if f.From.MayHaveFiles() {
-			behind = append(behind, f.From.asDonor())
+			own := f.From.asDonor()
+			own.FirstRead = f.Read
+			behind = append(behind, own)
 		}
 		for _, d := range behind {
 			if d.Rekeyed = d.Rekeyed || rekeys; d.FirstID == t.FirstID() {
@@ -122,18 +132,21 @@ func (t *Table) WithDonors(added []Donor) (donors []Donor, isNews bool) {
 		return slices.ContainsFunc(added, func(other Donor) bool { return other.FirstID == d.FirstID })
 	}
 	for _, d := range added[max(0, len(added)-maxDonors):] {
+		d.Displaces = false // or a staging table that gets one row from its target would doubt each new file
 		if i := slices.IndexFunc(donors, func(known Donor) bool { return known.FirstID == d.FirstID }); i >= 0 {
 			known := donors[i]
 			d.Names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.Names, known.Names))))
 			d.LastLoad, d.Rekeyed = max(d.LastLoad, known.LastLoad), d.Rekeyed || known.Rekeyed
-			if d.Rekeyed == known.Rekeyed && len(d.Names) == len(known.Names) && (d.LastLoad == known.LastLoad || !t.IsHeirOf(d)) {
+			d.FirstRead, d.Displaces = min(d.FirstRead, known.FirstRead), known.Displaces
+			if d.Rekeyed == known.Rekeyed && d.FirstRead == known.FirstRead && len(d.Names) == len(known.Names) && (d.LastLoad == known.LastLoad || !t.IsHeirOf(d)) {
 				continue
 			}
 			donors = slices.Delete(donors, i, i+1)
 		}
 		// A staging table is another each night, and must not crowd out the rest.
+		before := len(donors)
 		donors = slices.DeleteFunc(donors, func(old Donor) bool { return slices.Equal(old.Names, d.Names) && !isAdded(old) && !t.IsHeirOf(old) })
-		if len(donors) == maxDonors {
+		if d.Displaces = d.Displaces || len(donors) < before; len(donors) == maxDonors {
 			i := max(0, slices.IndexFunc(donors, func(old Donor) bool { return !t.IsHeirOf(old) && !isAdded(old) }))
 			donors = slices.Delete(donors, i, i+1)
 		}

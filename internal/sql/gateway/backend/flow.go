@@ -16,8 +16,8 @@ type Flow struct {
 	Columns []string
 }
 
-// noteFlows has the table remember where the rows come from, before it has any of them: see schema.Donor.
-func (i *insertion) noteFlows(ctx *sql.Context, read []Flow) error {
+// findDonors works out where the rows come from: see schema.Donor.
+func (i *insertion) findDonors(read []Flow) {
 	names := i.plan.ColumnNames
 	if len(names) == 0 {
 		for _, column := range i.schema.Schema {
@@ -27,15 +27,25 @@ func (i *insertion) noteFlows(ctx *sql.Context, read []Flow) error {
 	flows := make([]schema.Flow, len(read))
 	for n, flow := range read {
 		flows[n].From = i.latest(flow.Table.stored)
+		if seen, found := i.writer.Txn.View().TableByID(flow.Table.stored.ID); found && flow.Table.past == nil {
+			flows[n].Read = seen.LastLoad
+		}
 		for place, column := range flow.Columns[:min(len(names), len(flow.Columns))] {
 			if strings.EqualFold(column, names[place]) {
 				flows[n].Kept = append(flows[n].Kept, column)
 			}
 		}
 	}
-	into := i.latest(i.stored)
-	var donors []schema.Donor
-	if donors, i.repeats = into.DonorsIn(flows); into.ID == 0 {
+	i.donors, i.repeats = i.latest(i.stored).DonorsIn(flows)
+}
+
+// noteDonors has the table remember them just before its first row, since a query that gives none hands on no file.
+func (i *insertion) noteDonors(ctx *sql.Context) error {
+	if len(i.donors) == 0 || len(i.batch) == 0 {
+		return nil
+	}
+	into, donors := i.latest(i.stored), i.donors
+	if i.donors = nil; into.ID == 0 {
 		i.diversion.Target = into.Clone()
 		i.diversion.Target.Lineage.Donors, _ = into.WithDonors(donors)
 		return nil

@@ -35,6 +35,8 @@ type insertion struct {
 	selects bool
 	// repeats is set if its query may hand on rows of its own table.
 	repeats bool
+	// donors have yet to be noted.
+	donors []schema.Donor
 	// ticket and takers are set if the statement is an import.
 	ticket mvcc.Timestamp
 	takers *encode.Takers
@@ -105,9 +107,7 @@ func (b Builder) insert(ctx *sql.Context, n *plan.InsertInto, outer sql.Row) (sq
 	} else {
 		i.selects, i.copies = i.onDuplicate != nil, true
 		if query, ok := source.Child.(interface{ Flows() []Flow }); ok {
-			if err := i.noteFlows(ctx, query.Flows()); err != nil {
-				return nil, err
-			}
+			i.findDonors(query.Flows())
 		}
 	}
 	if i.reusesIDs() {
@@ -168,6 +168,9 @@ func (i *insertion) take(ctx *sql.Context, source sql.Row) (size int, err error)
 }
 
 func (i *insertion) flush(ctx *sql.Context) error {
+	if err := i.noteDonors(ctx); err != nil {
+		return err
+	}
 	origin := i.origin()
 	for _, row := range i.batch {
 		i.codec.Originate(row.values, origin)
