@@ -16,7 +16,7 @@ Only the last was built, in `02ed544a`.
 | Let the node guess from what it had heard | A paused node has heard nothing, so it would spare imports that had returned. |
 | **Ask the meta for the timestamp that the statement would have had** | Chosen. |
 
-The oracle skips one timestamp for each millisecond, and remembers the gaps for five minutes. A late statement gets a spare from the gap of its arrival. That is unique, and lies rightly among all numbers and lines. An import then enters the queue's past as a batch always has, and the catalog's checks for batches do the rest. A `replace_where` can too, with the mark that an UPDATE's job already had for later imports that have not seen its condition.
+The oracle skips 16 timestamps for each millisecond, and remembers the gaps for five minutes. A late statement gets a spare from the gap of its arrival. That is unique, and lies rightly among all numbers and lines. An import then enters the queue's past as a batch always has, and the catalog's checks for batches do the rest. A `replace_where` can too, with the mark that an UPDATE's job already had for later imports that have not seen its condition.
 
 No clocks need agree. The node bounds the meta's by its quickest question, and dates each arrival 25 ms late, so that no error puts it before an import that had returned.
 
@@ -34,6 +34,8 @@ I first had every statement that waited for an election in doubt. The test of re
 
 I took a publication after the line for a later import. The model showed a TRUNCATE that was held for 55 ms and refused for an earlier one. A table now has its highest ticket.
 
+One spare a millisecond was [too few for a burst](bugs/burst-of-late-corrections-is-refused.md), and 50 ms [too little for a swap](bugs/swap-beside-a-feed-is-refused.md).
+
 ## Cost
 
-Each command makes one `getsockopt`, which takes 0.6 µs with its clock readings. A process with clients wakes 20 times a second. A late import or job makes one more call to the meta, which a node's statements share. A catalog that nobody writes to renews its counter every 15 minutes.
+Each command makes one `getsockopt`, which takes 0.6 µs with its clock readings. A process with clients wakes 20 times a second. A late import or job makes one more call to the meta, which a node's statements share. A catalog that nobody writes to renews its counter every minute, by a write that is no election.

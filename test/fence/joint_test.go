@@ -165,13 +165,7 @@ func TestOppositeOrdersAllEndAndReadersSeeEachWhole(t *testing.T) {
 		}
 	}
 	for _, migration := range []string{"RENAME TABLE t TO w, u TO t, w TO u", "CREATE UNIQUE INDEX by_ref ON u (ref)"} {
-		statements.Go(func() error {
-			for { // a crowded machine may hold the RENAME up until a later import has begun
-				if _, err := f.db.Exec(migration); err == nil || !strings.Contains(err.Error(), "got its place late") {
-					return err
-				}
-			}
-		})
+		statements.Go(func() error { _, err := f.db.Exec(migration); return err })
 	}
 	done := make(chan error, 1)
 	go func() { done <- statements.Wait() }()

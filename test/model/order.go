@@ -68,7 +68,11 @@ func (s *step) mayLoseItsTableTo(other *step) bool {
 
 // cameLate reports whether the step was refused as a TRUNCATE or a RENAME that was held up before it had its ticket.
 func (s *step) cameLate() bool {
-	return s.outcome == refused && strings.Contains(s.err.Error(), "got its place late") && s.ended-s.sent > order.OnTime
+	allowed := order.OnTime
+	if strings.HasPrefix(s.text, "RENAME ") {
+		allowed = order.BrieflyLate
+	}
+	return s.outcome == refused && strings.Contains(s.err.Error(), "got its place late") && s.ended-s.sent > allowed
 }
 
 // mayTakeRowsOf reports whether other justifies that, as an import that was not surely sent first.

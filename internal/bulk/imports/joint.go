@@ -77,6 +77,9 @@ func (s *Service) submitAll(ctx context.Context, parts []Import) ([]catalog.Job,
 	}
 	joinFingerprints(jobs)
 	if mistake == nil {
+		for _, record := range jobs { // if its write is late, no removal must have passed it
+			defer s.Announce(record).End()
+		}
 		return s.StartJoint(ctx, jobs)
 	}
 	// The statement may have fitted the tables when it first ran.

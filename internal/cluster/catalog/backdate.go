@@ -3,10 +3,13 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"bulkhead/internal/base/batch"
 	"bulkhead/internal/base/compat"
+	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
@@ -86,8 +89,11 @@ func ArrivalIn(ctx context.Context) order.Arrival {
 	return a
 }
 
-// asSent is part of the write that submits a job. One that is late by then has the number of its arrival.
-func asSent(ctx context.Context, job Job, now time.Time) Job {
-	job.Sent = cmp.Or(job.Sent, ArrivalIn(ctx).NumberIfLate(now))
-	return job
+// asSent is part of the write that submits a statement's jobs. One that is late by then has the number of its arrival.
+func asSent(ctx context.Context, tx *kv.Tx, jobs ...Job) []Job {
+	number, jobs := fence.NumberIfLate(tx, ArrivalIn(ctx), time.Now(), jobs...), slices.Clone(jobs)
+	for i := range jobs {
+		jobs[i].Sent = cmp.Or(jobs[i].Sent, number)
+	}
+	return jobs
 }

@@ -25,7 +25,7 @@ func (c *Catalog) Submit(ctx context.Context, job Job) (stored Job, attached boo
 		return c.submitTogether(ctx, job)
 	}
 	return c.submit(ctx, func(tx *kv.Tx, token string) (Job, bool, error) {
-		return fence.Submit(tx, token, asSent(ctx, job, time.Now()), time.Now())
+		return fence.Submit(tx, token, asSent(ctx, tx, job)[0], time.Now())
 	})
 }
 

@@ -15,11 +15,7 @@ import (
 // SubmitJoint is Submit for jobs that load several tables together. See fence.SubmitJoint.
 func (c *Catalog) SubmitJoint(ctx context.Context, jobs []Job) (stored []Job, err error) {
 	_, _, err = c.submit(ctx, func(tx *kv.Tx, token string) (_ Job, _ bool, err error) {
-		now, sent := time.Now(), make([]Job, len(jobs))
-		for i, job := range jobs {
-			sent[i] = asSent(ctx, job, now)
-		}
-		stored, err = fence.SubmitJoint(tx, token, sent, now)
+		stored, err = fence.SubmitJoint(tx, token, asSent(ctx, tx, jobs...), time.Now())
 		return Job{}, false, err
 	})
 	return stored, err

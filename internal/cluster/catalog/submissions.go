@@ -74,7 +74,7 @@ func (s submission) record(tx *kv.Tx) (got submitted) {
 		return got
 	}
 	got.err = oncePerRequest(s.ctx, tx, s.token, func() (err error) {
-		got.job, got.attached, err = fence.Submit(tx, s.token, asSent(s.ctx, s.job, time.Now()), time.Now())
+		got.job, got.attached, err = fence.Submit(tx, s.token, asSent(s.ctx, tx, s.job)[0], time.Now())
 		return err
 	})
 	return got

@@ -17,7 +17,8 @@ import (
 
 const (
 	// The oracle skips one timestamp for each spareEvery, up to mostSpares at a time, and no more often than gapsApart.
-	spareEvery, gapsApart, mostSpares = time.Millisecond, 5 * time.Millisecond, 1 << 16
+	// So there are enough for some hundred imports that arrive together.
+	spareEvery, gapsApart, mostSpares = time.Millisecond / 16, 5 * time.Millisecond, 1 << 16
 	// gapsKept last for over five minutes.
 	gapsKept = 1 << 16
 	// farthestSpare is how much later a statement may count, if others have taken the spares of its own time.
@@ -33,7 +34,7 @@ type spares struct {
 	gaps []gap
 }
 
-// gap has the spares for the time since the one before it.
+// gap has the spares for the time since the one before it, over which they are spread evenly.
 type gap struct {
 	end time.Duration
 	// last is the spare for its end.
@@ -92,7 +93,8 @@ func (s *spares) take(a metarpc.Arrival) mvcc.Timestamp {
 		if !a.Unique {
 			return g.last
 		}
-		if back := int((g.end - at) / spareEvery); back < g.count && !g.taken[back] {
+		apart := (g.end - s.gaps[i-1].end) / time.Duration(g.count)
+		if back := int((g.end - at) / apart); back < g.count && !g.taken[back] {
 			if g.taken == nil {
 				g.taken = map[int]bool{}
 			}

@@ -36,3 +36,17 @@ func TestSparesLieBetweenTheTimestampsOfTheirTime(t *testing.T) {
 	}
 	require.Zero(t, ask(s.clock, 200*ms)[0], "the next spare is too late")
 }
+
+func TestANewCounterIsNoElection(t *testing.T) {
+	t.Parallel()
+	o := &oracle{store: newStore(t)}
+	require.NoError(t, o.elect(t.Context()))
+	before, err := o.serve(t.Context(), []metarpc.StampRequest{{Count: mvcc.MaxCounter - 2*mostSpares - mostSpares/2}})
+	require.NoError(t, err)
+	commit := []metarpc.StampRequest{{Count: 1, Locks: []metarpc.RowLocks{{Written: []uint32{1}}}}}
+	_, err = o.serve(t.Context(), commit)
+	require.ErrorContains(t, err, "used up", "the next gap's spares might have no numbers")
+	after, err := o.serve(t.Context(), commit)
+	require.NoError(t, err)
+	require.Less(t, after[0].LastLocked[0], before[0].First)
+}

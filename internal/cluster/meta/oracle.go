@@ -22,6 +22,9 @@ import (
 // electedKey is written to begin a term. The revision of that write names the term.
 const electedKey = "elected"
 
+// renewedKey is written for the sake of a new counter. An election would give one too, but forget who has locked what.
+const renewedKey = "renewed"
+
 var errNotElected = fault.New(fault.Unavailable, "this meta is no longer elected")
 
 // lockSlots keeps it rare that two rows share one, which costs a transaction a needless validation.
@@ -133,9 +136,10 @@ func (o *oracle) serve(ctx context.Context, requests []metarpc.StampRequest) ([]
 		stamps[i].LastLead, stamps[i].Noted = o.exchangeLeads(request, last), o.exchangeNotes(request, now)
 	}
 	o.last = min(last, mvcc.At(now.revision, mvcc.MaxCounter)) // so that no spare is skipped twice
-	if last.Revision() != now.revision || order.NumberAt(stamps[0].First) == 0 {
-		// The counter has run out, or has no numbers left for imports. The callers ask again, at the next revision.
-		return nil, cmp.Or[error](o.elect(ctx), fault.New(fault.Unavailable, "the timestamps of revision %d are used up", now.revision))
+	if last.Revision() != now.revision || order.NumberAt(stamps[0].First) == 0 || order.NumberAt(stamps[0].First+mostSpares) == 0 {
+		// The counter has run out, or has no numbers left for imports or the next spares. The callers ask again, at the next revision.
+		_, err := o.store.touch(ctx, renewedKey)
+		return nil, cmp.Or[error](err, fault.New(fault.Unavailable, "the timestamps of revision %d are used up", now.revision))
 	}
 	if slices.ContainsFunc(requests, func(r metarpc.StampRequest) bool { return r.Commits }) {
 		o.moments.note(last, true)

@@ -77,7 +77,9 @@ func arrivalOf(call *statement.Call, parts []imports.Import) (arrival order.Arri
 	}
 	for i := 0; i < len(parts) && err == nil; i++ {
 		place, overwrites := placeFor(parts[i])
+		someOverwrites := arrival.Overwrites || overwrites
 		arrival, err = session.ArrivalOfImport(call.Context, place, overwrites)
+		arrival.Overwrites = someOverwrites
 	}
 	return arrival, err
 }

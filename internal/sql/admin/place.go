@@ -67,11 +67,12 @@ func (p *Place) Number() mvcc.Timestamp {
 // Take queues the write, unless it has its place already.
 func (p *Place) Take(ctx context.Context, place fence.Place) (err error) {
 	if !p.request.Queued {
+		if client, has := ctx.Value(clientKey{}).(*Client); has {
+			client.announce(place)
+			defer client.LeaveLine() // since it must not hold up removals while it sends its file
+		}
 		p.number, err = p.catalog.JoinQueue(ctx, p.offer(), place)
 		p.request.Queued = p.number != 0
-		if client, has := ctx.Value(clientKey{}).(*Client); has { // which must not hold up removals while it sends its file
-			client.LeaveLine()
-		}
 	}
 	return err
 }
@@ -89,5 +90,18 @@ func (p *Place) Leave(outcome error) {
 	if p != nil && p.request.Turn != "" {
 		p.catalog.LeaveQueue(outcome, p.request.Turn)
 		p.request = fence.Request{}
+	}
+}
+
+// announce keeps removals from passing an upload whose write to the queue is late.
+func (c *Client) announce(place fence.Place) {
+	if place.Arrival.Number == 0 || c.inLine != nil {
+		return
+	}
+	for _, name := range place.Names() {
+		c.inLine = append(c.inLine, c.admin.Bulk.Imports.Announce(catalog.Job{
+			Kind: catalog.Import, Corrects: place.Corrects, Replaces: place.Replaces, Database: name.Database, TableName: name.Table,
+			Sent: place.Arrival.Number,
+		}))
 	}
 }

@@ -26,7 +26,7 @@ func (r *Runner) migrate(call *statement.Call, m fence.Migration, wait time.Dura
 
 // drop is migrate for a statement that takes tables away with their rows.
 func (r *Runner) drop(call *statement.Call, m fence.Migration) error {
-	arrived, err := session.WithArrival(call.Context)
+	arrived, err := session.WithArrival(call.Context, false)
 	if err != nil {
 		return err
 	}

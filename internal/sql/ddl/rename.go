@@ -37,7 +37,7 @@ func (r *Runner) rename(call *statement.Call, stmt *ast.DDL) error {
 	if err != nil {
 		return err
 	}
-	arrived, err := session.WithArrival(call.Context)
+	arrived, err := session.WithArrival(call.Context, true)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,9 @@ import (
 // The moment may be in doubt: see network.Arrivals. Or it may lie in the term of an earlier meta. Nobody can then tell
 // whether the imports of the meantime were sent after the statement, and it is refused where that decides the outcome.
 
+// longDelay is more than a busy node takes to give a statement its ticket.
+const longDelay = time.Second
+
 // arrival has the times between which a client's statement came.
 type arrival struct {
 	earliest, latest time.Time
@@ -43,7 +46,6 @@ func (s *Session) Arrive(earliest, latest time.Time) {
 // Depart must follow Arrive. A statement that was sent behind this one counts from when this one would have ended,
 // had it begun on arrival. But it never comes before this one's ticket, so after a long delay its place is in doubt.
 func (s *Session) Depart() {
-	const longDelay = time.Second
 	a, now := s.arrival, time.Now()
 	next := arrival{earliest: a.earliest.Add(now.Sub(a.began)), latest: a.latest.Add(now.Sub(a.began))}
 	if a.mayHaveTicket {
@@ -55,6 +57,14 @@ func (s *Session) Depart() {
 }
 
 func (a arrival) isLate() bool { return !a.began.IsZero() && time.Since(a.earliest) > order.OnTime }
+
+// passableFor gives the PassableUntil of an order.Arrival, for a statement that has just had its timestamp.
+func (a arrival) passableFor(delay time.Duration) time.Time {
+	if a.began.IsZero() || time.Since(a.earliest) > order.BrieflyLate {
+		return time.Time{}
+	}
+	return a.earliest.Add(delay)
+}
 
 // Backdate gives a statement whose first timestamp came late the line of its arrival, or narrows the doubt about it.
 func (s *Session) Backdate(ctx context.Context) error { return s.backdate(ctx, false) }
@@ -100,11 +110,12 @@ func Arrival(ctx *sql.Context) (order.Arrival, error) {
 func ArrivalOfImport(ctx *sql.Context, place fence.Place, overwrites bool) (order.Arrival, error) {
 	s := Of(ctx)
 	a, err := Arrival(ctx)
+	a.PassableUntil, a.Overwrites = s.arrival.passableFor(time.Minute), overwrites // its write may lose many races, and back off
 	if isSure := s.first.known == 0 && a.Number != 0; err != nil || isSure || !a.IsLate(time.Now()) {
 		return a, err
 	}
 	for _, name := range place.Names() {
-		place.Name = name
+		place.Name, place.Arrival = name, a
 		if err = s.catalog.CheckNotPassed(ctx, place, a.Line); err == nil && overwrites {
 			err = s.checkNoImportSince(ctx, name, a.Line)
 		}
@@ -115,11 +126,16 @@ func ArrivalOfImport(ctx *sql.Context, place fence.Place, overwrites bool) (orde
 	return a, nil
 }
 
-// WithArrival returns the context in which a TRUNCATE, a DROP or a RENAME asks for its turn.
-func WithArrival(ctx *sql.Context) (context.Context, error) {
+// WithArrival returns the context in which a TRUNCATE, a DROP or a RENAME asks for its turn. A RENAME keeps all rows,
+// so it is not refused for the delays of a busy node: a swap beside a feed would fail on every few tries.
+func WithArrival(ctx *sql.Context, keepsRows bool) (context.Context, error) {
+	s := Of(ctx)
 	a, err := Arrival(ctx)
-	if Of(ctx).first.known == 0 { // batches of the same revision may be earlier too
+	if s.first.known == 0 { // batches of the same revision may be earlier too
 		a.Line = max(a.Line, a.Number)
+	}
+	if keepsRows {
+		a.PassableUntil = s.arrival.passableFor(longDelay)
 	}
 	return catalog.WithArrival(ctx, a), err
 }

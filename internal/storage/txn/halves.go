@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/metarpc"
+	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
@@ -63,11 +64,23 @@ func (t *Txn) followers(p *Protocol) (all []metarpc.Followers) {
 		if compat.Active() < 8 || !p.writesSeveralRows(table) {
 			continue
 		}
-		if keys := p.rowKeys(table, func(m shard.Mutation) bool { return m.Op == shard.Put }); keys != nil {
+		if keys := p.rowKeys(table, leavesRowBelow(p.began[table], ticket)); keys != nil {
 			all = append(all, metarpc.Followers{Ticket: ticket, Rows: hashesOf(keys, someKey(table), someKey(table), allKeys(table))})
 		}
 	}
 	return all
+}
+
+// leavesRowBelow matches the rows that a removal may take while it spares those of the import with a ticket.
+func leavesRowBelow(table *schema.Table, ticket mvcc.Timestamp) func(shard.Mutation) bool {
+	if table == nil {
+		return func(m shard.Mutation) bool { return m.Op == shard.Put }
+	}
+	rows, row, want := codec.New(table), make([]codec.Value, len(table.Columns)), make([]bool, len(table.Columns))
+	rows.WantProvenance(want)
+	return func(m shard.Mutation) bool {
+		return m.Op == shard.Put && (rows.DecodeRow(row, m.Key, m.Value, want) != nil || !rows.IsLater(row, ticket-1))
+	}
 }
 
 func (t *Txn) checkHalves(ctx context.Context, p *Protocol) error {

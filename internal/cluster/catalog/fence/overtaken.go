@@ -158,6 +158,41 @@ func (p Place) asBatch(sent mvcc.Timestamp) Job {
 	return Job{Kind: Import, Database: p.Name.Database, TableName: p.Name.Table, Corrects: p.Corrects, Replaces: p.Replaces, Sent: sent}
 }
 
+// NumberIfLate is that of an import's Arrival, given its jobs. It is 0 too if the import may follow the TRUNCATE, DROP or
+// RENAME that has passed it. No removal may have come meanwhile, since that would then leave its rows.
+func NumberIfLate(tx *kv.Tx, a order.Arrival, now time.Time, jobs ...Job) mvcc.Timestamp {
+	sent, isTaken := a.NumberIfLate(now), false
+	if sent == 0 || !now.Before(a.PassableUntil) {
+		return sent
+	}
+	for _, job := range jobs {
+		job.Sent = sent
+		isTaken = isTaken || errors.Is(job.checkNothingPassed(tx), ErrTableTaken)
+	}
+	needsItsPlace := func(job Job) bool {
+		if job.Sent = sent; len(job.followers(tx)) > 0 || job.checkNotOvertaken(tx) != nil {
+			return true
+		} else if !a.Overwrites {
+			return false
+		}
+		hasImport, err := MayHaveImportSince(tx, job.Name(), a.Line)
+		return hasImport || err != nil
+	}
+	if isTaken && !slices.ContainsFunc(jobs, needsItsPlace) {
+		return 0
+	}
+	return sent
+}
+
+// numberIfLate is NumberIfLate for an upload.
+func (p Place) numberIfLate(tx *kv.Tx) mvcc.Timestamp {
+	var jobs []Job
+	for _, p.Name = range p.Names() {
+		jobs = append(jobs, p.asBatch(0))
+	}
+	return NumberIfLate(tx, p.Arrival, time.Now(), jobs...)
+}
+
 // enterPast is part of the write that gives a place the number of its arrival.
 func (p Place) enterPast(tx *kv.Tx, sent mvcc.Timestamp) error {
 	for _, p.Name = range p.Names() {
@@ -187,7 +222,9 @@ func CheckNotPassed(tx *kv.Tx, p Place, line mvcc.Timestamp) error {
 		return ErrOvertaken
 	}
 	err := batch.checkNothingPassed(tx)
-	if errors.Is(err, ErrTableTaken) { // which would say that the other was later, and that is not known
+	if errors.Is(err, ErrTableTaken) && time.Now().Before(p.Arrival.PassableUntil) {
+		return batch.checkNotOvertaken(tx)
+	} else if errors.Is(err, ErrTableTaken) { // which would say that the other was later, and that is not known
 		return ErrOvertaken
 	}
 	return err

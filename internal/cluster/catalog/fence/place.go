@@ -60,7 +60,7 @@ func Join(tx *kv.Tx, r Request, p Place) (mvcc.Timestamp, error) {
 	}
 	if ticket.Number == order.Last {
 		ticket.Number = nextNumber(tx)
-		if sent := p.Arrival.NumberIfLate(time.Now()); sent != 0 {
+		if sent := p.numberIfLate(tx); sent != 0 {
 			if err := p.enterPast(tx, sent); err != nil {
 				return 0, err
 			}

@@ -69,11 +69,14 @@ func ticksOf(tx *kv.Tx, name order.Name) (jobs []uint64) {
 // shutOutImports is part of the write that accepts a late TRUNCATE, DROP or RENAME, which enters the queue's past. No
 // later import may have begun. A tick may be idle, so it is ended instead: its later batches then wait for the ticket.
 func shutOutImports(tx *kv.Tx, ticket *order.Ticket, a order.Arrival) error {
-	names := ticket.Names
-	ticket.Number = cmp.Or(a.Number, ticket.Number)
-	if slices.ContainsFunc(names, func(name order.Name) bool { return hasImportSince(tx, name, a.Line, ticket.Number) }) {
+	names, number := ticket.Names, cmp.Or(a.Number, ticket.Number)
+	if slices.ContainsFunc(names, func(name order.Name) bool { return hasImportSince(tx, name, a.Line, number) }) {
+		if time.Now().Before(a.PassableUntil) {
+			return nil
+		}
 		return ErrLatePlace
 	}
+	ticket.Number = number
 	tx.Get(grantedKey, nil)
 	tx.Put(grantedKey, true) // which fails the claims that are under way
 	for _, name := range names {

@@ -10,6 +10,9 @@ import (
 // of each other, either may count as the earlier.
 const OnTime = 50 * time.Millisecond
 
+// BrieflyLate is how long a statement may take to get its timestamp on a node that is merely busy.
+const BrieflyLate = 250 * time.Millisecond
+
 // Arrival is the place that a statement had when it reached its node's machine. The write that gives it a ticket goes
 // by that, unless it is still on time. The zero value always is.
 type Arrival struct {
@@ -19,6 +22,10 @@ type Arrival struct {
 	Line mvcc.Timestamp
 	// OnTimeUntil is by the clock of the statement's node.
 	OnTimeUntil time.Time
+	// Until PassableUntil it takes the next place rather than be refused: a RENAME for a later import, and an import for
+	// a later TRUNCATE, DROP or RENAME. One that Overwrites rows does so only if there has been no other import.
+	PassableUntil time.Time
+	Overwrites    bool
 }
 
 // IsLate takes a time from after the snapshot of that write.

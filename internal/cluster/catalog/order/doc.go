@@ -42,7 +42,9 @@
 //   - A statement's place is that of its arrival at its node's machine, to within OnTime. One that is held up by a
 //     pause, a cut or a busy node gets the timestamp of that moment from the meta. An import then enters the queue's
 //     past, and gets 1213 if a statement that should follow it has begun. TRUNCATE, DROP and RENAME can spare no row,
-//     and are refused if a later import has begun on the table.
+//     and are refused if a later import has begun on the table. A RENAME follows that import instead, if it had its
+//     timestamp within BrieflyLate, and has its ticket within a second. An import that was as prompt follows one of
+//     the three that has passed it, unless a removal has come too, or it might overwrite a later row.
 //   - The moment is in doubt if more bytes followed the statement while its node stood still, or if an earlier meta
 //     worked on after it. A write is then refused where it would take a row that was imported meanwhile, and a job or a
 //     correction if the table has had any such import.
