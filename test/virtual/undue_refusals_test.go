@@ -3,11 +3,15 @@
 package virtual
 
 import (
+	"context"
+	"database/sql"
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/testhook"
@@ -165,5 +169,51 @@ func TestAReplacementWaitsForAJointImportWhoseWriteIsLate(t *testing.T) {
 		require.NoError(k, <-ended)
 		k.succeeds(replacement)
 		require.Equal(k, "2,b,5", k.rows())
+	})
+}
+
+// halving sends each write in two segments, as a network does with a long one.
+type halving struct{ net.Conn }
+
+func (c halving) Write(p []byte) (int, error) {
+	first, err := c.Conn.Write(p[:len(p)/2])
+	if err != nil {
+		return first, err
+	}
+	second, err := c.Conn.Write(p[first:])
+	return first + second, err
+}
+
+func TestALongCorrectionOnANodeThatStallsIsNotRefused(t *testing.T) {
+	withHooks(t, func(k *ticking) {
+		config := k.Nodes[0].clientConfig("root", k.password, "d")
+		dial := config.DialFunc
+		config.DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := dial(ctx, network, addr)
+			return halving{conn}, err
+		}
+		connector, err := mysql.NewConnector(config)
+		require.NoError(k, err)
+		db := sql.OpenDB(connector)
+		defer db.Close()
+		session, err := db.Conn(k.Context())
+		require.NoError(k, err)
+		defer session.Close()
+		time.Sleep(2 * time.Second)
+		k.pauseFirst()
+		time.Sleep(moment)
+		ended := make(chan error, 1)
+		go func() {
+			_, err := session.ExecContext(k.Context(), k.batch("1,fix,5", replacing))
+			ended <- err
+		}()
+		time.Sleep(moment)
+		later := k.send(1, k.batch("2,b,5", ""))
+		k.Heal()
+		k.succeeds(later)
+		if err = <-ended; err != nil {
+			require.ErrorContains(k, err, "sent after")
+		}
+		knownbug.Open(k.T, "long-correction-is-refused-after-a-stall", func() error { return err })
 	})
 }
