@@ -115,6 +115,7 @@ Each entry records one design decision: the problem, the options with their figu
 
 ## Batches and overload
 
+- [What a tick waits for on 400 machines](late-leaders.md)
 - [Recovering from a backlog of batches](recovering-from-a-backlog.md)
 - [Gateways route, relays carry, and the loader orders](relays.md)
 - [One loader and one tick for each table](ticks.md)
@@ -131,6 +132,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [What a retirement costs when there are many](what-a-retirement-costs.md)
 - [An expiry by the heads of runs, and corrections in two passes](expiry-by-heads.md)
 - [Retiring a night](retiring-a-night.md)
+- [Corrections by their rows](corrections-by-their-rows.md)
 - [Loads that delete](loads-that-delete.md)
 - [Correcting some columns](correcting-some-columns.md)
 - [A budget for upkeep](a-budget-for-upkeep.md)

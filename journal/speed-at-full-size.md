@@ -53,3 +53,85 @@ In the busy hour, batches took 1.3 s with no job (99%: 3.8) and 2.4 s beside the
 
 At rush hour [the hot row](a-hot-row.md) was served until the night began, and the night took 48 s for 103. Then one group of three nodes filled up and stayed full, ticks timed out on it, and 83% of the batches failed.
 The corrections waited for that group until I stopped the traffic.
+
+## Beside 0.8.0
+
+`6e1913a7` and `781203ae` took turns on one fleet with 80 three-core stores, each time as a new cluster, with no profiling and no fault. Each played a busy hour, and then one without batches.
+`781203ae` also played the rush hour, after its first busy hour. In all five no request failed, and the sums and CHECK TABLE passed.
+
+| Seconds. In brackets, without batches. | `6e1913a7` | `781203ae` | Goal |
+|---|--:|--:|--:|
+| Nights alone | 26.7, 25.2, 24.6, 23.3 | 21.8, 19.9, 21.6, 21.2, 22.3, 20.8 | 1.5 limits: 21.9 |
+| The night beside traffic | 42.9 (30.7) | 27.8 (25.6) | |
+| A hundredth of it, sent again | 33.3 (27.1) | 8.7 (8.8) | 10 |
+| The expiry | 12.4 (9.6) | 2.3 (2.1) | 4 |
+| The index | 28.2 (26.0) | 26.0 (17.9) | |
+| A batch with no job: median, 99% | 1.3, 2.5 | 0.9, 1.7 | 1.4, 3 |
+| A batch beside the night | 5.2, 12.1 | 1.8, **5.6** | 99% in 5 |
+| The rush hour's 7,144 batches | Not run | All loaded: 2.2, 7.9 | 99% in 10 |
+
+These machines were better than the last two fleets': 0.8.0 met the goal for batches with no job here. So the rush hour, which ran once, may owe as much to them as to `b94d13ab` and `760cbfae`.
+The expiry's gain, and a part of the corrections', came before `7a341146`.
+
+**The limit** is the median machine's time just to move a night's bytes: 14.6 s. That makes the median night 1.47 limits. But nine in ten ended between 14.2 and 14.7 s, so they probably waited for a slow one.
+By the median machine's busy time, 11.6 s, it is 1.85. This is the quickest night:
+
+| Finished, s from the start | Half | 90% | Last | Tail |
+|---|--:|--:|--:|--:|
+| Listing and claiming (the coordinator) | | | 2.2 | |
+| Reading and encoding | 8.9 | 9.6 | 10.2 | 0.7 |
+| Pulling entries | 9.5 | 10.1 | 10.5 | 0.4 |
+| Sorting and writing | 17.9 | 18.5 | 19.4 | 1.0 |
+| Reading back, copying and checking keys | 18.2 | 18.6 | 19.6 | 0.9 |
+| Hashing again and publishing (the coordinator) | | | 19.9 | |
+
+| A worker's mean, until 90% had finished at 18.7 s | s | Share |
+|---|--:|--:|
+| Computing, with TLS | 4.5 | 24% |
+| In its calls to the kernel | 1.4 | 8% |
+| In the rest of the machine, mostly the tunnel | 6.3 | 34% |
+| Taken by its host | 3.1 | 16% |
+| Waiting for the disk | 0.0 | 0% |
+| Waiting for its first order, or for files | 2.0 | 11% |
+| Waiting for other nodes | 1.2 | 7% |
+
+The last tenth were no slower, but had more work: 1.7 builds as guests against 1.1. The very last checked the keys of 15 shards against 8.
+
+### Statements
+
+| 99% of reads and of inserts, ms. In brackets, without batches. | `6e1913a7` | `781203ae` |
+|---|--:|--:|
+| No job | 161, 222 (143, 225) | 340, 396 (663, 735) |
+| Beside the night | 193, 473 (218, 427) | 753, 1,591 (530, 1,202) |
+| Beside the corrections | 92, 228 (114, 238) | 162, 350 (158, 321) |
+| Beside the expiry | 176, 291 (115, 261) | 107, 153 (94, 211) |
+| Beside the index | 188, 429 (223, 447) | 601, 1,306 (533, 1,071) |
+
+**The slowest 1% are two to four times as slow as in 0.8.0, and I did not find why.** The medians are within a third, and equal with no job. Ticks are not the cause, since it stays without batches.
+With no job the first half second, in which the clients log in, was the worst in the one run that I looked at, and holds 1.7% of the statements.
+
+Twelve nodes with a full share each did not show it. Over whole runs without batches, 99% of reads took 135 and 237 ms with `6e1913a7`, 127 with `7a341146`, and 212 and 108 with `781203ae`.
+So it probably lies with the slowest few of many machines. These are guesses, none tried:
+
+- 0.8.0 [called hundreds of nodes slow](the-slow-fleet.md), and so may have moved leads and work off the right ones too.
+- A late leader is now left later (`b94d13ab`).
+- The jobs leave less idle time, and send copies in larger pieces (`3924f4ec`).
+
+### On one machine
+
+`bench run --store` served 20 million rows a night with MD5 ETags, to three nodes on 32 cores. The host was busy, and the three alternating runs show no difference.
+
+| | `6e1913a7` | `781203ae` |
+|---|---|---|
+| The first night, s | 2.97, 2.73, 2.87 | 2.47, 2.98, 2.97 |
+| The second | 2.54, 4.03, 2.49 | 2.20, 2.90, 3.06 |
+| Its CPU s | 49.6, 40.4, 39.3 | 38.3, 43.9, 43.5 |
+| The index, s | 0.98, 1.09, 1.19 | 0.88, 1.74, 1.46 |
+| In a season: 10 million rows beside a busy hour | 2.57, 7.64, 3.59 | 3.02, 6.61, 3.48 |
+| Their corrections | 1.33, 3.00, 0.97 | 0.91, 1.43, 0.76 |
+
+## What stands in the way
+
+- **The night.** A worker is busy for 15.3 s, of which moving the bytes alone takes 11.6. Idle time and the tail add 4.6, and 2.0 of that is the start and the stores. One build in seven is still [a guest's](fewer-guests.md).
+- **Batches beside the night** wait while [all nodes pull from all others](late-leaders.md#what-stands-in-the-way).
+- **The rush hour** leaves no slack. Its slowest update took 28 s, and the busy and rush hours together made 33 marks of late leaders, which is as many as may stand at once. It has not run beside a fault.

@@ -36,7 +36,8 @@
 //     table's predecessors under its name. In the ledger: a file's traits, ending and shape, and the rows that a
 //     correction met. The index of labels by job, which earlier members ignore. The tables whose rows a query gave to
 //     another, and the files that it inherits. A job's WHERE, and the keys that it overwrote or left to later imports.
-//     A table's last ticket. Dates and times in JSON. The calls that date an arrival, and that relay a hot key's reads.
+//     A table's last ticket. Dates and times in JSON, and which expressions keep them. A node's mark that it is crowded.
+//     A draft that is only sorted. The calls that date an arrival, and that relay a hot key's reads.
 //
 // Version 5 adds:
 //
