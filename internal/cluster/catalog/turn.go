@@ -10,6 +10,8 @@ import (
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
+	"bulkhead/internal/cluster/catalog/topology"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -39,13 +41,25 @@ func (c *Catalog) WriteRequest() fence.Request {
 	return c.request(fence.Turn("write-" + rand.Text()))
 }
 
-// JoinQueue is fence.Join, and does not wait. Even after an error, the caller must LeaveQueue.
+// JoinQueue is fence.Join, and waits for no other work. Even after an error, the caller must LeaveQueue.
 func (c *Catalog) JoinQueue(ctx context.Context, request fence.Request, place fence.Place) (number mvcc.Timestamp, err error) {
-	err = c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) (err error) {
-		number, err = fence.Join(tx, request, place)
-		return err
-	})
-	return number, err
+	// The metas drop a ticket whose lease has lapsed, so a node that has just come back first waits for its renewal.
+	for hasWaited := false; ; hasWaited = true {
+		var mustWait bool
+		err = c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) (err error) {
+			var node placement.Node
+			if mustWait = !hasWaited && tx.Get(topology.NodeKey(request.Lease.Node), &node) && request.Lease.LapsedFor(node); !mustWait {
+				number, err = fence.Join(tx, request, place)
+			}
+			return err
+		})
+		if err != nil || !mustWait {
+			return number, err
+		}
+		if err := c.awaitLease(ctx, request.Lease, awaitPoll); err != nil {
+			return 0, err
+		}
+	}
 }
 
 // BatchWouldWait reports whether a small import would have to wait for a table, as far as this node knows.
