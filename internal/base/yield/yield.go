@@ -74,6 +74,12 @@ func (g *Gate) now() time.Duration { return time.Since(g.born) }
 
 func (g *Gate) servesStatements() bool { return int64(g.now()) < g.busyUntil.Load() }
 
+// BesideStatements reports whether ctx is bulk work on a node that serves statements.
+func BesideStatements(ctx context.Context) bool {
+	t, entered := ctx.Value(stretchKey{}).(*stretch)
+	return entered && t.gate.servesStatements()
+}
+
 // class is whose work a stretch is.
 type class uint8
 

@@ -16,7 +16,7 @@
 //   - If a worker is lost during the builds, only those that miss its outputs wait for its tasks to run again. See
 //     stage/manifest.go.
 //   - Each pair of nodes moves its entries in a few large pulls while tasks run. The last begins when a node runs out
-//     of tasks, and ends when its source does. See worker/collect.go.
+//     of tasks, and ends when its source does. Beside statements a node has few of those under way. See worker/collect.go.
 //   - A node that builds another's shard takes what that has collected, or asks the sources if it is slow or the end is
 //     near. See worker/forward.go.
 //   - A call to 64 nodes or more goes by way of a few of them, and directly if that fails. See wire/relay.go.

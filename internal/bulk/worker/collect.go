@@ -127,9 +127,7 @@ func (c *collector) run(ctx context.Context, peers []placement.NodeID) {
 		}
 		if isFleet && c.allKnown.Load() {
 			if lull = c.lulls.coming(); lull == nil {
-				c.callAll(ctx, peers, 2*pullsAtOnce+len(peers)/peersPerLaggard, nil, func(ctx context.Context, id placement.NodeID, answered func()) {
-					c.collectNew(ctx, id, true, answered)
-				})
+				c.lastRound(ctx, peers, func(ctx context.Context, id placement.NodeID, answered func()) { c.collectNew(ctx, id, true, answered) })
 				return
 			}
 		}
@@ -146,6 +144,18 @@ func (c *collector) run(ctx context.Context, peers []placement.NodeID) {
 			c.callAll(ctx, peers, pullsAtOnce, lull, func(ctx context.Context, id placement.NodeID, _ func()) { c.collectNew(ctx, id, false, func() {}) })
 		}
 	}
+}
+
+// lastRound begins the next pull when one has its first bytes, since the rest may wait for the source's tasks. So hundreds
+// can be under way, which fill the core and the link however often each pauses. Beside statements a pull keeps its place.
+func (c *collector) lastRound(ctx context.Context, peers []placement.NodeID, pull func(_ context.Context, _ placement.NodeID, answered func())) {
+	c.callAll(ctx, peers, 2*pullsAtOnce+len(peers)/peersPerLaggard, nil, func(ctx context.Context, id placement.NodeID, makeWay func()) {
+		pull(ctx, id, func() {
+			if !yield.BesideStatements(ctx) {
+				makeWay()
+			}
+		})
+	})
 }
 
 // callAll returns once the last call has begun, or cut is closed. A call may give up its place among those at once before its end.

@@ -26,7 +26,8 @@ import (
 // pullsAtOnce hides round trips without calling every worker at the same moment.
 const pullsAtOnce = 8
 
-// mostRoundTrips is how many a build waits for in turn, however many workers there are.
+// mostRoundTrips is how many a build waits for in turn, however many workers there are. Statements would wait behind
+// so many pulls at once, so beside them it is twice as many.
 const mostRoundTrips = 8
 
 // missingFor is how long a failed pull speaks for those that were queued behind
@@ -100,8 +101,12 @@ func (s *session) gather(ctx context.Context, req BuildRequest, wave *collector,
 		err := pull(ctx, sources[0])
 		return cmp.Or(err, g.err)
 	}
+	roundTrips := mostRoundTrips
+	if yield.BesideStatements(ctx) {
+		roundTrips *= 2
+	}
 	group, ctx := goroutines.NewGroup(ctx)
-	group.SetLimit(min(width, max(pullsAtOnce, len(sources)/mostRoundTrips)))
+	group.SetLimit(min(width, max(pullsAtOnce, len(sources)/roundTrips)))
 	// In any common order, all builders would call the same worker at once.
 	for _, i := range rand.Perm(len(sources)) {
 		group.Go(func() error { return pull(ctx, sources[i]) })
