@@ -139,6 +139,18 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 			c.run(notes, load, createFresh, "INSERT INTO fresh SELECT id + 10, note FROM t", swapFresh)
 			return load
 		},
+		"no-renumbering-before-a-rebuild": func(c *client) string {
+			load := renumbered(c)
+			c.run(createFresh, fillFresh, swapFresh)
+			return load
+		},
+		"no-revival-of-an-undone-file": func(c *client) string {
+			url := c.write("a.csv", numbered(1, 2))
+			c.run(keyless)
+			job := c.load(url, "")
+			c.run("UNDO IMPORT JOB "+job["job_id"], "INSERT INTO t SELECT * FROM t AS OF '"+job["finished"]+"'")
+			return importOf(url, "")
+		},
 		"no-subquery-in-a-flow": func(c *client) string {
 			load := importOf(c.write("a.csv", numbered(1, 2)), "")
 			c.run(notes, load, "INSERT INTO t SELECT n + 10, (SELECT note FROM t WHERE id = n) FROM (SELECT 1 AS n) ids", "DELETE FROM t WHERE id = 1")

@@ -11,19 +11,6 @@ import (
 // Each scenario returns an import that stores rows which t still holds, or has deleted on purpose.
 func TestRepeatsThatTheGuardStillMisses(t *testing.T) {
 	for bug, scenario := range map[string]func(c *client) string{
-		"night-renumbered-before-a-rebuild-loads-twice": func(c *client) string {
-			night := importOf(c.write("a.csv", numbered(0, 2)), "")
-			c.run(notes, night, "UPDATE t SET id = id + 100", createFresh, fillFresh, swapFresh)
-			return night
-		},
-		"undone-file-that-a-query-put-back-loads-twice": func(c *client) string {
-			c.run(keyless)
-			url := c.write("a.csv", numbered(0, 2))
-			job := c.load(url, "")
-			c.run("UNDO IMPORT JOB "+job["job_id"], "INSERT INTO t SELECT * FROM t AS OF '"+job["finished"]+"'")
-			c.requireCount(2)
-			return importOf(url, "")
-		},
 		"grown-file-under-another-set-loads-twice": func(c *client) string {
 			c.run(keyless, importOf(c.write("a.csv", numbered(0, 9)), ""), "ALTER TABLE t ADD hub INT")
 			return "IMPORT INTO t SET hub = 1 FROM '" + c.write("b.csv", numbered(0, 12)) + "'"
@@ -52,14 +39,4 @@ func TestRepeatsThatTheGuardStillMisses(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestAQueryThatWasRolledBackHandsOnNoFile(t *testing.T) {
-	c := connect(t, shared.Get(t), keyless)
-	standing := importOf(c.write("a.csv", numbered(0, 5)), "skip_loaded")
-	c.rebuild([]string{standing, createFresh, "BEGIN", fillFresh, "ROLLBACK", swapFresh})
-	knownbug.Open(t, "rolled-back-query-hands-on-its-files", func() error {
-		_, err := c.query(standing)
-		return err
-	})
 }

@@ -1,11 +1,6 @@
 package upgrade
 
-import (
-	"errors"
-	"testing"
-
-	"bulkhead/test/knownbug"
-)
+import "testing"
 
 func TestAnOldLabelDoesNotAttachOverAFileThatAnotherWhereLoaded(t *testing.T) {
 	t.Parallel()
@@ -20,10 +15,5 @@ func TestAnOldLabelDoesNotAttachOverAFileThatAnotherWhereLoaded(t *testing.T) {
 	f.run(plain, skipping)
 	f.WriteFile("list.txt", []byte("b.csv"))
 	f.isRefused(plain, "has not had")
-	knownbug.Open(t, "old-label-attaches-over-a-file-loaded-under-another-where", func() error {
-		if _, err := f.DB(1).Exec(skipping); err == nil {
-			return errors.New("the label has attached, and row 22 is missing")
-		}
-		return nil
-	})
+	f.isRefused(skipping, "has not had")
 }

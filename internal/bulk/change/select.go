@@ -111,9 +111,12 @@ func (c *changing) noteFlow(ctx context.Context, p *plan.Plan) error {
 			flow.Kept = append(flow.Kept, a.Column)
 		}
 	}
-	donors, repeats := p.Table.DonorsIn([]schema.Flow{flow})
-	p.RowOrigin = c.Catalog.Origins().Query(p.Origin, repeats)
-	return c.Catalog.NoteDonors(ctx, p.Table, donors)
+	note := p.Table.NoteOf([]schema.Flow{flow}, p.Table.LastLoad)
+	p.RowOrigin = c.Catalog.Origins().Query(p.Origin, note.Renumbers)
+	if c.Job.Kind == fence.Update {
+		note = schema.Note{Renumbers: p.Table.MayRenumber(c.Spec.Transform.Assigns)}
+	}
+	return c.Catalog.NoteWrite(ctx, p.Table, note)
 }
 
 // CountUpdated gives a job the counts of an UPDATE.

@@ -165,6 +165,7 @@ func (g *reloadGuard) enterCopy(ctx context.Context, totals plan.Totals) (loaded
 	p, from := g.plan, g.plan.Source()
 	return g.ledger.EnterCopy(ctx, g.attemptOf(totals), loaded.Copy{
 		From: from.Table, At: from.At, Rows: totals.Origins.Brought(),
+		Renumbers:  p.Table.MayRenumber(p.Transform.Assigns) && from.Table.MayRenumber(p.Transform.Assigns),
 		MayReplace: !g.attempt.Occupied || p.Removes != nil || p.Options.OnDuplicate.Overwrites(),
 	})
 }

@@ -61,6 +61,8 @@ type Copy struct {
 	Rows Brought
 	// MayReplace is set if the table may be left with no other rows, and so may come to take its source's name.
 	MayReplace bool
+	// Renumbers is set if its SET may give them other keys than they have.
+	Renumbers bool
 }
 
 // copiedInPart returns what a copy with a WHERE makes of a Filter. No import is known to keep the same rows.
@@ -122,9 +124,13 @@ func (l Ledger) EnterCopy(ctx context.Context, a Attempt, in Copy) (verdict Verd
 			if len(origins) > 0 || in.MayReplace {
 				brought.Gap, brought.Converted = known.copied(origins), known.Converted && brought.Former
 			}
-			if err == nil && !a.DryRun && queried.Overlaps(origins) {
+			note := schema.Note{Renumbers: in.Renumbers || in.From.Lineage.Renumbered}
+			if queried.Overlaps(origins) {
 				isKnown := func(d schema.Donor) bool { return known.hasInherited(d) || d.FirstID == a.Into.FirstID() }
-				err = l.Catalog.NoteDonors(ctx, a.Into, slices.DeleteFunc(slices.Clone(in.From.Lineage.Donors), isKnown))
+				note.Donors = slices.DeleteFunc(slices.Clone(in.From.Lineage.Donors), isKnown)
+			}
+			if err == nil && !a.DryRun {
+				err = l.Catalog.NoteWrite(ctx, a.Into, note)
 			}
 			if err != nil {
 				return err

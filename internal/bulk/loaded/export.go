@@ -176,5 +176,5 @@ func (l Ledger) Adopt(ctx context.Context, job catalog.Job, export func(add func
 func Continues(earlier, t *schema.Table, summary Summary) bool {
 	isSame := func(a, b schema.Donor) bool { return a.Key() == b.Key() }
 	return slices.Equal(earlier.Lineage.Replaced(), t.Lineage.Replaced()) && slices.EqualFunc(earlier.Inheritance(), t.Inheritance(), isSame) &&
-		(summary.Gap == Gap{} || len(t.Inheritance()) == 0)
+		earlier.Lineage.Revived == t.Lineage.Revived && (summary.Gap == Gap{} || len(t.Inheritance()) == 0)
 }

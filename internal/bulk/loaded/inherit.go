@@ -41,8 +41,7 @@ func (l Ledger) OpenFor(ctx context.Context, job uint64) (State, error) {
 		}
 		e.Summary.Gap = e.Summary.join(known.Gap)
 		for _, other := range state.pending {
-			before := other
-			if before.Rekeyed = false; other.FirstID == donor.FirstID || known.hasInherited(other) || donor.Rekeyed && known.hasInherited(before) {
+			if other.FirstID == donor.FirstID || known.handsOn(other, donor.Rekeyed) {
 				e.Inherits = append(e.Inherits, other.Key())
 			}
 		}
@@ -72,6 +71,17 @@ func (l Ledger) TakeIn(ctx context.Context) error {
 
 func (s State) hasInherited(d schema.Donor) bool { return slices.Contains(s.inherited, d.Key()) }
 
+// handsOn reports whether the ledger has a Donor's files, as they count once its own rows have gone through a query.
+func (s State) handsOn(d schema.Donor, by schema.Rekeying) bool {
+	wanted := d.Rekeyed
+	for d.Rekeyed = range schema.KeysChanged + 1 {
+		if max(d.Rekeyed, by) >= wanted && s.hasInherited(d) {
+			return true
+		}
+	}
+	return false
+}
+
 // queriedGap is that of a table with a Donor whose files it does not know.
 func queriedGap() Gap { return Gap{UnknownUntil: time.Now().UnixNano(), OnlyQueries: true} }
 
@@ -100,9 +110,7 @@ func (l Ledger) inherit(ctx context.Context, donor schema.Donor) (known State, _
 						return nil
 					}
 					load.Holding = Holding{Origins: h.Origins, Since: Moment{Space: h.Since.Space, Job: h.Since.Job}, Filter: h.Filter, Partial: true, Queried: true}
-					if !donor.Rekeyed && (!h.Queried || h.Reading == keysKept) {
-						load.Holding.Reading = keysKept
-					}
+					load.Holding.Reading = uint64(schema.KeysChanged - max(h.rekeying(), donor.Rekeyed))
 					load.FormerReading = 0
 					return add(stamp{}, load)
 				})
@@ -123,5 +131,10 @@ func (r *reader) wasUndoneBy(lastLoad mvcc.Timestamp, h Holding) bool {
 	})
 }
 
-// keysKept is the Reading of a Queried Holding whose rows came under the keys that they had.
-const keysKept = 1
+// rekeying is what a Queried Holding has in place of a Reading. It counts down, so that 0 claims nothing.
+func (h Holding) rekeying() schema.Rekeying {
+	if !h.Queried {
+		return schema.KeysKept
+	}
+	return schema.KeysChanged - schema.Rekeying(h.Reading)
+}

@@ -97,8 +97,7 @@ type Labelled struct {
 	// State and Filters are as in an Attempt.
 	State   State
 	Filters []uint64
-	// Sent is a time by which any file that the statement lists seems to be one that the job has listed. That counts
-	// beside a Gap, or if the table has had the file.
+	// Sent is a time by which any file that the statement lists seems to be one that the job has listed. That counts only beside a Gap.
 	Sent time.Time
 }
 
@@ -129,17 +128,9 @@ func (l Ledger) NeverLoaded(ctx context.Context, in Labelled, files []source.Obj
 	if err != nil || len(marks[len(files)]) > 0 {
 		return nil, err
 	}
-	// Before 0.9.0 a job did not record its Filter, which changes with the clock or a column's type. That matters only if it
-	// has skipped files, or has been restored, and so has another id than its marks.
-	isUnsure := in.Job.Progress.Filter == 0 && !slices.Contains(in.Filters, 0) && (in.Job.Progress.SkippedFiles > 0 || in.Job.Version == 0)
-	mayPrecede := func(m mark) bool {
-		since := m.Holding.Since
-		return isUnsure && !m.Holding.Undone && !m.Holding.Partial && (since.Space != l.Catalog.Origins() || since.Job < in.Job.ID)
-	}
 	anyCrowded := false
 	for i, file := range files {
-		wasListed := file.Modified != 0 && file.Modified <= in.Sent.UnixNano()
-		wasTaken := wasListed && (file.Modified <= in.State.UnknownUntil || slices.ContainsFunc(marks[i], mayPrecede))
+		wasTaken := file.Modified != 0 && file.Modified <= min(in.Sent.UnixNano(), in.State.UnknownUntil)
 		if !wasTaken && !slices.ContainsFunc(marks[i], in.vouches) {
 			never, anyCrowded = append(never, file), anyCrowded || len(marks[i]) >= maxMarks
 		}

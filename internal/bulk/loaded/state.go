@@ -295,7 +295,9 @@ func (r *reader) resolve(by stamp, h Holding) (_ Holding, counts bool) {
 	}
 	h.Partial = h.Partial || lost
 	for _, u := range r.state.undos {
-		h.Undone = h.Undone || u.Job == by.Job
+		isRevived := h.Origins != schema.OriginRange{} && r.table.Lineage.Revived.Covers(u.Version, u.ByVersion)
+		h.Undone = h.Undone || u.Job == by.Job && !isRevived
+		h.Partial = h.Partial || u.Job == by.Job && isRevived
 		h.Partial = h.Partial || u.Version < job.ReliedAt && u.Job != by.Job && (job.ReliedAt < u.ByVersion || by.Job < u.By)
 	}
 	return h, lost || job.published && job.Epoch == by.Epoch

@@ -224,7 +224,7 @@ func (j *judge) doubt(p probe, m mark) {
 	}
 	if own.Queried {
 		d.Relation, d.Exact = lineup.Relation{Added: queried, Stored: schema.Origins(held.Origins)}, false
-		if own.Reading == keysKept && held.Reading != 0 {
+		if own.rekeying() == schema.KeysKept && held.Reading != 0 {
 			d.Relation.By = lineup.FirstKey
 		}
 		j.add(Holding{Queried: true}, Holding{}, d)
@@ -262,12 +262,13 @@ func (j *judge) doubtQueries(p probe, held Holding, d Doubt) {
 	if d.Exact = false; j.from == "" && d.Cause != reusedName && !held.Queried {
 		d.Cause = queriedSince
 	}
-	hasItsKeys := held.Queried && held.Reading == keysKept && own.Reading != 0
+	hasItsKeys := held.Queried && held.rekeying() == schema.KeysKept && own.Reading != 0
 	if hasItsKeys || own.Reading != 0 && j.from == "" { // a query may have put its rows back, and an UPDATE moved them
 		d.Relation = lineup.Relation{Added: own.rows(), Stored: since.Space.QueriesSince(since.At), By: lineup.FirstKey}
 		j.add(own, Holding{Queried: true}, d)
 	}
-	generates := j.Into.MayGenerateKey() && !hasItsKeys
+	hasMostKeys := held.Queried && held.rekeying() != schema.KeysChanged && own.Reading != 0
+	generates := j.Into.MayGenerateKey() && !hasMostKeys
 	// One row made from another must not stop a standing upsert, whose input keeps changing.
 	if !generates && j.ResolvesDuplicates && (p.isEdition() || j.from != "") {
 		return

@@ -12,13 +12,13 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// NoteDonors is tables.NoteDonors. The LastView then has them. It makes no call if the table has them already.
-func (c *Catalog) NoteDonors(ctx context.Context, t *schema.Table, donors []schema.Donor) error {
-	if _, isNews := t.WithDonors(donors); !isNews || compat.Active() < 8 {
+// NoteWrite is tables.NoteWrite. The LastView then has them. It makes no call if the table has them already.
+func (c *Catalog) NoteWrite(ctx context.Context, t *schema.Table, notes ...schema.Note) error {
+	if t.Noting(notes...) == t || compat.Active() < 8 {
 		return nil
 	}
 	err := c.update(ctx, func(tx *kv.Tx) error {
-		tables.NoteDonors(tx, t.ID, donors)
+		tables.NoteWrite(tx, t.ID, notes)
 		return nil
 	})
 	if err == nil {

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,10 +26,63 @@ type Donor struct {
 	FirstRead mvcc.Timestamp `json:"first_read,omitempty"`
 	// Names has hashes of its names until then, and of those of the tables that it is a copy of.
 	Names []uint32 `json:"names"`
-	// Rekeyed is set if the rows may have got other primary keys on their way.
-	Rekeyed bool `json:"rekeyed,omitempty"`
+	// Rekeyed says how far the rows may have left the primary keys that their files gave them.
+	Rekeyed Rekeying `json:"rekeying,omitempty"`
 	// Displaces is set if it has taken the place of an earlier Donor with its names, whose files are then unknown.
 	Displaces bool `json:"displaces,omitempty"`
+}
+
+// Rekeying is the worst that has happened to some rows' keys. A query's rows do not remember earlier ones.
+type Rekeying uint8
+
+const (
+	// KeysKept rows all have those of their files.
+	KeysKept Rekeying = iota
+	// KeysStrayed rows kept theirs in the query, but its source was Renumbered.
+	KeysStrayed
+	// KeysChanged rows may have got others from the query.
+	KeysChanged
+)
+
+// Revival spans the queries that have given a table its own rows as they were earlier. Each field is a LastLoad of the table.
+type Revival struct {
+	// They read snapshots from FirstRead to LastRead, and the last of them ran at Until.
+	FirstRead mvcc.Timestamp `json:"first_read"`
+	LastRead  mvcc.Timestamp `json:"last_read"`
+	Until     mvcc.Timestamp `json:"until"`
+}
+
+// Covers reports whether they may have put back the rows of a load that was undone.
+func (r Revival) Covers(loaded, undone mvcc.Timestamp) bool {
+	return loaded <= r.LastRead && r.FirstRead < undone && undone <= r.Until
+}
+
+func (r Revival) join(other Revival) Revival {
+	if r == (Revival{}) || other == (Revival{}) {
+		return cmp.Or(r, other)
+	}
+	return Revival{min(r.FirstRead, other.FirstRead), max(r.LastRead, other.LastRead), max(r.Until, other.Until)}
+}
+
+// Note is what a write adds to its table's Lineage, before any reader sees its rows.
+type Note struct {
+	Donors []Donor
+	// Renumbers is set if it may store rows of the table under other keys.
+	Renumbers bool
+	Revives   Revival
+}
+
+// Noting returns the table with some Notes. It is t itself if they tell nothing new.
+func (t *Table) Noting(notes ...Note) *Table {
+	for _, n := range notes {
+		donors, isNews := t.withDonors(n.Donors)
+		renumbered, revived := t.Lineage.Renumbered || n.Renumbers, t.Lineage.Revived.join(n.Revives)
+		if isNews || renumbered != t.Lineage.Renumbered || revived != t.Lineage.Revived {
+			t = new(*t)
+			t.Lineage.Donors, t.Lineage.Renumbered, t.Lineage.Revived = donors, renumbered, revived
+		}
+	}
+	return t
 }
 
 // Key stands for what a ledger gains from the Donor.
@@ -68,6 +122,12 @@ func (t *Table) asDonor() Donor {
 	return Donor{FirstID: t.FirstID(), LastLoad: t.LastLoad, Names: slices.Compact(names)}
 }
 
+// MayRenumber is MayChangeKey for a primary key that users see.
+func (t *Table) MayRenumber(assigns func(column string) bool) bool {
+	_, hidden := t.RowIDColumn()
+	return !hidden && t.MayChangeKey(0, assigns)
+}
+
 // Flow is a table whose rows a query may hand on.
 type Flow struct {
 	From *Table
@@ -98,35 +158,52 @@ func (f Flow) rekeys(into *Table) bool {
 	})
 }
 
-// DonorsIn returns those of a query that fills the table, and whether that may store its own rows again under other keys.
-func (t *Table) DonorsIn(flows []Flow) (donors []Donor, repeats bool) {
+// NoteOf returns that of a query which fills the table while it has some LastLoad.
+func (t *Table) NoteOf(flows []Flow, now mvcc.Timestamp) (n Note) {
+	revive := func(first, last mvcc.Timestamp) {
+		if first < now {
+			n.Revives = n.Revives.join(Revival{first, last, now})
+		}
+	}
 	for _, f := range flows {
 		if t.ID != 0 && f.From.FirstID() == t.FirstID() {
-			repeats = true
+			n.Renumbers = true
+			revive(f.Read, f.Read)
 			continue
 		}
-		rekeys, behind := f.rekeys(t), slices.Clone(f.From.Lineage.Donors)
+		rekeying, behind := KeysKept, slices.Clone(f.From.Lineage.Donors)
+		if f.rekeys(t) {
+			rekeying = KeysChanged
+		} else if f.From.Lineage.Renumbered {
+			rekeying = KeysStrayed
+		}
 		if f.From.MayHaveFiles() {
 			own := f.From.asDonor()
 			own.FirstRead = f.Read
 			behind = append(behind, own)
 		}
 		for _, d := range behind {
-			if d.Rekeyed = d.Rekeyed || rekeys; d.FirstID == t.FirstID() {
-				repeats = repeats || d.Rekeyed
+			if d.Rekeyed = max(d.Rekeyed, rekeying); d.FirstID == t.FirstID() {
+				n.Renumbers = n.Renumbers || d.Rekeyed != KeysKept
+				revive(d.FirstRead, now)
 			} else {
-				donors = append(donors, d)
+				n.Donors = append(n.Donors, d)
 			}
 		}
-		isOwn := func(s Source) bool { return s.TableIdentity() == t.Identity() }
-		repeats = repeats || rekeys && (f.From.Identity() == t.Identity() || slices.ContainsFunc(f.From.Lineage.Sources, isOwn))
+		// Its source may be a copy of the table, or its restored backup, of which nobody knows the snapshot.
+		for _, s := range append(slices.Clip(f.From.Lineage.Sources), Source{Identity: f.From.Identity()}) {
+			if t.ID != 0 && s.TableIdentity() == t.Identity() {
+				n.Renumbers = n.Renumbers || rekeying != KeysKept
+				revive(s.Snapshot.LastLoad, now)
+			}
+		}
 	}
-	return donors, repeats
+	return n
 }
 
-// WithDonors returns the table's Donors with some more, and whether those tell anything new. A query that runs again
+// withDonors returns the table's Donors with some more, and whether those tell anything new. A query that runs again
 // and again tells nothing new, unless its source has loaded more since and the table is that one's heir.
-func (t *Table) WithDonors(added []Donor) (donors []Donor, isNews bool) {
+func (t *Table) withDonors(added []Donor) (donors []Donor, isNews bool) {
 	donors = slices.Clone(t.Lineage.Donors)
 	isAdded := func(d Donor) bool {
 		return slices.ContainsFunc(added, func(other Donor) bool { return other.FirstID == d.FirstID })
@@ -136,7 +213,7 @@ func (t *Table) WithDonors(added []Donor) (donors []Donor, isNews bool) {
 		if i := slices.IndexFunc(donors, func(known Donor) bool { return known.FirstID == d.FirstID }); i >= 0 {
 			known := donors[i]
 			d.Names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.Names, known.Names))))
-			d.LastLoad, d.Rekeyed = max(d.LastLoad, known.LastLoad), d.Rekeyed || known.Rekeyed
+			d.LastLoad, d.Rekeyed = max(d.LastLoad, known.LastLoad), max(d.Rekeyed, known.Rekeyed)
 			d.FirstRead, d.Displaces = min(d.FirstRead, known.FirstRead), known.Displaces
 			if d.Rekeyed == known.Rekeyed && d.FirstRead == known.FirstRead && len(d.Names) == len(known.Names) && (d.LastLoad == known.LastLoad || !t.IsHeirOf(d)) {
 				continue

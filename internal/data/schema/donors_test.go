@@ -13,25 +13,25 @@ func loadedTable(id TableID, name string) *Table {
 
 func TestARepeatedQueryWritesNothingToTheCatalog(t *testing.T) {
 	totals, events := loadedTable(1, "totals"), loadedTable(2, "events")
-	totals.Lineage.Donors, _ = totals.WithDonors([]Donor{events.asDonor()})
+	totals.Lineage.Donors, _ = totals.withDonors([]Donor{events.asDonor()})
 	events.LastLoad++
-	_, isNews := totals.WithDonors([]Donor{events.asDonor()})
+	_, isNews := totals.withDonors([]Donor{events.asDonor()})
 	require.False(t, isNews)
 
 	totals.Name = "events"
-	_, isNews = totals.WithDonors([]Donor{events.asDonor()})
+	_, isNews = totals.withDonors([]Donor{events.asDonor()})
 	require.True(t, isNews, "an heir must take in the later files")
 }
 
 func TestOtherDonorsDoNotCrowdOutAPredecessor(t *testing.T) {
 	table := loadedTable(1, "t")
-	table.Lineage.Donors, _ = table.WithDonors([]Donor{loadedTable(2, "t").asDonor()})
+	table.Lineage.Donors, _ = table.withDonors([]Donor{loadedTable(2, "t").asDonor()})
 	for id := range TableID(3 * maxDonors) {
-		table.Lineage.Donors, _ = table.WithDonors([]Donor{loadedTable(100+id, "staging").asDonor()})
+		table.Lineage.Donors, _ = table.withDonors([]Donor{loadedTable(100+id, "staging").asDonor()})
 	}
 	require.Len(t, table.Lineage.Donors, 2)
 	for id := range TableID(3 * maxDonors) {
-		table.Lineage.Donors, _ = table.WithDonors([]Donor{loadedTable(200+id, fmt.Sprint("night", id)).asDonor()})
+		table.Lineage.Donors, _ = table.withDonors([]Donor{loadedTable(200+id, fmt.Sprint("night", id)).asDonor()})
 	}
 	require.Len(t, table.Lineage.Donors, maxDonors)
 	require.Len(t, table.Inheritance(), 1)

@@ -32,6 +32,10 @@ type Lineage struct {
 	Predecessors []int64 `json:"predecessors,omitempty" since:"8"`
 	// Donors are the tables with files whose rows queries have given it, oldest first.
 	Donors []Donor `json:"donors,omitempty" since:"8"`
+	// Renumbered is set once a write may have given one of its rows another primary key.
+	Renumbered bool `json:"renumbered,omitempty" since:"8"`
+	// Revived says which undone loads may have got their rows back.
+	Revived Revival `json:"revived,omitzero" since:"8"`
 	// BackedUpAs is the FullName that a restored table had in its backup.
 	BackedUpAs string `json:"backed_up_as,omitempty" since:"8"`
 }
@@ -85,7 +89,7 @@ func (s Source) InDoubt() bool { return s.Snapshot == sawNothing }
 
 // Restored returns what is left of the lineage in a cluster whose ids and timestamps are others: the sources' names and identities.
 func (l Lineage) Restored() (restored Lineage) {
-	restored.BackedUpAs = l.BackedUpAs
+	restored.BackedUpAs, restored.Renumbered = l.BackedUpAs, l.Renumbered
 	for _, source := range l.Sources {
 		if !source.Replaced {
 			kept := Source{Name: source.Name, Snapshot: sawNothing, Identity: source.TableIdentity()}

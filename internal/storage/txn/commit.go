@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store/remote"
 )
@@ -100,6 +101,19 @@ func (t *Txn) PreferPrimary(key []byte) {
 // BeforeStamp adds a step that Commit takes once the writes are locked, and before any snapshot can see them. Its failure is the commit's.
 func (t *Txn) BeforeStamp(step func(context.Context) error) {
 	t.unstampedSteps = append(t.unstampedSteps, step)
+}
+
+// Note keeps one for a table until the transaction ends, and returns all that it has for that table.
+func (t *Txn) Note(table schema.TableID, added ...schema.Note) []schema.Note {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(added) > 0 {
+		if t.notes == nil {
+			t.notes = map[schema.TableID][]schema.Note{}
+		}
+		t.notes[table] = append(t.notes[table], added...)
+	}
+	return t.notes[table]
 }
 
 // BeforeDecision adds a step that Commit takes once the writes are locked, checked and stamped. Its failure is the commit's.

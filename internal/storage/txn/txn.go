@@ -97,6 +97,8 @@ type progress struct {
 	orders []statementOrder
 	// imported has the highest ticket that NoteImported was given for each table.
 	imported map[schema.TableID]mvcc.Timestamp
+	// notes are what Note was given.
+	notes map[schema.TableID][]schema.Note
 	// sparings are what Spare was given.
 	sparings []*Sparing
 	// passed is as in Protocol.

@@ -79,14 +79,9 @@ func (s *successions) move(tx *kv.Tx, t *schema.Table, move Move) schema.Lineage
 	return taken.succeed(t)
 }
 
-// NoteDonors comes before a query's rows are stored. It does nothing if the table is gone, since none of them will be.
-func NoteDonors(tx *kv.Tx, id schema.TableID, added []schema.Donor) {
-	t, found := Get(tx, id)
-	if !found || !keepsSuccessions(tx) {
-		return
-	}
-	if donors, isNews := t.WithDonors(added); isNews {
-		t.Lineage.Donors = donors
-		Put(tx, t)
+// NoteWrite comes before a write's rows are stored. It does nothing if the table is gone, since none of them will be.
+func NoteWrite(tx *kv.Tx, id schema.TableID, notes []schema.Note) {
+	if t, found := Get(tx, id); found && keepsSuccessions(tx) && t.Noting(notes...) != t {
+		Put(tx, t.Noting(notes...))
 	}
 }

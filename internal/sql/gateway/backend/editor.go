@@ -36,7 +36,7 @@ type editor struct {
 	ignore    bool
 	// copies is set if the new rows come from a query.
 	copies bool
-	// notedMove is set once the statement has called loaded.NoteMoved.
+	// notedMove is set once the statement has noted that rows leave their keys.
 	notedMove bool
 	diversion *Diversion // or nil
 	// line is the statement's. It changes no later row.
@@ -113,11 +113,19 @@ func (e *editor) checkEarlier(ctx *sql.Context, row []codec.Value) error {
 	return nil
 }
 
-// noteMove keeps a file from loading again because its rows have left their keys. Only while an upgrade is unfinished
-// does a table need that, since its rows cannot yet remember their first keys.
+// noteMove keeps a file from loading again because its rows have left their keys. They remember their first ones,
+// but not through a query, nor while an upgrade is unfinished.
 func (e *editor) noteMove(ctx *sql.Context, before, after []codec.Value) error {
-	if _, remembers := e.stored.Provenance(); remembers || e.notedMove || after == nil {
+	if e.notedMove || after == nil {
 		return nil
+	}
+	p, remembers := e.stored.Provenance()
+	if remembers {
+		if _, hidden := e.stored.RowIDColumn(); before == nil || hidden || after[p.FirstKey].Null {
+			return nil
+		}
+		e.notedMove = true
+		return e.note(ctx, schema.Note{Renumbers: true})
 	}
 	mayMove := before == nil && e.copies && e.stored.MayGenerateKey()
 	if before != nil {

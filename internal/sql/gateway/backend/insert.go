@@ -35,8 +35,8 @@ type insertion struct {
 	selects bool
 	// repeats is set if its query may hand on rows of its own table.
 	repeats bool
-	// donors have yet to be noted.
-	donors []schema.Donor
+	// unnoted is its query's, until that gives a row.
+	unnoted *schema.Note
 	// ticket and takers are set if the statement is an import.
 	ticket mvcc.Timestamp
 	takers *encode.Takers
