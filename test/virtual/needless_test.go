@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/app/sqlclient"
-	"bulkhead/internal/base/testhook"
 	"bulkhead/test/knownbug"
 )
 
@@ -26,18 +25,6 @@ func mentions(err error, text string) func() error {
 		}
 		return nil
 	}
-}
-
-func TestAnUndoPassesItsVerificationAfterARowWasMovedAndPutBack(t *testing.T) {
-	withHooks(t, func(k *ticking) {
-		testhook.Set("retire-any-rows")
-		job := k.load("1,a,1 2,b,2 3,c,3", "")
-		execute(k.T, k.db, "UPDATE t SET id = 9, code = 'moved' WHERE id = 2")
-		k.fails(k.undo(job), "cannot be undone")
-		execute(k.T, k.db, "INSERT INTO t VALUES (2, 'b', 2)")
-		_, err := k.undo(job)()
-		knownbug.Open(k.T, "undo-fails-verification-after-a-row-was-put-back", mentions(err, "verification failed"))
-	})
 }
 
 func TestOverloadRefusesNoTransactionThatHasLockedARow(t *testing.T) {

@@ -11,7 +11,7 @@
 // # Retiring a night
 //
 // A removal spares most rows their deletions: see stage/retire.go. An undo of an import does the same, with the
-// import's ticket for its condition.
+// import's ticket for its condition. A row that has that ticket under a key which the import did not write stays.
 //
 //  1. One shard judges each of its rows, and finds the stretches of primary keys in which nearly all meet the
 //     condition. Rows are placed by hash, so it stands for all.

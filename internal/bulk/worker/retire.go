@@ -13,8 +13,11 @@ import (
 	"bulkhead/internal/bulk/encode"
 	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/worklist"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
+	"bulkhead/internal/data/packed"
+	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store"
 )
 
@@ -241,9 +244,13 @@ func (s surveyor) stretchFrom(ctx context.Context, first int64) (stretch columns
 }
 
 func (s *session) screen(ctx context.Context, req ScreenRequest, shard int) (found Screened, _ error) {
-	err := s.withSurveyor(ctx, req.Order, shard, func(s surveyor) (err error) {
+	err := s.withSurveyor(ctx, req.Order, shard, func(v surveyor) (err error) {
 		for i := 0; i < len(req.Spans) && err == nil; i++ {
-			err = s.screen(ctx, req, req.Spans[i], &found)
+			err = v.screen(ctx, req, req.Spans[i], &found)
+			if undo, is := req.Recipe.Correction.Kind.(plan.UndoLoad); is && err == nil {
+				then := s.afterLoad(ctx, undo.Load, shard)
+				err = v.screenMoved(ctx, req.Spans[i], undo.Load, then, found.holeMaker(req))
+			}
 		}
 		return err
 	})
@@ -262,24 +269,59 @@ func (s surveyor) screen(ctx context.Context, req ScreenRequest, span columns.In
 	scan.Recount, scan.Except = &counted, func(bounds *columns.Bounds) bool {
 		return bounds.Of(s.table.Layout(0), 0) != columns.Everything && s.selection.TakesAll(bounds)
 	}
-	holed := columns.Nothing // the stretch of the last hole
+	spare := found.holeMaker(req)
 	read, err := s.judge(ctx, scan, func(rank int64, goes bool) error {
 		if goes {
 			return nil
 		}
 		rows--
-		n, hole := len(found.Holes), columns.Interval{Least: rank, Most: rank}
-		if holed.Overlaps(hole) && (n > req.MostHoles || uint64(rank-found.Holes[n-1].Most) <= req.Near) {
-			found.Holes[n-1].Most = rank
-		} else if stretch := req.Ranks.Touching(hole); len(stretch) > 0 {
-			found.Holes, holed = append(found.Holes, hole), stretch[0]
-		}
+		spare(rank)
 		return nil
 	})
 	if found.Matches += rows - read.unranked; err != nil {
 		return err
 	}
 	return confirmScan(codec.ShardOf(scan.Lo), counted, read.rows)
+}
+
+// holeMaker returns a function that takes the ranks of rows that stay, in order.
+func (s *Screened) holeMaker(req ScreenRequest) func(rank int64) {
+	holed := columns.Nothing // the stretch of the last hole
+	return func(rank int64) {
+		n, hole := len(s.Holes), columns.Interval{Least: rank, Most: rank}
+		if holed.Overlaps(hole) && (n > req.MostHoles || uint64(rank-s.Holes[n-1].Most) <= req.Near) {
+			s.Holes[n-1].Most = rank
+		} else if stretch := req.Ranks.Touching(hole); len(stretch) > 0 {
+			s.Holes, holed = append(s.Holes, hole), stretch[0]
+		}
+	}
+}
+
+// screenMoved spares the rows that have an undone load's ticket under a key that the load did not write, as a row does
+// that was given another. It reads only those that have been written since.
+func (s surveyor) screenMoved(ctx context.Context, span columns.Interval, load fence.PastLoad, then store.LocalScan, spare func(rank int64)) error {
+	now := within(s.whole, s.table, span)
+	now.Fields = nil
+	since := shard.Since{Snapshot: then.Snapshot, Settled: load.Version, NoDeletions: true}
+	rows, first := rowComparer{table: s.table}, packed.RowField{InKey: true, Layout: s.table.Layout(0).Key[:1]}
+	var cutter columns.Cutter
+	return s.store.WithFinder(ctx, then, func(ctx context.Context, findLoaded store.Finder) error {
+		return s.store.ScanChanges(ctx, now, since, func(key, payload []byte, live bool) error {
+			if ticket, err := rows.ticketOf(key, store.Row{Payload: payload, Live: live}); ticket != load.Ticket || err != nil {
+				return err
+			}
+			loaded, err := findLoaded(key)
+			if err != nil {
+				return err
+			} else if ticket, err := rows.ticketOf(key, loaded); ticket == load.Ticket || err != nil {
+				return err
+			}
+			if rank := first.RankIn(&cutter, key[codec.PrefixLen:], nil); rank.Least == rank.Most {
+				spare(rank.Least)
+			}
+			return nil
+		})
+	})
 }
 
 // besideRetired returns the parts of a scan that lie around the widest ranges which the load retires. The rows that are

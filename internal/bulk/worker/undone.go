@@ -36,9 +36,13 @@ func (c *corrector) scanUndone(
 		if load.Replaced != 0 {
 			return c.scanBackfilled(ctx, undo, complete)
 		}
-		then := c.wholeShard(ctx, &schema.Table{ID: load.Table, LastLoad: load.Version}, load.Version, c.shard)
-		return c.Store.ScanLoad(ctx, then, load.Version, load.Removed > 0, complete)
+		return c.Store.ScanLoad(ctx, c.afterLoad(ctx, load, c.shard), load.Version, load.Removed > 0, complete)
 	})
+}
+
+// afterLoad scans a shard of a load's table as that load has left it.
+func (s *session) afterLoad(ctx context.Context, load fence.PastLoad, shard int) store.LocalScan {
+	return s.wholeShard(ctx, &schema.Table{ID: load.Table, LastLoad: load.Version}, load.Version, shard)
 }
 
 // scanBackfilled visits the rows in which a backfill's two tables differ.

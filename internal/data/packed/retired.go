@@ -39,8 +39,8 @@ func (f RowField) boundsIn(run *Run) columns.Interval {
 	return fields[len(f.Layout)-1]
 }
 
-// rankIn returns the rank of one entry, whose key lacks its prefix.
-func (f RowField) rankIn(cutter *columns.Cutter, key, payload []byte) columns.Interval {
+// RankIn returns the rank of one entry, whose key lacks its prefix.
+func (f RowField) RankIn(cutter *columns.Cutter, key, payload []byte) columns.Interval {
 	if !f.InKey {
 		key = payload
 	}
@@ -78,7 +78,7 @@ func (r *Retirement) EndsAll(run *Run) bool {
 
 // HasRow reports whether the user key of a row has one of its ranks, if it is the primary index's.
 func (r *Retirement) HasRow(key []byte) bool {
-	return r.Ranks.Covers(r.Field.rankIn(new(columns.Cutter), key[codec.PrefixLen:], nil))
+	return r.Ranks.Covers(r.Field.RankIn(new(columns.Cutter), key[codec.PrefixLen:], nil))
 }
 
 // Retirements has those of each index by its prefix, the oldest first. It is replaced, never modified.
@@ -135,12 +135,13 @@ func (it *Iter) retirementsOf(key []byte) []*Retirement {
 	return own
 }
 
-func anyMayEnd(retirements []*Retirement, run *Run) bool {
+// AnyMayEnd reports whether one of some retirements may end an entry of a run.
+func AnyMayEnd(retirements []*Retirement, run *Run) bool {
 	return slices.ContainsFunc(retirements, func(r *Retirement) bool { return r.MayEnd(run) })
 }
 
 // Retires reports whether a run may have entries that are retired for it. The run's head counts those too.
-func (it *Iter) Retires(run *Run) bool { return anyMayEnd(it.retirementsOf(run.Prefix()), run) }
+func (it *Iter) Retires(run *Run) bool { return AnyMayEnd(it.retirementsOf(run.Prefix()), run) }
 
 // RetiredShare guesses how much of a run is retired for it, from 0 to 1.
 func (it *Iter) RetiredShare(run *Run) (share float64) {
@@ -264,7 +265,7 @@ func (it *Iter) WouldEnd(r *Retirement) (bool, error) {
 	} else if !it.Packed() {
 		payload, _ = it.retiring.decode(it.plain.Value())
 	}
-	return r.Ranks.Covers(r.Field.rankIn(&it.retiring.cutter, it.sources[0].key, payload)), nil
+	return r.Ranks.Covers(r.Field.RankIn(&it.retiring.cutter, it.sources[0].key, payload)), nil
 }
 
 // of is RetiredAt for a live entry, whose key lacks its prefix.
@@ -274,7 +275,7 @@ func (r *retiring) of(key, payload []byte, version mvcc.Timestamp) mvcc.Timestam
 		if version > seen.UpTo {
 			continue
 		} else if rank == columns.Nothing {
-			rank = seen.Field.rankIn(&r.cutter, key, payload)
+			rank = seen.Field.RankIn(&r.cutter, key, payload)
 		}
 		if seen.Ranks.Covers(rank) {
 			return seen.Version

@@ -123,7 +123,7 @@ func (it *Iter) OnlyDeletedBy(ctx context.Context, index []byte, load mvcc.Times
 		switch {
 		case run.Deletes() && run.Oldest() <= load && load <= run.Version():
 			own = append(own, run)
-		case run.Deletes(), anyMayEnd(retired, run):
+		case run.Deletes(), AnyMayEnd(retired, run):
 			kept = append(kept, run)
 		case run.Oldest() < load:
 			candidates = append(candidates, run)

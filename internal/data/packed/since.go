@@ -19,7 +19,7 @@ func (it *Iter) Since(index []byte, seen mvcc.Snapshot, settled mvcc.Timestamp) 
 	var lanes []Lane
 	for _, lane := range it.runs.Of(index) {
 		lane = slices.DeleteFunc(slices.Clone(lane), func(run *Run) bool {
-			if len(retired) > 0 && (run.Deletes() || anyMayEnd(retired, run)) {
+			if len(retired) > 0 && (run.Deletes() || AnyMayEnd(retired, run)) {
 				return false
 			}
 			return seen.Sees(run.Version()) && seen.Sees(run.Loaded().Newest)
