@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
 
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/base/yield"
@@ -22,21 +23,33 @@ import (
 // It also tells which group of its runs may have a key. The runs of a group don't overlap.
 type Union struct {
 	*unionfilter.Filter
-	members map[runID]*groupedHead
+	members map[runID]*trace
 	// Prefix is that of its runs.
 	Prefix string
+	// QuotesKeys is set if its file is from before 0.9, and has the first and last key of each run. A copy has none.
+	QuotesKeys bool
 }
 
 type member struct {
-	_    struct{} `cbor:",toarray"`
-	ID   runID
-	Head *groupedHead
+	_     struct{} `cbor:",toarray"`
+	ID    runID
+	Trace trace
 }
 
-type groupedHead struct {
-	Run
-	Group int `cbor:"-1,keyasint,omitempty"`
+// trace tells a run from any other with its id. It quotes none of its keys or values, since a filter may outlast them.
+// The fields that a Run has too have the same numbers, since files from before 0.9 have whole heads.
+type trace struct {
+	Entries int64  `cbor:"3,keyasint"`
+	Erased  int64  `cbor:"4,keyasint"`
+	KeySum  uint64 `cbor:"6,keyasint,omitempty"`
+	Group   int    `cbor:"-1,keyasint,omitempty"`
+	// Ends is a hash of First and Last, which only those files have.
+	Ends  uint64 `cbor:"-2,keyasint"`
+	First []byte `cbor:"1,keyasint,omitempty"`
+	Last  []byte `cbor:"2,keyasint,omitempty"`
 }
+
+func hashEnds(first, last []byte) uint64 { return xxh3.HashSeed(last, xxh3.Hash(first)) }
 
 // OpenUnion opens what a UnionBuilder wrote.
 func OpenUnion(fs vfs.FS, path string) (*Union, error) {
@@ -45,11 +58,14 @@ func OpenUnion(fs vfs.FS, path string) (*Union, error) {
 		return nil, err
 	}
 	var members []member
-	u := &Union{Filter: filter, members: map[runID]*groupedHead{}}
+	u := &Union{Filter: filter, members: map[runID]*trace{}}
 	err = wire.Unmarshal(filter.Label(), &members)
 	for _, m := range members {
-		m.Head.id = m.ID
-		u.members[m.ID], u.Prefix = m.Head, string(m.Head.Prefix())
+		t := &m.Trace
+		if t.Last != nil {
+			t.Ends, t.First, t.Last, u.QuotesKeys = hashEnds(t.First, t.Last), nil, nil, true
+		}
+		u.members[m.ID], u.Prefix = t, string((&Run{id: m.ID}).Prefix())
 	}
 	return u, err
 }
@@ -66,7 +82,7 @@ func (u *Union) find(r *Run) (group int, covers bool) {
 	if m == nil {
 		return 0, false
 	}
-	return m.Group, m.writtenLike(r) && m.Erased == 0
+	return m.Group, m.Entries == r.Entries && m.KeySum == r.KeySum && m.Ends == hashEnds(r.First, r.Last) && m.Erased == 0
 }
 
 // groupOf is for a run that it Covers. Without a union, all runs are one group.
@@ -93,6 +109,8 @@ func (u *Union) Split(runs []*Run) (covered, rest []*Run) {
 type UnionBuilder struct {
 	*unionfilter.Builder
 	members []member
+	// runs are those of the members.
+	runs []*Run
 }
 
 // NewUnionBuilder is for a file at some path, into which it will read about so many keys.
@@ -108,8 +126,14 @@ func (b *UnionBuilder) Absorb(u *Union, runs []*Run) {
 	}
 	groups := b.Builder.Absorb(u.Filter, func(group int) bool { return wanted[group] })
 	for _, r := range runs {
-		b.members = append(b.members, member{ID: r.id, Head: &groupedHead{u.members[r.id].Run, groups[u.groupOf(r)]}})
+		b.add(r, u.members[r.id].Erased, groups[u.groupOf(r)])
 	}
+}
+
+// add takes how many entries the run had lost when its keys were read.
+func (b *UnionBuilder) add(r *Run, erased int64, group int) {
+	t := trace{Entries: r.Entries, Erased: erased, KeySum: r.KeySum, Group: group, Ends: hashEnds(r.First, r.Last)}
+	b.members, b.runs = append(b.members, member{ID: r.id, Trace: t}), append(b.runs, r)
 }
 
 // AddRuns reads the keys of all the runs of the index that an Iter is within.
@@ -117,7 +141,8 @@ func (b *UnionBuilder) AddRuns(ctx context.Context, it *Iter) error {
 	for _, lane := range Arrange(slices.Concat(it.runs.Of(it.prefix)...)) {
 		group, missing := b.NewGroup(), int64(0)
 		for _, r := range lane {
-			b.members, missing = append(b.members, member{ID: r.id, Head: &groupedHead{*r, group}}), missing+r.Entries-r.Erased
+			b.add(r, r.Erased, group)
+			missing += r.Entries - r.Erased
 		}
 		walk, err := it.walkKeys([]Lane{lane})
 		for err == nil && len(walk.open) > 0 {
@@ -147,14 +172,15 @@ func (b *UnionBuilder) Write(ctx context.Context, to io.Writer) error {
 	return b.Builder.Write(ctx, to, label)
 }
 
-// CheckEdges asks it, as a reader would, for the first and the last key of each run. It fails with ErrFilter if it denies one.
-func (u *Union) CheckEdges() error {
-	for _, head := range u.members {
-		for _, key := range [][]byte{head.First, head.Last} {
-			matches, err := u.AskOne(mvcc.Filter{}.Hash(slices.Concat(head.Prefix(), key, bareSuffix)))
+// CheckEdges asks what it has written, as a reader would, for the first and the last key of each run. It fails with
+// ErrFilter if that denies one.
+func (b *UnionBuilder) CheckEdges(u *Union) error {
+	for _, r := range b.runs {
+		for _, key := range [][]byte{r.First, r.Last} {
+			matches, err := u.AskOne(mvcc.Filter{}.Hash(slices.Concat(r.Prefix(), key, bareSuffix)))
 			if err != nil {
 				return err
-			} else if !hasGroup(matches, head.Group) && head.Erased == 0 {
+			} else if group, covers := u.find(r); covers && !hasGroup(matches, group) {
 				return damaged("%w: %.64x", ErrFilter, key)
 			}
 		}

@@ -18,5 +18,7 @@
 //
 // A filter covers only runs that had lost no entry when they were read, since a crash or a snapshot can bring lost
 // entries back. Any other run is asked itself, until a merge has copied it. A block that fails its checksum gives no
-// answer: the runs are asked instead, and the filter is made again. So are those of earlier releases.
+// answer: the runs are asked instead, and the filter is made again. So are those of earlier layouts.
+//
+// A filter may outlast a deleted row, so it quotes no key. One from before 0.9 does, and is copied at once.
 package unionfilter

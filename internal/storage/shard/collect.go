@@ -244,7 +244,8 @@ func (c *change) drop(index Index) {
 		s.runs = s.runs.Without(slices.Concat(s.runs.Of(span.Lo)...)...)
 		s.dead = append(s.dead, ranges...)
 		delete(s.freed, index)
-		s.purgedAt.Delete(index)
+		s.purgedAt.Delete(purgeOf{index, ofDeletions})
+		s.purgedAt.Delete(purgeOf{index, ofRetirements})
 	})
 }
 

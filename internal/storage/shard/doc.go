@@ -41,8 +41,11 @@
 // node also compacts every file that may still hold deleted records, cuts its shards' logs, and has Pebble begin new
 // write-ahead logs and a new MANIFEST.
 //
-// Retired rows are masked every fourth night in the same way, if the runs that have them among others hold over half a
-// million entries.
+// Retired rows are masked every fourth night in the same way, by a clock of their own, if the runs that have them among
+// others hold over half a million entries.
+//
+// A run that goes whole needs no room. Masks, and the copy of a run that is at least half masked, may take the room that
+// jobs must leave, so a disk that is too full for jobs can free itself.
 //
 // # Merging
 //

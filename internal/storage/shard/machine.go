@@ -39,8 +39,9 @@ type Config struct {
 	FilePath func(shard int, f replica.File) string
 	// Repair, if set, is called before staged files are used, to replace any that are lost or damaged.
 	Repair func(shard int, files []replica.File) error
-	// Room, if set, returns how many bytes of the disk RewriteRuns may still take.
-	Room func() (uint64, error)
+	// Room, if set, returns how many bytes of the disk RewriteRuns may still take. RoomToFree does so for the work
+	// that gives room back.
+	Room, RoomToFree func() (uint64, error)
 	// Now and EraseAfter, if set, give the time, and how long masked entries may stay on the disk.
 	Now        func() time.Time
 	EraseAfter func() time.Duration
@@ -58,6 +59,7 @@ type Machine struct {
 	filePath   func(int, replica.File) string
 	repair     func(int, []replica.File) error
 	room       func() (uint64, error)
+	roomToFree func() (uint64, error)
 	now        func() time.Time
 	eraseAfter func() time.Duration
 	sweepLogs  func(patience time.Duration)
@@ -137,7 +139,7 @@ type state struct {
 	installs int
 	// freed counts the bytes collected from each index since it was last compacted.
 	freed map[Index]uint64
-	// purgedAt has the Unix time at which each Index was last purged, since this process began.
+	// purgedAt has the Unix time at which each purgeOf last ended, since this process began.
 	purgedAt sync.Map
 	// dead lists the deleted ranges whose files are still there.
 	dead []pebble.KeyRange
@@ -152,6 +154,9 @@ func Open(c Config) (*Machine, error) {
 	if c.Room == nil {
 		c.Room = func() (uint64, error) { return math.MaxUint64, nil }
 	}
+	if c.RoomToFree == nil {
+		c.RoomToFree = c.Room
+	}
 	if c.SweepLogs == nil {
 		c.SweepLogs = func(time.Duration) {}
 	}
@@ -160,7 +165,7 @@ func Open(c Config) (*Machine, error) {
 	}
 	fs := c.Options.FS
 	m := &Machine{
-		node: c.Node, options: c.Options, fs: fs, filePath: c.FilePath, repair: c.Repair, room: c.Room,
+		node: c.Node, options: c.Options, fs: fs, filePath: c.FilePath, repair: c.Repair, room: c.Room, roomToFree: c.RoomToFree,
 		now: c.Now, eraseAfter: c.EraseAfter, sweepLogs: c.SweepLogs, leastMasked: smallLoad, mostApart: mostApart, memoryFS: vfs.NewMem(),
 		jobsAtWork: yield.JobsAtWork, keyChecks: semaphore.NewWeighted(keyChecksFor(c.Options.CacheSize)),
 		dataDir: fs.PathJoin(c.Dir, "data"), scratch: fs.PathJoin(c.Dir, "scratch"), poolsPath: fs.PathJoin(c.Dir, "pools"),

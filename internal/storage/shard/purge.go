@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
@@ -73,14 +74,13 @@ func (o *overview) purge(ctx context.Context) error {
 	if len(due) == 0 {
 		return nil
 	}
-	index := indexOf(due[0].Prefix())
 	awaited := slices.ContainsFunc(o.dueRetirements(), o.awaitsList)
-	if !awaited && o.purgedLately(index) && (worthWaiting(due, o.runs) || worthGathering(due, o.runs)) {
+	if !awaited && o.purgedLately(ofDeletions) && (worthWaiting(due, o.runs) || worthGathering(due, o.runs)) {
 		return nil
 	}
 	switch err := (purge{o.newRewrite(due, nil)}).run(ctx, o.runs); {
 	case err == nil:
-		o.notePurge(index)
+		o.notePurge(ofDeletions)
 	case !errors.Is(err, errGone):
 		return err
 	}
@@ -105,13 +105,28 @@ func worthGathering(due, runs []*packed.Run) bool {
 		len(byAge(read)) < gatheredLanes && len(byAge(due)) < gatheredLoads && depth(stored) >= fanIn
 }
 
+// purgeKind says what a purge takes out. Each kind is timed by itself, since one does none of the other's work.
+type purgeKind int
+
+const (
+	ofDeletions purgeKind = iota
+	ofRetirements
+)
+
+type purgeOf struct {
+	index Index
+	kind  purgeKind
+}
+
 // purgedLately is false after a restart, so that restarts put off no purge.
-func (o *overview) purgedLately(index Index) bool {
-	last, found := o.state.purgedAt.Load(index)
+func (o *overview) purgedLately(kind purgeKind) bool {
+	last, found := o.state.purgedAt.Load(purgeOf{indexOf(o.prefix), kind})
 	return found && !o.m.hasPassed(last.(int64), o.m.longestGathering())
 }
 
-func (o *overview) notePurge(index Index) { o.state.purgedAt.Store(index, o.m.now().Unix()) }
+func (o *overview) notePurge(kind purgeKind) {
+	o.state.purgedAt.Store(purgeOf{indexOf(o.prefix), kind}, o.m.now().Unix())
+}
 
 // worthWaiting reports whether a few deletions should wait for more that will soon be due, since each purge may search the whole index.
 func worthWaiting(due, runs []*packed.Run) bool {
@@ -130,16 +145,14 @@ func (p purge) run(ctx context.Context, runs []*packed.Run) error {
 	if err != nil {
 		return err
 	}
-	for _, run := range runs {
-		if len(covering[run]) == 0 {
-			continue
-		}
-		err := p.cleanRun(ctx, run, func(now *packed.Run, pause func() error) (*packed.Cover, error) {
+	covered := slices.DeleteFunc(slices.Clone(runs), func(run *packed.Run) bool { return len(covering[run]) == 0 })
+	err = eachDespiteRoom(covered, func(run *packed.Run) error {
+		return p.cleanRun(ctx, run, func(now *packed.Run, pause func() error) (*packed.Cover, error) {
 			return packed.NewCover(p.m.db, p.m.newRunFiles(p.state), now, covering[run], pause)
 		})
-		if err != nil {
-			return err
-		}
+	})
+	if err != nil {
+		return err
 	}
 	for rest := p.left; rest.Lo != nil; {
 		var err error
@@ -149,6 +162,18 @@ func (p purge) run(ctx context.Context, runs []*packed.Run) error {
 	}
 	testhook.Wait(ctx, "mid-purge")
 	return p.remove(p.due)
+}
+
+// eachDespiteRoom goes on past a run whose masks find no room, since a later one may go whole and so make some.
+func eachDespiteRoom(runs []*packed.Run, clean func(*packed.Run) error) (short error) {
+	for _, run := range runs {
+		if err := clean(run); fault.Is(err, fault.NoSpace) {
+			short = err
+		} else if err != nil {
+			return err
+		}
+	}
+	return short
 }
 
 // ofLikeSize groups deletions: the small loads together, and with each other load those up to twice its size.
@@ -258,7 +283,7 @@ func (c cleaning) takeOut() (done bool, err error) {
 	case 0:
 		return true, nil
 	}
-	if err := c.checkRoom(0); err != nil {
+	if err := checkRoom(c.m.roomToFree, c.state.id, 0); err != nil {
 		return false, err
 	}
 	if len(c.cover.Emptied()) == 0 {

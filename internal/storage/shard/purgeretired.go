@@ -25,25 +25,27 @@ func (o *overview) dueRetirements() []*packed.Retirement {
 	})
 }
 
-// awaitsList reports whether unpacked deletions must be purged before a retirement. An entry of their load stands in
-// for the tombstone that has its key, and so may hide another row's.
+// awaitsList reports whether unpacked deletions must be purged before a retirement's plain entries. An entry of their
+// load stands in for the tombstone that has its key, and so may hide another row's.
 func (o *overview) awaitsList(r *packed.Retirement) bool {
 	return slices.ContainsFunc(o.runs, func(run *packed.Run) bool { return run.Unpacked && run.Oldest() <= r.UpTo })
 }
 
 func (o *overview) purgeRetired(ctx context.Context) error {
-	due := slices.DeleteFunc(o.dueRetirements(), o.awaitsList)
+	due := o.dueRetirements()
 	if len(due) == 0 || testhook.On("keep-retired") {
 		return nil
 	}
 	whole, partly := o.retiredRuns(due)
-	if len(whole) > 0 {
+	if len(whole) > 0 { // which readers already leave out, so they wait for nothing
 		if err := o.newRewrite(whole, nil).remove(whole); err != nil {
 			return err
 		}
 	}
+	due = slices.DeleteFunc(due, o.awaitsList)
+	partly = slices.DeleteFunc(partly, func(run *packed.Run) bool { return !packed.AnyMayEnd(due, run) })
 	// Masks free no room, and each night's would take a pass over the whole window that it lies in.
-	if len(due) < gatheredLanes && entries(partly) >= longMerge && o.purgedLately(indexOf(o.prefix)) {
+	if len(due) == 0 || len(due) < gatheredLanes && entries(partly) >= longMerge && o.purgedLately(ofRetirements) {
 		return nil
 	}
 	err := o.maskRetired(ctx, due, partly)
@@ -55,7 +57,7 @@ func (o *overview) purgeRetired(ctx context.Context) error {
 		err = o.forget(due)
 	}
 	if err == nil {
-		o.notePurge(indexOf(o.prefix))
+		o.notePurge(ofRetirements)
 	}
 	if errors.Is(err, errGone) {
 		return nil
@@ -68,7 +70,7 @@ func (o *overview) retiredRuns(due []*packed.Retirement) (whole, partly []*packe
 	for _, run := range o.runs {
 		if slices.ContainsFunc(due, func(r *packed.Retirement) bool { return r.EndsAll(run) }) {
 			whole = append(whole, run)
-		} else if slices.ContainsFunc(due, func(r *packed.Retirement) bool { return r.MayEnd(run) }) {
+		} else if packed.AnyMayEnd(due, run) {
 			partly = append(partly, run)
 		}
 	}
@@ -76,16 +78,12 @@ func (o *overview) retiredRuns(due []*packed.Retirement) (whole, partly []*packe
 }
 
 func (o *overview) maskRetired(ctx context.Context, due []*packed.Retirement, partly []*packed.Run) error {
-	for _, run := range partly {
+	return eachDespiteRoom(partly, func(run *packed.Run) error {
 		p := purge{o.newRewrite([]*packed.Run{run}, nil)}
-		err := p.cleanRun(ctx, run, func(now *packed.Run, pause func() error) (*packed.Cover, error) {
+		return p.cleanRun(ctx, run, func(now *packed.Run, pause func() error) (*packed.Cover, error) {
 			return packed.NewRetiredCover(o.m.db, o.m.newRunFiles(o.state), now, due, pause)
 		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	})
 }
 
 // purgeRetiredPlain deletes the retired ones among some plain entries, and returns the key to go on from, or nil.

@@ -87,10 +87,21 @@ func (r *rewrite) merges() bool {
 	return merges
 }
 
-func (r *rewrite) checkRoom(need uint64) error { return r.m.checkRoom(r.state.id, need) }
+// freesRoom reports whether it copies one run, of which at least half is masked.
+func (r *rewrite) freesRoom() bool {
+	run := r.due[0]
+	return len(r.due) == 1 && r.merges() && run.Masks.Pending() && run.Masks.Entries >= run.Entries-run.Erased
+}
 
-func (m *Machine) checkRoom(shard int, need uint64) error {
-	room, err := m.room()
+func (r *rewrite) checkRoom(need uint64) error {
+	if r.freesRoom() {
+		return checkRoom(r.m.roomToFree, r.state.id, need)
+	}
+	return checkRoom(r.m.room, r.state.id, need)
+}
+
+func checkRoom(measure func() (uint64, error), shard int, need uint64) error {
+	room, err := measure()
 	if err == nil && room <= need {
 		err = fault.New(fault.NoSpace, "shard %d has %d MiB of room, and needs more than %d", shard, room>>20, need>>20)
 	}

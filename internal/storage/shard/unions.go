@@ -101,10 +101,13 @@ func (u *unions) discard(union *packed.Union, cause error) {
 // It leaves out the slices of the tables that an index build is at work on, or each slice would make it all again.
 func (m *Machine) UniteFilters(ctx context.Context, least int64, building ...schema.TableID) (err error) {
 	for _, prefix := range m.unions.prefixes() {
-		runs := m.shard(codec.ShardOf([]byte(prefix))).runsOf(prefix)
+		s := m.shard(codec.ShardOf([]byte(prefix)))
+		runs := s.runsOf(prefix)
 		for _, union := range m.unions.Of([]byte(prefix)) {
-			if !slices.ContainsFunc(runs, union.Covers) {
+			if covered, _ := union.Split(runs); len(covered) == 0 {
 				err = errors.Join(err, m.unions.remove(union))
+			} else if union.QuotesKeys {
+				err = errors.Join(err, m.replaceUnions(ctx, s, nil, []cover{{union, union.Keys(), covered}}))
 			}
 		}
 	}
@@ -136,7 +139,7 @@ func isSlice(run *packed.Run) bool {
 // hasLostEntries reports whether it is too late to make a union filter that covers a run.
 func hasLostEntries(run *packed.Run) bool { return run.Erased > 0 }
 
-func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int64, building bool) (err error) {
+func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int64, building bool) error {
 	rest := m.tending.withoutUnfinished(prefix, slices.DeleteFunc(s.runsOf(prefix), (*packed.Run).Deletes))
 	// The runs of batches are soon merged, and their own filters are in memory.
 	rest = slices.DeleteFunc(rest, func(run *packed.Run) bool { return run.Entries < min(least, smallLoad/2) })
@@ -156,14 +159,10 @@ func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int6
 		covers = append(covers, c)
 	}
 	due, absorbed := pickUnion(slices.DeleteFunc(rest, hasLostEntries), covers)
-	keys := entries(due)
-	for _, c := range absorbed {
-		keys += c.keys
+	if keysOf(due, absorbed) > unionfilter.MostKeys {
+		absorbed = nil
 	}
-	if keys > unionfilter.MostKeys {
-		keys, absorbed = entries(due), nil
-	}
-	if keys == 0 {
+	if keysOf(due, absorbed) == 0 {
 		return nil
 	}
 	if len(covers) == 0 {
@@ -171,8 +170,21 @@ func (m *Machine) unite(ctx context.Context, s *state, prefix string, least int6
 			return err
 		}
 	}
+	return m.replaceUnions(ctx, s, due, absorbed)
+}
+
+func keysOf(due []*packed.Run, absorbed []cover) int64 {
+	keys := entries(due)
+	for _, c := range absorbed {
+		keys += c.keys
+	}
+	return keys
+}
+
+// replaceUnions puts one filter in the place of some, which also covers the runs that are due.
+func (m *Machine) replaceUnions(ctx context.Context, s *state, due []*packed.Run, absorbed []cover) error {
 	const bytesPerKey = 4
-	if err := m.checkRoom(s.id, bytesPerKey*uint64(keys+entries(due))); err != nil {
+	if err := checkRoom(m.room, s.id, bytesPerKey*uint64(keysOf(due, absorbed)+entries(due))); err != nil {
 		return err
 	}
 	m.unions.last++
@@ -225,7 +237,7 @@ func (m *Machine) writeUnion(ctx context.Context, s *state, due []*packed.Run, a
 	if err := errors.Join(err, dir.Sync(), dir.Close()); err != nil {
 		return nil, err
 	}
-	return union, union.CheckEdges()
+	return union, builder.CheckEdges(union)
 }
 
 func (m *Machine) addRuns(ctx context.Context, s *state, runs []*packed.Run, to *packed.UnionBuilder) error {

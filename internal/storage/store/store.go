@@ -120,6 +120,10 @@ func Open(c Config) (*Store, error) {
 			_, usable, err := headroom.ForFiles().Room(c.Dir)
 			return usable, err
 		},
+		RoomToFree: func() (uint64, error) {
+			_, usable, err := headroom.ForRows().Room(c.Dir)
+			return usable, err
+		},
 		Now:        time.Now,
 		EraseAfter: func() time.Duration { return cmp.Or(c.Catalog.Settings().EraseAfter, access.DefaultEraseAfter) },
 		SweepLogs:  func(patience time.Duration) { s.host.SweepLogsSoon(patience) },

@@ -89,10 +89,22 @@ const maxMerges = 4
 
 // repeat runs rounds of bulk work until the store closes.
 func (s *Store) repeat(every time.Duration, failure string, round func(context.Context) error) {
+	// A round that lacks room is repeated sooner than after another failure, since the next may be able to free some.
+	const afterFailure, afterShortage = time.Minute, 5 * time.Second
+	var warned time.Time
 	for ctx := s.life; wait.Sleep(ctx, every); {
-		if err := round(s.gate.EnterUpkeep(ctx)); err != nil && ctx.Err() == nil {
+		err := round(s.gate.EnterUpkeep(ctx))
+		if err == nil || ctx.Err() != nil {
+			continue
+		}
+		if time.Since(warned) >= afterFailure {
 			slog.Warn(failure+", which will be tried again", "error", err)
-			wait.Sleep(ctx, time.Minute)
+			warned = time.Now()
+		}
+		if fault.Is(err, fault.NoSpace) {
+			wait.Sleep(ctx, afterShortage)
+		} else {
+			wait.Sleep(ctx, afterFailure)
 		}
 	}
 }
