@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/testhook"
-	"bulkhead/test/knownbug"
 )
 
 // leaves is the check of a known bug that gives t the wrong rows.
@@ -64,16 +63,56 @@ func TestADeleteThatIsPausedJustBeforeAnElectionSparesALaterBatch(t *testing.T) 
 	})
 }
 
-func TestACorrectionThatIsCutOffJustBeforeAnElectionSparesABatchUnderWay(t *testing.T) {
+// cutAfterAMoment leaves a second in which the meta saves no other.
+func (k *ticking) cutAfterAMoment() {
+	time.Sleep(5 * time.Second)
+	execute(k.T, k.db, "INSERT INTO t VALUES (1, 'a', 5)")
+	k.Cut(k.Nodes[0], k.Meta)
+}
+
+func TestACorrectionThatIsCutOffJustBeforeAnElectionSparesALaterImport(t *testing.T) {
+	for name, later := range map[string]func(*ticking) string{
+		"under way": func(k *ticking) string { return k.slowBatch("1,new,5", replacing, time.Second) },
+		"quicker":   func(k *ticking) string { return k.slowBatch("1,new,5", replacing, 4*moment) },
+		"upload":    func(k *ticking) string { return k.loadData("1,new,5", "REPLACE") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withHooks(t, func(k *ticking) {
+				if err := k.beforeElection(k.cutAfterAMoment, k.batch("1,old,5", replacing), later(k)); err != nil {
+					require.ErrorContains(k, err, "sent after")
+				}
+				require.Equal(k, "1,new,5", k.rows())
+			}, "always-group")
+		})
+	}
+}
+
+func TestABatchUnderWayStaysBehindACorrectionThatWasCutOffUntilAnElection(t *testing.T) {
 	withHooks(t, func(k *ticking) {
-		time.Sleep(5 * time.Second) // the meta has then saved its last moments
-		later := k.slowBatch("1,new,5", replacing, time.Second)
-		cut := func() {
-			execute(k.T, k.db, "INSERT INTO t VALUES (1, 'a', 5)") // whose moment is saved at once, and no other for a second
-			k.Cut(k.Nodes[0], k.Meta)
-		}
-		k.Log("the correction gave", k.beforeElection(cut, k.batch("1,old,5", replacing), later)) // a refusal would be right
-		knownbug.Open(k.T, "write-cut-off-just-before-an-election-overwrites-a-later-batch", k.leaves("1,old,5"))
+		text, laterText := k.batch("1,old,5", replacing), k.slowBatch("1,new,5", replacing, 3*time.Second)
+		k.cutAfterAMoment()
+		correction := k.run(text)
+		time.Sleep(moment)
+		later := k.send(1, laterText)
+		k.Meta.Kill()
+		k.Meta.Start()
+		k.Heal()
+		require.NoError(k, <-correction)
+		k.succeeds(later)
+		require.Equal(k, "1,new,5", k.rows())
+	}, "always-group")
+}
+
+func TestAnElectionRefusesNeitherABatchUnderWayNorACorrectionThatWaitsForIt(t *testing.T) {
+	withHooks(t, func(k *ticking) {
+		earlier := k.send(1, k.slowBatch("1,old,5 2,b,5", replacing, 3*time.Second))
+		k.Meta.Kill()
+		correction := k.send(0, k.batch("1,new,5", replacing))
+		time.Sleep(moment)
+		k.Meta.Start()
+		k.succeeds(correction)
+		k.succeeds(earlier)
+		require.Equal(k, "1,new,5 2,b,5", k.rows())
 	}, "always-group")
 }
 

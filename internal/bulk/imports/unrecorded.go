@@ -71,7 +71,9 @@ func (s *Service) tryUnrecorded(ctx context.Context, i Import, record *catalog.J
 		return nil, nil
 	}
 	if i.Lender.Turn == "" {
-		record.Sent = cmp.Or(record.Sent, catalog.ArrivalIn(ctx).NumberIfLate(time.Now()), order.NumberAt(now))
+		if arrival := catalog.ArrivalIn(ctx); record.Sent == 0 {
+			record.Sent, record.SentAt = cmp.Or(arrival.NumberIfLate(time.Now()), order.NumberAt(now)), arrival.At
+		}
 		i.pending.Number(record.Sent)
 	}
 	batch, err := s.readUnrecorded(ctx, i, *record, spec, first)

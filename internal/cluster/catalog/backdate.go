@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -93,7 +92,9 @@ func ArrivalIn(ctx context.Context) order.Arrival {
 func asSent(ctx context.Context, tx *kv.Tx, jobs ...Job) []Job {
 	number, jobs := fence.NumberIfLate(tx, ArrivalIn(ctx), time.Now(), jobs...), slices.Clone(jobs)
 	for i := range jobs {
-		jobs[i].Sent = cmp.Or(jobs[i].Sent, number)
+		if jobs[i].Sent == 0 && number != 0 && compat.Active() >= 8 {
+			jobs[i].Sent, jobs[i].SentAt = number, ArrivalIn(ctx).At
+		}
 	}
 	return jobs
 }

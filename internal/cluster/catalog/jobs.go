@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
+	"bulkhead/internal/cluster/catalog/metarpc"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/mvcc"
@@ -21,6 +23,18 @@ import (
 // Submit records a running job at epoch 1. The caller fills in what it is, and its
 // Coordinator. If its label is taken, Submit returns that job instead, which may have ended.
 func (c *Catalog) Submit(ctx context.Context, job Job) (stored Job, attached bool, err error) {
+	if stored, attached, err = c.submitAsSent(ctx, job); !errors.Is(err, fence.ErrNumberLapsed) {
+		return stored, attached, err
+	}
+	job.SentAt = ArrivalIn(ctx).At
+	at, failure := c.Backdate(ctx, job.SentAt, metarpc.Arrival{Unique: true, Prompt: true})
+	if job.Sent = order.NumberAt(at); failure != nil || at == 0 || job.Sent == 0 {
+		return Job{}, false, err
+	}
+	return c.submitAsSent(ctx, job)
+}
+
+func (c *Catalog) submitAsSent(ctx context.Context, job Job) (stored Job, attached bool, err error) {
 	if maySubmitTogether(job) {
 		return c.submitTogether(ctx, job)
 	}

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"bulkhead/internal/base/compat"
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/metarpc"
@@ -32,6 +34,9 @@ type spares struct {
 	began time.Time
 	// gaps are oldest first. Nothing is known of the time before the first.
 	gaps []gap
+	// idleFrom is the earliest time before the election that has spares. It is lowered only under presuming.
+	idleFrom  time.Duration
+	presuming wait.Mutex
 }
 
 // gap has the spares for the time since the one before it, over which they are spread evenly.
@@ -43,14 +48,21 @@ type gap struct {
 	taken map[int]bool
 }
 
-// open comes before the first timestamp. The statements that have waited for the election get spares too,
-// back to when an earlier term is last known to have been at work.
+// open comes before the first timestamp. The statements that have waited for the election may get spares too,
+// at most back to when an earlier term is last known to have been at work.
 func (s *spares) open(worked, now time.Time) {
 	s.clock, s.began, s.gaps = rand.Uint64()|1, now, []gap{{end: min(worked.Sub(now), 0).Truncate(spareEvery)}}
 }
 
-// lastWork goes by other members' clocks. It misses a batch that has its number, but no record yet.
+// lastWork goes by other members' clocks. It misses a batch that has its number, but no record yet: see presumeIdle.
 func (t *term) lastWork() (last time.Time) {
+	begin := func(tx *kv.Tx) error {
+		fence.BeginTerm(tx, t.oracle.elected.Load())
+		return nil
+	}
+	if compat.Active() < 8 || t.update(begin) != nil {
+		return time.Now()
+	}
 	err := t.update(func(tx *kv.Tx) error {
 		saved := past.MomentsBy(tx, math.MaxInt64)
 		if last = fence.LastAccepted(tx, saved.At(saved.Through).Revision()); last.UnixMicro() < saved.Through {
@@ -86,7 +98,7 @@ func (s *spares) skip(last mvcc.Timestamp, now time.Time) mvcc.Timestamp {
 func (s *spares) take(a metarpc.Arrival) mvcc.Timestamp {
 	for at := a.At; at <= a.At+farthestSpare; at += spareEvery {
 		i := sort.Search(len(s.gaps), func(i int) bool { return s.gaps[i].end >= at })
-		if i == 0 || i == len(s.gaps) || at < 0 && !a.Prompt {
+		if i == 0 || i == len(s.gaps) || at < 0 && !a.Prompt || at < s.idleFrom {
 			return 0
 		}
 		g := &s.gaps[i]
@@ -120,5 +132,41 @@ func (t *term) backdate(ctx context.Context, asked metarpc.Arrivals) (metarpc.Ba
 	if _, err := t.timestamps(ctx, metarpc.StampRequest{}); err != nil {
 		return metarpc.Backdated{}, err
 	}
+	if err := t.presumeIdle(asked); err != nil {
+		return metarpc.Backdated{}, err
+	}
 	return t.oracle.spares.answer(asked, time.Now()), nil
+}
+
+// presumeIdle has the catalog note the arrivals from before the election that are to get spares.
+func (t *term) presumeIdle(asked metarpc.Arrivals) error {
+	s := &t.oracle.spares
+	if len(s.beforeIdle(asked)) == 0 {
+		return nil
+	}
+	s.presuming.Lock()
+	defer s.presuming.Unlock()
+	sent := s.beforeIdle(asked)
+	if len(sent) == 0 {
+		return nil
+	}
+	from, err := result(t, func(tx *kv.Tx) time.Time { return fence.PresumeIdle(tx, t.oracle.elected.Load(), sent) })
+	if err == nil && !from.IsZero() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.idleFrom = min(s.idleFrom, from.Sub(s.began))
+	}
+	return err
+}
+
+// beforeIdle returns the times of the arrivals that lack spares only because of idleFrom.
+func (s *spares) beforeIdle(asked metarpc.Arrivals) (sent []time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, a := range asked.List {
+		if asked.Clock == s.clock && a.Prompt && s.gaps[0].end < a.At && a.At < s.idleFrom {
+			sent = append(sent, s.began.Add(a.At).Round(0))
+		}
+	}
+	return sent
 }

@@ -26,6 +26,8 @@ func TestSparesLieBetweenTheTimestampsOfTheirTime(t *testing.T) {
 		}
 		return s.answer(asked, began.Add(time.Second)).Stamps
 	}
+	require.Zero(t, ask(s.clock, -500*ms)[0], "the catalog has yet to hear of it")
+	s.idleFrom = -time.Second
 	got := ask(s.clock, 300*ms, 100*ms, 100*ms, -500*ms)
 	require.IsIncreasing(t, []mvcc.Timestamp{mvcc.At(7, 0), got[3], first, got[1], got[2], got[0], second})
 	require.Equal(t, []mvcc.Timestamp{0, 0}, ask(s.clock, -2*time.Second, time.Second), "another term's time, and the future")

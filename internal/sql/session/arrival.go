@@ -102,7 +102,7 @@ func Arrival(ctx *sql.Context) (order.Arrival, error) {
 		return order.Arrival{}, nil
 	}
 	err := s.drawLine(ctx, true)
-	return order.Arrival{Number: order.NumberAt(s.first.stamp()), Line: s.SureLine(), OnTimeUntil: s.arrival.earliest.Add(order.OnTime)}, err
+	return order.Arrival{Number: order.NumberAt(s.first.stamp()), Line: s.SureLine(), At: s.arrival.earliest}, err
 }
 
 // ArrivalOfImport is Arrival for an import into some places. If that is in doubt, the import must neither overwrite

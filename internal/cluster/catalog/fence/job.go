@@ -47,6 +47,8 @@ type Job struct {
 	Ticket mvcc.Timestamp `cbor:",omitempty" since:"7"`
 	// Sent, unless 0, is the Ticket that a batch has had since before its record. See order.NumberAt.
 	Sent mvcc.Timestamp `cbor:",omitempty" since:"7"`
+	// SentAt is the time that Sent stands for. It is not stored: see terms.go.
+	SentAt time.Time `cbor:",omitzero" since:"8"`
 	// Database and TableName are what the job is for. Table had that name when the statement
 	// was read or, once Claimed, at the claim.
 	Database, TableName string

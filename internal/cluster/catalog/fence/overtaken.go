@@ -65,7 +65,7 @@ func (j Job) checkNotOvertaken(tx *kv.Tx) error {
 	if isPassed {
 		return ErrOvertaken
 	}
-	return nil
+	return j.checkTerms(tx)
 }
 
 // isPiped reports whether the job brings a pipeline's file. That is always still wanted. After a RETRY it has
@@ -196,10 +196,13 @@ func (p Place) numberIfLate(tx *kv.Tx) mvcc.Timestamp {
 // enterPast is part of the write that gives a place the number of its arrival.
 func (p Place) enterPast(tx *kv.Tx, sent mvcc.Timestamp) error {
 	for _, p.Name = range p.Names() {
-		if err := p.asBatch(sent).checkNothingPassed(tx); err != nil {
+		batch := p.asBatch(sent)
+		batch.SentAt = p.Arrival.At
+		if err := batch.checkNothingPassed(tx); err != nil {
 			return err
 		}
-		p.asBatch(sent).alertFollowers(tx)
+		batch.alertFollowers(tx)
+		batch.noteSent(tx)
 	}
 	return nil
 }

@@ -69,7 +69,7 @@ func Join(tx *kv.Tx, r Request, p Place) (mvcc.Timestamp, error) {
 		p.enter(tx, ticket)
 		putTicket(tx, ticket)
 		if p.Kind == Import {
-			noteUpload(tx, ticket)
+			noteUpload(tx, ticket, time.Now())
 		}
 	}
 	return ticket.Number, nil

@@ -127,6 +127,7 @@ func (j *Job) issueTicket(tx *kv.Tx, table *schema.Table) error {
 		putTicket(tx, ticket)
 		j.alertFollowers(tx)
 	}
+	j.noteSent(tx)
 	return nil
 }
 

@@ -23,7 +23,8 @@ var ErrLatePlace = fault.New(fault.Unavailable,
 // An upload may end as a transaction, which leaves no other trace here.
 func uploadedToken(name order.Name) string { return begunToken(name, "upload") }
 
-func noteUpload(tx *kv.Tx, ticket *order.Ticket) {
+func noteUpload(tx *kv.Tx, ticket *order.Ticket, now time.Time) {
+	receipts.Put(tx, lastUploadToken, uint64(now.UnixMicro()))
 	for _, name := range ticket.Names {
 		for _, token := range []string{uploadedToken(name), uploadedToken(order.Name{Database: name.Database})} {
 			highest, _ := receipts.Find(tx, token)
@@ -90,15 +91,4 @@ func shutOutImports(tx *kv.Tx, ticket *order.Ticket, a order.Arrival) error {
 		}
 	}
 	return nil
-}
-
-// LastAccepted returns when the newest import was, by the clock of its node. It leaves out those settled before a revision.
-func LastAccepted(tx *kv.Tx, revision int64) (last time.Time) {
-	for _, entry := range slices.Concat(tx.Peek(activePrefix), tx.PeekSince(historyPrefix, revision)) {
-		var job Job
-		if tx.Decode(entry, &job); job.Kind == Import && job.Created.After(last) {
-			last = job.Created
-		}
-	}
-	return last
 }

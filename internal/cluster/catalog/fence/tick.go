@@ -316,6 +316,7 @@ func recordMember(tx *kv.Tx, job Job, m Member, now time.Time) {
 	job.addPhases(m.Publication.Phases)
 	job.advance(m.Publication.Progress, now)
 	job.State, job.Finished, job.MarksStored = Succeeded, now, true
+	job.noteSent(tx)
 	recordOutcome(tx, job)
 	archive(tx, job)
 	receipts.Put(tx, m.Token, job.ID)

@@ -20,8 +20,8 @@ type Arrival struct {
 	Number mvcc.Timestamp
 	// Imports up to the Line are earlier.
 	Line mvcc.Timestamp
-	// OnTimeUntil is by the clock of the statement's node.
-	OnTimeUntil time.Time
+	// At is by the clock of the statement's node.
+	At time.Time
 	// Until PassableUntil it takes the next place rather than be refused: a RENAME for a later import, and an import for
 	// a later TRUNCATE, DROP or RENAME. One that Overwrites rows does so only if there has been no other import.
 	PassableUntil time.Time
@@ -29,7 +29,7 @@ type Arrival struct {
 }
 
 // IsLate takes a time from after the snapshot of that write.
-func (a Arrival) IsLate(now time.Time) bool { return a.Line != 0 && now.After(a.OnTimeUntil) }
+func (a Arrival) IsLate(now time.Time) bool { return a.Line != 0 && now.Sub(a.At) > OnTime }
 
 // NumberIfLate is 0 for an import that is to take a new number.
 func (a Arrival) NumberIfLate(now time.Time) mvcc.Timestamp {
