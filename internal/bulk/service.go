@@ -71,3 +71,9 @@ func (s *Service) familyOf(kind fence.Kind, spec *plan.Spec) job.Resumer {
 	}
 	return s.Imports
 }
+
+// Run is the runner's, beside the upkeep of labels.
+func (s *Service) Run(ctx context.Context) {
+	go s.Imports.MoveOldLabels(ctx)
+	s.Service.Run(ctx)
+}

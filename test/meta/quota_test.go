@@ -3,11 +3,14 @@ package meta
 import (
 	"crypto/rand"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/app/sqlclient"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/test/testcluster"
@@ -146,4 +149,26 @@ func TestCatalogThatFillsBehindAnUnsettledLoadRecovers(t *testing.T) {
 		_, err := c.runJob(save)
 		return err == nil
 	}, patience, 200*time.Millisecond)
+}
+
+func TestAFullCatalogIsNamedAndRefusesLongStatements(t *testing.T) {
+	t.Parallel()
+	c := smallCatalog(t)
+	c.saveUntilRefused(func(hold catalog.Hold, noise []byte) error { return c.catalog.SavePlan(t.Context(), hold, noise) })
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		report, err := sqlclient.Status(t.Context(), c.DB(1))
+		require.NoError(collect, err)
+		require.False(collect, report.SafeToRestart)
+		require.Regexp(collect, "the catalog is full, so jobs are refused: it holds .* of 32 MiB, and .* is old versions", report.Unsafe)
+		require.Greater(collect, report.CatalogBytes, report.CatalogQuota)
+	}, patience, 100*time.Millisecond)
+
+	before, err := c.catalog.LastJobID(t.Context())
+	require.NoError(t, err)
+	url := "'" + c.WriteFile("a.csv", []byte("id\n1\n")) + "'"
+	_, err = c.DB(1).Exec("IMPORT INTO t FROM " + strings.Repeat(url+", ", 32<<10/len(url)) + url + " WITH detached")
+	require.ErrorContains(t, err, "no room for a job with so long a statement")
+	after, err := c.catalog.LastJobID(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, before, after)
 }

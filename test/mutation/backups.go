@@ -12,5 +12,5 @@ var backups = []Mutation{
 	{"no-later-job-in-the-way-of-an-undo", "bulk/worker/undo.go", "else if again {", "else if again && !MUTATED {"},
 	{"no-write-in-the-way-of-an-undo", "bulk/worker/undo.go", "same || err != nil", "same || err != nil || MUTATED"},
 	{"no-constraint-in-the-way-of-an-undo", "bulk/plan/undo.go", `added != ""`, `added != "" && !MUTATED`},
-	{"no-undo-behind-a-restored-label", "bulk/loaded/labels.go", "state.CheckAttach(job) != nil", "state.CheckAttach(job) != nil && !MUTATED"},
+	{"no-undo-behind-a-restored-label", "bulk/snapshot/backup.go", "state.CheckAttach(job) != nil", "state.CheckAttach(job) != nil && !MUTATED"},
 }

@@ -103,6 +103,9 @@ func (c client) printStatus(r health.Report) error {
 	}
 	fmt.Fprintf(out, "\nShards: %d whole, %d moving, %d degraded, %d unavailable.\n",
 		r.Count(health.Whole), r.Count(health.Moving), r.Count(health.Degraded), r.Count(health.Unavailable))
+	if r.CatalogQuota != 0 {
+		out.row(fmt.Sprintf("Catalog: %s of %s.", humanize.IBytes(uint64(r.CatalogBytes)), humanize.IBytes(uint64(r.CatalogQuota))))
+	}
 	if versions := countReleases(nil, r.Nodes); len(versions) > 1 {
 		out.row("Nodes by version: " + strings.Join(versions, ", ") + ".")
 	}

@@ -79,10 +79,13 @@ func (r Reserve) Shortfall(dir string) (free, lacking uint64, err error) {
 }
 
 // Negligible is a fiftieth of dir's disk, which is too little to be worth a great cost to free. It is 0 if unknown.
-func Negligible(dir string) uint64 {
+func Negligible(dir string) uint64 { return Capacity(dir) / 50 }
+
+// Capacity is the size of dir's disk, or 0 if unknown.
+func Capacity(dir string) uint64 {
 	var disk unix.Statfs_t
 	_ = unix.Statfs(dir, &disk)
-	return disk.Blocks * uint64(disk.Bsize) / 50
+	return disk.Blocks * uint64(disk.Bsize)
 }
 
 // Check gives fault.NoSpace if dir's disk is down to the reserve.

@@ -191,7 +191,12 @@ func TestTheIDsOfDroppedBackupsAreNotTriedOneByOne(t *testing.T) {
 func TestLabelsComeBackInGroupsThatTheCatalogTakes(t *testing.T) {
 	place, _ := localPlace(t)
 	jobs := slices.Repeat([]fence.Job{{Source: strings.Repeat("u", 64<<10)}}, 200)
-	file, err := writerAt(t, place, backup.NewToken()).WriteLabels(t.Context(), jobs)
+	file, err := writerAt(t, place, backup.NewToken()).WriteLabels(t.Context(), func(add func(fence.Job) error) error {
+		for _, job := range jobs {
+			require.NoError(t, add(job))
+		}
+		return nil
+	})
 	require.NoError(t, err)
 	read := 0
 	require.NoError(t, backup.Table{Labels: file}.ReadLabels(t.Context(), place, func(some []fence.Job) error {

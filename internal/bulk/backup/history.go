@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/source"
@@ -12,7 +13,7 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-const labelsPerFrame, filesPerFrame = 256, 4096
+const labelsPerFrame, sourcesPerFrame, filesPerFrame = 256, 1 << 20, 4096
 
 // History is what a table remembers of the files that it has loaded.
 type History struct {
@@ -20,7 +21,7 @@ type History struct {
 	// HasLoads is set since 0.8.0. Entries then has a list of loaded.Load in each frame, and otherwise of loaded.Entry.
 	HasLoads bool `cbor:",omitempty" since:"7"`
 	Entries  File `cbor:",omitzero"`
-	// Earlier are files of earlier backups, which Entries adds to.
+	// Earlier are files of this backup or of earlier ones, which Entries adds to.
 	Earlier []File `cbor:",omitempty"`
 }
 
@@ -40,7 +41,7 @@ func (h History) IsEmpty() bool { return h.Summary == loaded.Summary{} && len(h.
 
 // FollowLoads makes t's labels and history add to those of an earlier record.
 func (t *Table) FollowLoads(earlier Table) {
-	t.EarlierLabels, t.History.Earlier = earlier.labelFiles(), earlier.History.files()
+	t.EarlierLabels, t.History.Earlier = earlier.labelFiles(), slices.Concat(earlier.History.files(), t.History.Earlier)
 }
 
 // CheckLoads reads the files of its labels and its history, and keeps nothing.
@@ -54,25 +55,43 @@ func (t Table) CheckLoads(ctx context.Context, place source.Place, moved func())
 	return nil
 }
 
-// WriteLabels stores the jobs that a table's labels attach to.
-func (w *Writer) WriteLabels(ctx context.Context, jobs []fence.Job) (File, error) {
+// WriteLabels stores the jobs that a table's labels attach to, as export passes them to add.
+func (w *Writer) WriteLabels(ctx context.Context, export func(add func(fence.Job) error) error) (File, error) {
 	return w.writeFrames(ctx, "labels", func() error {
-		for some := range slices.Chunk(jobs, labelsPerFrame) {
-			if err := w.addEncoded(some); err != nil {
-				return err
-			}
+		var jobs []fence.Job
+		var sources int
+		flush := func() error {
+			err := w.addEncoded(jobs)
+			jobs, sources = jobs[:0], 0
+			return err
 		}
-		return nil
+		err := export(func(job fence.Job) error {
+			if jobs, sources = append(jobs, job), sources+len(job.Source); len(jobs) < labelsPerFrame && sources < sourcesPerFrame {
+				return nil
+			}
+			return flush()
+		})
+		if err != nil || len(jobs) == 0 {
+			return err
+		}
+		return flush()
 	})
 }
 
-// WriteHistory stores the Loads that export passes to add.
+// WriteHistory stores the Loads that export passes to add. A ledger only grows, so it may take many files.
 func (w *Writer) WriteHistory(ctx context.Context, export func(add func(loaded.Load) error) (loaded.Summary, error)) (h History, err error) {
 	h.HasLoads = true
 	h.Entries, err = w.writeFrames(ctx, "history", func() (err error) {
 		var loads []loaded.Load
 		var files int
 		flush := func() error {
+			if w.frames.spool.Size() >= historyPerFile() {
+				full, err := w.putFrames(ctx, "history")
+				if err != nil {
+					return err
+				}
+				h.Earlier = append(h.Earlier, full)
+			}
 			err := w.addEncoded(loads)
 			loads, files = loads[:0], 0
 			return err
@@ -89,6 +108,13 @@ func (w *Writer) WriteHistory(ctx context.Context, export func(add func(loaded.L
 		return flush()
 	})
 	return h, err
+}
+
+func historyPerFile() int64 {
+	if testhook.On("short-history-files") {
+		return 1
+	}
+	return 128 << 20
 }
 
 func (w *Writer) addEncoded(list any) error {

@@ -54,6 +54,10 @@ func (w *Writer) writeFrames(ctx context.Context, what string, produce func() er
 	if err := produce(); err != nil {
 		return File{}, err
 	}
+	return w.putFrames(ctx, what)
+}
+
+func (w *Writer) putFrames(ctx context.Context, what string) (File, error) {
 	file, err := w.frames.put(ctx, w.place, w.newName(what))
 	if err != nil {
 		return File{}, err

@@ -4,27 +4,42 @@ import (
 	"context"
 
 	"bulkhead/internal/bulk/loaded"
+	"bulkhead/internal/bulk/schedule"
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/txn"
 )
 
-// RecentHistory returns the records of a table's loaded files that were written between two timestamps.
+// RecentHistory visits the records in a span of a table's ledger that were written between two timestamps, a page at a time.
 func (c *Coordinator) RecentHistory(
-	ctx context.Context, table *schema.Table, since, at mvcc.Timestamp,
-) (all []loaded.Record, _ error) {
-	err := TableWork[int, []loaded.Record]{
-		Table: table, Items: loaded.Shards(table), Unit: c.Fleet.Hosted,
-		Call: func(ctx context.Context, addr string, order worker.Order, shard int) ([]loaded.Record, error) {
-			req := worker.RecentHistoryRequest{Order: order, At: at, Since: since, Shard: shard}
-			return worker.RecentHistory.Call(ctx, c.Client, addr, req)
-		},
-		Done: func(_ int, records []loaded.Record) error {
-			all = append(all, records...)
-			return nil
-		},
-	}.Do(ctx, c)
-	return all, err
+	ctx context.Context, table *schema.Table, keys txn.Span, since, at mvcc.Timestamp, visit func([]loaded.Record) error,
+) error {
+	var next []worker.RecentHistoryRequest
+	for _, shard := range loaded.Shards(table) {
+		next = append(next, worker.RecentHistoryRequest{At: at, Since: since, Shard: shard, Lo: keys.Lo, Hi: keys.Hi})
+	}
+	for len(next) > 0 {
+		round := next
+		next = nil
+		err := TableWork[worker.RecentHistoryRequest, []loaded.Record]{
+			Table: table, Items: round, Unit: func(req worker.RecentHistoryRequest) schedule.Unit { return c.Fleet.Hosted(req.Shard) },
+			Call: func(ctx context.Context, addr string, order worker.Order, req worker.RecentHistoryRequest) ([]loaded.Record, error) {
+				req.Order = order
+				return worker.RecentHistory.Call(ctx, c.Client, addr, req)
+			},
+			Done: func(req worker.RecentHistoryRequest, page []loaded.Record) error {
+				if rest, more := req.After(page); more {
+					next = append(next, rest)
+				}
+				return visit(page)
+			},
+		}.Do(ctx, c)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // TakesSome reports whether a statement has a WHERE, so that its source's size says nothing of the room that it needs.

@@ -8,6 +8,7 @@ import (
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/txn"
 )
 
 // Between two snapshots, what Export gives usually only grows, by the Loads and labels of the jobs that were published.
@@ -33,7 +34,9 @@ func (r *reader) resolving(ctx context.Context, visit func(Load) error) (add fun
 				err = visit(load)
 			}
 		}
-		batch, files = nil, 0
+		if batch, files = nil, 0; len(r.jobs) > loadsAtOnce { // a table may have had millions
+			clear(r.jobs)
+		}
 		return err
 	}
 	return func(stored storedLoad) error {
@@ -66,11 +69,7 @@ func (l Ledger) Export(ctx context.Context, at mvcc.Timestamp, visit func(Load) 
 
 func (l Ledger) export(ctx context.Context, at mvcc.Timestamp, from schema.Origin, withLabels bool, visit func(Load) error) (state State, _ error) {
 	if withLabels {
-		labels, err := l.Catalog.LabelsAt(ctx, at, l.Table)
-		if err == nil {
-			err = visitLabels(labels, visit)
-		}
-		if err != nil {
+		if err := l.visitLabels(ctx, at, 0, visit); err != nil {
 			return state, err
 		}
 	}
@@ -103,12 +102,25 @@ type Record struct {
 	Key, Value []byte
 }
 
+// Size is about what it takes in memory.
+func (r Record) Size() int {
+	const overhead = 64
+	return len(r.Key) + len(r.Value) + overhead
+}
+
+// LoadKeys spans the keys of the Records that a Growth needs.
+func LoadKeys() txn.Span { return txn.Span{Lo: []byte{kindLoad}, Hi: []byte{kindLoad + 1}} }
+
+// AllKeys spans those of all Records.
+func AllKeys() txn.Span { return txn.Span{Hi: []byte{endOfKinds}} }
+
 // Growth is what a ledger has gained since an earlier snapshot.
 type Growth struct {
-	// Records include all that were written since the first claim of a job that had not been published by then.
-	Records []Record
-	// Labels has the jobs that were published since.
-	Labels map[string]uint64
+	// After is that snapshot.
+	After mvcc.Timestamp
+	// Records visits some within LoadKeys. They include all that were written since the first claim of a job that had
+	// not been published by then.
+	Records func(visit func([]Record) error) error
 }
 
 // Summarize is Export without the Loads.
@@ -135,21 +147,27 @@ func (l Ledger) ExportGrowth(ctx context.Context, at mvcc.Timestamp, g Growth, v
 			state.Summary = former.convertedSummary()
 		}
 		summary = state.exported()
-		if err := visitLabels(g.Labels, visit); err != nil {
+		if g.Records == nil {
+			return nil
+		}
+		if err := l.visitLabels(ctx, at, g.After, visit); err != nil {
 			return err
 		}
 		add, finish := r.resolving(ctx, visit)
-		for _, record := range g.Records {
-			if record.Key[0] != kindLoad {
-				continue
+		err := g.Records(func(page []Record) error {
+			for _, record := range page {
+				var stored storedLoad
+				if err := wire.Unmarshal(record.Value, &stored); err != nil {
+					return err
+				}
+				if err := add(stored); err != nil {
+					return err
+				}
 			}
-			var stored storedLoad
-			if err := wire.Unmarshal(record.Value, &stored); err != nil {
-				return err
-			}
-			if err := add(stored); err != nil {
-				return err
-			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
 		return finish()
 	})

@@ -10,28 +10,20 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
-// The catalog knows a table's own labels. The ledger has those that it inherits, and says what a label still vouches for.
+// The catalog knows a table's recent labels. The ledger has the older ones and those that it inherits, and says what a label still vouches for.
 
 func byLabel(label string) Digest { return namelessDigest("label "+label, 0) }
-
-func visitLabels(labels map[string]uint64, visit func(Load) error) error {
-	for label, job := range labels {
-		if err := visit(Load{Holding: Holding{Since: Moment{Job: job}}, Files: []File{{Aliases: []Digest{byLabel(label)}}}}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 func standing(marks []mark) []mark {
 	return slices.DeleteFunc(marks, func(m mark) bool { return m.Holding.Undone })
 }
 
-// CheckLabel refuses a label of a table whose place this one has taken.
+// CheckLabel refuses a label that the catalog has let go of, or that is of a table whose place this one has taken.
 func (l Ledger) CheckLabel(ctx context.Context, label string) error {
 	refusals, err := l.checkLabels(ctx, []string{label})
 	return cmp.Or(err, refusals[0])
@@ -47,7 +39,9 @@ func (l Ledger) checkLabels(ctx context.Context, labels []string) (refusals []er
 	})
 	refusals = make([]error, len(labels))
 	for i := range marks {
-		if found := standing(marks[i]); len(found) > 0 {
+		if found := standing(marks[i]); len(found) > 0 && found[0].By.Job == 0 {
+			refusals[i] = fence.TooOldToAttach(found[0].Holding.Since.Job, labels[i])
+		} else if len(found) > 0 {
 			refusals[i] = fault.New(fault.BadInput, "job %d has already loaded label '%s', into a table that job %d copied into this one",
 				found[0].Holding.Since.Job, labels[i], found[0].By.Job)
 		}
@@ -69,12 +63,8 @@ func (s State) CheckAttach(job catalog.Job) error {
 	return nil
 }
 
-// Attachable leaves out the jobs that CheckAttach would refuse at a timestamp. A restored table has no record of undos.
-func (l Ledger) Attachable(ctx context.Context, at mvcc.Timestamp, jobs []catalog.Job) ([]catalog.Job, error) {
-	if len(jobs) == 0 {
-		return nil, nil
-	}
-	var state State
+// UndosAt returns what CheckAttach needs of the State at a timestamp.
+func (l Ledger) UndosAt(ctx context.Context, at mvcc.Timestamp) (state State, _ error) {
 	err := l.persist(ctx, func() error {
 		return l.viewAt(ctx, at, func(r *reader) error {
 			if err := r.readState(ctx); err != nil {
@@ -88,7 +78,7 @@ func (l Ledger) Attachable(ctx context.Context, at mvcc.Timestamp, jobs []catalo
 			return err
 		})
 	})
-	return slices.DeleteFunc(slices.Clone(jobs), func(job catalog.Job) bool { return state.CheckAttach(job) != nil }), err
+	return state, err
 }
 
 // Labelled is a statement whose label has led to an earlier job.

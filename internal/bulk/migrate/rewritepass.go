@@ -45,7 +45,7 @@ func (c *migrating) runRewritePass(ctx context.Context) error {
 
 	var recent []loaded.Record
 	if !pass.IsFirst() {
-		if recent, err = c.RecentHistory(ctx, source, pass.From.Snapshot.At, pass.To.Snapshot.At); err != nil {
+		if recent, err = c.recentHistory(ctx, source, hidden); err != nil {
 			return err
 		}
 	}
@@ -62,6 +62,24 @@ func (c *migrating) runRewritePass(ctx context.Context) error {
 	l.CountCorrections()
 	change.CountUpdated(c.Progress, l.Totals.Corrected.Picked, l.Totals.Corrected.Changed)
 	return c.Publish(ctx, catalog.Publication{MaxID: l.Totals.MaxID})
+}
+
+// recentHistory returns the source's records of loaded files since the last pass. If they are many, it mirrors all but the last few.
+func (c *migrating) recentHistory(ctx context.Context, source, hidden *schema.Table) (recent []loaded.Record, _ error) {
+	const mostHeld = 4 << 20
+	pass, held := c.Spec.RewritePass, 0
+	err := c.RecentHistory(ctx, source, loaded.AllKeys(), pass.From.Snapshot.At, pass.To.Snapshot.At, func(page []loaded.Record) error {
+		for _, record := range page {
+			recent, held = append(recent, record), held+record.Size()
+		}
+		if held < mostHeld {
+			return nil
+		}
+		err := c.LedgerOf(hidden.ID).MirrorRecords(ctx, c.Job, recent)
+		recent, held = nil, 0
+		return err
+	})
+	return recent, err
 }
 
 // mirrorHistory gives the hidden table the source's records of loaded files: all of them, or after the first pass the

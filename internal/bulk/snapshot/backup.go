@@ -265,25 +265,17 @@ func (b *backingUp) describe(ctx context.Context, table *schema.Table, base pinn
 }
 
 // writeLoads stores a table's labels and its loaded files: all of them, or those since an earlier snapshot.
-func (b *backingUp) writeLoads(ctx context.Context, t *backup.Table, since *shard.Since) error {
+func (b *backingUp) writeLoads(ctx context.Context, t *backup.Table, since *shard.Since) (err error) {
 	at, table := b.state.Contents.Snapshot, t.Definition
-	jobs, err := b.Catalog.LabelledJobsAt(ctx, at, cmp.Or(since, new(shard.Since)).Snapshot.At, table.ID)
-	if err != nil {
-		return err
-	}
-	attachable, err := b.LedgerOf(table.ID).Attachable(ctx, at, jobs) // the history goes on refusing the other labels
-	if err != nil {
-		return err
-	}
-	if t.Labels, err = b.writer.WriteLabels(ctx, attachable); err != nil {
+	after := cmp.Or(since, new(shard.Since)).Snapshot.At
+	if t.Labels, err = b.writeLabels(ctx, table.ID, after); err != nil {
 		return err
 	}
 	export := loaded.Ledger.Export
 	if since != nil {
-		growth, err := b.growthOf(ctx, table, since.Settled, jobs)
-		if err != nil {
-			return err
-		}
+		growth := loaded.Growth{After: after, Records: func(visit func([]loaded.Record) error) error {
+			return b.RecentHistory(ctx, table, loaded.LoadKeys(), since.Settled, at, visit)
+		}}
 		export = func(l loaded.Ledger, ctx context.Context, at mvcc.Timestamp, visit func(loaded.Load) error) (loaded.Summary, error) {
 			return l.ExportGrowth(ctx, at, growth, visit)
 		}
@@ -296,17 +288,25 @@ func (b *backingUp) writeLoads(ctx context.Context, t *backup.Table, since *shar
 	})
 }
 
-// growthOf asks the shards of a table's history for what was written after a timestamp.
-func (b *backingUp) growthOf(
-	ctx context.Context, table *schema.Table, since mvcc.Timestamp, labelled []catalog.Job,
-) (loaded.Growth, error) {
-	growth := loaded.Growth{Labels: map[string]uint64{}}
-	for _, job := range labelled {
-		growth.Labels[job.Label] = job.ID
-	}
-	records, err := b.RecentHistory(ctx, table, since, b.state.Contents.Snapshot)
-	growth.Records = records
-	return growth, err
+// writeLabels leaves out those that would not attach, since a restored table has no record of undos. Its history goes on refusing them.
+func (b *backingUp) writeLabels(ctx context.Context, table schema.TableID, after mvcc.Timestamp) (backup.File, error) {
+	at := b.state.Contents.Snapshot
+	var state *loaded.State
+	return b.writer.WriteLabels(ctx, func(add func(catalog.Job) error) error {
+		return b.Catalog.LabelledJobsAt(ctx, at, after, table, func(job catalog.Job) error {
+			if b.Progress.Beat(); state == nil {
+				read, err := b.LedgerOf(table).UndosAt(ctx, at)
+				if err != nil {
+					return err
+				}
+				state = &read
+			}
+			if state.CheckAttach(job) != nil {
+				return nil
+			}
+			return add(job)
+		})
+	})
 }
 
 func stepping(step func(), add func(loaded.Load) error) func(loaded.Load) error {

@@ -43,6 +43,7 @@ func (c filling) runRestorePart(ctx context.Context) error {
 	remembers := !stored.History.IsEmpty()
 	if remembers {
 		err := c.LedgerOf(p.Table.ID).PersistMoving(ctx, func(ledger loaded.Ledger, step func()) error {
+			ledger.Helpers = c.AnyHelpers()
 			return ledger.Adopt(ctx, c.Job, func(add func(loaded.Load) error) (loaded.Summary, error) {
 				return stored.History.Read(ctx, place, p.Table, stepping(step, add))
 			})

@@ -3,6 +3,8 @@ package worker
 import (
 	"bytes"
 	"context"
+	"errors"
+	"slices"
 
 	"bulkhead/internal/base/pool"
 	"bulkhead/internal/base/testhook"
@@ -23,7 +25,7 @@ import (
 const (
 	// BackUp writes one shard of the recipe's table to a backup.
 	BackUp = wire.Method[BackUpRequest, []backup.Part]("bulk.backup")
-	// RecentHistory returns the records of the recipe's table's loaded files that one shard has got since a timestamp.
+	// RecentHistory returns a page of the records of the recipe's table's loaded files that one shard has got since a timestamp.
 	RecentHistory = wire.Method[RecentHistoryRequest, []loaded.Record]("bulk.recenthistory")
 	// CheckSlice reads a slice of a backup of the recipe's table, and keeps nothing.
 	CheckSlice = wire.Method[CheckSliceRequest, CheckedSlice]("bulk.checkslice")
@@ -46,6 +48,24 @@ type RecentHistoryRequest struct {
 	Order
 	At, Since mvcc.Timestamp
 	Shard     int
+	// Lo and Hi span the keys of the records.
+	Lo, Hi []byte `cbor:",omitempty" since:"8"`
+}
+
+// A page ends with the record that takes it to historyPage bytes.
+const historyPage = 256 << 10
+
+// After returns the request for the page that follows its own, if one may.
+func (req RecentHistoryRequest) After(page []loaded.Record) (_ RecentHistoryRequest, more bool) {
+	size := 0
+	for _, record := range page {
+		size += record.Size()
+	}
+	if size < historyPage {
+		return req, false
+	}
+	req.Lo = codec.After(page[len(page)-1].Key)
+	return req, true
 }
 
 // CheckSliceRequest names a slice of the backup at a URL.
@@ -103,16 +123,27 @@ func (s *session) backUp(ctx context.Context, req BackUpRequest) ([]backup.Part,
 func (s *session) recentHistory(ctx context.Context, req RecentHistoryRequest) (records []loaded.Record, _ error) {
 	table := s.planned.Schema
 	scan := s.wholeShard(ctx, table, req.At, req.Shard)
-	scan.Lo, scan.Hi = codec.IndexBounds(req.Shard, table.ID, schema.LoadedFilesID)
+	prefix := codec.AppendPrefix(nil, req.Shard, table.ID, schema.LoadedFilesID)
+	scan.Lo, scan.Hi = slices.Concat(prefix, req.Lo), slices.Concat(prefix, req.Hi)
 	since := shard.Since{Snapshot: mvcc.Snapshot{At: req.Since}, Settled: req.Since, NoDeletions: true}
+	size := 0
 	err := s.Store.ScanChanges(ctx, scan, since, func(key, payload []byte, live bool) error {
-		if live {
-			records = append(records, loaded.Record{Key: bytes.Clone(key[codec.PrefixLen:]), Value: bytes.Clone(payload)})
+		if !live {
+			return nil
+		}
+		record := loaded.Record{Key: bytes.Clone(key[codec.PrefixLen:]), Value: bytes.Clone(payload)}
+		if records, size = append(records, record), size+record.Size(); size >= historyPage {
+			return errPageIsFull
 		}
 		return nil
 	})
+	if errors.Is(err, errPageIsFull) {
+		return records, nil
+	}
 	return records, err
 }
+
+var errPageIsFull = errors.New("the page is full")
 
 // wholeShard is the scan of all of a table's rows on a shard, at the job's pace.
 func (s *session) wholeShard(ctx context.Context, table *schema.Table, at mvcc.Timestamp, shard int) store.LocalScan {

@@ -71,10 +71,13 @@ func (c *Catalog) StageLabels(ctx context.Context, hold Hold, table schema.Table
 	return c.updateInLine(ctx, c.jobIDs, func(tx *kv.Tx) error { return fence.StageLabels(tx, hold, table, target, jobs) })
 }
 
-// LabelledJobsAt is fence.LabelledJobs at a pinned timestamp, for the jobs that an earlier one, or 0, does not see.
-func (c *Catalog) LabelledJobsAt(ctx context.Context, at, since mvcc.Timestamp, table schema.TableID) (jobs []Job, err error) {
-	err = kv.ReadAt(ctx, c.metas, at.Revision(), func(tx *kv.Tx) { jobs = fence.LabelledJobs(tx, table, since.Revision()) })
-	return jobs, err
+// LabelledJobsAt visits fence.LabelledJobs at a pinned timestamp, for the jobs that an earlier one, or 0, does not see.
+func (c *Catalog) LabelledJobsAt(ctx context.Context, at, since mvcc.Timestamp, table schema.TableID, visit func(Job) error) error {
+	return kv.ReadAt(ctx, c.metas, at.Revision(), func(tx *kv.Tx) {
+		for job := range fence.LabelledJobs(tx, table, since.Revision()) {
+			tx.Fail(visit(job))
+		}
+	})
 }
 
 // HistoryChanged is fence.HistoryChanged.

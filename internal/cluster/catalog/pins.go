@@ -36,7 +36,7 @@ func (c *Catalog) TableAt(ctx context.Context, id schema.TableID, at mvcc.Timest
 // Pin keeps a snapshot of some tables, or of all if none is named, until release is called or this node is away.
 // It is fault.TooOld if part of the snapshot may be gone. Release does not block.
 func (c *Catalog) Pin(ctx context.Context, at mvcc.Timestamp, tables ...schema.TableID) (release func(), err error) {
-	pin, release := c.newPin(at)
+	pin, release := c.newPin("", at)
 	pin.Tables = tables
 	if err := c.addPin(ctx, pin); err != nil {
 		release()
@@ -49,8 +49,8 @@ func (c *Catalog) addPin(ctx context.Context, pin past.Pin) error {
 	return c.update(ctx, func(tx *kv.Tx) error { return past.AddPin(tx, pin) })
 }
 
-func (c *Catalog) newPin(at mvcc.Timestamp) (pin past.Pin, release func()) {
-	pin = past.Pin{ID: rand.Text(), At: at, Lease: c.lease()}
+func (c *Catalog) newPin(kind string, at mvcc.Timestamp) (pin past.Pin, release func()) {
+	pin = past.Pin{ID: kind + rand.Text(), At: at, Lease: c.lease()}
 	return pin, sync.OnceFunc(func() { c.eventually(removePin(pin.ID)) })
 }
 
@@ -64,7 +64,7 @@ func removePin(id string) func(*kv.Tx) error {
 // TransactionPin returns a pin that holds nothing yet. Each call of hold names all the tables that it should hold
 // by then, or none for every table: see past.PutTransactionPin.
 func (c *Catalog) TransactionPin(at mvcc.Timestamp) (hold func(context.Context, []schema.TableID) error, release func()) {
-	pin, release := c.newPin(at)
+	pin, release := c.newPin(past.TransactionPin, at)
 	return func(ctx context.Context, tables []schema.TableID) error {
 		wider := pin
 		wider.Tables = tables

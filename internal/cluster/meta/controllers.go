@@ -39,6 +39,7 @@ func (t *term) startControllers(running *sync.WaitGroup) {
 		"stalled jobs":  (&stallWatch{term: t}).abortStalled,
 		"slow jobs":     (&slownessWatch{term: t}).clearJobs,
 		"crowded nodes": (&crowdingWatch{term: t}).clearMarks,
+		"quota":         (&quotaWatch{term: t}).look,
 		"housekeeping":  (&housekeeper{term: t}).collectGarbage,
 	} {
 		running.Go(func() {

@@ -155,7 +155,7 @@ type etcdStore struct {
 func (e etcdStore) Read(ctx context.Context, q kv.Query) (kv.Result, error) {
 	options := spanOptions(q.Span)
 	if q.From != "" {
-		options = []clientv3.OpOption{clientv3.WithRange(clientv3.GetPrefixRangeEnd(q.Key)), clientv3.WithLimit(1)}
+		options = []clientv3.OpOption{clientv3.WithRange(clientv3.GetPrefixRangeEnd(q.Key)), clientv3.WithLimit(int64(q.Limit()))}
 	}
 	if q.Revision != 0 {
 		options = append(options, clientv3.WithRev(q.Revision), clientv3.WithSerializable())
@@ -172,11 +172,9 @@ func (e etcdStore) Read(ctx context.Context, q kv.Query) (kv.Result, error) {
 		result.Revision = got.Header.Revision
 	}
 	for i, pair := range got.Kvs {
-		result.Entries[i] = kv.Entry{Key: string(pair.Key), Revision: pair.ModRevision}
-		if pair.ModRevision > q.Known {
-			result.Entries[i].Value = pair.Value
-		}
+		result.Entries[i] = kv.Entry{Key: string(pair.Key), Value: pair.Value, Revision: pair.ModRevision}
 	}
+	result.Entries = q.Trim(result.Entries)
 	return result, nil
 }
 

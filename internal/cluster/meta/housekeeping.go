@@ -1,12 +1,14 @@
 package meta
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/past"
@@ -41,7 +43,9 @@ type housekeeper struct {
 	pastTrimmedAt time.Duration
 	// rejectsTrimmedAt and labelsTrimmedAt are the like for imports' bad rows and labels.
 	rejectsTrimmedAt, labelsTrimmedAt time.Duration
-	wasFull                           bool
+	// transactionsEndedAt is the like for the pins of transactions.
+	transactionsEndedAt time.Duration
+	wasFull             bool
 }
 
 func (h *housekeeper) elapsed() time.Duration { return h.began + h.clock.now() }
@@ -58,6 +62,7 @@ func (h *housekeeper) collectGarbage(state *fence.State) error {
 	now := h.elapsed()
 	ago := func(age time.Duration) int64 { return h.ticks.RevisionAt(now - age) }
 	limits := past.Limits{Floor: mvcc.At(ago(lag), 0)}
+	limits.Transactions = h.oldestTransaction(state.SafePoints.Floor, limits.Floor, lag)
 	givenUp, err := result(h.term, func(tx *kv.Tx) mvcc.Timestamp { return past.LastShortage(tx).Until })
 	if err != nil {
 		return err
@@ -77,6 +82,21 @@ func (h *housekeeper) collectGarbage(state *fence.State) error {
 	compactTo := min(min(floor, state.SafePoints.Floor).Revision(), ago(min(lag, historyAge)))
 	return errors.Join(h.compact(compactTo), h.dropReceipts(ago(receiptAge)),
 		h.trimHistory(), h.trimBadRows(), h.trimRejects(now), h.trimLabels(now), h.trimPast(now, reach), h.trimSkips(floor), h.dropOrphans())
+}
+
+// oldestTransaction is 0 unless old versions crowd the catalog. The older half of them then go, whichever transaction
+// holds them, and the compaction gets time to show before more do.
+func (h *housekeeper) oldestTransaction(floor, limit mvcc.Timestamp, lag time.Duration) mvcc.Timestamp {
+	share := h.quota() / oldVersionsShare
+	if floor >= limit || h.inUse() <= share || h.transactionsEndedAt != 0 && h.elapsed() < h.transactionsEndedAt+lag {
+		return 0
+	}
+	if h.measure()[oldVersions] <= share {
+		return 0
+	}
+	slog.Warn("old versions crowd the catalog, so the oldest transactions lose their snapshots")
+	h.transactionsEndedAt = h.elapsed()
+	return floor + (limit-floor)/2
 }
 
 // dropOrphans drops the temporary tables of the sessions that were lost with their nodes.
@@ -104,7 +124,7 @@ func (h *housekeeper) trimSkips(floor mvcc.Timestamp) error {
 
 // isCatalogFull reports whether the catalog needs the room that the log of the past takes.
 func (h *housekeeper) isCatalogFull() bool {
-	full := h.etcd.Backend().SizeInUse() > quota()/2
+	full := h.inUse() > h.quota()/2
 	if full && !h.wasFull {
 		slog.Warn("the catalog is short of room, so old versions and dropped tables are given up")
 	}
@@ -219,7 +239,7 @@ func (h *housekeeper) trimHistory() error {
 
 // trimBadRows drops the bad rows of the oldest jobs while all together take more than their share of the quota.
 func (h *housekeeper) trimBadRows() error {
-	jobs := fence.SurplusBadRows(h.store.verifier.sizes(fence.Blobs), int(quota()/badRowsShare))
+	jobs := fence.SurplusBadRows(h.store.verifier.sizes(fence.Blobs), int(h.quota()/badRowsShare))
 	return inBatches(h.term, jobs, func(tx *kv.Tx, job uint64) error {
 		fence.DropBadRows(tx, job)
 		return nil
@@ -242,29 +262,33 @@ func (h *housekeeper) trimRejects(now time.Duration) error {
 	})
 }
 
+// trimLabels archives the surplus of labels, and repairs their index. It does so much in a round that the safe points
+// keep rising, and goes on in the next.
 func (h *housekeeper) trimLabels(now time.Duration) error {
-	if h.labelsTrimmedAt != 0 && now < h.labelsTrimmedAt+trimLabelsEvery {
+	const mostInARound = 50_000
+	keep, every, room := keptLabels, trimLabelsEvery, h.quota()/labelsShare
+	if testhook.On("few-labels") {
+		keep, every = 4, 0
+	}
+	if h.labelsTrimmedAt != 0 && now < h.labelsTrimmedAt+every && (h.inUse() <= 2*room || h.measure()[labels] <= 2*room) {
 		return nil
 	}
-	h.labelsTrimmedAt = now
-	marks, err := result(h.term, func(tx *kv.Tx) []kv.Entry { return fence.SurplusMarks(tx, keptLabels) })
-	if err != nil {
-		return err
-	}
-	err = inBatches(h.term, marks, func(tx *kv.Tx, mark kv.Entry) error {
-		fence.ArchiveMark(tx, mark)
+	var surplus []fence.Mark
+	var repairs []fence.LabelIndexRepair
+	err := h.update(func(tx *kv.Tx) error {
+		marks := fence.Marks(tx)
+		surplus, repairs = fence.SurplusMarks(marks, keep, int(room)), fence.LabelIndexRepairs(tx, marks)
 		return nil
 	})
-	return errors.Join(err, h.repairLabelIndex())
-}
-
-func (h *housekeeper) repairLabelIndex() error {
-	repairs, err := result(h.term, fence.LabelIndexRepairs)
-	if err != nil {
-		return err
+	if h.labelsTrimmedAt = now; len(surplus) > mostInARound {
+		surplus, h.labelsTrimmedAt = surplus[:mostInARound], 0
 	}
-	return inBatches(h.term, repairs, func(tx *kv.Tx, repair fence.LabelIndexRepair) error {
+	err = cmp.Or(err, inBatches(h.term, repairs, func(tx *kv.Tx, repair fence.LabelIndexRepair) error {
 		repair.Apply(tx)
 		return nil
-	})
+	}))
+	for err == nil && len(surplus) > 0 {
+		surplus, err = result(h.term, func(tx *kv.Tx) []fence.Mark { return fence.ArchiveMarks(tx, surplus) })
+	}
+	return err
 }

@@ -221,11 +221,13 @@ func (s *server) status() metarpc.Status {
 	if session := s.session.Load(); session != nil {
 		status.Quorate, status.Elected = session.etcd.Lead() != 0 && !session.stalled.Load(), session.term.Load() != nil
 		if t := session.term.Load(); t != nil {
+			status.Crowding = session.crowding.Load()
 			roll := t.roll.state.Load()
 			if err := roll.refusal(); err != nil {
 				status.Refusal, status.AwaitsNodes = err.Error(), roll.Check() == nil && len(roll.awaited) > 0 && !roll.doubted
 			}
 		}
+		status.CatalogBytes, status.CatalogQuota = session.inUse(), session.quota()
 		status.Outsiders = session.outsiders()
 		status.Origin, status.Cluster = uint64(session.etcd.Cluster().ID()), session.cluster
 		status.Cluster.Version = max(status.Cluster.Version, compat.Version(session.version.Load()))

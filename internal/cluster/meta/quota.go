@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 
@@ -8,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -15,18 +17,22 @@ import (
 
 // etcd's own quota refuses every write once it is passed, also those that end jobs, elect a meta
 // and raise the safe point, without which nothing can be compacted. So it is off, and the elected
-// meta refuses only what is large: plans and bad rows.
+// meta refuses only what is large: plans, bad rows and long statements.
 
-// badRowsShare is the part of the quota that the bad rows of settled jobs may keep.
-const badRowsShare = 16
+// These are the parts of the quota that may be kept by the bad rows of settled jobs, by the labels that attach, and for transactions.
+const badRowsShare, labelsShare, oldVersionsShare = 16, 8, 4
 
-// quota is how many bytes of the database may be in use, old revisions included.
-func quota() int64 {
+// quota is how many bytes of the database may be in use, old revisions included. A small disk must also have room for
+// the log, and for a second copy.
+func (s *session) quota() int64 {
 	if testhook.On("small-catalog") {
 		return 32 << 20
 	}
-	return 8 << 30
+	const least, most = 256 << 20, 8 << 30
+	return int64(min(max(cmp.Or(headroom.Capacity(s.etcd.Cfg.DataDir)/3, most), least), most))
 }
+
+func (s *session) inUse() int64 { return s.etcd.Backend().SizeInUse() }
 
 // commit serves a node's write. It fails with NoSpace, and writes nothing, if that adds to a plan
 // while the catalog is full, or to bad rows while it is half full. So bad rows leave room for plans.
@@ -39,11 +45,11 @@ func (t *term) commit(ctx context.Context, c kv.Commit) (kv.Committed, error) {
 		if !ok || write.Value == nil {
 			continue
 		}
-		limit := quota()
+		limit := t.quota()
 		if blob.Name == fence.BadRowsBlob {
 			limit /= 2
 		}
-		if t.etcd.Backend().SizeInUse() > limit {
+		if t.inUse() > limit {
 			return kv.Committed{}, fault.New(fault.NoSpace, "the catalog holds more than %s, and has no room for the %s record of job %d: "+
 				"try again once its old versions have expired", humanize.IBytes(uint64(limit)), blob.Name, blob.Job)
 		}

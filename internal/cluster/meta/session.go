@@ -28,6 +28,9 @@ const pollEvery = 100 * time.Millisecond
 // session is one run of etcd in this process.
 type session struct {
 	*server
+	// crowding is the last that a quotaWatch has found.
+	crowding atomic.Pointer[metarpc.Crowding]
+
 	etcd  *etcdserver.EtcdServer
 	store etcdStore
 	// cluster's eras cannot change during a session: an era begins only when no meta runs etcd.
@@ -114,6 +117,7 @@ func (s *server) serveSession(ctx context.Context, etcd *embedded, how start) er
 	})
 	tasks.Go(func() { session.feed.follow(ctx) })
 	tasks.Go(func() { session.defragment(ctx) })
+	tasks.Go(func() { session.shortenLog(ctx) })
 	tasks.Go(func() { session.watchStall(ctx) })
 	tasks.Go(func() { session.tendSeat(ctx) })
 	tasks.Go(func() { session.removeAbsent(ctx) })

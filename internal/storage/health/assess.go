@@ -18,6 +18,7 @@ func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.Node
 	r.assessLosses(m, answers)
 	r.assessAwaited(m, answers)
 	r.assessMetas(metas)
+	full := r.assessCatalog(metas)
 	expected, counting := r.assessShards(m, answers)
 	r.assessRoom(m, answers)
 	stalled := r.assessNodes(m, metas, answers, expected, counting)
@@ -25,10 +26,26 @@ func Assess(m *placement.Map, metas []metarpc.Status, answers map[placement.Node
 		r.Problems = append(r.Problems[:maxProblems], fmt.Sprintf("and %d more", extra))
 	}
 	r.Serving = len(r.Shards) > 0 && r.Count(Unavailable) == 0
-	r.Unsafe = cmp.Or(metarpc.Unsafe(metas), m.Unsafe(func(id placement.NodeID) bool { return counting[id] == expected[id] }), stalled)
+	r.Unsafe = cmp.Or(metarpc.Unsafe(metas), m.Unsafe(func(id placement.NodeID) bool { return counting[id] == expected[id] }), stalled, full)
 	r.SafeToRestart = r.Unsafe == ""
 	r.Healthy = len(r.Problems) == 0
 	return r
+}
+
+// assessCatalog returns the problem of one that is full.
+func (r *Report) assessCatalog(metas []metarpc.Status) (full string) {
+	for _, meta := range metas {
+		if meta.Elected {
+			r.CatalogBytes, r.CatalogQuota = meta.CatalogBytes, meta.CatalogQuota
+		}
+		if meta.Crowding == nil {
+			continue
+		}
+		if r.Problems = append(r.Problems, meta.Crowding.Problem); meta.Crowding.Full {
+			full = meta.Crowding.Problem
+		}
+	}
+	return full
 }
 
 func (r *Report) assessRoom(m *placement.Map, answers map[placement.NodeID]Answer) {

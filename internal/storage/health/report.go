@@ -14,7 +14,7 @@ type Report struct {
 	// Serving says that every shard has a majority, and Healthy that nothing at all is wrong.
 	Serving bool `json:"serving"`
 	Healthy bool `json:"healthy"`
-	// SafeToRestart says that no member is down, catching up, stalled or starved, so one may go. Unsafe says why not.
+	// SafeToRestart says that no member is down, catching up, stalled or starved, and the catalog has room, so one may go. Unsafe says why not.
 	SafeToRestart bool              `json:"safe_to_restart"`
 	Unsafe        string            `json:"unsafe,omitempty"`
 	Problems      []string          `json:"problems"`
@@ -23,6 +23,9 @@ type Report struct {
 	Shards        []ShardState      `json:"shards"` // by shard number
 	Fences        []Fence           `json:"fences"`
 	Upgrade       placement.Upgrade `json:"upgrade"`
+	// CatalogBytes are in use on the elected meta, of its CatalogQuota.
+	CatalogBytes int64 `json:"catalog_bytes,omitempty"`
+	CatalogQuota int64 `json:"catalog_quota_bytes,omitempty"`
 	// LostShards are the unavailable shards of which no replica has all that they confirmed.
 	LostShards []int `json:"lost_shards,omitempty"`
 	// StoppedTables fail their statements, since their replicas are in dispute or their indexes await a check.

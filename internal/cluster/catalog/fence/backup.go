@@ -3,6 +3,7 @@ package fence
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"time"
 
 	"bulkhead/internal/cluster/catalog/evidence"
@@ -26,7 +27,7 @@ func SubmitUnclaimed(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, at
 		job, err = acceptedJob(tx, id)
 		return job, job.Epoch > 1, err
 	}
-	if err := cmp.Or(checkConverted(tx), job.checkBacklog(tx)); err != nil {
+	if err := cmp.Or(checkConverted(tx), job.checkBacklog(tx), job.checkRoom(tx)); err != nil {
 		return Job{}, false, err
 	}
 	job.State, job.Epoch, job.Created, job.ID = Running, 1, now, nextJobID(tx)
@@ -91,17 +92,18 @@ func releaseUnclaimed(tx *kv.Tx, job Job, now time.Time) {
 	}
 }
 
-// LabelledJobs returns the jobs that a table's labels attach to, of those that were published after a revision.
-func LabelledJobs(tx *kv.Tx, table schema.TableID, since int64) (jobs []Job) {
-	losses := evidence.ReadLosses(tx)
-	for _, entry := range tx.PeekSince(tableLabels(tx, table), since) {
-		var job Job
-		tx.Decode(entry, &job)
-		if job.State == Succeeded && !losses.LostJob(table, job.ID) {
-			jobs = append(jobs, job)
+// LabelledJobs yields the jobs that a table's labels attach to, of those that were published after a revision.
+func LabelledJobs(tx *kv.Tx, table schema.TableID, since int64) iter.Seq[Job] {
+	return func(yield func(Job) bool) {
+		losses := evidence.ReadLosses(tx)
+		for entry := range tx.Walk(tableLabels(tx, table), since) {
+			var job Job
+			tx.Decode(entry, &job)
+			if job.State == Succeeded && !losses.LostJob(table, job.ID) && !yield(job) {
+				return
+			}
 		}
 	}
-	return jobs
 }
 
 const historyChangedPrefix = tables.LogPrefix + "history/"

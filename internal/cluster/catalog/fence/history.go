@@ -53,7 +53,7 @@ func Submit(tx *kv.Tx, token string, job Job, now time.Time) (_ Job, attached bo
 	if err := cmp.Or(job.checkTableNotTaken(tx, table.ID, order.Last), err); err != nil {
 		return Job{}, false, err
 	}
-	if err := cmp.Or(checkConverted(tx), job.checkBacklog(tx), job.checkNotOvertaken(tx)); err != nil {
+	if err := cmp.Or(checkConverted(tx), job.checkBacklog(tx), job.checkRoom(tx), job.checkNotOvertaken(tx)); err != nil {
 		return Job{}, false, err
 	}
 	job.ID, job.Ticket = nextJobID(tx), cmp.Or(job.Sent, job.Ticket)
@@ -82,7 +82,7 @@ func Attach(tx *kv.Tx, job Job) (_ Job, attached bool, err error) {
 		return Job{}, false, fault.New(fault.BadInput, "job %d loaded label '%s', but its rows may have been lost since: "+
 			"load its files under another label, with reload or replace_where", earlier.ID, job.Label)
 	case earlier.State == "":
-		return Job{}, false, fault.New(fault.BadInput, "job %d has already loaded label '%s', and is too old to attach to", earlier.ID, job.Label)
+		return Job{}, false, TooOldToAttach(earlier.ID, job.Label)
 	case !job.repeats(earlier):
 		return Job{}, false, fault.New(fault.BadInput, "label '%s' belongs to job %d, which has another source or other options", job.Label, earlier.ID)
 	}
@@ -133,6 +133,7 @@ func takenIDs(tx *kv.Tx) (stored, last uint64) {
 // summary is what a label keeps of its job, beyond the history.
 func (j Job) summary() Job {
 	j.Spec, j.Access, j.Timeline, j.Confirms, j.Staged = nil, access.Access{}, nil, nil, nil
+	j.Source = abridgedSource(j.Source)
 	return j
 }
 
@@ -257,7 +258,7 @@ func Jobs(tx *kv.Tx) []Job {
 func archive(tx *kv.Tx, job Job) {
 	tx.UseReserve()
 	job.Spec, job.Access, job.Former, job.Confirms, job.Staged = nil, access.Access{}, nil, nil, nil
-	job.Receipt = Receipt{}
+	job.Receipt, job.Source = Receipt{}, abridgedSource(job.Source)
 	tx.Delete(activeKey(job.ID))
 	tx.Put(historyKey(job.ID), job)
 }

@@ -28,15 +28,15 @@ func indexLabel(tx *kv.Tx, job Job) {
 // LabelIndexRepair is an entry that the index lacks, or with no Label one whose label has gone.
 type LabelIndexRepair struct{ Key, Label string }
 
-// LabelIndexRepairs compares the index with the labels. Releases before 0.9 have indexed none.
-func LabelIndexRepairs(tx *kv.Tx) (repairs []LabelIndexRepair) {
+// LabelIndexRepairs compares the index with the Marks of the same snapshot. Releases before 0.9 have indexed none.
+func LabelIndexRepairs(tx *kv.Tx, marks []Mark) (repairs []LabelIndexRepair) {
 	wanted := map[string]string{}
-	for _, label := range tx.Peek(labelPrefix) {
-		if job := jobOf(tx, label); job != 0 {
-			wanted[labelIndexKey(job)] = label.Key
+	for _, mark := range marks {
+		if mark.job != 0 && IsLabel(mark.key) {
+			wanted[labelIndexKey(mark.job)] = mark.key
 		}
 	}
-	for _, entry := range tx.Peek(labelIndexPrefix) {
+	for entry := range tx.Walk(labelIndexPrefix, 0) {
 		var label string
 		if tx.Decode(entry, &label); wanted[entry.Key] == label {
 			delete(wanted, entry.Key)

@@ -63,12 +63,13 @@ func TestTheLabelIndexFollowsTheLabels(t *testing.T) {
 		_, err := FindJob(tx, id)
 		return err
 	}
+	repairs := func(tx *kv.Tx) []LabelIndexRepair { return LabelIndexRepairs(tx, Marks(tx)) }
 	repair := func() {
-		for _, r := range get(w, LabelIndexRepairs) {
+		for _, r := range get(w, repairs) {
 			w.must(func(tx *kv.Tx) error { r.Apply(tx); return nil })
 		}
 	}
-	require.Empty(t, get(w, LabelIndexRepairs))
+	require.Empty(t, get(w, repairs))
 
 	w.must(func(tx *kv.Tx) error { tx.DeletePrefix(labelIndexPrefix); return nil }) // as 0.8.0 left it
 	again, attached, err := w.trySubmit(Job{Kind: Import, Label: "night"})

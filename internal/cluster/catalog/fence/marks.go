@@ -1,10 +1,9 @@
 package fence
 
 import (
-	"cmp"
 	"hash/crc32"
+	"iter"
 	"maps"
-	"slices"
 	"strings"
 
 	"bulkhead/internal/cluster/catalog/kv"
@@ -13,7 +12,8 @@ import (
 )
 
 // A mark is a label or a listing that a job has published into a table. It lasts as long as the table.
-// The newest have a key each. Older ones are archived, which keeps only the name and the job's ID.
+// The newest have a key each. Older ones are archived, which keeps only the name and the job's ID, and archived
+// labels then move to their table's ledger: see archive.go.
 
 // archiveBuckets bounds the keys that a table's archived labels take, and those of its listings. Stored keys depend on it.
 const archiveBuckets = 4096
@@ -53,38 +53,45 @@ func loadedUnderLabel(tx *kv.Tx, job Job, table *schema.Table) (earlier Job, fou
 	return Job{ID: id}, id != 0
 }
 
-// Labels returns the jobs that have succeeded on a table, by their labels.
-func Labels(tx *kv.Tx, table schema.TableID) map[string]uint64 {
-	return allMarks(tx, tableLabels(tx, table))
+// Labels yields those that the catalog has of a table, each with the job that has loaded it. It leaves out most that
+// were loaded up to a revision.
+func Labels(tx *kv.Tx, table schema.TableID, since int64) iter.Seq2[string, uint64] {
+	return allMarks(tx, tableLabels(tx, table), since)
 }
 
 // Listings returns the last job that published each listing into a table. Only releases before 0.6 recorded them.
 func Listings(tx *kv.Tx, table schema.TableID) map[string]uint64 {
-	return allMarks(tx, listingsOf(table))
+	return maps.Collect(allMarks(tx, listingsOf(table), 0))
 }
 
-func allMarks(tx *kv.Tx, marks string) map[string]uint64 {
-	jobs := map[string]uint64{}
-	for _, older := range kv.List[bucket](tx, archivePrefix+marks) {
-		maps.Copy(jobs, older)
-	}
-	for _, entry := range tx.Scan(marks) {
-		if job := jobOf(tx, entry); job != 0 {
-			jobs[strings.TrimPrefix(entry.Key, marks)] = job
+// allMarks yields the archived ones first.
+func allMarks(tx *kv.Tx, marks string, since int64) iter.Seq2[string, uint64] {
+	return func(yield func(string, uint64) bool) {
+		for entry := range tx.Walk(archivePrefix+marks, since) {
+			var jobs bucket
+			tx.Decode(entry, &jobs)
+			for name, job := range jobs {
+				if !yield(name, job) {
+					return
+				}
+			}
+		}
+		for entry := range tx.Walk(marks, since) {
+			if job := jobOf(tx, entry).ID; job != 0 && !yield(strings.TrimPrefix(entry.Key, marks), job) {
+				return
+			}
 		}
 	}
-	return jobs
 }
 
-// jobOf returns the job that has published a mark, or 0.
-func jobOf(tx *kv.Tx, mark kv.Entry) uint64 {
-	var job Job
+// jobOf returns the job that has published a mark, or the zero Job. A listing has only its ID.
+func jobOf(tx *kv.Tx, mark kv.Entry) (job Job) {
 	if strings.HasPrefix(mark.Key, listingPrefix) {
 		tx.Decode(mark, &job.ID)
 	} else if tx.Decode(mark, &job); job.State != Succeeded {
-		return 0
+		return Job{}
 	}
-	return job.ID
+	return job
 }
 
 func dropMarks(tx *kv.Tx, table schema.TableID) {
@@ -98,37 +105,6 @@ func dropMarks(tx *kv.Tx, table schema.TableID) {
 func splitMark(key string) (marks, name string) {
 	name = strings.SplitN(key, "/", 3)[2]
 	return strings.TrimSuffix(key, name), name
-}
-
-// SurplusMarks lists each table's labels, and its listings, beyond the given number that were written last.
-func SurplusMarks(tx *kv.Tx, keep int) (surplus []kv.Entry) {
-	entries := slices.Concat(tx.Scan(labelPrefix), tx.Scan(listingPrefix))
-	slices.SortFunc(entries, func(a, b kv.Entry) int { return cmp.Compare(b.Revision, a.Revision) })
-	newer := map[string]int{}
-	for _, entry := range entries {
-		marks, _ := splitMark(entry.Key)
-		if newer[marks]++; newer[marks] > keep {
-			surplus = append(surplus, entry)
-		}
-	}
-	return surplus
-}
-
-// ArchiveMark does nothing if the mark has been written or dropped since it was listed.
-func ArchiveMark(tx *kv.Tx, mark kv.Entry) {
-	if tx.WrittenAt(mark.Key) != mark.Revision {
-		return
-	}
-	tx.Delete(mark.Key)
-	job := jobOf(tx, mark)
-	if job == 0 {
-		return
-	}
-	marks, name := splitMark(mark.Key)
-	jobs := bucket{}
-	tx.Get(bucketKey(marks, name), &jobs)
-	jobs[name] = job
-	tx.Put(bucketKey(marks, name), jobs)
 }
 
 // WithBytes begins the part of a Fingerprint that stands for the bytes which a client has sent.

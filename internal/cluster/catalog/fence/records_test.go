@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"maps"
 	"math"
 	"strings"
 	"testing"
@@ -69,14 +70,14 @@ func TestOnlyATablesOldestMarksAreArchived(t *testing.T) {
 		put(listingsOf(1) + name)
 	}
 	put(labelsOf(2) + "only")
-	surplus := get(w, func(tx *kv.Tx) []kv.Entry { return SurplusMarks(tx, 2) })
+	surplus := get(w, func(tx *kv.Tx) []Mark { return SurplusMarks(Marks(tx), 2, math.MaxInt) })
 	put(listingsOf(1) + "a") // reloaded meanwhile
 	for _, mark := range surplus {
-		w.must(func(tx *kv.Tx) error { ArchiveMark(tx, mark); return nil })
+		w.must(func(tx *kv.Tx) error { archiveMark(tx, mark); return nil })
 	}
 	var left []string
-	for _, mark := range get(w, func(tx *kv.Tx) []kv.Entry { return SurplusMarks(tx, 0) }) {
-		left = append(left, mark.Key)
+	for _, mark := range get(w, Marks) {
+		left = append(left, mark.key)
 	}
 	require.ElementsMatch(t, []string{
 		labelsOf(1) + "b", labelsOf(1) + "c", labelsOf(2) + "only", listingsOf(1) + "a", listingsOf(1) + "b", listingsOf(1) + "c",
@@ -101,19 +102,17 @@ func TestArchivedMarksStillCount(t *testing.T) {
 		jobs[name] = load(name, name)
 	}
 	w.must(func(tx *kv.Tx) error {
-		for _, mark := range SurplusMarks(tx, 0) {
-			ArchiveMark(tx, mark)
-		}
+		require.Empty(t, ArchiveMarks(tx, Marks(tx)))
 		return nil
 	})
-	require.Empty(t, get(w, func(tx *kv.Tx) []kv.Entry { return SurplusMarks(tx, 0) }))
+	require.Empty(t, get(w, Marks))
 
 	jobs["plumless"] = load("reload", "plumless")
 	listings := func(tx *kv.Tx) map[string]uint64 { return Listings(tx, w.id) }
 	require.Equal(t, jobs, get(w, listings))
 	for name, job := range jobs {
 		require.Equal(t, job, get(w, func(tx *kv.Tx) uint64 { return Listings(tx, w.id)[name] }))
-		require.NotZero(t, get(w, func(tx *kv.Tx) uint64 { return Labels(tx, w.id)[name] }))
+		require.NotZero(t, get(w, func(tx *kv.Tx) uint64 { return maps.Collect(Labels(tx, w.id, 0))[name] }))
 		_, _, err := w.trySubmit(Job{Kind: Import, Label: name})
 		w.refused(err, fault.BadInput)
 	}

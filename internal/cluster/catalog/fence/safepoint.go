@@ -48,3 +48,8 @@ func jobsWithVersions(tx *kv.Tx) (jobs []past.JobVersion) {
 	}
 	return jobs
 }
+
+// FloorHolder names the job or the reader that keeps most of the catalog's old versions, if any does.
+func FloorHolder(tx *kv.Tx, members *placement.Map) string {
+	return past.FloorHolder(tx, members, jobsWithVersions(tx))
+}

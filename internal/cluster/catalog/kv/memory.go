@@ -24,17 +24,8 @@ func (m *Memory) Read(_ context.Context, q Query) (Result, error) {
 	if q.Revision == 0 {
 		q.Revision = m.revision()
 	}
-	entries := m.at(q.Span, q.Revision)
-	if q.From != "" {
-		entries = slices.DeleteFunc(entries, func(e Entry) bool { return e.Key < q.From })
-		entries = entries[:min(len(entries), 1)]
-	}
-	for i := range entries {
-		if entries[i].Revision <= q.Known {
-			entries[i].Value = nil
-		}
-	}
-	return Result{Revision: q.Revision, Entries: entries}, nil
+	entries := slices.DeleteFunc(m.at(q.Span, q.Revision), func(e Entry) bool { return e.Key < q.From })
+	return Result{Revision: q.Revision, Entries: q.Trim(entries)}, nil
 }
 
 // Commit implements Store.

@@ -16,15 +16,20 @@ const (
 // UseReserve is for a transition that ends a job or drops a table.
 func (tx *Tx) UseReserve() { tx.ends = true }
 
-func (tx *Tx) checkSize() error {
-	size, limit := 0, MaxWrite
-	if tx.ends {
-		limit = MaxReservedWrite
-	}
+// Size is that of the keys and values which it has written.
+func (tx *Tx) Size() (size int) {
 	for span, value := range tx.writes {
 		size += len(span.Key) + len(value)
 	}
-	if size <= limit {
+	return size
+}
+
+func (tx *Tx) checkSize() error {
+	limit := MaxWrite
+	if tx.ends {
+		limit = MaxReservedWrite
+	}
+	if tx.Size() <= limit {
 		return nil
 	}
 	return fault.New(fault.BadInput, "the statement would change over %d MiB of tables' definitions and jobs at once: "+

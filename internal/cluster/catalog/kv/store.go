@@ -29,6 +29,33 @@ type Query struct {
 	Known int64
 	// From, unless empty, asks for only the first entry of a prefix that is not below this key.
 	From string `cbor:",omitempty"`
+	// Page asks for some more after that one.
+	Page bool `cbor:",omitempty" since:"8"`
+}
+
+// A page has at most so many entries, and ends with the one that takes it past so many bytes.
+const pageEntries, pageBytes = 1024, 1 << 20
+
+// Limit is the most entries that answer a query with From.
+func (q Query) Limit() int {
+	if q.Page {
+		return pageEntries
+	}
+	return 1
+}
+
+// Trim makes the answer of some entries that match. It may change them.
+func (q Query) Trim(entries []Entry) []Entry {
+	size := 0
+	for i := range entries {
+		if entries[i].Revision <= q.Known {
+			entries[i].Value = nil
+		}
+		if size += len(entries[i].Value); q.From != "" && (i+1 == q.Limit() || size > pageBytes) {
+			return entries[:i+1]
+		}
+	}
+	return entries
 }
 
 // IsWhole reports whether it asks for all of its span.

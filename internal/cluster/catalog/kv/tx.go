@@ -2,6 +2,7 @@ package kv
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -149,6 +150,26 @@ func (tx *Tx) PeekDecoded(prefix string) ([]Entry, any) {
 func (tx *Tx) PeekSince(prefix string, revision int64) []Entry {
 	entries := tx.ask(Query{Span: Span{Key: prefix, Prefix: true}, Known: revision})
 	return slices.DeleteFunc(entries, func(e Entry) bool { return e.Revision <= revision })
+}
+
+// Walk is PeekSince for a prefix that may hold any amount. It reads a page at a time.
+func (tx *Tx) Walk(prefix string, since int64) iter.Seq[Entry] {
+	return tx.WalkFrom(prefix, prefix, since)
+}
+
+// WalkFrom is Walk for the keys that are not below one.
+func (tx *Tx) WalkFrom(prefix, from string, since int64) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		q := Query{Span: Span{Key: prefix, Prefix: true}, Known: since, From: max(prefix, from), Page: true}
+		for page := tx.ask(q); len(page) > 0; page = tx.ask(q) {
+			for _, entry := range page {
+				if entry.Revision > since && !yield(entry) {
+					return
+				}
+			}
+			q.From = page[len(page)-1].Key + "\x00"
+		}
+	}
 }
 
 // PeekKeys is Peek without the values.

@@ -222,6 +222,9 @@ type Status struct {
 	AwaitsNodes bool   `cbor:",omitempty"`
 	// Full says that it waits for room on its disk.
 	Full bool
+	// CatalogBytes are in use, of the CatalogQuota. The elected meta has Crowding once that is over half.
+	CatalogBytes, CatalogQuota int64     `cbor:",omitempty"`
+	Crowding                   *Crowding `cbor:",omitempty"`
 	// Foreign says that it waits because it holds a catalog that the others' does not continue.
 	Foreign bool
 	// Peers has every meta's address, by name. GivenUp names those that nobody waits for.
@@ -244,6 +247,13 @@ type Status struct {
 	// A meta that votes gives only its Origin and Cluster.
 	Wait string
 	Copy
+}
+
+// Crowding is a catalog's lack of room. It is Full once jobs are refused.
+type Crowding struct {
+	Full bool
+	// Problem has the size, and what takes most of it.
+	Problem string
 }
 
 // Mark is how far a meta knows the log to be confirmed, whatever its disk says. It is zero after a reboot.

@@ -2,6 +2,7 @@ package past
 
 import (
 	"slices"
+	"strings"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/kv"
@@ -28,6 +29,11 @@ type Pin struct {
 	// history: see TableAt.
 	Durable bool `cbor:",omitempty"`
 }
+
+// TransactionPin begins the ID of a transaction's pin.
+const TransactionPin = "transaction-"
+
+func (p Pin) isTransactions() bool { return strings.HasPrefix(p.ID, TransactionPin) }
 
 // abandoned reports whether nobody can read under the pin any more. A process that is out of touch for a moment
 // reads on.

@@ -2,6 +2,7 @@ package past
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -110,7 +111,11 @@ func (p SafePoints) raise(wanted SafePoints) SafePoints {
 }
 
 // Limits are how far the safe points may rise: the Floor, and those of the Tables.
-type Limits struct{ Floor, Tables mvcc.Timestamp }
+type Limits struct {
+	Floor, Tables mvcc.Timestamp
+	// Transactions that began before this lose their pins.
+	Transactions mvcc.Timestamp
+}
 
 // JobVersion is what the safe points need to know of a job whose version is in use.
 type JobVersion struct {
@@ -130,7 +135,7 @@ func Advance(tx *kv.Tx, limits Limits, members *placement.Map, jobs []JobVersion
 	}
 	current := ReadSafePoints(tx)
 	wanted := SafePoints{Floor: limits.Floor, Default: limits.Tables, Held: map[schema.TableID]mvcc.Timestamp{}}
-	pins := livePins(tx, limits.Floor, members, jobs)
+	pins := livePins(tx, limits, members, jobs)
 	for _, job := range jobs {
 		// A backup takes all that lies below the Floor for settled, and a job has entered its files under its draft.
 		wanted.Floor = min(wanted.Floor, job.Version-1, cmp.Or(job.Draft, job.Version)-1)
@@ -158,19 +163,39 @@ func Advance(tx *kv.Tx, limits Limits, members *placement.Map, jobs []JobVersion
 	return next.Floor
 }
 
-// livePins deletes the pins that are abandoned, and returns the others.
-func livePins(tx *kv.Tx, limit mvcc.Timestamp, members *placement.Map, jobs []JobVersion) (pins []Pin) {
+// livePins deletes the pins that are abandoned or too old, and returns the others.
+func livePins(tx *kv.Tx, limits Limits, members *placement.Map, jobs []JobVersion) (pins []Pin) {
 	for _, entry := range tx.Scan(pinPrefix) {
 		var pin Pin
 		tx.Decode(entry, &pin)
 		// A map from before the pin may not know the process that made it.
-		if entry.Revision < limit.Revision() && pin.abandoned(members, jobs) {
+		if entry.Revision < limits.Floor.Revision() && pin.abandoned(members, jobs) || pin.isTransactions() && pin.At < limits.Transactions {
 			tx.Delete(entry.Key)
 		} else {
 			pins = append(pins, pin)
 		}
 	}
 	return pins
+}
+
+// FloorHolder names the job or the reader at which the Floor stands, if there is one.
+func FloorHolder(tx *kv.Tx, members *placement.Map, jobs []JobVersion) string {
+	floor := ReadSafePoints(tx).Floor
+	for _, job := range jobs {
+		if min(job.Version, cmp.Or(job.Draft, job.Version))-1 <= floor {
+			return fmt.Sprint("job ", job.ID)
+		}
+	}
+	for _, pin := range kv.List[Pin](tx, pinPrefix) {
+		switch node := members.Nodes[pin.Lease.Node].Name; {
+		case pin.Durable || pin.At > floor:
+		case pin.isTransactions():
+			return "a transaction on " + node
+		default:
+			return "a job or a check on " + node
+		}
+	}
+	return ""
 }
 
 // ReadSafePoints returns the stored ones.
