@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -27,7 +28,11 @@ func (w *world) putLabels(table schema.TableID, jobs ...Job) {
 
 func (w *world) archiveSurplus(keep, room int) {
 	for rest := SurplusMarks(get(w, Marks), keep, room); len(rest) > 0; {
-		rest = get(w, func(tx *kv.Tx) []Mark { return ArchiveMarks(tx, rest) })
+		_, err := kv.Update(context.Background(), w.store, func(tx *kv.Tx) error {
+			rest = ArchiveMarks(tx, rest) // the world would repeat it, and a repeat goes on with the next ones
+			return nil
+		})
+		require.NoError(w, err)
 	}
 }
 
@@ -45,8 +50,8 @@ func (w *world) moveLabels(ledger map[string]uint64) {
 	}
 }
 
-func (w *world) attachable(table schema.TableID) (labels []string) {
-	return get(w, func(tx *kv.Tx) []string {
+func (w *world) attachable(table schema.TableID) []string {
+	return get(w, func(tx *kv.Tx) (labels []string) {
 		for job := range LabelledJobs(tx, table, 0) {
 			labels = append(labels, job.Label)
 		}
