@@ -95,3 +95,80 @@ func TestOnlyOtherValuesOfTheSameFoldersMakeAFileNew(t *testing.T) {
 		c.refused(importOf(c.write("archive/a.csv", rows), ""), "already loaded")
 	})
 }
+
+func TestAGrownFileIsKnownUnderAnotherNameAndAnotherSet(t *testing.T) {
+	t.Parallel()
+	for name, feed := range map[string]struct {
+		first, second string
+		isNew         bool
+	}{
+		"gained":           {first: "", second: "SET hub = 1"},
+		"lost":             {first: "SET hub = 1", second: ""},
+		"one more":         {first: "SET hub = 1", second: "SET hub = 1, night = 2"},
+		"spelt otherwise":  {first: "SET hub = 1", second: "SET hub = '1'"},
+		"another function": {first: "SET note = TRIM(@note)", second: "SET note = UPPER(TRIM(@note))"},
+		"another value":    {first: "SET night = 1", second: "SET night = 2, hub = 1", isNew: true},
+		"another constant": {first: "SET note = CONCAT('1-', @note)", second: "SET note = CONCAT('2-', @note)", isNew: true},
+		"another sum":      {first: "SET night = 1", second: "SET night = 1 + 1", isNew: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, note TEXT, hub INT, night INT)")
+			c.run(fmt.Sprintf("IMPORT INTO t %s FROM '%s'", feed.first, c.write("a.csv", numbered(0, 9))))
+			if second := fmt.Sprintf("IMPORT INTO t %s FROM '%s'", feed.second, c.write("b.csv", numbered(0, 12))); feed.isNew {
+				c.run(second)
+			} else {
+				c.refused(second, "grown or changed")
+			}
+		})
+	}
+}
+
+func TestSnapshotsThatBeginAlikeOutlastAChangeOfTheirSet(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, note TEXT, hub INT, night INT)")
+	snapshot := func(set string, night int) string {
+		return fmt.Sprintf("IMPORT INTO t SET "+set+" FROM '%s' WITH ", night, c.write(fmt.Sprint(night, ".csv"), numbered(0, 9+night)))
+	}
+	c.load(c.write("first.csv", numbered(0, 8)), "")
+	c.refused(snapshot("night = %d", 0)+"skip_loaded", "reload")
+	c.refused(snapshot("night = %d", 1)+"skip_loaded", "reload")
+	c.run(snapshot("night = %d", 1) + "reload")
+	for night := 2; night < 20; night++ { // more than a digest has marks
+		c.run(snapshot("night = %d", night) + "skip_loaded")
+	}
+	c.run("DELETE FROM t WHERE night IS NULL", snapshot("hub = 1, night = %d", 20)+"skip_loaded", snapshot("hub = 1, night = %d", 21)+"skip_loaded")
+}
+
+func TestAGrownParquetFileIsKnownAfterAMigration(t *testing.T) {
+	t.Parallel()
+	type row struct {
+		Line int64  `parquet:"line"`
+		ID   int64  `parquet:"id"`
+		Hub  string `parquet:"hub"`
+	}
+	const options = "ignore_unknown_columns"
+	for columns, migration := range map[string]string{
+		"line INT, id INT": "ADD hub TEXT", "id INT, hub TEXT": "ADD line INT", "line INT, id INT, hub TEXT": "DROP line",
+	} {
+		c := connect(t, shared.Get(t), "CREATE TABLE t ("+columns+")")
+		file := func(name string, first, count int64) string {
+			var rows []row
+			for line := range count {
+				rows = append(rows, row{line, first + line, "a"})
+			}
+			return importOf(c.write(name, parquetOf(t, rows)), options)
+		}
+		c.run(file("a.parquet", 10, 5), file("b.parquet", 20, 5), "ALTER TABLE t "+migration)
+		c.refused(file("c.parquet", 10, 7), "grown or changed")
+		c.run(file("d.parquet", 30, 5))
+	}
+}
+
+func TestAMendedFileIsKnownByItsLastRowsOnceItsKeysAreGone(t *testing.T) {
+	t.Parallel()
+	for change, options := range map[string]string{renumber: "", "DELETE FROM t": "skip_loaded"} {
+		c := connect(t, shared.Get(t), notes)
+		c.run(importOf(c.write("a.csv", numbered(0, 20)), ""), change)
+		c.refused(importOf(c.write("b.csv", numbered(1, 20)), options), "grown or changed")
+	}
+}

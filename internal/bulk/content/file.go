@@ -18,6 +18,9 @@ type File struct {
 	// Sample goes by the fields that the table takes. OwnEnds goes by all of a text's, so that no migration changes it.
 	// It has no Least, and is empty if it would be no different.
 	Sample, OwnEnds Sample
+	// Tops is for Parquet and Avro, of which only the fields that the table takes are read. It has each of those, in the
+	// file's order, with its first EndRows values. It is empty unless all rows are sampled.
+	Tops []Top
 	// Repeat is the complement of the least hash in Sample that two rows have had, and so 0 for none.
 	Repeat uint32
 	// RowSum adds up all the hashes that Sample was given, each spread over 64 bits.
@@ -30,6 +33,13 @@ type File struct {
 	FromFolders uint64
 	// Head is the hash of its first HeadBytes, by which earlier releases knew it. It is 0 unless those were read in order, or the file is local.
 	Head uint64
+}
+
+// Top has the hashes of a field's name and of its first values. Differ is set if no two of those are equal.
+type Top struct {
+	_            struct{} `cbor:",toarray"`
+	Name, Values uint32
+	Differ       bool
 }
 
 // HeadBytes is the length of a file's head.
@@ -45,6 +55,9 @@ func FolderBit(slot int) uint64 { return 1 << (slot % 64) }
 func (f *File) Append(next File) {
 	f.Stored.Append(next.Stored)
 	f.Expanded.Append(next.Expanded)
+	if f.Rows == 0 {
+		f.Tops = next.Tops
+	}
 	f.Rows += next.Rows
 	f.Repeat = max(f.Repeat, next.Repeat, ^f.Sample.Append(next.Sample))
 	f.OwnEnds.Append(next.OwnEnds)

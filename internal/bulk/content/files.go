@@ -13,10 +13,18 @@ type Files []byte
 func (l *Files) Add(f File) {
 	b := binary.LittleEndian.AppendUint64(f.Expanded.pack(f.Stored.pack(*l)), f.Head)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(f.Rows)), f.FromFolders)
-	if b = append(binary.LittleEndian.AppendUint64(b, f.RowSum), 0); f.SkipsColumns {
-		b[len(b)-1] = 1
+	b = binary.AppendUvarint(packFlag(binary.LittleEndian.AppendUint64(b, f.RowSum), f.SkipsColumns), uint64(len(f.Tops)))
+	for _, top := range f.Tops {
+		b = packFlag(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(b, top.Name), top.Values), top.Differ)
 	}
 	*l = f.OwnEnds.pack(f.Sample.pack(binary.AppendUvarint(b, uint64(f.Repeat))))
+}
+
+func packFlag(b []byte, flag bool) []byte {
+	if flag {
+		return append(b, 1)
+	}
+	return append(b, 0)
 }
 
 func (s Sample) pack(b []byte) []byte {
@@ -41,8 +49,11 @@ func (l Files) All(yield func(int, File) bool) {
 	for i := 0; len(l) > 0; i++ {
 		f := File{Stored: l.takeSum(), Expanded: l.takeSum(), Head: binary.LittleEndian.Uint64(l.take(8))}
 		f.Rows, f.FromFolders = int64(l.takeNumber()), l.takeNumber()
-		f.RowSum, f.SkipsColumns, f.Repeat = binary.LittleEndian.Uint64(l.take(8)), l.take(1)[0] != 0, uint32(l.takeNumber())
-		f.Sample, f.OwnEnds = l.takeSample(), l.takeSample()
+		f.RowSum, f.SkipsColumns = binary.LittleEndian.Uint64(l.take(8)), l.take(1)[0] != 0
+		for range l.takeNumber() {
+			f.Tops = append(f.Tops, Top{Name: binary.LittleEndian.Uint32(l.take(4)), Values: binary.LittleEndian.Uint32(l.take(4)), Differ: l.take(1)[0] != 0})
+		}
+		f.Repeat, f.Sample, f.OwnEnds = uint32(l.takeNumber()), l.takeSample(), l.takeSample()
 		if !yield(i, f) {
 			return
 		}

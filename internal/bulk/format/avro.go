@@ -218,6 +218,7 @@ func (r *Reader) sendAvroBatch(ctx context.Context, most int) error {
 			r.batch.Columns[slot] = Column{Cells: a.cells[i][:len(a.lines)], Text: a.text, Traits: a.traits[i][:len(a.lines)]}
 		}
 	}
+	r.sampleTops(a.slots, len(a.lines))
 	return r.send(a.lines)
 }
 

@@ -2,6 +2,7 @@ package format
 
 import (
 	"context"
+	"encoding/binary"
 	"io"
 	"slices"
 	"strconv"
@@ -73,24 +74,46 @@ func (r *Reader) sampleRows(first, end int) {
 	}
 	var hashes [BatchLen]uint32
 	var hasher cellHasher
-	for slot, factor := range r.factors {
-		column := &r.batch.Columns[slot]
-		if column.Same != nil {
-			continue
-		}
-		cells := column.Cells[first:end]
-		if column.Numbers == nil {
-			hasher.add(hashes[:len(cells)], column.Text, cells, factor)
-			continue
-		}
-		for i, cell := range cells {
-			if HasText(cell) {
-				hashes[i] += uint32(xxh3.Hash(column.Numbers.Spell(first+i)) * factor >> 32)
-			}
-		}
+	for slot := range r.factors {
+		r.hashCells(&hasher, hashes[:end-first], slot, first)
 	}
 	if r.content.AddRows(hashes[:end-first]); r.columns.Sampled != nil {
 		r.columns.Sampled(slices.Clone(hashes[:end-first])) // which keeps them on the stack otherwise
+	}
+}
+
+// hashCells adds a column's term to the hashes of some rows of the batch.
+func (r *Reader) hashCells(hasher *cellHasher, hashes []uint32, slot, first int) {
+	column, factor := &r.batch.Columns[slot], r.factors[slot]
+	if column.Same != nil {
+		return
+	}
+	cells := column.Cells[first:][:len(hashes)]
+	if column.Numbers == nil {
+		hasher.add(hashes, column.Text, cells, factor)
+		return
+	}
+	for i, cell := range cells {
+		if HasText(cell) {
+			hashes[i] += uint32(xxh3.Hash(column.Numbers.Spell(first+i)) * factor >> 32)
+		}
+	}
+}
+
+// sampleTops takes a piece's first batch, and its columns in the order of the file.
+func (r *Reader) sampleTops(slots []int, rows int) {
+	if r.content.Rows > 0 || rows < content.EndRows || !r.columns.SamplesAllRows {
+		return
+	}
+	var hasher cellHasher
+	for _, slot := range slots {
+		if slot < 0 || slot >= len(r.factors) {
+			continue
+		}
+		var hashes [content.EndRows]uint32
+		r.hashCells(&hasher, hashes[:], slot, 0)
+		digest, differ := content.Sample{First: hashes[:]}.Beginning()
+		r.content.Tops = append(r.content.Tops, content.Top{Name: uint32(r.factors[slot] >> 32), Values: binary.BigEndian.Uint32(digest[:]), Differ: differ})
 	}
 }
 

@@ -134,6 +134,7 @@ func (r *Reader) readRowGroup(ctx context.Context, rows *parquet.Rows, group int
 				r.batch.Columns[view] = r.batch.Columns[index.slot]
 			}
 		}
+		r.sampleTops(slots, n)
 		if err := cmp.Or(r.send(lines), failure); err != nil {
 			return err
 		}

@@ -26,7 +26,7 @@ type crowd struct {
 
 // thin passes on a probe, or those that take its place.
 func (c *crowds) thin(p probe, visit func(probe)) {
-	if !p.marked || p.load.Former || p.likeness != sameContent && p.likeness != bareContent && p.likeness != sameRun {
+	if !p.marked || p.load.Former || p.likeness != sameContent && p.likeness != bareContent && p.likeness != sameRun && p.likeness != sameStem {
 		visit(p)
 		return
 	}

@@ -29,6 +29,8 @@ type Read struct {
 	// FolderValues spells those that its rows store, of its folders. Set stands for the statement's SET, or is 0.
 	FolderValues string
 	Set          uint64
+	// Assigned spells that SET as more such values.
+	Assigned string
 	// FormerValues and FormerSet are as releases up to 0.8 had them, with more of the statement and its session.
 	FormerValues string
 	FormerSet    uint64
@@ -117,13 +119,31 @@ func (r Read) file() File {
 		ends = r.OwnEnds
 		addTrait(ends.Beginning())
 	}
-	if last, known := ends.Ending(); known && r.Rows > content.EndRows && !r.MayEndAlike {
-		f.Ending = byRows(last, r.FolderValues, r.Set)
+	if r.Rows > content.EndRows && !r.MayEndAlike {
+		addTrait(ends.Ending())
 	}
 	if r.SamplesAll {
 		addTrait(r.Core())
 	}
+	f.Stems, f.Beside = r.stems(ends)
 	return f
+}
+
+// stems returns the digests of the file's first rows that no SET or column of the table changes, and what they leave out.
+func (r Read) stems(ends content.Sample) (stems []Digest, beside folders) {
+	beside = foldersOf(r.FolderValues + r.Assigned)
+	for _, top := range r.Tops {
+		if beside.add(top.Name, top.Values); top.Differ && len(stems) < 2 { // the table may gain or lose either
+			stems = append(stems, digestOf(fmt.Sprint("top ", top.Name), int64(top.Values)))
+		}
+	}
+	if first, known := ends.Beginning(); known && r.FolderValues+r.Assigned != "" {
+		stems = append(stems, byRows(first, "", 0))
+	}
+	if len(stems) == 0 {
+		return nil, folders{}
+	}
+	return stems, beside
 }
 
 // Runs joins the digests by which a file is known under another name once it has grown, shrunk or been mended.
@@ -132,7 +152,7 @@ type Runs string
 // Runs has none if the file has too few different rows.
 func (r Read) Runs() (runs Runs) {
 	f := r.file()
-	for _, d := range append(f.Traits, f.Beginning, f.Ending) {
+	for _, d := range append(f.Traits, f.Beginning) {
 		if d != (Digest{}) {
 			runs += Runs(d[:])
 		}

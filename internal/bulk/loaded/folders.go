@@ -20,18 +20,25 @@ var folderValue = regexp.MustCompile(`/?(.*?)=("(?:\\.|[^"\\])*")`)
 // foldersOf takes a Read's FolderValues.
 func foldersOf(values string) (f folders) {
 	for _, match := range folderValue.FindAllStringSubmatch(values, -1) {
-		column := uint32(xxh3.HashString(match[1]))
-		f.Columns, f.Values = (f.Columns+column<<1)|1, append(f.Values, [2]uint32{column, uint32(xxh3.HashString(match[2]))})
+		f.add(uint32(xxh3.HashString(match[1])), uint32(xxh3.HashString(match[2])))
 	}
 	return f
 }
 
-// mayGiveSameRows is for files with one content. They have other rows only if some column has got a value in both, and another.
-// If they have filled the same columns, their digests of content have settled that.
-func (f folders) mayGiveSameRows(other folders) bool {
-	return f.Columns != other.Columns && !slices.ContainsFunc(f.Values, func(own [2]uint32) bool {
+func (f *folders) add(column, value uint32) {
+	f.Columns, f.Values = (f.Columns+column<<1)|1, append(f.Values, [2]uint32{column, value})
+}
+
+// differs reports whether some column has got a value in both, and another.
+func (f folders) differs(other folders) bool {
+	return slices.ContainsFunc(f.Values, func(own [2]uint32) bool {
 		return slices.ContainsFunc(other.Values, func(value [2]uint32) bool { return own[0] == value[0] && own[1] != value[1] })
 	})
+}
+
+// mayGiveSameRows is for files with one content. If they have filled the same columns, their digests of content have settled that.
+func (f folders) mayGiveSameRows(other folders) bool {
+	return f.Columns != other.Columns && !f.differs(other)
 }
 
 // MayGiveSameRows is mayGiveSameRows for the FolderValues of two Reads.

@@ -60,10 +60,11 @@ type File struct {
 	Name      Digest         `cbor:"5,keyasint,omitzero"`
 	Beginning Digest         `cbor:"6,keyasint,omitzero"`
 	Sample    content.Sample `cbor:"7,keyasint,omitzero"`
-	// Traits find them as Beginning does: by its least rows, and by its first whatever the table takes of those.
+	// Traits find them as Beginning does: by its last and least rows, and by its first whatever the table takes of those.
 	Traits []Digest `cbor:"14,keyasint,omitempty" since:"8"`
-	// Ending does so too, unless a key would notice. There it would cost each batch a write for little.
-	Ending Digest `cbor:"15,keyasint,omitzero" since:"8"`
+	// Stems find those that begin alike but for some columns. Beside has the values of those: a file with another is no edition.
+	Stems  []Digest `cbor:"16,keyasint,omitempty" since:"8"`
+	Beside folders  `cbor:"17,keyasint,omitzero" since:"8"`
 	// Size is that of its text, or -1 if it is compressed. For a label it counts rows.
 	Size int64 `cbor:"8,keyasint,omitempty"`
 	// URL names it in messages, and is compared with the patterns of earlier releases' jobs.
@@ -95,8 +96,9 @@ const (
 	bareContent
 	formerContent
 	sameName
-	// sameRun is for a Beginning, an Ending or one of the Traits.
+	// sameRun is for a Beginning or one of the Traits.
 	sameRun
+	sameStem
 	// alias is for a digest that is only marked.
 	alias
 )
@@ -138,9 +140,7 @@ func (f *File) eachProbe(load *entry, visit func(probe)) {
 	add(sameName, true, f.Name)
 	add(sameRun, true, f.Beginning)
 	add(sameRun, true, f.Traits...)
-	if !load.keysNotice {
-		add(sameRun, true, f.Ending)
-	}
+	add(sameStem, true, f.Stems...)
 	add(alias, true, f.Aliases...)
 }
 
@@ -162,7 +162,7 @@ type mark struct {
 	Size   int64          `cbor:"5,keyasint,omitempty"`
 	// Reused is there too. It is also set if a key would notice the rows of another edition.
 	Reused bool `cbor:"6,keyasint,omitempty"`
-	// Folders is the File's, under its Bare digest.
+	// Folders is the File's, under its Bare digest. Under its Stems it is its Beside.
 	Folders folders `cbor:"7,keyasint,omitzero"`
 	// Content, under the digest of its version, is the File's identity. One with no rows has none.
 	Content Digest `cbor:"8,keyasint,omitzero"`
@@ -181,6 +181,8 @@ func (p probe) mark() mark {
 		m.Name, m.Shape = p.file.nameHash(), p.load.Shape
 	case bareContent:
 		m.Folders = p.file.Folders
+	case sameStem:
+		m.Folders = p.file.Beside
 	case sameName:
 		m.Sample, m.Size, m.Reused = p.file.Sample, p.file.Size, p.file.Reused || p.load.keysNotice
 	case alias:

@@ -76,7 +76,7 @@ func (v Verdict) explain(d Doubt, t *schema.Table) string {
 		return fmt.Sprintf("job %d already loaded some rows of %s into %s, from a file that has since grown or changed: "+
 			"load it with replace_where in place of those rows, or with reload beside them, or with mark_loaded to leave it out", d.Job, d.What, into)
 	case reusedName:
-		return fmt.Sprintf("job %d already loaded another file with the name of %s into %s, and no key would notice if this one had some of those rows: %s",
+		return fmt.Sprintf("job %d already loaded another file with the name of %s into %s, and the table may hold some of this one's rows under other keys: %s",
 			d.Job, d.What, t.Name, ifReused)
 	case formerName:
 		return fmt.Sprintf("job %d loaded files into %s before 0.8.0, and its record cannot tell whether %s is one of them that has grown or changed: %s",

@@ -127,6 +127,8 @@ func (j *judge) concerns(p probe, m mark) bool {
 		return false
 	case bareContent:
 		return m.Folders.mayGiveSameRows(p.file.Folders)
+	case sameStem: // so many files have begun alike that their marks were joined: these are snapshots
+		return (m.Folders.Columns == 0 || m.Folders.Values != nil) && !m.Folders.differs(p.file.Beside)
 	case sameName:
 		return sharesRow(p, m) || j.mayBeReordered(p, m) || j.doubtsName(p.file) && (j.undone == 0 || m.By.Job > j.undone && !m.Reused)
 	default:
@@ -135,7 +137,9 @@ func (j *judge) concerns(p probe, m mark) bool {
 }
 
 // isEdition is false if the marks under the probe are of the very same file.
-func (p probe) isEdition() bool { return p.likeness == sameName || p.likeness == sameRun }
+func (p probe) isEdition() bool {
+	return p.likeness == sameName || p.likeness == sameRun || p.likeness == sameStem
+}
 
 func sharesRow(p probe, m mark) bool { return m.Sample.Overlaps(p.file.Sample) }
 
@@ -156,10 +160,10 @@ func (j *judge) doubtsName(file *File) bool {
 // meet takes the marks under some probes. Nearly always there are none, and it makes no call.
 func (j *judge) meet(ctx context.Context, probes []probe, marks [][]mark) error {
 	var jobs []uint64
+	found := slices.Clone(marks) // which other probes may share
 	for i, p := range probes {
-		found := marks[i] // which other probes may share
 		marks[i] = nil
-		for _, m := range found {
+		for _, m := range found[i] {
 			if j.concerns(p, m) {
 				marks[i], jobs = append(marks[i], m), append(jobs, m.By.sharer())
 			}
@@ -174,7 +178,7 @@ func (j *judge) meet(ctx context.Context, probes []probe, marks [][]mark) error 
 		return err
 	}
 	return j.view(ctx, func(r *reader) error {
-		if err := r.readFor(ctx, marks...); err != nil {
+		if err := r.readFor(ctx, found...); err != nil {
 			return err
 		}
 		j.mu.Lock()
@@ -182,10 +186,20 @@ func (j *judge) meet(ctx context.Context, probes []probe, marks [][]mark) error 
 		j.verdict.Rivals = append(j.verdict.Rivals, slices.DeleteFunc(sharers, func(job uint64) bool { return !slices.Contains(jobs, job) })...)
 		for i, p := range probes {
 			for _, m := range r.counting(marks[i]) {
-				j.doubt(p, p.load.restate(m))
+				if p.likeness != sameStem || !isSettled(p.file.Beside, m, r.counting(found[i])) {
+					j.doubt(p, p.load.restate(m))
+				}
 			}
 		}
 		return nil
+	})
+}
+
+// isSettled reports whether the user has said that a file which differs from this one only as snapshots do is no edition
+// of a mark's. So a feed that changes its SET or its columns needs reload at most once.
+func isSettled(own folders, m mark, all []mark) bool {
+	return slices.ContainsFunc(all, func(since mark) bool {
+		return !since.Holding.Undone && since.Folders.differs(own) && since.Folders.mayGiveSameRows(m.Folders)
 	})
 }
 
@@ -339,7 +353,7 @@ func (s *twinSearch) add(load Load) {
 	}
 	file := load.Files[0]
 	s.names = append(s.names, file.URL)
-	for _, d := range append([]Digest{file.identity(), file.Beginning, file.Ending, file.Bare}, file.Traits...) {
+	for _, d := range append([]Digest{file.identity(), file.Beginning, file.Bare}, file.Traits...) {
 		if d == (Digest{}) {
 			continue
 		}

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"net/url"
 	"regexp"
@@ -54,12 +55,12 @@ func (r *Recipe) Reads(contents iter.Seq[FileContent], original *content.Sum) (i
 		return nil, err
 	}
 	target, constants, stored, samplesAll := r.Target(), r.constantsAsFolders(), r.storedFields(), !r.GivesKeys(true)
-	mayEndAlike := r.mayEndAlike()
+	mayEndAlike, assigned := r.mayEndAlike(), r.assignedValues()
 	return func(yield func(loaded.Read) bool) {
 		for file := range contents {
 			read := loaded.Read{
 				Object: file.Object, File: file.File, Number: file.Number, SamplesAll: samplesAll, MayEndAlike: mayEndAlike, Original: original,
-				FolderValues: target.ValuesTaken(file.Object.URL, file.FromFolders&stored, true), Set: set,
+				FolderValues: target.ValuesTaken(file.Object.URL, file.FromFolders&stored, true), Set: set, Assigned: assigned,
 				FormerValues: target.ValuesTaken(file.Object.URL, file.FromFolders, false), FormerSet: formerSet, SetValues: constants,
 			}
 			if read.IsColumnar = r.Options.Dialect.KindOf(file.Object) == format.Parquet; !yield(read) {
@@ -109,6 +110,29 @@ func (r *Recipe) storedFields() (bits uint64) {
 }
 
 var plainConstant = regexp.MustCompile(`^(-?[0-9.]+|'[^']*')$`)
+
+var literals = regexp.MustCompile(`'(?:\\.|[^'\\])*'|\b[0-9.]+\b`)
+
+// assignedValues spells SET as folders' values. Two assignments that read the file are known to give other values only if
+// they differ in nothing but their constants, so the rest of such a one is part of its name.
+func (r *Recipe) assignedValues() (spelling string) {
+	if r.Transform == nil {
+		return ""
+	}
+	for _, a := range r.Transform.Set {
+		name, value := strings.ToLower(a.Column), a.Value.Text
+		if len(a.Value.Reads) > 0 {
+			name += fmt.Sprintf(" %x", literals.ReplaceAllString(value, ""))
+		}
+		if plainConstant.MatchString(value) {
+			value = strings.Trim(value, "'")
+		} else if variables, err := hashOf(a.Value.Variables); err == nil {
+			value += fmt.Sprint(variables)
+		}
+		spelling += fmt.Sprintf("/%s=%q", name, value)
+	}
+	return spelling
+}
 
 // constantsAsFolders spells each of SET's constants, and all of them together, as the values of a file's folders.
 func (r *Recipe) constantsAsFolders() (spellings []string) {
