@@ -10,4 +10,4 @@
 
 **Cost:** A read that meets a change opens a second cursor. One that meets a new retirement passes over the retired rows of its span.
 
-**Test:** `TestALockingReadLosesToARetirementOfItsRowsOnly`.
+**Tests:** `TestALockingReadLosesToARetirementOfItsRowsOnly`, and `TestATransactionThatReliesOnARowNoticesItsRetirement` for INSERT IGNORE and the other checks.
