@@ -72,3 +72,20 @@ func TestAShortDiskGivesUpNoMoreWhileTheFirstOfThePastIsOnItsWay(t *testing.T) {
 		execute(k.T, k.db, "UNDROP TABLE second")
 	})
 }
+
+func TestACorrectionThatFindsNoRoomSoonGivesWayToADrop(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{replacing, "on_duplicate = 'update'", "replace_where = 'n = 1'"} {
+		t.Run(options, func(t *testing.T) {
+			withHooks(t, func(k *ticking) {
+				k.load("1,a,1 2,b,1", "")
+				testhook.Set("disk-full")
+				began := time.Now()
+				corrected := k.run(k.batch("1,x,1", options))
+				execute(k.T, k.db, "DROP TABLE t", "CREATE TABLE t (id INT)")
+				require.ErrorContains(k, <-corrected, "1021")
+				require.Less(k, time.Since(began), 15*time.Second, "on the virtual clock")
+			})
+		})
+	}
+}

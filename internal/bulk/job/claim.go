@@ -50,6 +50,7 @@ func (c *Coordinator) Claim(ctx context.Context, p *plan.Plan, replan func(*sche
 			err = replan(table)
 		} else if err == nil {
 			c.Job = *job
+			c.room.noteClaim(time.Now())
 		}
 		if err != nil {
 			return err

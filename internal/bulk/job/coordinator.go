@@ -45,6 +45,8 @@ type Coordinator struct {
 	Participants Participants
 	// savedPlanHash is that of the plan in the catalog, if SavePlan has put it there.
 	savedPlanHash xxh3.Uint128
+	// room is nil in a Fork.
+	room *roomWait
 }
 
 // newCoordinator is apart from coordinate, so that its copies of the record are not on the stack of each job that waits.
@@ -52,7 +54,7 @@ func (s *Service) newCoordinator(record *catalog.Job) *Coordinator {
 	job := *record
 	log := slog.With("job", job.ID, "kind", job.Kind, "table", job.Database+"."+job.TableName)
 	c := &Coordinator{Service: s, Job: job, Hold: job.Hold(), Name: job.Name(), Progress: newProgress(job, s.probation(job)), Log: log}
-	c.Fleet = s.NewFleet()
+	c.Fleet, c.room = s.NewFleet(), new(roomWait)
 	c.Participants = s.participantsOf(c.Fleet)
 	if job.Progress.HandOvers > 0 && len(job.Former) > 0 { // what cut that node off would hold up each unit that it got
 		c.Fleet.Suspend(job.Former[len(job.Former)-1].Node, time.Now())

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -26,13 +27,18 @@ func (c *Coordinator) Failed(node placement.NodeID, err error, began *placement.
 		c.Fleet.Suspend(node, time.Now())
 	}
 	c.noteReach(layout.Nodes[node].Addr, err)
+	if fault.Is(err, fault.NoSpace) && c.room.isOver(time.Now()) {
+		return c.blameFullDisks(context.Background(), nil) // each node has a limit for its answer
+	}
 	return nil
 }
 
 // FailedOffShards is the Failed of work that needs no shard, so that moved ones are no reason to drain.
 func (c *Coordinator) FailedOffShards(began *placement.Map) func(placement.NodeID, error) error {
 	return func(node placement.NodeID, err error) error {
-		_ = c.Failed(node, err, began)
+		if err := c.Failed(node, err, began); !errors.Is(err, schedule.Drain) {
+			return err
+		}
 		return nil
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -66,6 +68,45 @@ func refuseWithoutRoom(what string, layout *placement.Map, disks map[placement.N
 	}
 	return fault.New(fault.NoSpace, "the %s needs about %s on the disk of node %s, which has %s free and can spare %s", what,
 		humanize.IBytes(need[deviceOf(id)]), layout.Nodes[id].Name, humanize.IBytes(disks[id].Free), humanize.IBytes(disks[id].Usable))
+}
+
+// roomWait has a job wait for room only as long as it has worked. One that has just begun has nothing to lose, and
+// holds up the DROP or DELETE that would make some. The scheduler's patience ends the wait of the others.
+type roomWait struct {
+	mu sync.Mutex
+	// claimed stays zero, and so long ago, if the job was taken over.
+	claimed time.Time
+	// first and last are the refusals that the present shortage has begun with, and got to.
+	first, last time.Time
+}
+
+// leastRoomWait lets every node have its try, and lies above the longest pause between two.
+const leastRoomWait = 5 * time.Second
+
+func (w *roomWait) noteClaim(now time.Time) {
+	if w != nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.claimed = now
+	}
+}
+
+// isOver notes a refusal, and reports whether it is time to look at the disks.
+func (w *roomWait) isOver(now time.Time) bool {
+	if w == nil {
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if now.Sub(w.last) > leastRoomWait {
+		w.first = now
+	}
+	w.last = now
+	if now.Sub(w.first) < max(w.first.Sub(w.claimed), leastRoomWait) {
+		return false
+	}
+	w.first = now
+	return true
 }
 
 // blameDisks names a full disk as the cause of a job's failure, if it is. Replicas that
