@@ -15,7 +15,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bulkhead/test/knownbug"
 	"bulkhead/test/testcluster"
 )
 
@@ -113,12 +112,7 @@ func TestABackupThatHasFailedIsNotListed(t *testing.T) {
 	c.refuses("BACKUP TABLE t TO 's3://backups/b'", "AccessDenied")
 	require.Eventually(t, func() bool { return withdrawals.Load() > 0 }, time.Minute, 10*time.Millisecond)
 	failing.Store(false)
-	knownbug.Open(t, "failed-backup-stays-listed", func() error {
-		if listed := c.lines("SHOW BACKUPS IN 's3://backups/b'"); len(listed) > 0 {
-			return fmt.Errorf("it is listed as %v", listed)
-		}
-		return nil
-	})
+	require.Empty(t, c.lines("SHOW BACKUPS IN 's3://backups/b'"))
 }
 
 // withLastFileUnanswered returns a client with a table t. Its store begins failing, and so to refuse some requests, with the reply to a job's last file.

@@ -13,19 +13,28 @@ import (
 // droppingFolder has the manifests of the backups whose files are being removed, so that the next drop can finish that.
 const droppingFolder = "dropping/"
 
-// Drop removes the backups that were taken before a time and that no other needs, and returns them, oldest first.
-// Unless dropLast is set it keeps the newest of each scope, since backups may have stopped while their expiry goes on.
+// Expiry says which backups to drop.
+type Expiry struct {
+	Before time.Time
+	// Unless DropLast is set the newest of each scope stays, since backups may have stopped while their expiry goes on.
+	DropLast bool
+	// InUse are being restored, and stay too.
+	InUse []Token
+	// Decide, unless nil, is called once some have been chosen, and can still spare them all.
+	Decide func() error
+}
+
+// Drop removes the backups that have expired and that no other needs, and returns them, oldest first.
 // Each loses its manifest before its files, so one that is half removed is no longer a backup. Its id stays taken.
-// Decide, unless nil, is called once some have been chosen, and can still spare them all.
-func Drop(ctx context.Context, place source.Place, before time.Time, dropLast bool, decide func() error) ([]Manifest, error) {
+func Drop(ctx context.Context, place source.Place, e Expiry) ([]Manifest, error) {
 	// All are read first. One of a later format stops the work here, since it may need those before it.
 	manifests, err := List(ctx, place)
 	if err != nil {
 		return nil, err
 	}
-	dropped, err := choose(ctx, place, manifests, before, dropLast)
-	if err == nil && len(dropped) > 0 && decide != nil {
-		err = decide()
+	dropped, err := e.choose(ctx, place, manifests)
+	if err == nil && len(dropped) > 0 && e.Decide != nil {
+		err = e.Decide()
 	}
 	if err != nil {
 		return nil, err
@@ -46,17 +55,17 @@ func Drop(ctx context.Context, place source.Place, before time.Time, dropLast bo
 }
 
 // choose returns those to drop. It makes sure of each backup that it spares as the last, since its job may have failed.
-func choose(ctx context.Context, place source.Place, manifests []Manifest, before time.Time, dropLast bool) ([]Manifest, error) {
+func (e Expiry) choose(ctx context.Context, place source.Place, manifests []Manifest) ([]Manifest, error) {
 	hasLast := map[string]bool{}
 	var expired, remaining []Manifest
 	for i, m := range slices.Backward(manifests) {
-		if m.TakenAt.Before(before) && (dropLast || hasLast[m.Scope]) {
+		if m.TakenAt.Before(e.Before) && (e.DropLast || hasLast[m.Scope]) && !slices.Contains(e.InUse, m.listed.token) {
 			expired = append(expired, m)
 			continue
 		}
 		remaining = append(remaining, m)
-		mayExpire := func(earlier Manifest) bool { return earlier.Scope == m.Scope && earlier.TakenAt.Before(before) }
-		if dropLast || hasLast[m.Scope] || !slices.ContainsFunc(manifests[:i], mayExpire) {
+		mayExpire := func(earlier Manifest) bool { return earlier.Scope == m.Scope && earlier.TakenAt.Before(e.Before) }
+		if e.DropLast || hasLast[m.Scope] || !slices.ContainsFunc(manifests[:i], mayExpire) {
 			continue
 		}
 		stays, err := m.listed.keep(ctx, place)
@@ -106,7 +115,7 @@ func finishDrops(ctx context.Context, place source.Place, unnoted []Manifest) ([
 		if err := Discard(ctx, place, m.listed.token); err != nil {
 			return dropped, err
 		}
-		if err := cmp.Or(place.Remove(ctx, m.listed.token.openMark()), place.Remove(ctx, droppingFolder+m.listed.base())); err != nil {
+		if err := cmp.Or(m.listed.token.removeMarks(ctx, place), place.Remove(ctx, droppingFolder+m.listed.base())); err != nil {
 			return dropped, err
 		}
 	}

@@ -53,9 +53,9 @@ func TestADropBesideAFailedBackupLeavesOne(t *testing.T) {
 			place, _ := localPlace(t)
 			commitAt(t, place, 1)
 			token := commitAt(t, place, 2)
-			outer := func(place source.Place) error { return writerAt(t, place, token).Withdraw(t.Context(), 2) }
+			outer := func(place source.Place) error { return backup.Abandon(t.Context(), place, token, 2) }
 			inner := func(place source.Place) error {
-				_, err := backup.Drop(t.Context(), place, time.Now(), false, nil)
+				_, err := backup.Drop(t.Context(), place, backup.Expiry{Before: time.Now()})
 				return err
 			}
 			if isDropFirst {
@@ -86,9 +86,9 @@ func TestTheNextDropFinishesOneThatWasInterrupted(t *testing.T) {
 			return crash
 		}
 		return nil
-	}}, time.Now(), true, nil)
+	}}, backup.Expiry{Before: time.Now(), DropLast: true})
 	require.ErrorIs(t, err, crash)
-	dropped, err := backup.Drop(t.Context(), place, time.Now(), true, nil)
+	dropped, err := backup.Drop(t.Context(), place, backup.Expiry{Before: time.Now(), DropLast: true})
 	require.NoError(t, err)
 	require.Len(t, dropped, 2)
 	left, err := filepath.Glob(root + "/[^i]*/*") // ids stay taken
@@ -107,7 +107,7 @@ func TestADropMakesRoomOnAFullDisk(t *testing.T) {
 	place, root := localPlace(t)
 	old := commitAt(t, place, 1)
 	commitAt(t, place, 2)
-	dropped, err := backup.Drop(t.Context(), full{place}, time.Now(), false, nil)
+	dropped, err := backup.Drop(t.Context(), full{place}, backup.Expiry{Before: time.Now()})
 	require.NoError(t, err)
 	require.Len(t, dropped, 1)
 	require.NoDirExists(t, filepath.Join(root, "data", string(old)))

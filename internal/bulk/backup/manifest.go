@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"context"
 	"fmt"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"bulkhead/internal/base/fault"
+	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/bulk/verify"
 	"bulkhead/internal/cluster/catalog/access"
 	"bulkhead/internal/cluster/catalog/order"
@@ -43,6 +46,21 @@ type Manifest struct {
 	Sum uint64 `json:"sum,string"`
 
 	listed listed
+}
+
+// Token is that of its backup.
+func (m Manifest) Token() Token { return m.Contents.token() }
+
+// Explain replaces a failure to read the backup, if it has been dropped since it was found.
+func (m Manifest) Explain(ctx context.Context, place source.Place, failure error) error {
+	if !IsDamage(failure) {
+		return failure
+	}
+	names, err := listManifests(ctx, place)
+	if _, found := withToken(names, m.Token()); found || err != nil {
+		return failure
+	}
+	return fault.New(fault.BadInput, "backup %d in %s has been dropped meanwhile", m.ID, place.URL(""))
 }
 
 func (m Manifest) sum() uint64 {

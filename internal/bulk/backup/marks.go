@@ -38,19 +38,39 @@ func (l listed) keep(ctx context.Context, place source.Place) (bool, error) {
 	return exists(ctx, place, l.name)
 }
 
-// Withdraw takes back a Commit whose job has not succeeded, unless earlier backups have been dropped for its sake.
-// The files stay, since the manifest may yet arrive late.
-func (w *Writer) Withdraw(ctx context.Context, id uint64) error {
-	manifest := w.manifest(id).name
-	if err := w.place.Put(ctx, w.token.withdrawnMark(), source.Content([]byte(manifest))); err != nil {
+func (t Token) removeMarks(ctx context.Context, place source.Place) error {
+	return cmp.Or(place.Remove(ctx, t.openMark()), place.Remove(ctx, t.withdrawnMark()))
+}
+
+// Abandon undoes a backup whose job has ended without success. Its id is 0 if it cannot have begun to Commit. Otherwise
+// its files stay, since its manifest may yet arrive late. It may be repeated, also at the same time.
+func Abandon(ctx context.Context, place source.Place, token Token, id uint64) error {
+	if id != 0 {
+		return token.manifest(id).withdraw(ctx, place)
+	}
+	// A copy of a cluster's disks shares the token with the original, whose job may have gone on.
+	names, err := listManifests(ctx, place)
+	if _, isListed := withToken(names, token); isListed || err != nil {
 		return err
 	}
-	isOpen, err := exists(ctx, w.place, w.token.openMark())
+	return cmp.Or(Discard(ctx, place, token), place.Remove(ctx, token.openMark()))
+}
+
+// withdraw removes a manifest, unless earlier backups may have been dropped for its sake. Its mark then stays, which
+// another that is withdrawing it may rely on.
+func (l listed) withdraw(ctx context.Context, place source.Place) error {
+	if err := place.Put(ctx, l.token.withdrawnMark(), source.Content([]byte(l.name))); err != nil {
+		return err
+	}
+	isOpen, err := exists(ctx, place, l.token.openMark())
 	if isOpen {
-		err = w.place.Remove(ctx, manifest)
+		err = place.Remove(ctx, l.name)
 	}
 	if err != nil {
 		return err
 	}
-	return cmp.Or(w.place.Remove(ctx, w.token.openMark()), w.place.Remove(ctx, w.token.withdrawnMark()))
+	if stays, err := exists(ctx, place, l.name); stays || err != nil {
+		return err
+	}
+	return l.token.removeMarks(ctx, place)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/source"
 )
@@ -36,6 +37,8 @@ type Writer struct {
 	frames frameWriter
 	// manifests are those that ClaimID has seen.
 	manifests []listed
+	// files is how many checkShared last found in the backup's folder.
+	files int
 }
 
 // NewWriter returns one that gathers each file in the spool.
@@ -90,26 +93,35 @@ func (w *Writer) WriteTable(ctx context.Context, t Table) (e Entry, err error) {
 
 // checkShared fails if other nodes wrote their parts to folders of their own, which only have the same path.
 func (w *Writer) checkShared(ctx context.Context, parts []Part) error {
-	if len(parts) == 0 {
-		return nil
-	}
-	names, err := w.place.List(ctx, w.token.folder())
-	if err != nil {
-		return err
-	}
-	slices.Sort(names)
-	for _, part := range parts {
-		if _, listed := slices.BinarySearch(names, strings.TrimPrefix(part.File.Name, w.token.folder())); listed {
-			continue
-		}
-		file, _, err := w.place.Open(ctx, part.File.Name) // a mount may list a folder from its cache
-		if fault.Is(err, fault.NotFound) {
-			return fault.New(fault.BadInput, "%s was written, but another node does not find it: all nodes must share the folder", w.place.URL(part.File.Name))
-		} else if err != nil {
+	// The folder grows with each table, so it is listed only for one that has a good share of it.
+	const namesForAnOpen = 16
+	var names []string
+	if len(parts) > w.files/namesForAnOpen {
+		var err error
+		if names, err = w.place.List(ctx, w.token.folder()); err != nil {
 			return err
 		}
-		_ = file.Close() // nothing was read
+		slices.Sort(names)
+		w.files = len(names)
 	}
+	opens, ctx := goroutines.NewGroup(ctx)
+	opens.SetLimit(readsAtOnce)
+	for _, part := range parts {
+		if _, listed := slices.BinarySearch(names, strings.TrimPrefix(part.File.Name, w.token.folder())); !listed {
+			opens.Go(func() error { return w.checkVisible(ctx, part.File.Name) }) // a mount may list a folder from its cache
+		}
+	}
+	return opens.Wait()
+}
+
+func (w *Writer) checkVisible(ctx context.Context, name string) error {
+	file, _, err := w.place.Open(ctx, name)
+	if fault.Is(err, fault.NotFound) {
+		return fault.New(fault.BadInput, "%s was written, but another node does not find it: all nodes must share the folder", w.place.URL(name))
+	} else if err != nil {
+		return err
+	}
+	_ = file.Close() // nothing was read
 	return nil
 }
 
@@ -131,7 +143,7 @@ func (w *Writer) Commit(ctx context.Context, id uint64, c Contents) (m Manifest,
 	}
 	total := Total(c.Tables)
 	m.Rows, m.Bytes = total.Rows, total.Bytes
-	m.listed = w.manifest(id)
+	m.listed = w.token.manifest(id)
 	if m.Contents, err = w.writeRecord(ctx, "contents", c); err == nil {
 		m.Sum = m.sum()
 		err = m.put(ctx, w.place)
@@ -149,9 +161,7 @@ func (w *Writer) Commit(ctx context.Context, id uint64, c Contents) (m Manifest,
 }
 
 // manifest names one. The token keeps two apart even on a store that let both claim one id.
-func (w *Writer) manifest(id uint64) listed {
-	return listed{fmt.Sprintf(manifestForm, id, w.token), id, w.token}
-}
+func (t Token) manifest(id uint64) listed { return listed{fmt.Sprintf(manifestForm, id, t), id, t} }
 
 func (m Manifest) put(ctx context.Context, place source.Place) error { return m.putIn(ctx, place, "") }
 
@@ -178,8 +188,11 @@ func (w *Writer) confirmBase(ctx context.Context, m Manifest) error {
 	if err := w.place.Remove(ctx, m.listed.name); err != nil {
 		return err
 	}
-	return fault.New(fault.Conflict, "the backup that this one follows was dropped meanwhile: run BACKUP again")
+	return ErrBaseDropped
 }
+
+// ErrBaseDropped fails the Commit of a backup that could never be restored.
+var ErrBaseDropped error = fault.New(fault.Conflict, "the backup that this one follows was dropped meanwhile: run BACKUP again")
 
 // ClaimID returns the id under which the backup exists already, or else claims one above all that have been taken.
 func (w *Writer) ClaimID(ctx context.Context) (uint64, error) {

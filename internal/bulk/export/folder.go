@@ -4,15 +4,19 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
+	"strconv"
 	"strings"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/source"
 )
 
+const startPrefix = "_started_"
+
 // stamp is how an import knows the export's files. The startMarker only keeps other exports out of the folder.
 func (s Spec) stamp() string       { return fmt.Sprintf("-tid-%d-bulkhead.", s.Token) }
-func (s Spec) startMarker() string { return fmt.Sprint("_started_", s.Token) }
+func (s Spec) startMarker() string { return fmt.Sprint(startPrefix, s.Token) }
 
 // CheckEmpty refuses a folder that has anything but the export's own marker.
 func (s Spec) CheckEmpty(ctx context.Context, place source.Place) error {
@@ -23,6 +27,19 @@ func (s Spec) CheckEmpty(ctx context.Context, place source.Place) error {
 		}
 	}
 	return err
+}
+
+// Unfinished finds the export whose marker and files are all that a folder has. The Spec has only its Token.
+func Unfinished(ctx context.Context, place source.Place) (s Spec, found bool, _ error) {
+	names, err := place.List(ctx, "")
+	for _, name := range names {
+		if digits, isMarker := strings.CutPrefix(name, startPrefix); isMarker {
+			token, err := strconv.ParseUint(digits, 10, 32)
+			s.Token, found = uint32(token), err == nil
+		}
+	}
+	isAnothers := func(name string) bool { return name != s.startMarker() && !strings.Contains(name, s.stamp()) }
+	return s, found && !slices.ContainsFunc(names, isAnothers), err
 }
 
 // Begin takes the folder. It marks it first and looks second, so that of two exports at least one sees the other.

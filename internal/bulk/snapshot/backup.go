@@ -3,6 +3,7 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -71,6 +72,9 @@ type backingUp struct {
 	checkpoint[backupState]
 	place  source.Place
 	writer *backup.Writer
+	// total sums up so many of the tables that are done.
+	total   backup.Entry
+	counted int
 }
 
 // recordInMemory lets a node whose disk is short coordinate a backup. Only the shards can be left to other nodes.
@@ -107,14 +111,30 @@ func (c *unclaimed) runBackup(ctx context.Context) error {
 	if err != nil && mayExist {
 		return err
 	} else if err != nil {
-		return c.cleanUp(ctx, err, func(ctx context.Context) error { return backup.Discard(ctx, place, b.state.Token) })
+		return c.cleanUp(ctx, err, func(ctx context.Context) error { return b.abandon(ctx, 0) })
 	}
 	return b.commit(ctx)
+}
+
+// abandon is backup.Abandon. Until it has succeeded, the catalog has the next statement that comes to the place try too.
+func (b *backingUp) abandon(ctx context.Context, id uint64) error {
+	if err := backup.Abandon(ctx, b.place, b.state.Token, id); err != nil {
+		return err
+	}
+	return b.Catalog.ForgetLeftover(ctx, b.placeName(), string(b.state.Token))
+}
+
+func (b *backingUp) noteLeftover(ctx context.Context) error {
+	return b.Catalog.NoteLeftover(ctx, b.Hold, b.placeName(), string(b.state.Token), b.state.ID)
 }
 
 // takeSnapshot also writes what the catalog knows of the snapshot, since a durable pin keeps only rows and definitions.
 func (b *backingUp) takeSnapshot(ctx context.Context) error {
 	b.Progress.Enter(job.PhasePlan)
+	b.service.tidy(ctx, b.place, b.Spec.Options.Profile)
+	if err := b.noteLeftover(ctx); err != nil {
+		return err
+	}
 	testhook.Wait(ctx, "before-snapshot")
 	// Both come before the snapshot. No load that is unpublished by then has a version as low as the Floor is now.
 	settled := b.Catalog.SafePoints().Floor
@@ -196,21 +216,16 @@ func (b *backingUp) pinBase(ctx context.Context) (base pinnedBase, _ error) {
 		return pinnedBase{}, nil
 	}
 	base.tables = map[schema.TableID]backup.Entry{}
+	slices.Sort(kept.Tables)
 	for _, entry := range base.Tables {
-		if slices.Contains(kept.Tables, entry.ID) {
+		if _, isKept := slices.BinarySearch(kept.Tables, entry.ID); isKept {
 			base.tables[entry.ID] = entry
 		}
 	}
 	return base, nil
 }
 
-// placeName tells one profile's folder from that of the same URL in another store.
-func (b *backingUp) placeName() string {
-	if profile := b.Spec.Options.Profile; profile != "" {
-		return profile + " " + b.place.URL("")
-	}
-	return b.place.URL("")
-}
+func (b *backingUp) placeName() string { return placeName(b.place, b.Spec.Options.Profile) }
 
 // pinKept pins those of the base's tables whose versions are still kept. A base does not hold a dropped table, so one
 // may expire between the lookup and the pin. The next lookup leaves it out.
@@ -350,12 +365,14 @@ func (b *backingUp) writeTable(ctx context.Context) error {
 // showProgress counts each table alike, since their sizes are not known.
 func (b *backingUp) showProgress() {
 	state := &b.state
-	entries, tablesDone := state.Contents.Tables, float64(len(state.Contents.Tables))
+	for _, entry := range state.Contents.Tables[b.counted:] {
+		b.total, b.counted = backup.Total([]backup.Entry{b.total, entry}), b.counted+1
+	}
+	total, tablesDone := b.total, float64(b.counted)
 	if state.Done != nil {
-		entries = append(slices.Clip(entries), state.Pending[0].Record.Entry())
+		total = backup.Total([]backup.Entry{total, state.Pending[0].Record.Entry()})
 		tablesDone += 1 - float64(len(unfinished(state.Done)))/float64(len(state.Done))
 	}
-	total := backup.Total(entries)
 	b.Progress.Update(func(p *catalog.Progress) {
 		p.Files, p.Rows, p.Bytes, p.BytesDone = total.Files, total.Rows, total.Bytes, total.Bytes
 	})
@@ -376,15 +393,22 @@ func (b *backingUp) prepare(ctx context.Context) (err error) {
 
 func (b *backingUp) commit(ctx context.Context) error {
 	b.showProgress()
-	contents := b.state.Contents
+	contents, written := b.state.Contents, b.state.ID
 	return b.commitTo(ctx, storeCommit{
 		write: func() error {
+			if err := b.noteLeftover(ctx); err != nil {
+				return err
+			}
 			_, err := b.writer.Commit(ctx, b.state.ID, contents)
+			if errors.Is(err, backup.ErrBaseDropped) { // its files are of no use to a late manifest
+				written = 0
+			}
 			testhook.Wait(ctx, "after-manifest")
 			return err
 		},
-		withdraw: func(ctx context.Context) error { return b.writer.Withdraw(ctx, b.state.ID) },
+		withdraw: func(ctx context.Context) error { return b.abandon(ctx, written) },
 		change: func(tx *kv.Tx) error {
+			fence.ForgetLeftover(tx, b.placeName(), string(b.state.Token))
 			past.KeepBase(tx, past.Base{
 				Place: b.placeName(), Scope: b.Name, Token: string(b.state.Token),
 				At: contents.Snapshot, Tables: b.state.Tables, TakenAt: contents.TakenAt,

@@ -11,8 +11,8 @@
 //     write names them all.
 //
 // Once a backup or an export is writing its last file, it can no longer be cancelled. If the store takes that file and
-// then fails, the job fails, but its backup or export is whole and stays unless its node can remove it within ten
-// minutes.
+// then fails, the job fails, and its node tries for ten minutes to remove that file. For a backup, so does the next
+// BACKUP, SHOW BACKUPS or DROP BACKUPS at the place: see fence.Leftover.
 //
 // RESTORE CLUSTER warns if the backup had more shards or replicas than it can set. If another account has taken a
 // role's name, the role's restored members get its privileges from the backup as their own. A restored label attaches

@@ -1,9 +1,11 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/bulk/export"
 	"bulkhead/internal/bulk/job"
@@ -27,7 +29,9 @@ func (s *Service) Export(ctx context.Context, table *schema.Table, url string, s
 		_, err = sqltype.NewMatcher(table, *spec.Where)
 	}
 	if err == nil {
-		err = spec.CheckEmpty(ctx, place)
+		if err = spec.CheckEmpty(ctx, place); fault.Is(err, fault.BadInput) {
+			err = cmp.Or(s.clearFailedExport(ctx, place, url), spec.CheckEmpty(ctx, place))
+		}
 	}
 	if err != nil {
 		return catalog.Job{}, err

@@ -160,11 +160,15 @@ type restoring struct {
 
 // runRestore stages each table under a hidden name, has an import fill it, and names them all in the write that ends the job.
 func (c *unclaimed) runRestore(ctx context.Context) error {
-	spec := c.Spec.Restore
 	place, err := c.Files().Place(c.Spec.URL)
 	if err != nil {
 		return err
 	}
+	return c.Spec.Restore.Backup.Explain(ctx, place, c.restoreFrom(ctx, place))
+}
+
+func (c *unclaimed) restoreFrom(ctx context.Context, place source.Place) error {
+	spec := c.Spec.Restore
 	chosen, err := spec.Backup.Select(ctx, place, spec.From, c.Name)
 	if err != nil {
 		return err

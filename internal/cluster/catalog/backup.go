@@ -113,3 +113,21 @@ func (c *Catalog) Base(ctx context.Context, place string, scope Name) (past.Base
 func (c *Catalog) BeginCommit(ctx context.Context, hold Hold) error {
 	return c.update(ctx, func(tx *kv.Tx) error { return fence.BeginCommit(tx, hold) })
 }
+
+// NoteLeftover is fence.NoteLeftover.
+func (c *Catalog) NoteLeftover(ctx context.Context, hold Hold, place, token string, id uint64) error {
+	return c.update(ctx, func(tx *kv.Tx) error { return fence.NoteLeftover(tx, hold, place, token, id) })
+}
+
+// EndedLeftovers is fence.EndedLeftovers.
+func (c *Catalog) EndedLeftovers(ctx context.Context, place string) ([]fence.Leftover, error) {
+	return result(ctx, c, func(tx *kv.Tx) ([]fence.Leftover, error) { return fence.EndedLeftovers(tx, place), nil })
+}
+
+// ForgetLeftover is fence.ForgetLeftover.
+func (c *Catalog) ForgetLeftover(ctx context.Context, place, token string) error {
+	return c.update(ctx, func(tx *kv.Tx) error {
+		fence.ForgetLeftover(tx, place, token)
+		return nil
+	})
+}

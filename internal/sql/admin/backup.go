@@ -227,7 +227,7 @@ func (a *Admin) readShowBackups(t *tokens) ast.Statement {
 		if err != nil {
 			return nil, err
 		}
-		return backup.List(call, place)
+		return a.Bulk.Snapshots.ListBackups(call, place, given["profile"])
 	})
 }
 
@@ -261,7 +261,7 @@ func (a *Admin) readDropBackups(t *tokens) ast.Statement {
 		}
 		drop := func(before time.Time) ([]backup.Manifest, error) {
 			decided := backupDrop{URL: url, Profile: given["profile"], Before: before, DropLast: dropLast}
-			return backup.Drop(call, place, before, dropLast, func() error { return a.decide(call, decided) })
+			return a.Bulk.Snapshots.DropBackups(call, place, given["profile"], before, dropLast, func() error { return a.decide(call, decided) })
 		}
 		if expression != "" {
 			before, err := a.evaluateInUTC(call, "BEFORE", expression, t.options)
@@ -322,7 +322,7 @@ func (a *Admin) finishDrop(ctx context.Context, run *standing.Run) error {
 	}
 	place, err := a.Bulk.Sources.Under(drop.Profile).Place(drop.URL)
 	if err == nil {
-		_, err = backup.Drop(ctx, place, drop.Before, drop.DropLast, func() error { return run.Check(ctx) })
+		_, err = a.Bulk.Snapshots.DropBackups(ctx, place, drop.Profile, drop.Before, drop.DropLast, func() error { return run.Check(ctx) })
 	}
 	return err
 }
