@@ -95,14 +95,15 @@ func (s *Service) passLateLeaders(began time.Time, times []stageTimes) {
 			}
 		}
 	}
-	if nodes = layout.Spare(nodes); len(nodes) == 0 {
+	nodes, released := layout.Spare(nodes, mostMarked, time.Now())
+	if len(nodes) == 0 {
 		return
 	}
-	s.lateness.markedAt, nodes = time.Now(), nodes[:min(len(nodes), mostMarked)]
+	s.lateness.markedAt = time.Now()
 	new(goroutines.Group).Go(func() error {
 		ctx, cancel := context.WithTimeout(s.Life, markEvery)
 		defer cancel()
-		err := s.Catalog.MarkCrowded(ctx, nodes) // or a later tick tries again
+		err := s.Catalog.MarkCrowded(ctx, nodes, released) // or a later tick tries again
 		for i := 0; i < len(nodes) && err == nil; i++ {
 			slog.Info("ticks keep waiting for a node, so others will lead its shards", "node", layout.Nodes[nodes[i]].Name)
 		}

@@ -109,6 +109,7 @@ type Catalog struct {
 	leaseDropped atomic.Bool
 	slowLink     atomic.Bool
 	catchingUp   atomic.Bool
+	trailsBy     atomic.Int64
 	disk         atomic.Pointer[placement.Disk]
 	// recollection is what commitRehearsed goes by.
 	recollection kv.Recollection

@@ -70,14 +70,16 @@ func (c *Catalog) TellLink(slow bool) {
 	c.metas.moved.Notify()
 }
 
-// TellCatchingUp has the node's polls say so, until ctx ends. A moment's lag is not worth moving any work.
-func (c *Catalog) TellCatchingUp(ctx context.Context, catchingUp func() bool) {
+// TellCatchingUp has the node's polls say so, and how far behind it is, until ctx ends. A moment's lag is not worth moving any work.
+func (c *Catalog) TellCatchingUp(ctx context.Context, catchingUp func() bool, behind func() time.Duration) {
 	const look, moment = 250 * time.Millisecond, time.Second
 	for since := time.Now(); wait.Sleep(ctx, look); {
 		if !catchingUp() {
 			since = time.Now()
 		}
-		if lasts := time.Since(since) > moment; c.catchingUp.Swap(lasts) != lasts {
+		lasts, by := time.Since(since) > moment, behind()
+		hasFallen := time.Duration(c.trailsBy.Swap(int64(by))) < metarpc.FarBehind && by >= metarpc.FarBehind
+		if c.catchingUp.Swap(lasts) != lasts || hasFallen {
 			c.metas.moved.Notify()
 		}
 	}
@@ -163,10 +165,11 @@ func (c *Catalog) GiveUp(ctx context.Context, name string) error {
 	return c.markNode(ctx, name, func(n *placement.Node) { n.GivenUp = true })
 }
 
-// MarkCrowded has others lead the shards of some nodes for a while. The caller has chosen them by placement.Map.Spare.
-func (c *Catalog) MarkCrowded(ctx context.Context, nodes []placement.NodeID) error {
+// MarkCrowded has others lead the shards of some nodes for a while, and ends some marks. The caller has chosen them by placement.Map.Spare.
+func (c *Catalog) MarkCrowded(ctx context.Context, nodes, inPlaceOf []placement.NodeID) error {
+	now := time.Now()
 	return c.change(ctx, func(tx *kv.Tx) error {
-		topology.MarkCrowded(tx, nodes, true)
+		topology.MarkCrowded(tx, nodes, inPlaceOf, now)
 		return nil
 	})
 }

@@ -165,7 +165,7 @@ func (c *Catalog) pollCurrentMeta(rested time.Duration) error {
 func (c *Catalog) poll(ctx context.Context, rested time.Duration) error {
 	state := c.mirror.state.Load()
 	poll := metarpc.Poll{After: state.Revision, Lease: c.lease(), Disk: c.disk.Load(), SlowLink: c.slowLink.Load()}
-	poll.CatchingUp, poll.Rested = c.catchingUp.Load(), rested
+	poll.CatchingUp, poll.Behind, poll.Rested = c.catchingUp.Load(), time.Duration(c.trailsBy.Load()), rested
 	attended := c.mirror.attended.Receive()
 	attending := c.mirror.attending.Load() > 0
 	// The loss of a job that is far back in the queue holds up nobody.

@@ -68,6 +68,7 @@ func (t *term) judgeNodes(state *fence.State) error {
 		unaware := !node.Live && t.chart.lastPollOf(*node).After != 0 && !t.knowsAllShards(*node)
 		if verdict := verdicts[node.ID]; leaseOf(*node) == leaseOf(nodes[node.ID]) && !unaware {
 			node.Live, node.Away, node.Slow = verdict.live && !node.GivenUp, verdict.away, verdict.slow
+			node.Overtaxed = verdict.overtaxed
 		}
 	}
 	due := false
@@ -84,7 +85,7 @@ func (t *term) judgeNodes(state *fence.State) error {
 		return err
 	}
 	for _, node := range changed {
-		slog.Info("a node's lease has changed", "node", node.Name, "live", node.Live, "away", node.Away, "slow", node.Slow)
+		slog.Info("a node's lease has changed", "node", node.Name, "live", node.Live, "away", node.Away, "slow", node.Slow, "overtaxed", node.Overtaxed)
 	}
 	return nil
 }

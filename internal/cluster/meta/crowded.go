@@ -37,7 +37,7 @@ func (w *crowdingWatch) clearMarks(state *fence.State) error {
 		return nil
 	}
 	return w.update(func(tx *kv.Tx) error {
-		topology.MarkCrowded(tx, old, false)
+		topology.MarkCrowded(tx, nil, old, time.Now())
 		return nil
 	})
 }

@@ -41,6 +41,9 @@
 //   - A node is starved or its link is full: noticed when its polls of the elected meta lag by 150 ms, and four times
 //     the others'; or by 300 ms, and 16 times those of half the nodes. Others take its jobs, in a fleet after up to 12
 //     s, lead its shards and do its work. A job stays once the slowness has followed it through three moves.
+//   - A node cannot keep up: noticed when a quarter of its replicas are 3 s behind, and four times the others'; or 6 s,
+//     and 16 times those of half the nodes. It counts as starved, and stays so for twice as long as it has been behind.
+//     After two minutes of that its replicas move to others, for 20 to 60 minutes. That is for one node in a hundred.
 //   - A node is only crowded: noticed by a loader whose ticks keep waiting for it. Others lead its shards, until the
 //     elected meta clears the mark after five to ten minutes.
 //   - A link that drops only some packets, as with a wrong MTU: noticed after 15 s in which nothing sent was

@@ -17,9 +17,9 @@ const (
 	lagContrast = 4
 	// The others leave out the slowest node and one in outlierShare, so that slow nodes cannot hide each other.
 	outlierShare = 100
-	// More nodes than that are slow only if they lag manyLag, and manyContrast times as much as half of all do.
+	// More nodes than that are slow only if they lag manyLeasts times the least, and manyContrast times as much as half of all do.
 	// On a crowded machine, those that have work lag a few times as much as those that have none.
-	manyLag, manyContrast = 2 * leastLag, lagContrast * lagContrast
+	manyLeasts, manyContrast = 2, lagContrast * lagContrast
 	// zoneSilence is two polls of a zone's sentries. A lag that stands out is added to it.
 	zoneSilence = 500 * time.Millisecond
 )
@@ -39,7 +39,11 @@ type examination struct {
 	ignoresLags bool
 }
 
-type health struct{ live, away, slow bool }
+type health struct {
+	live, away, slow, overtaxed bool
+	// arrears are for the next diagnosis.
+	arrears arrears
+}
 
 // diagnose gives the verdict on each node. Where all are slow or silent, or the meta is, nobody stands out.
 func diagnose(e examination) (verdicts map[placement.NodeID]health, bar time.Duration) {
@@ -50,7 +54,7 @@ func diagnose(e examination) (verdicts map[placement.NodeID]health, bar time.Dur
 			usual, latest = append(usual, v.usualLag()), append(latest, max(v.usualLag(), v.lags[0]))
 		}
 	}
-	bar, stays := barAbove(latest), barAbove(usual)/2
+	bar, stays := barAbove(latest, leastLag), barAbove(usual, leastLag)/2
 	lostZones := e.lostZones(zoneSilence + bar)
 	verdicts = map[placement.NodeID]health{}
 	for id, node := range e.nodes {
@@ -63,11 +67,12 @@ func diagnose(e examination) (verdicts map[placement.NodeID]health, bar time.Dur
 			slow: (lags && !e.ignoresLags || v.poll.SlowLink) && (e.jobRuns || node.Slow) || v.poll.CatchingUp,
 		}
 	}
+	e.addArrears(verdicts)
 	return verdicts, bar
 }
 
 // barAbove returns the lag that stands out, or 0 if there is nobody to compare with.
-func barAbove(lags []time.Duration) time.Duration {
+func barAbove(lags []time.Duration, least time.Duration) time.Duration {
 	outliers := 1 + len(lags)/outlierShare
 	if len(lags) > 4 {
 		outliers = max(outliers, 2)
@@ -76,7 +81,7 @@ func barAbove(lags []time.Duration) time.Duration {
 		return 0
 	}
 	slices.SortFunc(lags, func(a, b time.Duration) int { return cmp.Compare(b, a) })
-	return min(max(leastLag, lagContrast*lags[outliers]), max(manyLag, manyContrast*lags[len(lags)/2]))
+	return min(max(least, lagContrast*lags[outliers]), max(manyLeasts*least, manyContrast*lags[len(lags)/2]))
 }
 
 // lostZones names the zones of several nodes that have all gone silent, if those are a minority. One node may well

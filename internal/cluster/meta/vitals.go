@@ -32,6 +32,8 @@ type vitals struct {
 	answeredAt       time.Time
 	// A node polls again once it has an answer and has rested, so the rest of the gap is a round trip through its link and its processor.
 	lags [lagSamples]time.Duration // the latest first
+
+	arrears arrears
 }
 
 func (v vitals) usualLag() time.Duration {
@@ -118,12 +120,16 @@ func (c *chart) examine(e examination) map[placement.NodeID]health {
 		} else if !known {
 			v.expires = e.now
 		}
+		if v.arrears == (arrears{}) {
+			v.arrears = firstArrears(node, e.now)
+		}
 		e.vitals[id] = *v
 	}
 	verdicts, bar := diagnose(e)
 	c.bar = bar
 	for id, verdict := range verdicts {
-		if v := c.of[leaseOf(e.nodes[id])]; !verdict.live { // until it polls again
+		v := c.of[leaseOf(e.nodes[id])]
+		if v.arrears = verdict.arrears; !verdict.live { // until it polls again
 			v.expires = min(v.expires, e.now)
 		}
 	}

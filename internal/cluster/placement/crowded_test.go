@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -25,14 +26,12 @@ func TestCrowdedNodesLeadNothingAndNoPartnerLeadsTwiceItsShare(t *testing.T) {
 	for _, node := range m.SortedNodes() {
 		all = append(all, node.ID)
 	}
-	spared := m.Spare(all)
+	now := time.Now()
+	spared, _ := m.Spare(all, len(all), now)
 	require.Len(t, spared, 399/crowdedShare)
-	for _, id := range spared {
-		node := m.Nodes[id]
-		node.Crowded = true
-		m.Nodes[id] = node
-	}
-	require.Empty(t, m.Spare(all))
+	markCrowded(m, now, spared...)
+	more, _ := m.Spare(all, len(all), now)
+	require.Empty(t, more)
 	leads := map[NodeID]int{}
 	for shard, place := range m.Shards {
 		leaders := m.Leaders(shard)
@@ -43,4 +42,29 @@ func TestCrowdedNodesLeadNothingAndNoPartnerLeadsTwiceItsShare(t *testing.T) {
 	for id, count := range leads {
 		require.Less(t, count, 16, "node %d", id)
 	}
+}
+
+func markCrowded(m *Map, at time.Time, nodes ...NodeID) {
+	for _, id := range nodes {
+		node := m.Nodes[id]
+		node.Crowded, node.CrowdedAt = true, at.Unix()
+		m.Nodes[id] = node
+	}
+}
+
+func TestAnOldMarkGivesWayToANodeThatIsLateNow(t *testing.T) {
+	m, began := fleetOf(399), time.Now()
+	for shard := range 399 / crowdedShare { // each is of another group
+		markCrowded(m, began.Add(time.Duration(shard)*time.Second), m.Shards[shard].Target[0])
+	}
+	oldest, stranger, marked, partner := m.Shards[0].Target[0], m.Shards[100].Target[0], m.Shards[5].Target[0], m.Shards[5].Target[1]
+	late := []NodeID{stranger, partner, m.Shards[5].Target[2], marked}
+
+	spared, released := m.Spare(late, 4, began.Add(leastMark-2*time.Second))
+	require.Empty(t, append(spared, released...))
+	spared, released = m.Spare(late, 4, began.Add(2*leastMark))
+	require.Equal(t, []NodeID{stranger, partner}, spared)
+	require.Equal(t, []NodeID{oldest, marked}, released)
+	spared, released = m.Spare(late, 1, began.Add(2*leastMark))
+	require.Equal(t, []NodeID{stranger, oldest}, append(spared, released...))
 }

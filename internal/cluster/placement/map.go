@@ -40,6 +40,10 @@ type Node struct {
 	Slow bool `cbor:",omitempty"`
 	// Crowded says that ticks keep waiting for it, so others lead its shards. It works on, and this too is only a hint.
 	Crowded bool `cbor:",omitempty" since:"8"`
+	// CrowdedAt is the Unix time of that mark, by its loader's clock.
+	CrowdedAt int64 `cbor:",omitempty" since:"8"`
+	// Overtaxed marks a node that has been far behind for so long that its replicas move to others.
+	Overtaxed bool `cbor:",omitempty" since:"8"`
 	// Away marks a node that has had no lease for so long that its replicas are rebuilt elsewhere.
 	Away bool
 	// Share limits its replicas once its disk fills.

@@ -99,7 +99,12 @@ func capacitiesOf(m *Map, disks map[NodeID]Disk) map[NodeID]float64 {
 }
 
 // room is how many more replicas of the shards so far a node could hold. It is negative if it has too many.
-func (p *plan) room(id NodeID) int { return p.roomWithin(int(p.nodes[id].Share), id) }
+func (p *plan) room(id NodeID) int {
+	if p.nodes[id].Overtaxed {
+		return -p.holds[id]
+	}
+	return p.roomWithin(int(p.nodes[id].Share), id)
+}
 
 // takesCopy reports whether a node may be sent one more replica.
 func (p *plan) takesCopy(id NodeID) bool {

@@ -58,7 +58,7 @@ func (g *group) applyCommitted() {
 // applyAll retries until it succeeds or the group closes: skipping an entry would diverge.
 func (g *group) applyAll(entries []*pb.Entry) {
 	for len(entries) > 0 {
-		done, err := g.applyRun(entries)
+		done, err := g.applyRun(entries[:g.awaitLogs(len(entries))])
 		entries = entries[done:]
 		g.mu.Lock()
 		if g.applyErr = err; err == nil {

@@ -9,6 +9,7 @@ const farBehind, nearlyThere = 256, 64
 
 // noteCommit takes the leader's commit index from an append.
 func (g *group) noteCommit(commit uint64) {
+	g.heardCommit = commit
 	has := g.log.Last.Index
 	if !g.trusted { // a restart may have lost what it had applied
 		has = max(g.applied, g.machineAt)

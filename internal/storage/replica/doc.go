@@ -20,7 +20,8 @@
 // # Slow nodes
 //
 // A leader whose node the metas call slow hands over. If it has not after a second, its prompt followers elect another.
-// The node is sent files only if a majority needs it, and is the last to be asked for one.
+// The node is sent files only if a majority needs it, and is the last to be asked for one. While its logs trail it
+// applies next to nothing, so that a shard which loses another replica soon has a majority again (behind.go).
 // A crowded node's entries and answers wait for up to a third of a tick, and go together, while the shard has another
 // prompt follower. So do heartbeats on any busy link (transport.go).
 //

@@ -73,6 +73,7 @@ type group struct {
 	announced lead
 	followers map[membership.ID]follower
 	lagsSince map[membership.ID]int
+	trailers  trailers
 	sending   map[membership.ID]bool // snapshots on their way
 	recording bool
 	gathering atomic.Int32 // proposals that wait for their files
@@ -84,12 +85,14 @@ type group struct {
 	lacksSince  int
 	fetching    bool
 	catchUpTo   uint64
+	heardCommit uint64            // in the last append
 	reopened    bool              // its log is from an earlier process, and it has had no append since
 	missedUpTo  uint64            // the commit index of the first
 	snapshotted membership.Config // of the snapshot that is being stepped
 
 	// Applying. machineAt may be ahead of applied, after a restart or a snapshot.
 	committed []applyBatch
+	sightings []sighting // of entries that are yet to be applied, the oldest first
 	applying  bool
 	appliedAt time.Time // when applying began, or last got further. A follower may sleep meanwhile, so ticks would not do.
 	unstuckAt time.Time
@@ -163,6 +166,7 @@ func (raftLogger) Infof(string, ...any) {}
 func (g *group) withdraw() {
 	g.raft, g.verdict, g.trusted, g.leader, g.role = nil, membership.Verdict{}, false, 0, raft.StateFollower
 	g.earlier, g.catchUpTo, g.missedUpTo = membership.Verdict{}, 0, 0
+	g.heardCommit, g.sightings = 0, nil
 	g.failProposals()
 	g.reads.fail(fault.New(fault.NotLeader, "this replica of shard %d has stopped", g.shard))
 	g.announce()
@@ -356,6 +360,7 @@ func (g *group) changeLeader(state *raft.SoftState) {
 	g.leader, g.role = membership.ID(state.Lead), state.RaftState
 	clear(g.followers)
 	clear(g.lagsSince)
+	g.trailers = trailers{}
 	if g.leader != 0 {
 		g.eagerUntil, g.candidacies, g.rest = 0, 0, 0
 		g.repeatRead()
@@ -437,6 +442,9 @@ func (g *group) send(m *pb.Message, flags byte) {
 	}
 	if !g.awake {
 		flags |= flagSleep
+	}
+	if slices.Contains(g.trailers.members, membership.ID(m.GetTo())) {
+		flags |= flagTrails
 	}
 	g.host.transport.send(envelope{shard: g.shard, flags: flags, everyoneHas: g.truncation.everyoneHas, message: m})
 }

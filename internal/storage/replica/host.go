@@ -115,6 +115,7 @@ type Host struct {
 	roomAskedAt sync.Map // when each peer was last asked about that
 	dropping    atomic.Pointer[[]int]
 	logStuckAt  atomic.Pointer[time.Time]
+	logsFirst   logsFirst
 	layout      atomic.Pointer[placement.Map]
 	cutoffs     *cutoffs
 	stopCutoffs func()

@@ -48,11 +48,15 @@ func (g *group) tickLeader() {
 	var relief []membership.ID
 	inStep := layout.Nodes[g.host.config.Node].Live
 	g.truncation.everyoneHas = g.log.Commit
+	g.trailers.tick(g.now, g.log.Last.Index)
 	g.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		id := membership.ID(raftID)
 		g.truncation.everyoneHas = min(g.truncation.everyoneHas, progress.Match)
 		if id == g.verdict.ID {
 			return
+		}
+		if progress.State != tracker.StateSnapshot {
+			g.trailers.note(id, progress.Match)
 		}
 		const closeBehind, lately = 256, 3
 		last, heard := g.followers[id]

@@ -33,6 +33,7 @@ const (
 	flagNothingNew                  // the answer is to an append without entries
 	flagLogFull                     // the sender's disk has no room for its log
 	flagServes                      // the sender could answer as a leader, if slowly
+	flagTrails                      // the receiver's log trails the sender's, who leads
 )
 
 // envelope is a Raft message on the wire: size (4), shard (4), flags (1), everyoneHas (8), message.

@@ -137,6 +137,7 @@ func (s *Store) catchUpFor(ctx context.Context, shards []int, needAt func(positi
 
 // GetHere implements remote.Local.
 func (s *Store) GetHere(ctx context.Context, key remote.Key) (item remote.Item, ok bool) {
+	s.noteStatement(codec.IndexOf(key.Key)) // even if another answers: a node that leads nothing still has clients
 	id, n := codec.ShardOf(key.Key), needOf(key)
 	met, pass := s.meets(id, n)
 	if !met && pass == nil || !s.enter() {
@@ -144,7 +145,6 @@ func (s *Store) GetHere(ctx context.Context, key remote.Key) (item remote.Item, 
 	}
 	defer s.users.Done()
 	if met {
-		s.noteStatement(codec.IndexOf(key.Key))
 		values, err := s.machine.GetSome(ctx, key.Snapshot, key.Fields, [][]byte{key.Key})
 		if err != nil { // the usual route waits for a lock, and reports a failure
 			return item, false

@@ -152,7 +152,7 @@ func Open(c Config) (*Store, error) {
 	s.users.Go(s.reclaim)
 	s.users.Go(s.followPressure)
 	s.users.Go(func() { s.catalog.TellDisk(s.life, s.disk) })
-	s.users.Go(func() { s.catalog.TellCatchingUp(s.life, s.host.CatchingUp) })
+	s.users.Go(func() { s.catalog.TellCatchingUp(s.life, s.host.CatchingUp, s.host.Behind) })
 	s.users.Go(s.resolveLingering)
 	s.users.Go(func() { s.catalog.RecordReached(s.life, s.host.Reached) })
 	return s, nil

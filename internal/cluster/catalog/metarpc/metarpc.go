@@ -152,6 +152,9 @@ type Stamps struct {
 // PollTime is the longest that a meta holds a Poll.
 const PollTime = deadline.Poll
 
+// FarBehind is the least Poll.Behind that can make a node slow.
+const FarBehind = 3 * time.Second
+
 // Poll renews a lease, and waits for the watched keys to change after a revision.
 type Poll struct {
 	After int64
@@ -169,6 +172,8 @@ type Poll struct {
 	SlowLink bool `cbor:",omitempty"`
 	// CatchingUp says that some of its replicas are far behind.
 	CatchingUp bool `cbor:",omitempty"`
+	// Behind is for how long many of its replicas have had entries to apply.
+	Behind time.Duration `cbor:",omitempty"`
 	// Disk is nil until the node's store is open.
 	Disk *placement.Disk `cbor:",omitempty"`
 }
