@@ -22,6 +22,7 @@ import (
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/shard"
+	"bulkhead/internal/storage/txn"
 )
 
 const phaseWrite = "write"
@@ -72,6 +73,8 @@ type backingUp struct {
 	checkpoint[backupState]
 	place  source.Place
 	writer *backup.Writer
+	// txns reads at the snapshot, while that is being taken.
+	txns *txn.Client
 	// total sums up so many of the tables that are done.
 	total   backup.Entry
 	counted int
@@ -146,6 +149,8 @@ func (b *backingUp) takeSnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	b.txns = b.Txns.Knowing(at, view)
+	defer func() { b.txns = nil }()
 	contents := &b.state.Contents
 	*contents = backup.Contents{Scope: b.Name, TakenAt: time.Now(), Snapshot: at, Settled: settled}
 	var tables []*schema.Table
@@ -271,12 +276,18 @@ func (b *backingUp) describe(ctx context.Context, table *schema.Table, base pinn
 		return p, b.writeLoads(ctx, t, nil)
 	case earlier.Definition.LastLoad == table.LastLoad:
 		t.History.HasLoads = true
-		t.History.Summary, err = b.LedgerOf(table.ID).Summarize(ctx, at)
+		t.History.Summary, err = b.ledgerOf(table.ID).Summarize(ctx, at)
 	default:
 		err = b.writeLoads(ctx, t, p.Since)
 	}
 	t.FollowLoads(earlier)
 	return p, err
+}
+
+func (b *backingUp) ledgerOf(table schema.TableID) loaded.Ledger {
+	ledger := b.LedgerOf(table)
+	ledger.Txns = b.txns
+	return ledger
 }
 
 // writeLoads stores a table's labels and its loaded files: all of them, or those since an earlier snapshot.
@@ -295,7 +306,7 @@ func (b *backingUp) writeLoads(ctx context.Context, t *backup.Table, since *shar
 			return l.ExportGrowth(ctx, at, growth, visit)
 		}
 	}
-	return b.LedgerOf(table.ID).PersistMoving(ctx, func(ledger loaded.Ledger, step func()) (err error) {
+	return b.ledgerOf(table.ID).PersistMoving(ctx, func(ledger loaded.Ledger, step func()) (err error) {
 		t.History, err = b.writer.WriteHistory(ctx, func(add func(loaded.Load) error) (loaded.Summary, error) {
 			return export(ledger, ctx, at, stepping(step, add))
 		})
@@ -310,7 +321,7 @@ func (b *backingUp) writeLabels(ctx context.Context, table schema.TableID, after
 	return b.writer.WriteLabels(ctx, func(add func(catalog.Job) error) error {
 		return b.Catalog.LabelledJobsAt(ctx, at, after, table, func(job catalog.Job) error {
 			if b.Progress.Beat(); state == nil {
-				read, err := b.LedgerOf(table).UndosAt(ctx, at)
+				read, err := b.ledgerOf(table).UndosAt(ctx, at)
 				if err != nil {
 					return err
 				}

@@ -34,6 +34,9 @@ type Client struct {
 	shards  *remote.Client
 	spares  spares
 	room    *semaphore.Weighted
+	// known, unless nil, is the view at knownAt.
+	known   *catalog.View
+	knownAt mvcc.Timestamp
 }
 
 // NewClient returns a client of the cluster that the catalog describes.
@@ -118,8 +121,16 @@ func (c *Client) Begin(ctx context.Context) (*Txn, error) {
 	return t, nil
 }
 
+// Knowing returns a client whose BeginAt need not read all tables' definitions for one timestamp.
+func (c *Client) Knowing(at mvcc.Timestamp, view *catalog.View) *Client {
+	return &Client{catalog: c.catalog, shards: c.shards, room: c.room, known: view, knownAt: at}
+}
+
 // BeginAt starts a transaction that only reads, at an earlier timestamp which the safe point has not passed.
 func (c *Client) BeginAt(ctx context.Context, at mvcc.Timestamp) (*Txn, error) {
+	if c.known != nil && at == c.knownAt {
+		return c.begin(at, c.known), nil
+	}
 	view, err := c.catalog.ViewAt(ctx, at)
 	if err != nil {
 		return nil, err
