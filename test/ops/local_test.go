@@ -39,6 +39,8 @@ func TestImportSendsTheClientsOwnFiles(t *testing.T) {
 	require.EqualValues(t, 2, job.Files)
 	require.Contains(t, s.run("import", "t", first, second, "--local", "--label", "n").exits(0).stdout.String(), "Attached")
 	s.run("import", "t", first, "--local", "-w", "skip_loaded").exits(0)
+	require.Contains(t, s.run("import", "t", "-", "--local", "--label", "m", "-w", "format=csv").exits(1).stderr.String(), "stdin is empty")
+	s.run("import", "t", write("none.csv", nil), "--local", "--label", "m").exits(0)
 	require.Contains(t, s.run("import", "t", "-", "--local").exits(1).stderr.String(), "give the format option")
 	require.Equal(t, 3, s.count())
 }

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"bulkhead/test/testcluster"
 )
 
@@ -136,9 +134,23 @@ func TestABackupOfARebuiltTableKeepsItsOldFiles(t *testing.T) {
 		}
 		c.run(backUp, "DROP TABLE t", fmt.Sprintf("RESTORE TABLE %s.t FROM '%s'", c.name, c.url("backups")))
 		c.refused(standing, "took the name")
-		_, err := c.query(importOf(c.write("new.csv", numbered(20, 25)), ""))
-		require.Equal(t, inherits, err == nil, err)
+		c.load(c.write("new.csv", numbered(20, 25)), "")
 	}
+}
+
+func TestAStandingUpsertOverwritesNothingInARestoredRebuild(t *testing.T) {
+	c, standing := expiredFeed(t, notes)
+	place := "'" + c.url("backups") + "'"
+	c.run("UPDATE t SET note = 'mended'", createFresh, fillFresh, swapFresh, "BACKUP TABLE t TO "+place, "DROP TABLE t", "RESTORE TABLE "+c.name+".t FROM "+place)
+	c.refused(standing+", on_duplicate = 'replace'", "mark_loaded")
+}
+
+func TestAStandingUpsertOverwritesNothingInARebuildThatKnowsNoFiles(t *testing.T) {
+	c := connect(t, shared.Get(t))
+	standing := importOf(c.write("a.csv", numbered(0, 2)), "skip_loaded, on_duplicate = 'replace'")
+	c.restore(notes, "INSERT INTO t VALUES (1, 'mended')")
+	c.run(createFresh, fillFresh, swapFresh)
+	c.refused(standing, "mark_loaded")
 }
 
 func TestAFileThatWasUndoneBeforeARebuildLoadsAgain(t *testing.T) {

@@ -66,10 +66,12 @@ func (f feeder) remove(name string) {
 	require.NoError(f.t, os.Remove(strings.TrimPrefix(f.URL(name), "file://")))
 }
 
-func (f feeder) upgrade() {
+func (f feeder) upgrade() { f.upgradeTo(testcluster.Binary(f.t)) }
+
+func (f feeder) upgradeTo(binary string) {
 	f.Stop(names(f.Cluster)...)
 	for _, name := range names(f.Cluster) {
-		f.Member(name).Binary = testcluster.Binary(f.t)
+		f.Member(name).Binary = binary
 	}
 	f.Restart(names(f.Cluster)...)
 	out, err := f.cli("status", "--wait", "1m")

@@ -65,6 +65,9 @@ func importCommand() *cobra.Command {
 		if request.Options, err = readOptions(options); err != nil {
 			return err
 		}
+		if request.Options["label"] != "" {
+			refuseEmptyPipes(request.Files)
+		}
 		if *dryRun {
 			request.Options["dry_run"] = "true"
 		}

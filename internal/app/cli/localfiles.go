@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -49,4 +50,32 @@ func localFile(path string) (none sqlclient.File, _ os.FileInfo, _ error) {
 	}
 	name, err := filepath.Abs(path)
 	return sqlclient.File{Name: name, Once: !info.Mode().IsRegular(), Open: func() (io.ReadCloser, error) { return os.Open(path) }}, info, err
+}
+
+// refuseEmptyPipes is for an import with a label. A program that has failed leaves its pipe empty, and the import would
+// use the label up for no rows.
+func refuseEmptyPipes(files []sqlclient.File) {
+	for i, file := range files {
+		if !file.Once {
+			continue
+		}
+		files[i].Open = func() (io.ReadCloser, error) {
+			in, err := file.Open()
+			return &pipe{ReadCloser: in, name: file.Name}, err
+		}
+	}
+}
+
+type pipe struct {
+	io.ReadCloser
+	name  string
+	begun bool
+}
+
+func (p *pipe) Read(into []byte) (int, error) {
+	n, err := p.ReadCloser.Read(into)
+	if p.begun = p.begun || n > 0; !p.begun && errors.Is(err, io.EOF) {
+		return 0, fault.New(fault.BadInput, "%s is empty, so its writer may have failed: to use the label for no rows, import an empty file", p.name)
+	}
+	return n, err
 }

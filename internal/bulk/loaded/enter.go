@@ -220,7 +220,8 @@ func (j *judge) doubtUnknown(ctx context.Context, files []source.Object) error {
 	if seeksOld := j.ResolvesDuplicates || gap.OnlyQueries && !j.Once; !j.Occupied || j.KeysNotice && (!j.SkipsLoaded || !seeksOld) {
 		return nil
 	}
-	if i := slices.IndexFunc(files, func(o source.Object) bool { return gap.hides(o.Modified) }); i >= 0 && !gap.OnlyQueries {
+	// Such an upsert may replace all the rows of queries, and so leave none to show the doubt.
+	if i := slices.IndexFunc(files, func(o source.Object) bool { return gap.hides(o.Modified) }); i >= 0 && (!gap.OnlyQueries || j.SkipsLoaded && j.ResolvesDuplicates) {
 		j.verdict.Unknown = predatesLedger(j.Into, files[i].URL, gap)
 		return nil
 	} else if i >= 0 {

@@ -64,7 +64,12 @@ func (r *reader) eachLoad(ctx context.Context, from schema.Origin, visit func(Lo
 // Export visits the table's Loads, and its labels as more, as of a timestamp that the safe point has not passed.
 func (l Ledger) Export(ctx context.Context, at mvcc.Timestamp, visit func(Load) error) (Summary, error) {
 	state, err := l.export(ctx, at, 0, true, visit)
-	return state.exported(), err
+	if err != nil || len(state.pending) == 0 {
+		return state.Summary, err
+	}
+	// A restored table has no donors to ask.
+	e, err := l.eachInherited(ctx, state.pending, visit)
+	return Summary{Gap: state.join(e.Summary.Gap), Former: state.Former || e.Summary.Former, Converted: state.Converted, Pending: true}, err
 }
 
 func (l Ledger) export(ctx context.Context, at mvcc.Timestamp, from schema.Origin, withLabels bool, visit func(Load) error) (state State, _ error) {
@@ -111,8 +116,8 @@ func (r Record) Size() int {
 // LoadKeys spans the keys of the Records that a Growth needs.
 func LoadKeys() txn.Span { return txn.Span{Lo: []byte{kindLoad}, Hi: []byte{kindLoad + 1}} }
 
-// AllKeys spans those of all Records.
-func AllKeys() txn.Span { return txn.Span{Hi: []byte{endOfKinds}} }
+// AllKeys spans those of all Records that a job can write.
+func AllKeys() txn.Span { return txn.Span{Hi: []byte{kindFormerMarks}} }
 
 // Growth is what a ledger has gained since an earlier snapshot.
 type Growth struct {
@@ -146,7 +151,7 @@ func (l Ledger) ExportGrowth(ctx context.Context, at mvcc.Timestamp, g Growth, v
 			}
 			state.Summary = former.convertedSummary()
 		}
-		summary = state.exported()
+		summary = state.Summary
 		if g.Records == nil {
 			return nil
 		}
@@ -194,5 +199,5 @@ func (l Ledger) Adopt(ctx context.Context, job catalog.Job, export func(add func
 func Continues(earlier, t *schema.Table, summary Summary) bool {
 	isSame := func(a, b schema.Donor) bool { return a.Key() == b.Key() }
 	return slices.Equal(earlier.Lineage.Replaced(), t.Lineage.Replaced()) && slices.EqualFunc(earlier.Inheritance(), t.Inheritance(), isSame) &&
-		earlier.Lineage.Revived == t.Lineage.Revived && (summary.Gap == Gap{} || len(t.Inheritance()) == 0)
+		earlier.Lineage.Revived == t.Lineage.Revived && !summary.Pending
 }

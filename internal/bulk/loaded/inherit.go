@@ -2,6 +2,7 @@ package loaded
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -24,27 +25,18 @@ func (l Ledger) OpenFor(ctx context.Context, job uint64) (State, error) {
 		return state, fault.New(fault.Unavailable, "only a job can take in the files of a rebuilt table")
 	}
 	var e event
-	// The newest may have the files of the others, which are the likelier to be gone.
-	for _, donor := range slices.Backward(state.pending) {
-		if slices.Contains(e.Inherits, donor.Key()) {
-			continue
-		}
-		known, err := l.inherit(ctx, donor)
-		if err != nil {
-			return state, err
-		}
-		if known.Converted || donor.Displaces { // converted records cannot tell a file that was touched
-			known.Gap = known.join(queriedGap())
-		}
-		if known.OnlyQueries = known.Gap != (Gap{}); known.Former {
-			e.Summary.Former = true
-		}
-		e.Summary.Gap = e.Summary.join(known.Gap)
-		for _, other := range state.pending {
-			if other.FirstID == donor.FirstID || known.handsOn(other, donor.Rekeyed) {
-				e.Inherits = append(e.Inherits, other.Key())
-			}
-		}
+	err = l.PersistMoving(ctx, func(quiet Ledger, step func()) error {
+		w := writer{Ledger: quiet}
+		return w.write(ctx, func(add func(stamp, Load) error) (err error) {
+			e, err = quiet.eachInherited(ctx, state.pending, func(load Load) error {
+				step()
+				return add(stamp{}, load)
+			})
+			return err
+		})
+	})
+	if err != nil {
+		return state, err
 	}
 	// It comes just before the job's own event, which may declare or end its Gap.
 	err = l.update(ctx, func(r *reader) error {
@@ -85,42 +77,66 @@ func (s State) handsOn(d schema.Donor, by schema.Rekeying) bool {
 // queriedGap is that of a table with a Donor whose files it does not know.
 func queriedGap() Gap { return Gap{UnknownUntil: time.Now().UnixNano(), OnlyQueries: true} }
 
-// inherit enters a Donor's Loads, and returns the State of its ledger. One that is gone has nothing but a Gap.
-func (l Ledger) inherit(ctx context.Context, donor schema.Donor) (known State, _ error) {
-	err := l.PersistMoving(ctx, func(quiet Ledger, step func()) error {
-		last, err := l.Catalog.LastSeen(ctx, donor.FirstID)
-		if err == nil {
-			var release func()
-			if release, err = l.Catalog.Pin(ctx, last.At, last.Table); err == nil {
-				defer release()
+// eachInherited visits the Loads of some Donors as their heir holds them. It returns the event of having taken them in.
+func (l Ledger) eachInherited(ctx context.Context, donors []schema.Donor, visit func(Load) error) (e event, _ error) {
+	// The newest may have the files of the others, which are the likelier to be gone.
+	for _, donor := range slices.Backward(donors) {
+		if slices.Contains(e.Inherits, donor.Key()) {
+			continue
+		}
+		var own error
+		known, err := l.eachLoadOf(ctx, donor, func(load Load) error {
+			own = visit(load)
+			return own
+		})
+		if own == nil && (errors.Is(err, errDonorIsGone) || fault.Is(err, fault.Corrupt)) { // damage may be why it was rebuilt
+			known = State{Summary: Summary{Gap: queriedGap()}}
+		} else if err != nil {
+			return e, err
+		}
+		if known.Converted || donor.Displaces { // converted records cannot tell a file that was touched
+			known.Gap = known.join(queriedGap())
+		}
+		known.OnlyQueries = known.Gap != Gap{}
+		e.Summary.Gap, e.Summary.Former = e.Summary.join(known.Gap), e.Summary.Former || known.Former
+		for _, other := range donors {
+			if other.FirstID == donor.FirstID || known.handsOn(other, donor.Rekeyed) {
+				e.Inherits = append(e.Inherits, other.Key())
 			}
 		}
-		if known = (State{Summary: Summary{Gap: queriedGap()}}); fault.Is(err, fault.TooOld) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		w, from := writer{Ledger: quiet}, quiet.of(last.Table)
-		return w.write(ctx, func(add func(stamp, Load) error) error {
-			begin := func(context.Context) (*txn.Txn, error) { return l.Txns.InPast(last.At, last.View), nil }
-			return from.within(ctx, begin, func(r *reader) (err error) {
-				known, err = from.exportLoads(ctx, r, 0, func(load Load) error {
-					h := load.Holding
-					if step(); h.Origins == (schema.OriginRange{}) || h.Origins.First.IsInserted() || r.wasUndoneBy(donor.FirstRead, h) {
-						return nil
-					}
-					load.Holding = Holding{Origins: h.Origins, Since: Moment{Space: h.Since.Space, Job: h.Since.Job}, Filter: h.Filter, Partial: true, Queried: true}
-					load.Holding.Reading = uint64(schema.KeysChanged - max(h.rekeying(), donor.Rekeyed))
-					load.FormerReading = 0
-					return add(stamp{}, load)
-				})
-				return err
-			})
-		})
-	})
-	if fault.Is(err, fault.Corrupt) { // it may have been rebuilt for that very reason
-		return State{Summary: Summary{Gap: queriedGap()}}, nil
 	}
+	return e, nil
+}
+
+var errDonorIsGone = errors.New("the table is no longer kept")
+
+// eachLoadOf is eachInherited for one. It returns the State of that one's ledger.
+func (l Ledger) eachLoadOf(ctx context.Context, donor schema.Donor, visit func(Load) error) (known State, _ error) {
+	last, err := l.Catalog.LastSeen(ctx, donor.FirstID)
+	if err == nil {
+		var release func()
+		if release, err = l.Catalog.Pin(ctx, last.At, last.Table); err == nil {
+			defer release()
+		}
+	}
+	if fault.Is(err, fault.TooOld) {
+		return known, errDonorIsGone
+	} else if err != nil {
+		return known, err
+	}
+	from, begin := l.of(last.Table), func(context.Context) (*txn.Txn, error) { return l.Txns.InPast(last.At, last.View), nil }
+	err = from.within(ctx, begin, func(r *reader) (err error) {
+		known, err = from.exportLoads(ctx, r, 0, func(load Load) error {
+			h := load.Holding
+			if h.Origins == (schema.OriginRange{}) || h.Origins.First.IsInserted() || r.wasUndoneBy(donor.FirstRead, h) {
+				return nil
+			}
+			load.Holding = Holding{Origins: h.Origins, Since: Moment{Space: h.Since.Space, Job: h.Since.Job}, Filter: h.Filter, Partial: true, Queried: true}
+			load.Holding.Reading, load.FormerReading = uint64(schema.KeysChanged-max(h.rekeying(), donor.Rekeyed)), 0
+			return visit(load)
+		})
+		return err
+	})
 	return known, err
 }
 

@@ -16,9 +16,6 @@ import (
 
 // The hidden table of a rewrite will be the same table to its users. So it gets its source's records as they are.
 
-// endOfKinds is above those of the ledger, and below those of earlier releases.
-const endOfKinds = 'Z'
-
 // Mirror copies all the records that a table has now, for a job that holds the hidden one. It may be repeated.
 func (l Ledger) Mirror(ctx context.Context, job catalog.Job, from schema.TableID) error {
 	if _, err := l.of(from).Open(ctx); err != nil {
@@ -43,7 +40,7 @@ const bytesAtOnce = 1 << 20
 // recordsFrom returns a batch of them, in the order of their keys.
 func (l Ledger) recordsFrom(ctx context.Context, first []byte) (records []Record, more bool, _ error) {
 	err := l.view(ctx, func(r *reader) error {
-		in := txn.Range{Table: r.id, Index: schema.LoadedFilesID, Shards: Shards(r.table), Spans: []txn.Span{{Lo: first, Hi: []byte{endOfKinds}}}}
+		in := txn.Range{Table: r.id, Index: schema.LoadedFilesID, Shards: Shards(r.table), Spans: []txn.Span{{Lo: first}}}
 		records, more = nil, true
 		for entries, size := r.tx.Scan(in), 0; len(records) < digestsAtOnce && size < bytesAtOnce; {
 			key, value, err := entries.Next(ctx)
@@ -62,7 +59,8 @@ func (l Ledger) recordsFrom(ctx context.Context, first []byte) (records []Record
 
 // MirrorRecords is Mirror for some records. It is fault.Fenced once the job's epoch is over.
 func (l Ledger) MirrorRecords(ctx context.Context, job catalog.Job, records []Record) error {
-	records = slices.DeleteFunc(slices.Clone(records), func(record Record) bool { return record.Key[0] >= endOfKinds })
+	// An earlier release's digests have been converted. Its records of jobs are still read.
+	records = slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return r.Key[0] == kindFormerMarks || r.Key[0] == kindFormerPart })
 	for len(records) > 0 {
 		count := 0
 		for size := 0; count < min(len(records), digestsAtOnce) && size < bytesAtOnce; count++ {

@@ -31,9 +31,10 @@ const (
 )
 
 const (
-	remedies     = "import such files with the option reload to add their rows, or with mark_loaded if the table has them"
+	remedies     = "import such files with the option reload to add their rows, or with mark_loaded if the table has them" + onlyThose
 	ifReused     = "add the option reused_names if its rows are all new, or else load it with replace_where in place of the earlier rows"
-	declareFirst = "first import all the files that it holds with the option mark_loaded, or add the option reload to load this one anyway"
+	declareFirst = "first import all the files that it holds with the option mark_loaded" + onlyThose + ", or add the option reload to load this one anyway"
+	onlyThose    = " (name no new file with them, or it will never load)"
 )
 
 // Refuse words a clash among the Verdict's Relations.
@@ -61,7 +62,7 @@ func (v Verdict) explain(d Doubt, t *schema.Table) string {
 	case incomplete:
 		return fmt.Sprintf("job %d already loaded %s into %s, but some of its rows may have been lost or undone since, or never copied: "+
 			"load it again with replace_where, or delete the rows that are left and add the option reload, "+
-			"or import it with mark_loaded if they were meant to go", d.Job, d.What, into)
+			"or import it alone with mark_loaded if they were meant to go", d.Job, d.What, into)
 	case otherWhere:
 		return fmt.Sprintf("job %d already loaded %s into %s under another WHERE, so the table may have some of its rows: %s", d.Job, d.What, into, remedies)
 	case otherName:
@@ -74,7 +75,7 @@ func (v Verdict) explain(d Doubt, t *schema.Table) string {
 			"add the option skip_loaded if that had the same name, or else %s", d.Job, d.What, into, remedies)
 	case otherEdition:
 		return fmt.Sprintf("job %d already loaded some rows of %s into %s, from a file that has since grown or changed: "+
-			"load it with replace_where in place of those rows, or with reload beside them, or with mark_loaded to leave it out", d.Job, d.What, into)
+			"load it with replace_where in place of those rows, or with reload beside them, or alone with mark_loaded to leave it out", d.Job, d.What, into)
 	case reusedName:
 		return fmt.Sprintf("job %d already loaded another file with the name of %s into %s, and the table may hold some of this one's rows under other keys: %s",
 			d.Job, d.What, t.Name, ifReused)

@@ -98,6 +98,8 @@ type Summary struct {
 	Former bool `cbor:",omitempty" since:"7"`
 	// Converted is set if some of them are from before 0.6, and mark_loaded has not been run since.
 	Converted bool `cbor:",omitempty"`
+	// Pending is only in backups. It is set if their Loads include some that the table had yet to take in.
+	Pending bool `cbor:",omitempty" since:"8"`
 	// Renumbered and Edited are only in the backups of 0.7.0. The first says that a row may have got another key.
 	Renumbered bool   `cbor:",omitempty"`
 	Edited     uint64 `cbor:",omitempty"`
@@ -143,14 +145,6 @@ func (s *State) seeLoss(at int64) {
 	if at > s.lossSeen {
 		s.Gap, s.lossSeen = s.join(Gap{UnknownUntil: at}), at
 	}
-}
-
-// exported is the Summary for a backup, which has no donors to ask.
-func (s State) exported() Summary {
-	if len(s.pending) > 0 {
-		s.Gap = s.join(queriedGap())
-	}
-	return s.Summary
 }
 
 func (s *State) apply(e event) {
