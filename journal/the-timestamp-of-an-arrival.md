@@ -24,13 +24,13 @@ The write that gives the ticket decides whether the statement is late, so no fau
 
 ## What stays in doubt
 
-- The kernel dates only the last segment. If a command came with others, the time for which the process stood still is unknown, and the old refusal applies to that time alone.
+- The kernel dates only the last segment. If more bytes have followed a command, the time for which the process stood still is unknown, and the old refusal applies to that time alone.
 - An arrival in an earlier meta's term.
 - TRUNCATE, DROP and RENAME cannot spare rows. They are refused only if the table has had an import with a higher number: before, any publication did, any open tick, and any table's upload.
 
 ## Wrong guesses
 
-I first had every statement that waited for an election in doubt. The test of restarts beside a lost zone then saw corrections refused. A new meta now has spares back to the last work that it can find of the old one, for statements that began at once. That leaves [one hole](bugs/write-cut-off-just-before-an-election-overwrites-a-later-batch.md).
+I first had every statement that waited for an election in doubt. The test of restarts beside a lost zone then saw corrections refused. A new meta now has spares back to the last work that it can find of the old one, for statements that began at once. That left [one hole](bugs/write-cut-off-just-before-an-election-overwrites-a-later-batch.md).
 
 I took a publication after the line for a later import. The model showed a TRUNCATE that was held for 55 ms and refused for an earlier one. A table now has its highest ticket.
 

@@ -6,6 +6,8 @@
 
 **Cause.** Only a command of one segment has the kernel's date. Any other is in doubt, although the last segment is its arrival if no bytes follow it.
 
-**Open.** The gateway would have to know that nothing lies behind the command in the socket, in TLS or in its own buffer. That has not been tried. The refusal changes nothing.
+**Fix.** The last segment dates a command if nothing lies behind it in the socket or in the gateway's buffers. TLS does not tell what it has read ahead, so it is now given one record at a time.
 
-**Test.** `TestALongCorrectionOnANodeThatStallsIsNotRefused` is expected to fail.
+**Cost.** One more system call for a command that came while its process stood still, and one more read of a buffer for each TLS record.
+
+**Tests.** `TestALongCorrectionOnANodeThatStallsIsNotRefused`, `TestOnlyARequestThatHasTheLastSegmentIsDatedExactly`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more key is read in each such write.
 
-**Test.** That test's `diverted` cases of 10 s show it only now and then: 4 of 768 runs failed without the fix, and none of 1,536 with it. No test holds that moment.
+**Test.** `TestAWriteOnANodeThatIsJustBackJoinsTheQueueOnlyWithALease` keeps the renewal from the meta until the write waits for it. The test that found the bug failed 4 of 768 runs without the fix, and none of 1,536 with it.

@@ -85,7 +85,6 @@ func TestAWriteOfMiddleSizeLeavesNoFailedJob(t *testing.T) {
 		f.exec("DELETE FROM t WHERE id > 0")
 		publish()
 		f.await(correction)
-		failed := f.rows("SHOW IMPORT JOBS WHERE state = 'failed'")
-		knownbug.Open(f.t, "tried-job-is-listed-as-failed", shows(len(failed) > 0, "its job was turned away"))
+		require.Empty(f.t, f.rows("SHOW IMPORT JOBS WHERE state = 'failed'"))
 	})
 }

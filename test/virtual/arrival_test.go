@@ -75,6 +75,7 @@ func TestAnImportInABusyNodesLineIsRefusedOnceATruncateHasPassed(t *testing.T) {
 }
 
 func TestAWriteWhoseLineComesLateTakesNoRowOfTheMeantime(t *testing.T) {
+	update := func(*ticking) string { return "UPDATE t SET n = 6 WHERE n = 5" }
 	deletion := func(*ticking) string { return "DELETE FROM t WHERE n = 5" }
 	writes := map[string]struct {
 		statement func(*ticking) string
@@ -84,6 +85,8 @@ func TestAWriteWhoseLineComesLateTakesNoRowOfTheMeantime(t *testing.T) {
 		"transaction":   {deletion, "2,b,5", nil},
 		"job":           {deletion, "2,b,5", []string{"delete-as-job"}},
 		"diverted":      {deletion, "2,b,5", []string{"divert-writes"}},
+		"update":        {update, "1,a,6 2,b,5", nil},
+		"update's job":  {update, "1,a,6 2,b,5", []string{"write-as-job"}},
 		"replace_where": {func(k *ticking) string { return k.batch("9,fix,5", "replace_where = 'n = 5'") }, "2,b,5 9,fix,5", nil},
 		"on_duplicate":  {func(k *ticking) string { return k.batch("1,fix,5 2,old,5", replacing) }, "1,fix,5 2,b,5", nil},
 		"in a tick":     {func(k *ticking) string { return k.batch("1,fix,5 2,old,5", replacing) }, "1,fix,5 2,b,5", []string{"always-group"}},

@@ -54,10 +54,10 @@ func (c *conn) RemoteAddr() net.Addr { return c.peer.addr }
 func (c *conn) Inflow() network.Inflow {
 	c.owner.mu.Lock()
 	defer c.owner.mu.Unlock()
-	in := network.Inflow{Segments: c.segments, Last: c.lastArrival}
+	in := network.Inflow{Segments: c.segments, Last: c.lastArrival, IsRead: true}
 	for _, p := range c.inbox {
 		if p.bytes != nil && !p.arrives.After(time.Now()) {
-			in.Segments, in.Last = in.Segments+1, p.arrives
+			in.Segments, in.Last, in.IsRead = in.Segments+1, p.arrives, false
 		}
 	}
 	if in.Awake = in.Last; c.owner.pauses[c.owner.ip].has(in.Last) {

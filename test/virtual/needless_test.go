@@ -14,18 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/app/sqlclient"
-	"bulkhead/test/knownbug"
 )
-
-// mentions is the check of a known bug that gives a certain error.
-func mentions(err error, text string) func() error {
-	return func() error {
-		if err != nil && strings.Contains(err.Error(), text) {
-			return err
-		}
-		return nil
-	}
-}
 
 func TestOverloadRefusesNoTransactionThatHasLockedARow(t *testing.T) {
 	withFewTurns(t, func(k *ticking) {
@@ -45,7 +34,7 @@ func TestOverloadRefusesNoTransactionThatHasLockedARow(t *testing.T) {
 		patient := k.sendOn(bySelect, "UPDATE t SET n = @n + 1 WHERE id = 1")
 		_, err := bySet.Exec("UPDATE t SET n = @n + 1 WHERE id = 2")
 		k.succeeds(patient)
-		knownbug.Open(k.T, "overload-refuses-a-transaction-that-locked-in-set", mentions(err, "overloaded"))
+		require.NoError(k, err)
 	})
 }
 
@@ -74,13 +63,11 @@ func TestALoadDataThatSucceedsLeavesNoFailedJob(t *testing.T) {
 		pipe("2\ta\t2\n3\tc\t3\n")
 		execute(k.T, k.db, "LOAD DATA LOCAL INFILE 'Reader::pipe' IGNORE INTO TABLE t")
 		require.Equal(k, "1,a,1 3,c,3", k.rows())
-		time.Sleep(2 * time.Second)
-		knownbug.Open(k.T, "load-data-that-succeeds-is-listed-as-failed", func() error {
-			if failed := lines(k.T, k.db, "SHOW IMPORT JOBS WHERE state = 'failed'"); len(failed) > 0 {
-				return fmt.Errorf("the list has %s", failed)
-			}
-			return nil
-		})
+		require.Empty(k, lines(k.T, k.db, "SHOW IMPORT JOBS WHERE state = 'failed'"))
+		pipe("4\ta\t4\n")
+		k.fails(k.send(0, "LOAD DATA LOCAL INFILE 'Reader::pipe' INTO TABLE t WITH label = 'a'"), "Duplicate")
+		execute(k.T, k.db, "DELETE FROM t WHERE id = 3")
+		require.Len(k, lines(k.T, k.db, "SHOW IMPORT JOBS WHERE state = 'failed'"), 1, "that of a statement which has failed")
 	})
 }
 

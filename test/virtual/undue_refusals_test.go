@@ -211,9 +211,6 @@ func TestALongCorrectionOnANodeThatStallsIsNotRefused(t *testing.T) {
 		later := k.send(1, k.batch("2,b,5", ""))
 		k.Heal()
 		k.succeeds(later)
-		if err = <-ended; err != nil {
-			require.ErrorContains(k, err, "sent after")
-		}
-		knownbug.Open(k.T, "long-correction-is-refused-after-a-stall", func() error { return err })
+		require.NoError(k, <-ended)
 	})
 }

@@ -12,6 +12,8 @@ type Inflow struct {
 	Last     time.Time
 	// Awake is Last, unless the process stood still then. It is then when it last ran before that.
 	Awake time.Time
+	// IsRead says that the process has read all of it. That need be set only if Awake is not Last.
+	IsRead bool
 }
 
 // Arrivals dates the requests of one connection.
@@ -32,13 +34,13 @@ func ArrivalsOf(conn net.Conn) *Arrivals {
 // Skip passes over what has come so far, which was no request.
 func (a *Arrivals) Skip() { a.segments = a.inflow().Segments }
 
-// Next returns the times between which the request came that has just been read. The kernel dates only the last
-// segment. Any other may have come at any time for which the process stood still.
-func (a *Arrivals) Next() (earliest, latest time.Time) {
+// Next returns the times between which the request came that has just been read. hasMore says that bytes behind it have
+// been read too. The kernel dates only the last segment. Any other may have come at any time for which the process stood still.
+func (a *Arrivals) Next(hasMore bool) (earliest, latest time.Time) {
 	const longestJiffy = 10 * time.Millisecond
 	in := a.inflow()
 	isAlone := in.Segments-a.segments == 1 && in.Last.Add(longestJiffy).After(a.idleFrom) // or the request may have been sent ahead
-	if a.segments = in.Segments; isAlone {
+	if a.segments = in.Segments; isAlone || in.IsRead && !hasMore {
 		return in.Last, in.Last
 	}
 	return in.Awake, in.Last

@@ -21,12 +21,21 @@ func inflowOfSocket(conn net.Conn) func() Inflow {
 		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
 			uintptr(unsafe.Pointer(info)), uintptr(unsafe.Pointer(&size)), 0) //nolint:gosec // the kernel has them only during the call
 	}
+	var isRead bool
+	askUnread := func(fd uintptr) {
+		unread, err := unix.IoctlGetInt(int(fd), unix.SIOCINQ)
+		isRead = err == nil && unread == 0
+	}
 	return func() Inflow {
 		if *info = (unix.TCPInfo{}); raw != nil { // if the call fails, the request counts as one of several that have just come
 			_ = raw.Control(ask)
 		}
 		now := time.Now()
 		last := now.Add(-time.Duration(info.Last_data_recv) * time.Millisecond)
-		return Inflow{Segments: info.Data_segs_in, Last: last, Awake: stalls.awake(last, now)}
+		awake := stalls.awake(last, now)
+		if isRead = false; raw != nil && info.Data_segs_in != 0 && awake.Before(last) {
+			_ = raw.Control(askUnread)
+		}
+		return Inflow{Segments: info.Data_segs_in, Last: last, Awake: awake, IsRead: isRead}
 	}
 }

@@ -32,6 +32,6 @@ func TestTheKernelCountsAndDatesWhatIsStillUnread(t *testing.T) {
 func BenchmarkArrivals(b *testing.B) {
 	_, accepted := socketPair(b)
 	for a := ArrivalsOf(accepted); b.Loop(); a.Answered() {
-		a.Next()
+		a.Next(false)
 	}
 }

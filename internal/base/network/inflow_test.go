@@ -7,14 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyARequestThatCameAloneIsDatedExactly(t *testing.T) {
+func TestOnlyARequestThatHasTheLastSegmentIsDatedExactly(t *testing.T) {
 	now := time.Now()
 	in := Inflow{Segments: 5, Last: now, Awake: now.Add(-time.Minute)}
 	a := &Arrivals{inflow: func() Inflow { return in }}
 	a.Skip()
+	hasMore := false
 	earliestAfter := func(segments uint32) time.Time {
 		in.Segments += segments
-		earliest, latest := a.Next()
+		earliest, latest := a.Next(hasMore)
 		require.Equal(t, in.Last, latest)
 		return earliest
 	}
@@ -23,6 +24,10 @@ func TestOnlyARequestThatCameAloneIsDatedExactly(t *testing.T) {
 	require.Equal(t, in.Awake, earliestAfter(0))
 	a.idleFrom = now.Add(time.Second)
 	require.Equal(t, in.Awake, earliestAfter(1), "it was sent ahead, and the segment may be another's")
+	in.IsRead = true
+	require.Equal(t, in.Last, earliestAfter(2), "the last segment is its own")
+	hasMore = true
+	require.Equal(t, in.Awake, earliestAfter(2))
 }
 
 func TestAProcessKnowsWhenItStoodStill(t *testing.T) {

@@ -109,8 +109,10 @@ func (c *corrector) scanOwnRows(ctx context.Context, now store.LocalScan, undo p
 			}
 			if loser, err := yielded.loserOf(rows, row); err != nil {
 				return err
-			} else if loser != 0 {
-				return c.rowChanged(load, row, fmt.Sprintf(": job %d, which counts as earlier, has left out its own row for it. Undo that first", loser))
+			} else if loser != nil && loser.Job == 0 {
+				return c.rowChanged(load, row, ": a LOAD DATA that counts as earlier has left out its own row for it. Use DELETE, and send that again")
+			} else if loser != nil {
+				return c.rowChanged(load, row, fmt.Sprintf(": job %d, which counts as earlier, has left out its own row for it. Undo that first", loser.Job))
 			}
 			return visit(row)
 		})

@@ -30,9 +30,9 @@ func yieldedIn(yields []fence.Yield) yielded {
 	return all
 }
 
-// loserOf returns a job whose row would be missing if one were taken back, or 0.
-// None is if the row that comes back is of a later import than that job too.
-func (all yielded) loserOf(rows *rowComparer, row store.LoadedRow) (job uint64, _ error) {
+// loserOf returns an import whose row would be missing if one were taken back, or nil.
+// None is if the row that comes back is of a later import than that one too.
+func (all yielded) loserOf(rows *rowComparer, row store.LoadedRow) (*fence.Yield, error) {
 	key := row.Key[codec.PrefixLen:]
 	prefixLen := len(codec.WithoutShard(row.Key)) - len(key)
 	suspects := slices.Clip(all.listed[string(key)])
@@ -42,17 +42,17 @@ func (all yielded) loserOf(rows *rowComparer, row store.LoadedRow) (job uint64, 
 		}
 	}
 	if len(suspects) == 0 {
-		return 0, nil
+		return nil, nil
 	}
 	going, err := rows.ticketOf(row.Key, row.Now)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	coming, err := rows.ticketOf(row.Key, row.Before)
 	for _, y := range suspects {
 		if coming <= y.Ticket && y.Ticket < going {
-			return y.Job, err
+			return y, err
 		}
 	}
-	return 0, err
+	return nil, err
 }

@@ -251,11 +251,19 @@ func (c *Catalog) Job(ctx context.Context, id uint64) (Job, error) {
 // Jobs lists the running jobs and the history, oldest first. A restore stands for its parts, and members for their tick.
 func (c *Catalog) Jobs(ctx context.Context) ([]Job, error) {
 	jobs, err := result(ctx, c, func(tx *kv.Tx) ([]Job, error) { return fence.Jobs(tx), nil })
-	jobs = slices.DeleteFunc(jobs, func(job Job) bool { return job.Parent != 0 || job.Kind == fence.Tick })
+	jobs = slices.DeleteFunc(jobs, func(job Job) bool { return job.Parent != 0 || job.Kind == fence.Tick || job.Superseded })
 	for i := range jobs {
 		c.addWaitingFor(&jobs[i])
 	}
 	return jobs, err
+}
+
+// Supersede is fence.Supersede.
+func (c *Catalog) Supersede(ctx context.Context, jobs []uint64) error {
+	return c.update(ctx, func(tx *kv.Tx) error {
+		fence.Supersede(tx, jobs)
+		return nil
+	})
 }
 
 func (c *Catalog) addWaitingFor(job *Job) {

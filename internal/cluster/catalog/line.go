@@ -6,10 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/catalog/kv"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 )
 
 // A node remembers when it heard of the catalog's revisions, to within newsApart, for at least newsKept times that.
@@ -55,6 +57,14 @@ func (c *Catalog) LineKnownAt(at time.Time) mvcc.Timestamp {
 // MayHaveImportSince is fence.MayHaveImportSince.
 func (c *Catalog) MayHaveImportSince(ctx context.Context, table Name, line mvcc.Timestamp) (bool, error) {
 	return result(ctx, c, func(tx *kv.Tx) (bool, error) { return fence.MayHaveImportSince(tx, table, line) })
+}
+
+// FreshSince is fence.FreshSince.
+func (c *Catalog) FreshSince(ctx context.Context, table *schema.Table, line mvcc.Timestamp) (order.Fresh, error) {
+	if compat.Active() < 8 { // no job runs, and other nodes could not be told
+		return order.Fresh{}, nil
+	}
+	return result(ctx, c, func(tx *kv.Tx) (order.Fresh, error) { return fence.FreshSince(tx, table, line, c.Origins()), nil })
 }
 
 // CheckNotPassed is fence.CheckNotPassed.

@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"context"
 	"math"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -161,36 +162,74 @@ func TestTakeoverDoesNotRestartALockWait(t *testing.T) {
 	require.True(t, fault.Is(err, fault.LockWait), err)
 }
 
+// lapsedNode has lost its lease, and cannot renew it while it is unheard.
+func lapsedNode(t *testing.T, meta *catalogtest.Meta, onPoll func(metarpc.Poll)) (*catalog.Catalog, *atomic.Bool) {
+	other, store := meta.Connect(t), direct(t, meta)
+	var unheard atomic.Bool
+	relay, addr := wiretest.Serve(t, meta.TLS)
+	passOn(relay, store, metarpc.Read)
+	passOn(relay, store, metarpc.Commit)
+	passOn(relay, store, metarpc.Join)
+	passOn(relay, store, metarpc.Open)
+	passOn(relay, store, metarpc.Close)
+	metarpc.Sync.Handle(relay, func(ctx context.Context, req metarpc.Request[metarpc.Poll]) (metarpc.Reply[metarpc.Changes], error) {
+		if onPoll(req.Body); unheard.Load() {
+			req.Body.Lease = topology.Lease{}
+		}
+		return metarpc.Sync.Call(ctx, store.client, store.addr, req)
+	})
+	node, err := catalog.Connect(t.Context(), catalog.Config{Metas: []string{addr}, Client: store.client, Dir: t.TempDir()})
+	require.NoError(t, err)
+	t.Cleanup(func() { node.Close() })
+	id, err := node.Join(t.Context(), placement.Node{Name: "node"})
+	require.NoError(t, err)
+	unheard.Store(true)
+	require.Eventually(t, func() bool {
+		m, _ := other.Map()
+		return m.Nodes[id].ID == id && !m.Nodes[id].Live
+	}, patience, 10*time.Millisecond)
+	return node, &unheard
+}
+
+func TestAWriteOnANodeThatIsJustBackJoinsTheQueueOnlyWithALease(t *testing.T) {
+	t.Parallel()
+	meta := catalogtest.Start(t, catalogtest.Options{})
+	other := meta.Connect(t)
+	place := fence.Place{Kind: fence.Delete, Name: order.NameOf(createTable(t, other))}
+	// A node that waits for its lease first asks for news, and only then is it heard again.
+	var isJoining atomic.Pointer[atomic.Bool]
+	node, unheard := lapsedNode(t, meta, func(poll metarpc.Poll) {
+		if unheard := isJoining.Load(); unheard != nil && !poll.Waits() {
+			unheard.Store(false)
+		}
+	})
+	isJoining.Store(unheard)
+	number, err := node.JoinQueue(t.Context(), node.WriteRequest(), place)
+	require.NoError(t, err)
+	require.NotZero(t, number)
+	require.False(t, unheard.Load(), "the meta would drop its ticket")
+}
+
+func TestAFailedWithdrawalLeavesTheOutcomeOfItsBatchUnknown(t *testing.T) {
+	t.Parallel()
+	c := catalogtest.New(t)
+	table := createTable(t, c)
+	tooLarge := fence.Member{Record: &fence.Job{}, Token: strings.Repeat("t", kv.MaxWrite), Since: math.MaxInt64}
+	_, err := c.LeaveLoader(t.Context(), table.ID, 1, tooLarge)
+	require.Error(t, err)
+	require.Equal(t, fault.CodeUnknownOutcome, fault.From(err).Code)
+}
+
 func TestAStatementOnANodeThatIsJustBackKeepsItsPlace(t *testing.T) {
 	t.Parallel()
 	for name, wait := range waiters {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			meta := catalogtest.Start(t, catalogtest.Options{})
-			other, store := meta.Connect(t), direct(t, meta)
+			other := meta.Connect(t)
 			table := createTable(t, other)
 			holder := claim(t, other, table)
-			var unheard atomic.Bool
-			relay, addr := wiretest.Serve(t, meta.TLS)
-			passOn(relay, store, metarpc.Read)
-			passOn(relay, store, metarpc.Commit)
-			passOn(relay, store, metarpc.Join)
-			metarpc.Sync.Handle(relay, func(ctx context.Context, req metarpc.Request[metarpc.Poll]) (metarpc.Reply[metarpc.Changes], error) {
-				if unheard.Load() {
-					req.Body.Lease = topology.Lease{}
-				}
-				return metarpc.Sync.Call(ctx, store.client, store.addr, req)
-			})
-			node, err := catalog.Connect(t.Context(), catalog.Config{Metas: []string{addr}, Client: store.client, Dir: t.TempDir()})
-			require.NoError(t, err)
-			defer node.Close()
-			id, err := node.Join(t.Context(), placement.Node{Name: "node"})
-			require.NoError(t, err)
-			unheard.Store(true)
-			require.Eventually(t, func() bool {
-				m, _ := other.Map()
-				return m.Nodes[id].ID == id && !m.Nodes[id].Live
-			}, patience, 10*time.Millisecond)
+			node, unheard := lapsedNode(t, meta, func(metarpc.Poll) {})
 
 			done := make(chan error, 1)
 			go func() { done <- wait(t.Context(), node, table) }()

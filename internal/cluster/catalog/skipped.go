@@ -22,3 +22,11 @@ func (c *Catalog) Skipped(ctx context.Context, t *schema.Table, line, by mvcc.Ti
 func (c *Catalog) NoteSkipped(ctx context.Context, id schema.TableID, ticket mvcc.Timestamp, keys skips.Keys) error {
 	return c.update(ctx, func(tx *kv.Tx) error { return fence.NoteSkipped(tx, id, ticket, keys) })
 }
+
+// NoteYield is fence.NoteYield.
+func (c *Catalog) NoteYield(ctx context.Context, id schema.TableID, ticket mvcc.Timestamp, keys skips.Keys) error {
+	return c.update(ctx, func(tx *kv.Tx) error {
+		fence.NoteYield(tx, id, ticket, keys)
+		return nil
+	})
+}

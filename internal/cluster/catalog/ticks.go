@@ -106,7 +106,7 @@ func (c *Catalog) CloseTick(ctx context.Context, unused Hold, linked []uint64) e
 }
 
 // LeaveLoader is fence.AbortTicks, and fence.Withdraw for a batch that has no record.
-// After an error that batch may have been published, or may yet be.
+// After any error that batch may have been published, or may yet be, so it is fault.Undecided.
 func (c *Catalog) LeaveLoader(ctx context.Context, table schema.TableID, loader placement.NodeID, batch fence.Member) (job uint64, _ error) {
 	leave := func(tx *kv.Tx) (job uint64, err error) {
 		if batch.Record != nil {
@@ -121,6 +121,9 @@ func (c *Catalog) LeaveLoader(ctx context.Context, table schema.TableID, loader 
 		job, err = rehearsedResult(ctx, c, leave)
 		return err
 	})
+	if err != nil && fault.From(err).Code != fault.CodeUnknownOutcome {
+		err = fault.Undecided(err)
+	}
 	return job, err
 }
 

@@ -57,6 +57,7 @@ func patienceOf(call *statement.Call) change.Patience {
 func (a *Admin) awaitWrite(call *statement.Call, record catalog.Job) (catalog.Job, error) {
 	ended, err := statement.Await(call, a.Catalog, record.ID, func() bool { return call.Killed() && !a.Bulk.Stopping() })
 	PlaceOf(call).noteJob(ended)
+	session.Of(call.Context).NoteJob(ended)
 	session.Of(call.Context).Effect = session.Effect{Job: &ended}
 	return ended, err
 }

@@ -184,6 +184,7 @@ func (l *Load) runJob(call *statement.Call, onlyTried bool) (none catalog.Job, _
 	}
 	ended := submitted[0]
 	PlaceOf(call).noteJob(ended)
+	session.Of(call.Context).NoteJob(ended)
 	// A job settles only the primary key, and before cluster version 6 has no code for a broken CHECK.
 	unsettled := onlyTried && fault.Is(err, fault.Duplicate) && (l.ignores || l.replaces)
 	if ended.State == catalog.Failed && (unsettled || fits && fault.Is(err, fault.BadInput) && len(prepared.Table.Checks) > 0) {

@@ -104,7 +104,7 @@ func (c *connection) inTurn(text string, isRest bool, run func(*sql.Context) err
 	session.Of(c.session).Arrive(c.earliest, c.latest)
 	defer session.Of(c.session).Depart()
 	return c.withRoom(text, func(ctx *sql.Context) error {
-		c.hasBegun = c.hasBegun && session.Of(ctx).InTransaction()
+		c.hasBegun = c.hasBegun && session.Of(ctx).InTransaction() || session.Of(ctx).HasUsedTable() // as a SET can, with no turn
 		queue, standing := c.queueFor(text)
 		if queue == nil {
 			return run(ctx)

@@ -75,6 +75,8 @@ type client struct {
 	from  *bufio.Reader
 	to    io.Writer
 	leave func()
+	// records is what TLS reads from, if the peer has asked for that.
+	records *records
 	// arrivals dates its commands.
 	arrivals *network.Arrivals
 	// alive ends when the peer is seen to have left, or is killed.
@@ -158,7 +160,8 @@ func (c *client) secure() error {
 	if _, err := c.from.Discard(packetLen(request)); err != nil {
 		return err
 	}
-	conn := tls.Server(buffered{c.Conn, c.from}, c.tls)
+	c.records = &records{Conn: c.Conn, from: c.from}
+	conn := tls.Server(c.records, c.tls)
 	c.from, c.to = bufio.NewReaderSize(conn, readBytes), conn
 	login, err := c.from.Peek(flagsEnd)
 	if err != nil {
@@ -203,10 +206,29 @@ func (c *client) Close() error {
 	return c.Conn.Close()
 }
 
-// buffered is a connection of which some has been read ahead.
-type buffered struct {
-	net.Conn
-	from *bufio.Reader
+// hasReadAhead reports whether bytes have left the socket that came after the latest command. Those of its last TLS record did not.
+func (c *client) hasReadAhead() bool {
+	return c.from.Buffered() > 0 || c.records != nil && (c.records.left > 0 || c.records.from.Buffered() > 0)
 }
 
-func (b buffered) Read(p []byte) (int, error) { return b.from.Read(p) }
+// records is a connection that gives TLS one record at a time, since TLS does not tell what it has read ahead.
+type records struct {
+	net.Conn
+	from *bufio.Reader
+	// left is what the present record lacks.
+	left int
+}
+
+func (r *records) Read(p []byte) (int, error) {
+	const lengthAt, recordHeaderLen = 3, 5
+	if r.left == 0 {
+		header, err := r.from.Peek(recordHeaderLen)
+		if err != nil {
+			return 0, err
+		}
+		r.left = recordHeaderLen + int(binary.BigEndian.Uint16(header[lengthAt:]))
+	}
+	n, err := r.from.Read(p[:min(len(p), r.left)])
+	r.left -= n
+	return n, err
+}

@@ -76,7 +76,7 @@ func (c *connection) serve() {
 		if command == nil || command[0] == mysql.ComQuit {
 			return
 		}
-		c.earliest, c.latest = c.peer.arrivals.Next()
+		c.earliest, c.latest = c.peer.arrivals.Next(c.peer.hasReadAhead())
 		c.patience, err = writeTimeout(c.session), cmp.Or(unanswered, err)
 		switch {
 		case err == nil:

@@ -16,13 +16,13 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/skips"
 	"bulkhead/internal/data/sqlexpr"
 	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/sql/admin"
 	"bulkhead/internal/sql/ddl"
 	"bulkhead/internal/sql/executor"
-	"bulkhead/internal/sql/gateway/backend"
 	"bulkhead/internal/sql/session"
 	"bulkhead/internal/storage/txn"
 )
@@ -167,7 +167,7 @@ func (g *Gateway) tryInTurn(ctx *sql.Context, stmt Statement, kind session.Kind)
 // lost reports whether a statement surely changed nothing, and may succeed on a new snapshot.
 func lost(err error) bool {
 	wasPassed := errors.Is(err, fence.ErrOvertaken) || errors.Is(err, fence.ErrTableTaken)
-	if errors.Is(err, txn.ErrUnknown) || errors.Is(err, backend.ErrLaterRow) || wasPassed || skips.IsRefusal(err) ||
+	if errors.Is(err, txn.ErrUnknown) || order.IsLaterRow(err) || wasPassed || skips.IsRefusal(err) ||
 		errors.Is(err, txn.ErrHalved) || errors.Is(err, catalog.ErrIsolated) {
 		return false
 	}

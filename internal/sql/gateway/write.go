@@ -85,8 +85,10 @@ func (g *Gateway) write(ctx *sql.Context, stmt Statement, deadline time.Time) (_
 	}
 	job, forced := g.workersJobOf(ctx, stmt)
 	ctx, place := g.withPlace(session.PreferringJob(ctx, true), stmt.Parsed, job)
+	session.Of(ctx).BeginJobs()
 	defer func() {
 		place.Leave(err)
+		session.Of(ctx).EndJobs(ctx, err)
 		g.refused.note(ctx, stmt, err)
 	}()
 	if err := g.refused.queueFirst(ctx, stmt); err != nil {
@@ -151,7 +153,11 @@ func (g *Gateway) load(ctx *sql.Context, stmt Statement, target *admin.LoadData)
 	}
 	placed, place := g.admin.WithPlace(ctx.Context)
 	ctx = session.PreferringJob(ctx.WithContext(placed), true)
-	defer func() { place.Leave(err) }()
+	session.Of(ctx).BeginJobs()
+	defer func() {
+		place.Leave(err)
+		session.Of(ctx).EndJobs(ctx, err)
+	}()
 	if load.NeedsJob() {
 		return patiently()
 	}

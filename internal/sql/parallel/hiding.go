@@ -3,6 +3,7 @@ package parallel
 import (
 	"context"
 
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
@@ -15,6 +16,8 @@ type Hiding struct {
 	Line mvcc.Timestamp
 	// Except, unless it is zero, is a snapshot of the table. A later row is given if that has its key.
 	Except mvcc.Snapshot
+	// Fresh judges the other later rows.
+	Fresh order.Fresh `cbor:",omitzero" since:"8"`
 }
 
 // readEarlierRows is readRows under a Hiding.
@@ -44,8 +47,12 @@ func (s *scanner) hide(rows *columns.Batch, find store.Finder) (err error) {
 				return err
 			}
 		}
-		if !then.Live {
-			hidden = append(hidden, i)
+		if then.Live {
+			continue
+		} else if hidden = append(hidden, i); s.Hiding.Fresh.OnlySome {
+			if err := s.Hiding.Fresh.Check(schema.Origin(s.codec.ProvenanceOf(rows).Origins.Numbers[i])); err != nil {
+				return err
+			}
 		}
 	}
 	if len(hidden) == rows.Len {

@@ -35,7 +35,7 @@ func (w *worker) newScanner(scan *Scan, next consumer) (_ *scanner, err error) {
 		s.want = append(s.want, slot >= 0)
 	}
 	if p, _ := s.codec.Schema.Provenance(); scan.Hiding.Line != 0 {
-		s.want[p.Ticket] = true
+		s.want[p.Ticket], s.want[p.Origin] = true, s.want[p.Origin] || scan.Hiding.Fresh.OnlySome
 	}
 	s.where, err = scan.Filter.Constraints(w.ctx)
 	return s, err

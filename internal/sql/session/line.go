@@ -143,3 +143,8 @@ func HidesLater(ctx *sql.Context) bool {
 	}
 	return s.chosen.Isolation != Serializable && (!s.lasting || s.snapshotPerStatement())
 }
+
+// FreshSince is that of the catalog, for the running write's line.
+func (s *Session) FreshSince(ctx context.Context, table *schema.Table) (order.Fresh, error) {
+	return s.catalog.FreshSince(ctx, table, s.Line())
+}

@@ -65,6 +65,8 @@ type Session struct {
 	arrival   arrival
 	first     firstSnapshot
 	undone    bool
+	// failedJobs are those of the running write.
+	failedJobs []uint64
 	// overwritten has what the user variables held before the latest try assigned them.
 	overwritten map[string]assignment
 	// noted has the keys that NoteRow was given in the latest try.

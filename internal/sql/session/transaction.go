@@ -22,6 +22,7 @@ type transaction struct {
 	lasting  bool // not one statement's own
 	marked   bool // by a SAVEPOINT, which opens it but takes no snapshot
 	locked   bool // an earlier statement has called NoteLock
+	used     bool // for a table
 	// chosen is fixed when the transaction opens.
 	chosen     Characteristics
 	savepoints []savepoint
@@ -42,7 +43,7 @@ func open(ctx *sql.Context, fixes bool) (*txn.Txn, error) {
 	s := Of(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.statement.fixed = s.statement.fixed || fixes
+	s.statement.fixed, s.used = s.statement.fixed || fixes, s.used || fixes
 	if s.txn != nil && !s.statement.fresh && s.snapshotPerStatement() {
 		s.statement.fresh, s.statement.failure = true, s.txn.Refresh(ctx)
 	}
@@ -95,6 +96,7 @@ func Begin(ctx *sql.Context, chosen Characteristics, snapshot bool) error {
 			s.Rollback()
 			return err
 		}
+		s.used = false
 		t.KeepWhileScanning()
 	}
 	return nil
@@ -158,6 +160,9 @@ func (s *Session) end() {
 
 // InTransaction reports whether a transaction is open.
 func (s *Session) InTransaction() bool { return s.explicit || s.marked || s.txn != nil }
+
+// HasUsedTable reports whether a statement of the open transaction, if any, has read or written one.
+func (s *Session) HasUsedTable() bool { return s.used && s.InTransaction() }
 
 // HasWritten reports whether the open transaction, if any, has writes.
 func (s *Session) HasWritten() bool { return s.txn != nil && s.txn.Size() > 0 }

@@ -104,6 +104,11 @@ func (t *Txn) NoteSkipped(ctx context.Context, table schema.TableID, ticket mvcc
 	})
 }
 
+// NoteYield ends an import that runs as this transaction, and has left out some rows for those of later imports.
+func (t *Txn) NoteYield(ctx context.Context, table schema.TableID, ticket mvcc.Timestamp, keys skips.Keys) error {
+	return t.client.catalog.NoteYield(ctx, table, ticket, keys)
+}
+
 // EachStored visits the items of many keys, and holds few at a time.
 func EachStored(ctx context.Context, t *Txn, keys [][]byte, visit func(key []byte, item Item) error) error {
 	const keysAtOnce = 256

@@ -132,6 +132,8 @@ type Job struct {
 	// FirstID starts the job's block of AUTO_INCREMENT values.
 	FirstID uint64
 	Error   *fault.Error
+	// Superseded marks a failed job whose statement has succeeded as a transaction.
+	Superseded bool `cbor:",omitempty" since:"8"`
 	// MarksStored is set once the job has ended, if its Error and its bad rows say whether they quote stored values.
 	// Those of releases before 0.6 don't.
 	MarksStored bool `cbor:",omitempty"`

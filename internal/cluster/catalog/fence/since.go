@@ -23,10 +23,17 @@ var ErrLatePlace = fault.New(fault.Unavailable,
 // An upload may end as a transaction, which leaves no other trace here.
 func uploadedToken(name order.Name) string { return begunToken(name, "upload") }
 
+// correctedToken is the same for those into a table that may replace rows.
+func correctedToken(name order.Name) string { return begunToken(name, "correcting upload") }
+
 func noteUpload(tx *kv.Tx, ticket *order.Ticket, now time.Time) {
 	receipts.Put(tx, lastUploadToken, uint64(now.UnixMicro()))
 	for _, name := range ticket.Names {
-		for _, token := range []string{uploadedToken(name), uploadedToken(order.Name{Database: name.Database})} {
+		tokens := []string{uploadedToken(name), uploadedToken(order.Name{Database: name.Database})}
+		if ticket.Role != order.Append {
+			tokens = append(tokens, correctedToken(name))
+		}
+		for _, token := range tokens {
 			highest, _ := receipts.Find(tx, token)
 			receipts.Put(tx, token, max(highest, uint64(ticket.Number)))
 		}

@@ -15,6 +15,7 @@ const yieldPrefix = tables.LogPrefix + "yield/" // + table + job: a Yield
 
 // Yield has the keys for which an import that overwrites rows has left out its own. It lasts until that is undone.
 type Yield struct {
+	// Job is 0 for an import that ran as a transaction, which cannot be undone.
 	Job    uint64
 	Ticket mvcc.Timestamp
 	Keys   skips.Keys
@@ -28,6 +29,11 @@ func logYield(tx *kv.Tx, job Job, keys skips.Keys) {
 	if job.Overwrites && !keys.IsZero() {
 		tx.Put(yieldKey(job.Table, job.ID), Yield{Job: job.ID, Ticket: job.Ticket, Keys: keys})
 	}
+}
+
+// NoteYield comes before the commit of an import that runs as a transaction. An undo waits for that import's place.
+func NoteYield(tx *kv.Tx, table schema.TableID, ticket mvcc.Timestamp, keys skips.Keys) {
+	tx.Put(yieldKey(table, uint64(ticket)), Yield{Ticket: ticket, Keys: keys}) // no job has so high an id
 }
 
 // Yields returns those of some tables that were published after a version.

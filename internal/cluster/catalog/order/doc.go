@@ -51,7 +51,8 @@
 //   - A statement that was sent behind another counts from when that would have ended, had it not been held up.
 //     It never comes before that one's ticket, and is in doubt if this was over a second late.
 //   - A DELETE's or UPDATE's subquery on the same table does not see a later import's row either, unless that has
-//     replaced a row that the table had when the statement was sent. Other tables are read as they are.
+//     replaced a row that the table had when the statement was sent. If it may have replaced one that has come since,
+//     the statement gets 1213. Other tables are read as they are.
 //   - The later import waits if one of its keys belongs to a stored row that an earlier removal may take. For UNDO and
 //     a DELETE or UPDATE with a join, a subquery or a LIMIT, that is any row. A DELETE, or an UPDATE of a primary or
 //     unique key or of over about 10,000 rows, counts for this once it has become a job or waited for one. Any other

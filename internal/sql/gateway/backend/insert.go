@@ -14,6 +14,7 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/encode"
+	"bulkhead/internal/cluster/catalog/skips"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
@@ -42,6 +43,8 @@ type insertion struct {
 	takers *encode.Takers
 	// skipped are the stored keys for which an import has left rows out.
 	skipped [][]byte
+	// yielded are those for which a replacing one has, since a later import has brought them.
+	yielded skips.Keys
 	batch   []newRow
 	// unread counts the rows of VALUES that have yet to join a batch.
 	unread int
@@ -270,6 +273,7 @@ func (i *insertion) add(ctx *sql.Context, row newRow) error {
 		case !i.plan.IsReplace:
 			return cmp.Or(i.refuseDuplicate(ctx, duplicate), i.noteSkipped(ctx, duplicate.Key))
 		case duplicate.Index == 0 && i.codec.IsLater(duplicate.Existing, i.ticket): // it counts as replaced by that row
+			i.yielded.Add(duplicate.Key, skips.MostBytes)
 			i.added++
 			i.deleted++
 			return nil

@@ -74,6 +74,9 @@ func (n *Inserter) Finish(ctx *sql.Context) (added, deleted int, err error) {
 	if err = i.flush(ctx); err == nil && i.skipped != nil {
 		err = i.writer.Txn.NoteSkipped(ctx, i.stored.ID, i.ticket, i.skipped)
 	}
+	if err == nil && !i.yielded.IsZero() {
+		err = i.writer.Txn.NoteYield(ctx, i.stored.ID, i.ticket, i.yielded)
+	}
 	return i.added, i.deleted, err
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"bulkhead/internal/base/fault"
 	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/cluster/catalog/tables"
 	"bulkhead/internal/data/codec"
@@ -23,20 +22,20 @@ import (
 //
 // Where it only reads its table, as in a subquery, it does see a later row that has replaced one which the table had at
 // the line. That row would otherwise seem to be gone, and NOT EXISTS would pick rows that no order of the two picks.
-// Other tables are read as they are.
+// It is refused at a later row that may have replaced one which has come since. Other tables are read as they are.
 //
 // Of a later import with on_duplicate = 'update' it sees the updated rows, but not the inserted ones. That is harmless
 // only while it judges each row by itself, so it is refused if it reads its table a second time.
 
-// ErrLaterRow ends a write that cannot go on without those rows. To try again would not help.
-var ErrLaterRow = fault.New(fault.Conflict,
-	"an import that was sent after the statement has brought one of its rows: send the statement again to change that row too")
+// ErrLaterRow is order.ErrLaterRow.
+var ErrLaterRow = order.ErrLaterRow
 
 // hiding is how one reference to a table treats later rows. The zero value sees all.
 type hiding struct {
 	line mvcc.Timestamp
 	// then, unless it is nil, has the keys whose later rows are seen.
-	then *txn.Txn
+	then  *txn.Txn
+	fresh order.Fresh
 	// sparing is set for a table whose rows the statement changes.
 	sparing *txn.Sparing
 }
@@ -75,16 +74,20 @@ func HideLater(ctx *sql.Context, all, changed []*Table) error {
 			if then, found := s.AtLine().View().TableByID(t.stored.ID); found && s.IsBackdated() && then.LastLoad > s.Line() {
 				return ErrLaterRow // since no snapshot shows which rows the table had at the line
 			}
-			t.hiding = hiding{line: s.Line(), then: s.AtLine()}
+			fresh, err := s.FreshSince(ctx, t.stored)
+			if err != nil {
+				return err
+			}
+			t.hiding = hiding{line: s.Line(), then: s.AtLine(), fresh: fresh}
 		}
 	}
 	return nil
 }
 
-// wantTicket marks that column, if the reference hides later rows.
+// wantTicket marks the columns by which the reference hides later rows, if it does.
 func (t *Table) wantTicket(want []bool) {
 	if p, _ := t.stored.Provenance(); t.hiding.line != 0 {
-		want[p.Ticket] = true
+		want[p.Ticket], want[p.Origin] = true, want[p.Origin] || t.hiding.fresh.OnlySome
 	}
 }
 
@@ -100,7 +103,7 @@ func (t *Table) hidingOnNodes() (_ parallel.Hiding, ok bool) {
 	if !found {
 		return parallel.Hiding{}, false
 	}
-	return parallel.Hiding{Line: t.hiding.line, Except: t.hiding.then.Snapshot(then)}, true
+	return parallel.Hiding{Line: t.hiding.line, Except: t.hiding.then.Snapshot(then), Fresh: t.hiding.fresh}, true
 }
 
 // atLine returns the table as it was then. It is not found if a rewrite was still filling it, under a hidden name.
@@ -184,6 +187,9 @@ func (r *earlierRows) readAhead(ctx context.Context, row []codec.Value) (end err
 		}
 		if seen {
 			r.ahead = append(r.ahead, rows[i])
+		} else {
+			p, _ := r.table.stored.Provenance()
+			err = r.table.hiding.fresh.Check(schema.Origin(rows[i][p.Origin].Int))
 		}
 	}
 	return cmp.Or(err, end)
