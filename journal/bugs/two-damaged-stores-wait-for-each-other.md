@@ -18,5 +18,11 @@ It then offered only snapshots. A whole leader sends one, which hid the bug, but
 
 If both logs are damaged too, or were cut past the third node's, a confirmed write may be on no readable disk. Nothing can
 show that it is not, so going on stays the operator's choice. A store whose data opens, and fails only as the logs are loaded, waits as before.
-`TestTwoStoresThatDoNotOpenAreRebuiltBesideANodeThatLagsPastTheirLogs` shows the rule that waits, and is expected to fail.
-Relaxing that rule was weighed again and is no fix: in the test's case entries 4 and 5 are cut from the logs and absent from the third node, so only the stores that it would erase have them.
+Relaxing that rule was weighed twice and is no fix: entries that are cut from both logs and absent from the third node are only in the stores that it would erase.
+A test that expected it to be relaxed was so asking for lost writes. `TestTwoStoresThatDoNotOpenAreKeptForWritesThatOnlyTheyHave` replaces it, and `status` now says that this wait will not end.
+
+## When only one log was cut
+
+A developer (a model) found a case that did have a right answer. Each node cuts its log by itself, so one of the two may still have what the third lacks.
+If the other was elected, it offered snapshots that it did not have, for ever. Such a leader now hands over to another that keeps up, every few seconds until one can help.
+The first try looked for a snapshot under way at each tick, and never saw one, since it fails at once. **Test:** `TestALogWithoutDataHandsOverToOneThatReachesFurtherBack`.

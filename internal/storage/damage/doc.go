@@ -14,8 +14,8 @@
 // It also waits if it has more entries, over all tables, than the other replicas, and those may be copies of each
 // other. They could then both lack the same rows. Run CHECK TABLE on every table to settle that.
 //
-// If two nodes' stores do not open, but their logs are undamaged and hold all that the third node has missed, they pass
-// those writes to it, and both are rebuilt. Otherwise both are kept.
+// If two nodes' stores do not open, but their logs are undamaged and one holds all that the third node has missed, they
+// pass those writes to it, and both are rebuilt. Otherwise both are kept.
 //
 // A store is set aside, not emptied, if:
 //

@@ -114,7 +114,9 @@ func (c *cluster) running() []nodeID {
 	return slices.Sorted(maps.Keys(c.nodes))
 }
 
-func (c *cluster) start(ids ...nodeID) {
+func (c *cluster) start(ids ...nodeID) { c.startBy(replica.Open, ids...) }
+
+func (c *cluster) startBy(open func(replica.Config) (*replica.Host, error), ids ...nodeID) {
 	for _, id := range ids {
 		require.NoError(c, os.MkdirAll(c.dir(id), 0o700))
 		machine, err := openToy(filepath.Join(c.dir(id), "toy"))
@@ -123,7 +125,7 @@ func (c *cluster) start(ids ...nodeID) {
 		c.mu.Lock()
 		cutoffs := c.cutoffs[id]
 		c.mu.Unlock()
-		n.Host, err = replica.Open(replica.Config{
+		n.Host, err = open(replica.Config{
 			Cutoffs: cutoffs, CopyLimit: c.options.copyLimit,
 			Node: id, Dir: c.dir(id), Machine: machine, Directory: directory{c, id},
 			Server: n.server, Client: n.client, Memory: c.options.memory, Tick: c.options.tick,

@@ -3,8 +3,11 @@ package replica
 import (
 	"io"
 	"math"
+	"math/rand/v2"
+	"slices"
 
 	"bulkhead/internal/base/fault"
+	"bulkhead/internal/storage/replica/membership"
 )
 
 // OpenLogs is Open for a node whose Machine is lost. Its replicas are quarantined, and keep all their entries and files.
@@ -15,6 +18,22 @@ func OpenLogs(config Config) (*Host, error) {
 }
 
 func (h *Host) logsOnly() bool { return h.config.Machine == lostMachine{} }
+
+// handOverToAnotherLog is for a leader that has no snapshot for a member which lags past its log. Each node cuts its
+// log by itself, so another may still have what that member lacks. One that has data is chosen by converge.
+func (g *group) handOverToAnotherLog() {
+	if !g.leads() || g.now < g.handOverAt {
+		return
+	}
+	heirs := slices.DeleteFunc(slices.Clone(g.log.Config.Voters), func(id membership.ID) bool {
+		_, lags := g.lagsSince[id]
+		_, heard := g.followers[id]
+		return id == g.verdict.ID || lags || !heard
+	})
+	if len(heirs) > 0 {
+		g.transferTo(uint64(heirs[rand.N(len(heirs))]))
+	}
+}
 
 var errLostMachine = fault.New(fault.Unavailable, "this node's data cannot be opened")
 

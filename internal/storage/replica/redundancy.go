@@ -72,10 +72,11 @@ func (q inquiry) askTwice(ctx context.Context) error {
 
 func (q inquiry) ask(ctx context.Context) error {
 	layout, _ := q.Directory.Map()
-	reached := map[int]*membership.Position{}
+	reached, bases := map[int]*membership.Position{}, map[int]uint64{}
 	if q.host != nil {
 		for _, g := range q.host.allGroups() {
-			reached[g.shard] = new(g.describe().Last)
+			own := g.describe()
+			reached[g.shard], bases[g.shard] = &own.Last, own.Base
 		}
 	}
 	questions := map[placement.NodeID][]int{}
@@ -93,7 +94,7 @@ func (q inquiry) ask(ctx context.Context) error {
 		redundancy := membership.Redundancy{
 			Self: q.Node, Place: place, Nodes: layout.Nodes, Copies: answers[shard],
 			Reached: reached[shard], LogOnly: q.host != nil && q.host.logsOnly(), LogRuns: q.host != nil || q.logsRun,
-			Recorded: q.Reached[shard],
+			Recorded: q.Reached[shard], Base: bases[shard],
 		}
 		if end, known := q.ends[shard]; known {
 			redundancy.Stopped = &end

@@ -69,6 +69,9 @@ func (g *group) startSnapshot(m *pb.Message) {
 		delete(g.sending, header.To)
 		if g.raft != nil {
 			g.raft.ReportSnapshot(uint64(header.To), status)
+			if h.logsOnly() {
+				g.handOverToAnotherLog()
+			}
 			g.advance()
 		}
 	})

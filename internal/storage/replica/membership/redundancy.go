@@ -39,6 +39,18 @@ type Redundancy struct {
 	LogOnly bool
 	// LogRuns says that its log can still be passed on.
 	LogRuns bool
+	// Base is its own Copy.Base, if it runs.
+	Base uint64
+}
+
+// strands reports whether a replica lacks entries that no log has any more, and that no whole store could send it.
+// Whether to go on without those writes is then the operator's choice.
+func (s Redundancy) strands(lagging placement.NodeID) bool {
+	last := s.Copies[lagging].Last.Index
+	return s.LogOnly && last < s.Base && !slices.ContainsFunc(s.Place.Replicas, func(node placement.NodeID) bool {
+		c, answered := s.Copies[node]
+		return node != s.Self && node != lagging && (!answered || !c.Damaged || c.Base <= last)
+	})
 }
 
 // Check returns nil if no confirmed write would be lost, and a whole copy is there to rebuild from.
@@ -59,6 +71,8 @@ func (s Redundancy) Check() error {
 			discounted = s.Nodes[node].Name
 		case !answered:
 			doubt = fmt.Errorf("%s does not answer", s.Nodes[node].Name)
+		case c.Lagging && s.strands(node):
+			doubt = fmt.Errorf("%s lacks confirmed writes that only damaged stores still have, so this will not end by itself", s.Nodes[node].Name)
 		case c.Last.Index == 0 || c.Lagging || c.Version > s.Place.ConfIndex:
 			doubt = fmt.Errorf("%s is not in step", s.Nodes[node].Name)
 		case s.Stopped != nil && !c.Damaged && c.Last.Compare(*s.Stopped) >= 0:

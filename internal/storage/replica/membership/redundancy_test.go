@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"bulkhead/internal/cluster/placement"
-	"bulkhead/test/knownbug"
 )
 
 func TestAReplicaIsSpareOnlyIfOthersHaveAllOfIt(t *testing.T) {
@@ -74,14 +73,19 @@ func TestALogIsKeptForReplicasThatMayHaveStartedFromOldCopies(t *testing.T) {
 	assert.NoError(t, check(false, 10), "they could never get the entry, and wait for this node")
 }
 
-// The third node could follow them only by a snapshot, and neither has the data for one.
-func TestTwoStoresThatDoNotOpenAreRebuiltBesideANodeThatLagsPastTheirLogs(t *testing.T) {
+// The third node has the entries up to 3. Emptying the two others would lose those that they have cut from their logs.
+func TestTwoStoresThatDoNotOpenAreKeptForWritesThatOnlyTheyHave(t *testing.T) {
 	end := Position{Term: 2, Index: 9}
-	knownbug.Open(t, "two-damaged-stores-wait-for-each-other", Redundancy{
-		Self: 1, Place: placement.Shard{Replicas: []placement.NodeID{1, 2, 3}}, Nodes: map[placement.NodeID]placement.Node{3: {Name: "c"}},
-		Reached: &end, LogOnly: true, LogRuns: true, Copies: map[placement.NodeID]Copy{
-			2: {Base: 5, Commit: 9, Last: end, Damaged: true},
-			3: {Base: 1, Commit: 3, Last: Position{Term: 2, Index: 3}, Lagging: true},
-		},
-	}.Check)
+	check := func(ownBase, otherBase uint64) error {
+		return Redundancy{
+			Self: 1, Place: placement.Shard{Replicas: []placement.NodeID{1, 2, 3}}, Nodes: map[placement.NodeID]placement.Node{3: {Name: "c"}},
+			Reached: &end, LogOnly: true, LogRuns: true, Base: ownBase, Copies: map[placement.NodeID]Copy{
+				2: {Base: otherBase, Commit: 9, Last: end, Damaged: true},
+				3: {Base: 1, Commit: 3, Last: Position{Term: 2, Index: 3}, Lagging: true},
+			},
+		}.Check()
+	}
+	assert.ErrorContains(t, check(5, 5), "c lacks confirmed writes that only damaged stores still have")
+	assert.EqualError(t, check(3, 5), "c is not in step")
+	assert.EqualError(t, check(5, 3), "c is not in step")
 }
