@@ -8,10 +8,12 @@
 
 **Fix.** It seeks the rest from the end, and goes on with what it has found. The first try reused the iterator: its unit test passed and the script did not, since Pebble keeps the error once a second file is involved.
 
-Open: an index that lies wholly in damaged blocks, or between two, is not found. The catalog does not list dead indexes, and a file's bounds name only two.
-A later try cut such an index out by hand. That removes a file which lies wholly in one index, as the test's does, so listing the bounds would pass the test. It was left out: a real file of plain
-entries spans all of a node's shards, its damaged block holds other indexes too, and Pebble cannot cut beside a block that it cannot read.
+An index that lies wholly in damaged blocks was still not found. Beside damage, the collector now also lists the indexes at the ends of the shard's files, and the tables that transactions have written there.
+A table's plain entries are cut out in one piece, and a cut that meets damage holds up no other. So a damaged file or block that holds only a dropped table goes with it.
 
-**Cost.** None.
+**Open:** a block that several tables or shards share stays, even once all of them are dropped. Pebble cannot cut beside a block that it cannot read, and nothing says which live tables had rows in it.
+Replacing the file needs a copy of all that is readable, with its sequence numbers, which Pebble offers no way to ingest. Serving a forged, empty block was rejected for the same doubt about live tables.
 
-**Test.** `TestAnIndexWhoseFirstBlockIsDamagedCanBeDropped` in internal/storage/shard, which fails without the fix. `TestAnIndexThatLiesInOneDamagedBlockCanBeDropped` is expected to fail.
+**Cost.** None without damage.
+
+**Tests.** `TestAnIndexWhoseFirstBlockIsDamagedCanBeDropped` and `TestATableThatLiesInOneDamagedBlockCanBeDropped` in internal/storage/shard. `TestATableThatSharesADamagedBlockWithOthersCanBeDropped` is expected to fail.

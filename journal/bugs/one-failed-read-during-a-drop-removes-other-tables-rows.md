@@ -10,6 +10,6 @@
 
 Options left: repeating the read, or warming the cache, only narrows the window. Ending the process at any failed read during an excise would crash a lone node in a loop while it drops a damaged table. A patched Pebble needs a `replace`, which `go install` refuses.
 
-**Cost.** Such a node restarts.
+**Cost.** Such a node restarted, [until the cut stopped reading the disk](failed-read-during-a-cut-crashes-the-node.md).
 
-**Test.** `TestAnExciseWhoseReadFailsOnceDropsNothing` in internal/storage/shard fails each read of an excise in turn. Without the fix, the tenth loses 3,001 of 10,000 entries.
+**Test.** `TestAnExciseWhoseReadsFailDropsNothing` in internal/storage/shard fails each read of an excise in turn. Without the fix, the tenth loses 3,001 of 10,000 entries.

@@ -18,7 +18,7 @@ import (
 // It opens a store only if its MANIFEST and write-ahead logs still hold all that was synced to them, and
 // leaves any other untouched. A failure that comes from what the files hold is a pebble.IsCorruptionError.
 func OpenPebble(dir string, options *pebble.Options) (*pebble.DB, error) {
-	fs := tableFS{options.FS, options}
+	fs := tableFS{options.FS, options, new(rehearsals)}
 	if err := fs.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
@@ -75,7 +75,8 @@ const (
 // tableFS takes an SST for damaged if it claims another format, or if the disk cannot read it.
 type tableFS struct {
 	vfs.FS
-	options *pebble.Options
+	options    *pebble.Options
+	rehearsals *rehearsals
 }
 
 func (fs tableFS) Unwrap() vfs.FS { return fs.FS }
@@ -85,7 +86,7 @@ func (fs tableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error)
 	if err != nil || kindOf(fs.PathBase(name)) != "" { // a log may end in a copy of an SST
 		return file, markUnreadable(err)
 	}
-	file = tableFile{file, fs.options.Logger}
+	file = tableFile{file, name, fs}
 	if err := checkFooter(name, file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -94,13 +95,20 @@ func (fs tableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error)
 
 type tableFile struct {
 	vfs.File
-	log pebble.Logger
+	path string
+	fs   tableFS
 }
 
 func (f tableFile) ReadAt(p []byte, offset int64) (int, error) {
+	if f.fs.rehearsals.serve(f.path, p, offset) {
+		return len(p), nil
+	}
 	n, err := f.File.ReadAt(p, offset)
+	for try := 1; err != nil && try < cutTries && isCutting(); try++ {
+		n, err = f.File.ReadAt(p, offset)
+	}
 	if err = markUnreadable(err); err != nil && !pebble.IsCorruptionError(err) { // damage goes through the listener
-		stopExcise(f.log, err)
+		stopExcise(f.fs.options.Logger, err)
 	}
 	return n, err
 }

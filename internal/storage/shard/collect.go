@@ -115,7 +115,10 @@ func (m *Machine) indexes(shard int, runs packed.Runs, retired packed.Retirement
 		// Dropping an index is the way to be rid of its damage, so those past the block are sought from the end.
 		var later []Index
 		later, err = m.plainIndexes(shard, (*pebble.Iterator).Last, func(iter *pebble.Iterator, past Span) bool { return iter.SeekLT(mvcc.Bare(past.Lo)) })
-		indexes = append(indexes, later...)
+		hidden, failure := m.hiddenIndexes(m.shard(shard))
+		if indexes = slices.Concat(indexes, later, hidden); failure != nil {
+			err = failure
+		}
 	}
 	if pebble.IsCorruptionError(err) {
 		err = nil // it has been reported, and must not stop the collection of other tables
@@ -234,7 +237,11 @@ func (c *change) pruneAll(iter *packed.Iter, eraser *packed.Eraser, entries []qu
 func (c *change) drop(index Index) {
 	s := c.state
 	span := index.span(s.id)
-	ranges := []pebble.KeyRange{span.stored(), span.packed().stored()}
+	plain := span
+	if index.Index == schema.PrimaryID { // damage may hide the table's other indexes, and allows no cut between them
+		plain = Span{IndexSpan(s.id, index.Table, 0).Lo, IndexSpan(s.id, index.Table+1, 0).Lo}
+	}
+	ranges := []pebble.KeyRange{plain.stored(), span.packed().stored()}
 	for _, r := range ranges {
 		c.note(c.batch.DeleteRange(r.Start, r.End, nil))
 	}
@@ -244,6 +251,7 @@ func (c *change) drop(index Index) {
 		s.runs = s.runs.Without(slices.Concat(s.runs.Of(span.Lo)...)...)
 		s.dead = append(s.dead, ranges...)
 		delete(s.freed, index)
+		s.guesses.noteDrop(index)
 		s.purgedAt.Delete(purgeOf{index, ofDeletions})
 		s.purgedAt.Delete(purgeOf{index, ofRetirements})
 	})

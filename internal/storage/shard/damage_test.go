@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,6 +18,7 @@ import (
 
 	"bulkhead/internal/cluster/catalog/past"
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/data/schema"
 	"bulkhead/internal/storage/replica"
 	"bulkhead/test/knownbug"
 )
@@ -83,23 +85,52 @@ func TestAnIndexWhoseFirstBlockIsDamagedCanBeDropped(t *testing.T) {
 	require.Equal(t, []Index{indexOf(key("00000"))}, garbage.Indexes)
 }
 
-func TestAnIndexThatLiesInOneDamagedBlockCanBeDropped(t *testing.T) {
+// damagedBlockRig has a file of one damaged block, with a few entries of some indexes.
+func damagedBlockRig(t *testing.T, indexes ...Index) *rig {
 	r := newRig(t)
 	var rows []Mutation
-	for i := range 50 {
-		rows = append(rows, put(fmt.Sprint(i), fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprint(i)))))
+	for _, index := range indexes {
+		for i := range 20 {
+			owner := fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprint(index, i)))
+			rows = append(rows, Mutation{Op: Put, Key: fmt.Append(index.span(testShard).Lo, i), Value: []byte(owner)})
+		}
 	}
 	r.write(rows...)
 	require.NoError(t, r.db.Flush())
-	r.flipAt(0.3)
-	garbage, err := r.Garbage(testShard, past.SafePoints{})
-	require.NoError(t, err)
-	require.Positive(t, r.damage.Load())
+	r.flipAt(0.1)
+	_, err := r.scan(Read{Snapshot: r.snapshot(), Spans: []Span{indexes[0].span(testShard)}})
+	require.True(t, pebble.IsCorruptionError(err), "got %v", err)
+	return r
+}
+
+// dropListed drops what the collector finds of testTable, and reports whether that has ended the damage.
+func (r *rig) dropListed() error {
+	listed := func() []Index {
+		garbage, err := r.Garbage(testShard, past.SafePoints{})
+		require.NoError(r.t, err)
+		return slices.DeleteFunc(garbage.Indexes, func(index Index) bool { return index.Table != testTable })
+	}
+	require.NotEmpty(r.t, listed())
+	r.do(Command{Collect: &Collect{Safe: r.now(), Drop: listed()}})
+	_ = r.exciseDead(context.Background()) // of which some cuts may fail
+	require.Empty(r.t, listed(), "the collector would never rest")
+	return r.ReadFiles(func(int) error { return nil })
+}
+
+func TestATableThatLiesInOneDamagedBlockCanBeDropped(t *testing.T) {
+	for _, indexes := range [][]Index{{{testTable, unique}}, {{testTable, schema.PrimaryID}, {testTable, unique}, {testTable, unique + 1}}} {
+		require.NoError(t, damagedBlockRig(t, indexes...).dropListed())
+	}
+}
+
+// Pebble cannot cut beside a block that it cannot read, and nothing says that the other table has no rows in it.
+func TestATableThatSharesADamagedBlockWithOthersCanBeDropped(t *testing.T) {
+	r := damagedBlockRig(t, Index{testTable - 1, schema.PrimaryID}, Index{testTable, schema.PrimaryID}, Index{testTable + 1, schema.PrimaryID})
+	require.Error(t, r.dropListed())
+	r.do(Command{Collect: &Collect{Safe: r.now(), Drop: []Index{{testTable - 1, schema.PrimaryID}, {testTable + 1, schema.PrimaryID}}}})
+	_ = r.exciseDead(t.Context())
 	knownbug.Open(t, "dropping-a-table-whose-first-block-is-damaged-mends-nothing", func() error {
-		if len(garbage.Indexes) == 0 {
-			return errors.New("the collector does not see the index")
-		}
-		return nil
+		return r.ReadFiles(func(int) error { return nil })
 	})
 }
 
@@ -122,43 +153,51 @@ type fatalLogger struct {
 
 func (l fatalLogger) Fatalf(format string, args ...any) { l.ended <- fmt.Errorf(format, args...) }
 
-// Each read of an excise fails in turn, once. Pebble's own reads can shift the count past some, so two passes go without them.
-func TestAnExciseWhoseReadFailsOnceDropsNothing(t *testing.T) {
+// cutFailing cuts a copy of a store once for each n, and has the disk fail those of its reads that fails picks by
+// their number less n. It requires that no entry is lost, and returns the end of the process, if one came.
+func cutFailing(t *testing.T, still bool, failure error, fails func(sinceNth int64) bool, cut func(*rig, pebble.KeyRange) error) (crash error) {
 	whole, entries := flushedRig(t)
-	var crash error
-	for pass, failure := range []error{syscall.EIO, syscall.ESTALE, syscall.EIO, syscall.ESTALE} {
-		for fail, met := int64(1), true; met; fail++ {
-			disk, ended := whole.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}), make(chan error, 1)
-			r := &rig{t: t, fs: disk, index: unique, logger: fatalLogger{ended: ended}, still: pass >= 2}
-			r.open()
-			var reads atomic.Int64
-			failOnce := func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && reads.Add(1) == fail {
-					return failure
-				}
-				return nil
+	for nth, met := int64(1), true; met; nth++ {
+		disk, ended := whole.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}), make(chan error, 1)
+		r := &rig{t: t, fs: disk, index: unique, logger: fatalLogger{ended: ended}, still: still}
+		r.open()
+		var reads atomic.Int64
+		r.onDisk.Store(new(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && fails(reads.Add(1)-nth) {
+				return failure
 			}
-			r.onDisk.Store(&failOnce)
-			returned := make(chan error, 1)
-			go func() { returned <- r.cutOut(t.Context(), Span{key("03000a"), key("03000b")}.stored()) }()
-			select {
-			case err := <-returned:
-				require.True(t, err == nil || reads.Load() >= fail, err)
-				require.NoError(t, r.Close())
-			case crash = <-ended:
-				require.ErrorContains(t, crash, "being cut")
-			}
-			met = reads.Load() >= fail
-
-			restarted := openRig(t, disk.CrashClone(vfs.CrashCloneCfg{}), "")
-			read, err := restarted.scan(Read{Snapshot: whole.snapshot(), Spans: wholeIndex()})
-			require.NoError(t, errors.Join(err, restarted.Close()))
-			require.Equal(t, len(entries), len(read), "after read %d gave %v", fail, failure)
+			return nil
+		}))
+		returned := make(chan error, 1)
+		go func() { returned <- cut(r, Span{key("03000a"), key("03000b")}.stored()) }()
+		select {
+		case err := <-returned:
+			require.True(t, err == nil || reads.Load() >= nth, err)
+			require.NoError(t, r.Close())
+		case crash = <-ended:
 		}
+		met = reads.Load() >= nth
+
+		restarted := openRig(t, disk.CrashClone(vfs.CrashCloneCfg{}), "")
+		read, err := restarted.scan(Read{Snapshot: whole.snapshot(), Spans: wholeIndex()})
+		require.NoError(t, errors.Join(err, restarted.Close()))
+		require.Equal(t, len(entries), len(read), "after read %d gave %v", nth, failure)
 	}
-	t.Run("and the node runs on", func(t *testing.T) {
-		knownbug.Open(t, "failed-read-during-a-cut-crashes-the-node", func() error { return crash })
-	})
+	return crash
+}
+
+// Pebble's own reads can shift the count past some, so only one pass has them.
+func TestAnExciseWhoseReadsFailDropsNothing(t *testing.T) {
+	once, forGood := func(sinceNth int64) bool { return sinceNth == 0 }, func(sinceNth int64) bool { return sinceNth >= 0 }
+	rehearsed := func(r *rig, span pebble.KeyRange) error { return r.cutOut(t.Context(), span) }
+	ofANewerFile := func(r *rig, span pebble.KeyRange) error { return r.db.Excise(t.Context(), span) }
+	for _, failure := range []error{syscall.EIO, syscall.ESTALE} {
+		require.NoError(t, cutFailing(t, false, failure, once, rehearsed))
+		require.NoError(t, cutFailing(t, true, failure, once, rehearsed))
+		require.NoError(t, cutFailing(t, true, failure, forGood, rehearsed))
+		require.NoError(t, cutFailing(t, true, failure, once, ofANewerFile))
+		require.ErrorContains(t, cutFailing(t, true, failure, forGood, ofANewerFile), "being cut")
+	}
 }
 
 // A replica cannot pass an entry. So its shard stops for all tables if every replica has this damage.

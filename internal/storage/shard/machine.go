@@ -141,6 +141,7 @@ type state struct {
 	freed map[Index]uint64
 	// purgedAt has the Unix time at which each purgeOf last ended, since this process began.
 	purgedAt sync.Map
+	guesses  guesses
 	// dead lists the deleted ranges whose files are still there.
 	dead []pebble.KeyRange
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/packed"
@@ -242,6 +243,11 @@ func (m *Machine) openSST(path string) (*sstFile, error) {
 	if err != nil {
 		return nil, err
 	}
+	return m.readSST(f)
+}
+
+// readSST takes over a file.
+func (m *Machine) readSST(f vfs.File) (*sstFile, error) {
 	readable, err := sstable.NewSimpleReadable(f)
 	if err != nil {
 		return nil, errors.Join(err, f.Close())

@@ -1,12 +1,15 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"bulkhead/internal/base/yield"
 	"bulkhead/internal/data/codec"
@@ -64,11 +67,14 @@ func (m *Machine) exciseDead(ctx context.Context) error {
 		return nil
 	}
 	err := m.flusher.flush() // or each excise would flush the deletion that it overlaps
-	for i := 0; i < len(dying) && err == nil; i++ {
-		err = m.excise(ctx, dying[i])
+	for i := 0; i < len(dying) && onlyDamage(err); i++ {
+		err = cmp.Or(m.excise(ctx, dying[i]), err)
 	}
 	return err
 }
+
+// onlyDamage reports whether other cuts are still worth a try. One may remove the damaged file.
+func onlyDamage(err error) bool { return err == nil || pebble.IsCorruptionError(err) }
 
 func (m *Machine) excise(ctx context.Context, s *state) error {
 	s.mu.Lock()
@@ -77,14 +83,14 @@ func (m *Machine) excise(ctx context.Context, s *state) error {
 	s.mu.Unlock()
 	// An excise is durable at once, so the entries that made the ranges dead must be.
 	err := m.Sync()
-	for i := 0; i < len(dead) && err == nil; i++ {
+	for i := 0; i < len(dead) && onlyDamage(err); i++ {
 		s.erasing.Lock()
 		began := m.now()
 		s.mu.RLock()
 		reused := s.installs != installs || s.occupied().AnyWithin(dead[i]) // by a snapshot, a load or a merge
 		s.mu.RUnlock()
 		if !reused {
-			err = m.cutOut(ctx, dead[i])
+			err = cmp.Or(m.cutOut(ctx, dead[i]), err)
 		}
 		s.erasing.Unlock()
 		yield.Stall(ctx, m.now().Sub(began)) // every shard's writes have waited for its sync

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"bulkhead/internal/data/mvcc"
+	"bulkhead/internal/storage/damage"
 	"bulkhead/internal/storage/replica"
 )
 
@@ -220,7 +221,9 @@ func (in *incoming) Install() error {
 	s.erasing.Lock()
 	defer s.erasing.Unlock()
 	runs := dataSpan(s.id).packed().stored()
-	if err := m.checkEdges(runs); err != nil {
+	rehearsal := damage.Rehearse(m.options)
+	defer rehearsal.Close()
+	if err := m.readEdges(rehearsal, runs); err != nil {
 		return err
 	}
 	s.mu.Lock()
