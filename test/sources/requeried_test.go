@@ -114,3 +114,12 @@ func TestAQueryThatWasRolledBackHandsOnNoFile(t *testing.T) {
 	c.rebuild([]string{standing, createFresh, "BEGIN", fillFresh, "ROLLBACK", swapFresh, standing})
 	c.requireCount(5)
 }
+
+func TestTwoTablesOfOneDumpMayHaveTheSameRows(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t))
+	c.restore(keyedStaging, "INSERT INTO staging (id) VALUES (1)", keyless, "INSERT INTO t (id) VALUES (1)", "CREATE TABLE other LIKE t")
+	c.refused(fromStaging, "from a dump", "reload")
+	c.run("IMPORT INTO other FROM TABLE staging", "DELETE FROM staging", "INSERT INTO staging (id) VALUES (2)", fromStaging)
+	c.requireCount(2)
+}

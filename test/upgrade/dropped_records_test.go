@@ -41,8 +41,7 @@ func TestARestoreDoubtsTheKeysOfATableThatReplacedAnOlderOne(t *testing.T) {
 	t.Parallel()
 	f := startFeeder(t, "3d70618c")
 	night := "IMPORT INTO t" + f.from("a.csv", 0, 5)
-	f.run("CREATE TABLE t"+givesKeys, night, "DELETE FROM t WHERE id = 2")
-	night += " WITH on_duplicate = 'skip'" // no record proves that row 2 is not there under another key
+	f.run("CREATE TABLE t"+givesKeys, night, "IMPORT INTO t"+f.from("b.csv", 10, 15), "DELETE FROM t WHERE id < 10")
 	f.upgradeTo(testcluster.Release(t, beforeOrigins))
 	place := "'" + f.URL("backups") + "'"
 	f.run("CREATE TABLE fresh LIKE t", "IMPORT INTO fresh FROM TABLE t", "RENAME TABLE t TO old, fresh TO t", "BACKUP TABLE t TO "+place)
@@ -57,15 +56,15 @@ func TestABatchMeetsTheOldFilesThatACopyBringsWhileItWaits(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Hooks: true, Binary: testcluster.Release(t, beforeOrigins)})
 	f := feeder{&rolling{Cluster: c, t: t}}
-	night := f.from("a.csv", 0, 5)
-	f.run("CREATE TABLE old (id INT, note TEXT)", "IMPORT INTO old"+night)
+	renamed := f.from("b.csv", 0, 5)
+	f.run("CREATE TABLE old (id INT, note TEXT)", "IMPORT INTO old"+f.from("a.csv", 0, 5))
 	f.upgradeTo(testcluster.HookedBinary(t))
 	f.run("CREATE TABLE t LIKE old")
 
 	c.Hook("always-group")
 	queued, ended, db := c.Hook("before-group"), make(chan error), c.DB(1)
 	go func() {
-		_, err := db.Exec("IMPORT INTO t" + night)
+		_, err := db.Exec("IMPORT INTO t" + renamed)
 		ended <- err
 	}()
 	queued.Reached()

@@ -2,8 +2,10 @@ package loaded
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"bulkhead/internal/bulk/lineup"
 	"bulkhead/internal/bulk/source"
@@ -159,19 +161,34 @@ func (l Ledger) EnterCopy(ctx context.Context, a Attempt, in Copy) (verdict Verd
 		if len(origins) > 0 {
 			j.verdict.Doubts = append(j.verdict.Doubts, sameRows(j.from, origins))
 		}
-		// Releases before 0.7 did not always record that they had copied or restored one table into another.
-		if own := a.Into.OldOrigin(); own != 0 && !schema.IsDrawn(int64(own)) && !a.KeysNotice && !a.Replaces {
-			others := schema.Origins(schema.OriginRange{First: 0, Last: own - 1}, schema.OriginRange{First: own + 1, Last: schema.LeastDrawnIdentity - 1})
-			if origins.Overlaps(others) {
-				relation := lineup.Relation{Added: others, Stored: schema.Origins(schema.OriginRange{First: own, Last: own})}
-				j.verdict.Doubts = append(j.verdict.Doubts, Doubt{Relation: relation, Cause: unrecordedCopy, What: j.from})
-			}
+		if !a.KeysNotice && !a.Replaces {
+			j.doubtUnrecordedCopies(in)
 		}
 		verdict, err = j.conclude(ctx)
 		return err
 	})
 	return verdict, err
 }
+
+// doubtUnrecordedCopies is for two tables that may have the same rows under other origins. A dump does not say that one
+// was copied into the other, nor did releases before 0.7 always.
+func (j *judge) doubtUnrecordedCopies(in Copy) {
+	doubt := func(added schema.OriginSet, stored schema.Origin, whence string) {
+		if in.Rows.Origins.Overlaps(added) {
+			what := fmt.Sprintf("%s both have rows from %s", j.from, whence)
+			j.verdict.Doubts = append(j.verdict.Doubts, Doubt{Relation: lineup.Relation{Added: added, Stored: schema.Origins(only(stored))}, Cause: unrecordedCopy, What: what})
+		}
+	}
+	if own := j.Into.OldOrigin(); own != 0 && !schema.IsDrawn(int64(own)) {
+		doubt(schema.Origins(schema.OriginRange{First: 0, Last: own - 1}, schema.OriginRange{First: own + 1, Last: schema.LeastDrawnIdentity - 1}), own, "before 0.7.0")
+	}
+	// A staging table that each night's dump creates anew has other rows.
+	if own, other := j.Into.RestoredAt, in.From.RestoredAt; own != 0 && other != 0 && time.Duration(own-other).Abs() < schema.DumpSpan {
+		doubt(schema.Origins(only(j.Catalog.Origins().Dumped(in.From))), j.Catalog.Origins().Dumped(j.Into), "a dump")
+	}
+}
+
+func only(o schema.Origin) schema.OriginRange { return schema.OriginRange{First: o, Last: o} }
 
 // copied returns a Load as a copy with some Filter brings it.
 func (load Load) copied(filter uint64, whole bool) Load {

@@ -62,7 +62,6 @@ func (in Files) eachLoad(a Attempt, visit func(Load) error) (err error) {
 	holding := func(origins schema.OriginRange, reading uint64) Holding {
 		return Holding{Origins: origins, Since: in.Since, Reading: reading, Filter: a.Filters[0]}
 	}
-	only := func(o schema.Origin) schema.OriginRange { return schema.OriginRange{First: o, Last: o} }
 	rowless := Load{Holding: Holding{Filter: a.Filters[0]}}
 	shared := Load{Holding: holding(only(in.Origin), in.Reading), Rows: in.Rows[in.Origin]}
 	add := func(load *Load, file File) {

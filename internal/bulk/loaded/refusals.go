@@ -83,7 +83,7 @@ func (v Verdict) explain(d Doubt, t *schema.Table) string {
 		return fmt.Sprintf("job %d loaded files into %s before 0.8.0, and its record cannot tell whether %s is one of them that has grown or changed: %s",
 			d.Job, t.Name, d.What, ifReused)
 	case unrecordedCopy:
-		return fmt.Sprintf("table %s and %s both have rows from before 0.7.0, which may be the same, and no key would notice: "+
+		return fmt.Sprintf("table %s and %s, which may be the same, and no key would notice: "+
 			"copy with replace_where, or add the option reload if they are others", t.Name, d.What)
 	case predecessors:
 		return d.What

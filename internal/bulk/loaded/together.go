@@ -101,12 +101,21 @@ func (l Ledger) EnterTogether(ctx context.Context, tick catalog.Job, isFirst boo
 		refusals, err = l.checkLabels(ctx, labels)
 		return err
 	})
+	var state State
+	judges.Go(func() (err error) {
+		state, err = l.Open(ctx)
+		return err
+	})
 	party.gathering.Wait()
 	party.enter(ctx, &writer{Ledger: l, job: tick, hasEnded: l.endedBefore(tick.ID)})
 	err := cmp.Or(judges.Wait(), party.err)
 	for i, refusal := range refusals {
 		if refusal != nil {
 			verdicts[i].Refusal = refusal.Error()
+		}
+		// It opened the ledger before it had the table, so a copy that has brought more doubts since took it for no rival.
+		if then := members[i].Attempt; !then.Reloads && (state.Former && !then.State.Former || then.State.join(state.Gap) != then.State.Gap) {
+			verdicts[i].Unknown = "the table's records have changed"
 		}
 	}
 	return verdicts, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -53,6 +54,14 @@ func (s OriginSpace) JobOf(o Origin) (job uint64, isOwn bool) {
 
 // Insert returns the origin of the rows that a transaction inserts by VALUES or LOAD DATA.
 func (s OriginSpace) Insert(at mvcc.Timestamp) Origin { return firstInsert + Origin(s) + Origin(at) }
+
+// DumpSpan is how long the restore of one dump is taken to last.
+const DumpSpan = 24 * time.Hour
+
+// Dumped returns the origin of the rows that a dump gives a table which it has created. No transaction is that old.
+func (s OriginSpace) Dumped(t *Table) Origin {
+	return s.Insert(mvcc.Timestamp(t.FirstID()) % mvcc.MaxCounter)
+}
 
 // Query returns the origin of the rows that it inserts from a query. One that reads their own table may repeat any row there.
 func (s OriginSpace) Query(at mvcc.Timestamp, repeats bool) Origin {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -174,7 +175,7 @@ func (i *insertion) flush(ctx *sql.Context) error {
 	if err := i.noteDonors(ctx); err != nil {
 		return err
 	}
-	origin := i.origin()
+	origin := i.origin(ctx)
 	for _, row := range i.batch {
 		i.codec.Originate(row.values, origin)
 	}
@@ -199,10 +200,13 @@ func (i *insertion) flush(ctx *sql.Context) error {
 }
 
 // origin needs no call, since no other transaction has this one's timestamp.
-func (i *insertion) origin() schema.Origin {
+func (i *insertion) origin(ctx *sql.Context) schema.Origin {
 	tx := i.writer.Txn
 	if i.copies {
 		return tx.Origins().Query(tx.ReadAt(), i.repeats)
+	}
+	if i.stored.RestoredAt != 0 && session.Restores(ctx) && time.Since(time.Unix(0, i.stored.RestoredAt)) < schema.DumpSpan {
+		return tx.Origins().Dumped(i.stored)
 	}
 	return tx.Origins().Insert(tx.ReadAt())
 }
