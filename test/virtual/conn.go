@@ -75,6 +75,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	if len(p) > 0 {
 		c.held = append(c.held, packet{bytes: bytes.Clone(p)})
 		c.owner.packetsTo[c.peer.owner.ip]++
+		c.owner.bytesTo[c.peer.owner.ip] += int64(len(p))
 		c.transmit()
 	}
 	return len(p), nil

@@ -13,3 +13,11 @@ func (m *Member) Packets() int64 {
 	defer f.mu.Unlock()
 	return f.packetsTo[m.ip]
 }
+
+// BytesReceived sums up those Packets.
+func (m *Member) BytesReceived() int64 {
+	f := m.cluster.fabric
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.bytesTo[m.ip]
+}

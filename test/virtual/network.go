@@ -28,6 +28,7 @@ type fabric struct {
 	// dark are the machines that have no power, and so do not even refuse a connection.
 	dark      map[netip.Addr]bool
 	packetsTo map[netip.Addr]int64
+	bytesTo   map[netip.Addr]int64
 }
 
 type span struct{ from, to time.Time }
@@ -43,7 +44,7 @@ func newFabric(seed uint64) *fabric {
 	return &fabric{
 		random: rand.New(rand.NewPCG(seed, 0)), listeners: map[string]*listener{}, conns: map[*conn]bool{},
 		cut: map[link]bool{}, delays: map[link]time.Duration{}, paused: map[netip.Addr]bool{}, dark: map[netip.Addr]bool{},
-		packetsTo: map[netip.Addr]int64{}, pauses: map[netip.Addr]span{},
+		packetsTo: map[netip.Addr]int64{}, bytesTo: map[netip.Addr]int64{}, pauses: map[netip.Addr]span{},
 	}
 }
 

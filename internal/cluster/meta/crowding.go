@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"bulkhead/internal/base/headroom"
 	"bulkhead/internal/base/wait"
@@ -52,6 +51,11 @@ func (s *session) measure() map[use]int64 {
 	return bytes
 }
 
+// needsRoomOfPast is false while only old versions crowd the catalog, as after a burst. Giving up the past would not free those.
+func (s *session) needsRoomOfPast() bool {
+	return s.inUse() > s.quota()/2 && s.inUse()-s.measure()[oldVersions] > s.quota()/4
+}
+
 // quotaWatch tells the nodes and status when the catalog lacks room.
 type quotaWatch struct {
 	*term
@@ -62,8 +66,8 @@ type quotaWatch struct {
 
 func (w *quotaWatch) look(state *fence.State) error {
 	used, quota, shortage := w.inUse(), w.quota(), ""
-	if used > quota {
-		shortage = "the catalog is full"
+	if used > quota/4*3 { // the rest is for all other jobs
+		shortage = "the catalog is nearly full"
 	} else if _, usable, err := headroom.ForFiles().Room(w.Dir); err == nil && usable == 0 {
 		shortage = "the disk of the catalog is nearly full"
 	}
@@ -95,9 +99,11 @@ func (w *quotaWatch) explain(state *fence.State, used, quota int64) error {
 			largest = u
 		}
 	}
-	effect := "short of room, so the past is given up"
+	effect := "short of room"
 	if used > quota {
 		effect = "full, so jobs are refused"
+	} else if w.needsRoomOfPast() {
+		effect += ", so the past is given up"
 	}
 	size := func(n int64) string { return humanize.IBytes(uint64(n)) }
 	problem := fmt.Sprintf("the catalog is %s: it holds %s of %s, and %s of that is %s", effect, size(used), size(quota), size(bytes[largest]), largest)
@@ -115,7 +121,7 @@ func (s *session) shortenLog(ctx context.Context) {
 	const mostSegments = 8 // it keeps five in any case
 	var last string
 	for wait.Sleep(ctx, time.Second) {
-		segments, _ := filepath.Glob(filepath.Join(datadir.ToWALDir(s.etcdDir()), "*.wal"))
+		segments, _ := filepath.Glob(filepath.Join(s.etcd.Cfg.WALDir(), "*.wal"))
 		if n := len(segments); n > mostSegments && segments[n-1] != last {
 			last = segments[n-1]
 			s.etcd.ForceSnapshot()

@@ -3,6 +3,7 @@
 package meta
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -62,4 +63,34 @@ func TestTheOldestTransactionGivesWayOnceItsVersionsCrowdTheCatalog(t *testing.T
 	}))
 	passHours()
 	require.False(t, isKept(oldest))
+}
+
+func TestABurstOfWritesDoesNotCostThePast(t *testing.T) {
+	defer testhook.Set("small-catalog")()
+	store := newStore(t)
+	h := &housekeeper{term: &term{session: &session{etcd: store.verifier.etcd, store: store}, ctx: t.Context()}}
+	fill := func(key func(int) string) {
+		for i := range 20 {
+			write(t, store, make([]byte, 1<<20), key(i))
+		}
+		store.verifier.etcd.Backend().ForceCommit()
+		_, err := store.Read(t.Context(), kv.Query{Span: kv.Span{Key: key(19)}}) // which waits for the verifier
+		require.NoError(t, err)
+	}
+	fill(func(int) string { return "key" })
+	require.False(t, h.isCatalogFull())
+	fill(func(i int) string { return "past/" + kv.Number(i) })
+	require.True(t, h.isCatalogFull())
+}
+
+func TestTheLogIsCutByItsSize(t *testing.T) {
+	store := newStore(t)
+	etcd := store.verifier.etcd
+	s := &session{etcd: etcd}
+	go s.shortenLog(t.Context())
+	require.Eventually(t, func() bool {
+		write(t, store, make([]byte, 4<<20), "key")
+		snapshots, _ := filepath.Glob(filepath.Join(etcd.Cfg.SnapDir(), "*.snap"))
+		return len(snapshots) > 0
+	}, time.Minute, 20*time.Millisecond)
 }

@@ -94,7 +94,7 @@ func (h *housekeeper) oldestTransaction(floor, limit mvcc.Timestamp, lag time.Du
 	if h.measure()[oldVersions] <= share {
 		return 0
 	}
-	slog.Warn("old versions crowd the catalog, so the oldest transactions lose their snapshots")
+	slog.Warn("old versions crowd the catalog, so any transaction that keeps the oldest loses its snapshot")
 	h.transactionsEndedAt = h.elapsed()
 	return floor + (limit-floor)/2
 }
@@ -124,7 +124,7 @@ func (h *housekeeper) trimSkips(floor mvcc.Timestamp) error {
 
 // isCatalogFull reports whether the catalog needs the room that the log of the past takes.
 func (h *housekeeper) isCatalogFull() bool {
-	full := h.inUse() > h.quota()/2
+	full := h.needsRoomOfPast()
 	if full && !h.wasFull {
 		slog.Warn("the catalog is short of room, so old versions and dropped tables are given up")
 	}
