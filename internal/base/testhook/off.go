@@ -23,3 +23,6 @@ func Set(name string) func() { panic("hook " + name + " needs the testhooks buil
 
 // Enabled reports whether this build has hooks.
 const Enabled = false
+
+// Spend returns at once.
+func Spend(string, time.Duration) {}

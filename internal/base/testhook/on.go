@@ -54,7 +54,7 @@ func reached(name string) {
 
 // Set sets a hook in this process, and returns the function that clears it.
 func Set(name string) func() {
-	own := new(setting)
+	own := &setting{core: make(chan struct{}, 1)}
 	local.Store(name, own)
 	return func() {
 		own.cleared.Store(true)
@@ -63,7 +63,21 @@ func Set(name string) func() {
 }
 
 // setting is one call of Set.
-type setting struct{ cleared atomic.Bool }
+type setting struct {
+	cleared atomic.Bool
+	core    chan struct{}
+}
+
+// Spend takes so long of one core, if the named hook is set in this process. Its callers get slices of that in turn.
+func Spend(name string, work time.Duration) {
+	const slice = 10 * time.Millisecond
+	set, _ := local.Load(name)
+	for own, _ := set.(*setting); own != nil && work > 0 && !own.cleared.Load(); work -= slice {
+		own.core <- struct{}{}
+		time.Sleep(min(work, slice))
+		<-own.core
+	}
+}
 
 // LetOthersPass ends a hook of this process for all but those that Wait for it now. They wait until it is cleared.
 func LetOthersPass(name string) { local.Delete(name) }

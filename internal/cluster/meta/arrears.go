@@ -53,7 +53,7 @@ func (a arrears) after(now time.Duration, isLive, isBehind bool, poll metarpc.Po
 		a.length = max(a.length-passed/forgetting, 0)
 		a.hasCaughtUp = a.hasCaughtUp || back >= leastExcuse && !poll.CatchingUp && poll.Behind < metarpc.FarBehind
 	case a.hasCaughtUp || a.length > 0 || back >= longestExcuse:
-		a.length, a.behindAt = min(a.length+passed, 2*overtaxing), now
+		a.length, a.behindAt = min(max(a.length+passed, metarpc.FarBehind), 2*overtaxing), now
 	}
 	return a
 }

@@ -71,8 +71,8 @@ func TestNoNodeIsBehindWhereAllAre(t *testing.T) {
 
 func TestANodeThatStaysBehindGivesUpItsReplicasForAWhile(t *testing.T) {
 	w := newWard(6)
-	require.Equal(t, oneSlow, w.pass(overtaxing-time.Second, far))
-	require.Equal(t, oneOvertaxed, w.pass(2*time.Second, far))
+	require.Equal(t, oneSlow, w.pass(overtaxing-5*time.Second, far))
+	require.Equal(t, oneOvertaxed, w.pass(5*time.Second, far))
 	w.chart, w.now = chart{}, 0 // an election
 	require.Equal(t, [2]int{0, 1}, w.pass(19*time.Minute))
 	require.Equal(t, allWell, w.pass(2*time.Minute))

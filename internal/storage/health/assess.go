@@ -79,6 +79,9 @@ func (r *Report) assessNodes(m *placement.Map, metas []metarpc.Status, answers m
 			problem := title("node", node.Name) + " " + metarpc.Starved
 			r.Problems, stalled = append(r.Problems, problem), cmp.Or(stalled, problem)
 		}
+		if member.Overtaxed {
+			r.Problems = append(r.Problems, title("node", node.Name)+" has not kept up with its replicas, so others take them if they can")
+		}
 		for _, id := range answer.Unreached {
 			if _, up := answers[id]; up {
 				problem := fmt.Sprintf("%s cannot reach %s", title("node", node.Name), title("node", m.Nodes[id].Name))

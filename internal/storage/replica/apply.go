@@ -58,7 +58,7 @@ func (g *group) applyCommitted() {
 // applyAll retries until it succeeds or the group closes: skipping an entry would diverge.
 func (g *group) applyAll(entries []*pb.Entry) {
 	for len(entries) > 0 {
-		done, err := g.applyRun(entries[:g.awaitLogs(len(entries))])
+		done, err := g.applyInTurn(entries)
 		entries = entries[done:]
 		g.mu.Lock()
 		if g.applyErr = err; err == nil {
@@ -105,6 +105,7 @@ func (g *group) applyRun(entries []*pb.Entry) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	h.spend(len(commands) * applyCost)
 	var results []any
 	if len(commands) > 0 {
 		if results, err = h.config.Machine.Apply(g.shard, commands); err != nil {

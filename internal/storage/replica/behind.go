@@ -5,6 +5,10 @@ import (
 	"sync"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/storage/replica/membership"
 )
 
@@ -15,9 +19,8 @@ import (
 const (
 	// A follower's log trails if it lacks an entry for trailTicks, or for up to twice as long.
 	trailTicks = 5
-	// While a slow node's logs trail it applies one run in as many ticks, since that may free what a log waits for.
-	// Its runs have at most shortRun entries, so that they soon give way.
-	shortRun = 32
+	// A slow node's followers apply at most shortRun entries at a time, so that they soon give way.
+	shortRun = 8
 	// mostSightings bounds a replica's memory of them.
 	mostSightings = 1024
 )
@@ -28,7 +31,7 @@ type sighting struct {
 	at    time.Time
 }
 
-// Behind returns for how long a quarter of the replicas that vote have had a committed entry to apply. It is as exact
+// Behind returns for how long a quarter of the replicas that vote have trailed, or had one entry to apply. It is as exact
 // as its calls are frequent. A full disk or a fault of one replica has remedies of its own, and does not count.
 func (h *Host) Behind() time.Duration {
 	var lags []time.Duration
@@ -46,16 +49,19 @@ func (h *Host) Behind() time.Duration {
 	return lags[len(lags)*3/4]
 }
 
-func (g *group) lag() time.Duration {
+func (g *group) lag() (lag time.Duration) {
 	applied, known := max(g.applied, g.machineAt), max(g.heardCommit, g.log.Commit)
 	g.sightings = slices.DeleteFunc(g.sightings, func(s sighting) bool { return s.index <= applied })
 	if n := len(g.sightings); known > applied && n < mostSightings && (n == 0 || known > g.sightings[n-1].index) {
 		g.sightings = append(g.sightings, sighting{known, time.Now()})
 	}
-	if len(g.sightings) == 0 {
-		return 0
+	if len(g.sightings) > 0 {
+		lag = time.Since(g.sightings[0].at)
 	}
-	return time.Since(g.sightings[0].at)
+	if !g.trailsSince.IsZero() {
+		lag = max(lag, time.Since(g.trailsSince))
+	}
+	return lag
 }
 
 // trailers is a leader's view of whose logs trail. A follower cannot tell, since it reads its messages late too.
@@ -71,55 +77,93 @@ func (t *trailers) tick(now int, last uint64) {
 	}
 }
 
-func (t *trailers) note(id membership.ID, has uint64) {
-	if has < t.due {
+// noteProgress blames a prompt follower only for what the others have. It may be this leader that hears answers late.
+func (g *group) noteProgress(id membership.ID, progress tracker.Progress, isSlow bool) {
+	if t := &g.trailers; progress.Match < t.due && progress.State != tracker.StateSnapshot && (isSlow || g.log.Commit >= t.due) {
 		t.members = append(t.members, id)
 	}
+}
+
+// hearOfLog takes a leader's word on this replica's.
+func (g *group) hearOfLog(trails bool) {
+	if !trails {
+		g.trailsSince = time.Time{}
+		return
+	} else if g.trailsSince.IsZero() {
+		g.trailsSince = time.Now()
+	}
+	g.host.logsFirst.noteTrailing()
 }
 
 // logsFirst holds a slow node's applying back.
 type logsFirst struct {
 	mu sync.Mutex
-	// toldAt is when a leader last said that a log here trails, and ranAt when a run was let through all the same.
+	// toldAt is when a leader last said that a log here trails, and ranAt when a run last began.
 	toldAt, ranAt time.Time
+	running       int
 }
 
-func (h *Host) isSlow() bool { return h.layout.Load().Nodes[h.config.Node].Slow }
-
-func (h *Host) noteTrailing() {
-	h.logsFirst.mu.Lock()
-	defer h.logsFirst.mu.Unlock()
-	h.logsFirst.toldAt = time.Now()
-}
-
-func (h *Host) mayApply() bool {
-	l := &h.logsFirst
+func (l *logsFirst) noteTrailing() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if time.Since(l.toldAt) > h.ticks(idleTicks) || h.Full() {
-		return true
-	} else if time.Since(l.ranAt) < h.ticks(trailTicks) {
+	l.toldAt = time.Now()
+}
+
+// begin reports whether a run may. Once the logs have not trailed for a pause one does at a time, and twice as many after
+// each doubling. In any case one begins in each pause, since that may free what a log waits for.
+func (l *logsFirst) begin(pause, doubling time.Duration) bool {
+	const unlimited = 16
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	calm := time.Since(l.toldAt) - pause
+	if (calm < 0 || l.running >= 1<<min(calm/doubling, unlimited)) && time.Since(l.ranAt) < pause {
 		return false
 	}
-	l.ranAt = time.Now()
+	l.running, l.ranAt = l.running+1, time.Now()
 	return true
 }
 
-// awaitLogs waits until this replica may apply, and returns how many of so many entries.
-func (g *group) awaitLogs(entries int) int {
+func (l *logsFirst) end() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.running--
+}
+
+// applyInTurn is applyRun, which on a slow node's follower gives way to the logs.
+func (g *group) applyInTurn(entries []*pb.Entry) (int, error) {
 	h := g.host
-	if !h.isSlow() {
-		return entries
+	for h.layout.Load().Nodes[h.config.Node].Slow && !h.Full() && h.ctx.Err() == nil && !h.Leads(g.shard) {
+		if g.beginRun() {
+			defer h.logsFirst.end()
+			return g.applyRun(entries[:min(len(entries), shortRun)])
+		}
+		h.pause(h.config.Tick)
 	}
-	for {
-		g.mu.Lock()
-		goesOn := g.leads() || g.closed || !h.isSlow() || h.mayApply()
-		if !goesOn { // its readers had better ask another, and its store is not to blame
-			g.catchUpTo, g.appliedAt = max(g.catchUpTo, g.log.Commit), time.Now()
-		}
-		g.mu.Unlock()
-		if goesOn || !h.pause(h.ticks(trailTicks)/2) {
-			return min(entries, shortRun)
-		}
+	return g.applyRun(entries)
+}
+
+func (g *group) beginRun() bool {
+	const caution = 4 // if a shard waits whenever the logs trail
+	h := g.host
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	doubling := h.ticks(idleTicks)
+	if !g.hasPromptMajority() {
+		doubling *= caution
+	}
+	if h.logsFirst.begin(h.ticks(idleTicks), doubling) {
+		return true
+	}
+	g.catchUpTo, g.appliedAt = max(g.catchUpTo, g.log.Commit), time.Now() // readers had better ask another, and the store is not to blame
+	return false
+}
+
+// applyCost is how many messages a node takes in the time of one command.
+const applyCost = 40
+
+// spend starves a test's node, on a clock by which computing takes no time.
+func (h *Host) spend(messages int) {
+	if testhook.Enabled {
+		testhook.Spend("starved-"+h.layout.Load().Nodes[h.config.Node].Name, time.Duration(messages)*time.Millisecond/2)
 	}
 }

@@ -100,9 +100,7 @@ func (g *group) heard(e envelope) {
 		g.followers[from] = follower{heardAt: g.now, fit: e.flags&flagFit != 0, serves: e.flags&flagServes != 0, logs: e.flags&flagLogFull == 0, probeAt: g.followers[from].probeAt}
 	case from == g.leader:
 		g.ledAt, g.truncation.everyoneHas = g.now, e.everyoneHas
-		if e.flags&flagTrails != 0 {
-			g.host.noteTrailing()
-		}
+		g.hearOfLog(e.flags&flagTrails != 0)
 		if e.flags&flagSleep == 0 {
 			g.wake()
 		} else if e.message.GetType() == pb.MsgHeartbeat && g.awake && g.settled() {

@@ -23,14 +23,19 @@ func candidateEnd(m *pb.Message) membership.Position {
 	return membership.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
 }
 
-// successor reports whether this replica comes first among the live voters, leaving one aside.
+// successor reports whether this replica comes first among the live voters, leaving one aside. Slow ones come last.
 func (g *group) successor(layout *placement.Map, aside membership.ID) bool {
+	var firstSlow membership.ID
 	for _, node := range slices.Concat(layout.Leaders(g.shard), membership.Nodes(g.log.Config.Voters)) {
-		if id := g.log.Config.On(node); id != aside && layout.Nodes[node].Live && slices.Contains(g.log.Config.Voters, id) {
+		switch id := g.log.Config.On(node); {
+		case id == aside || !layout.Nodes[node].Live || !slices.Contains(g.log.Config.Voters, id):
+		case !layout.Nodes[node].Slow:
 			return id == g.verdict.ID
+		case firstSlow == 0:
+			firstSlow = id
 		}
 	}
-	return false
+	return firstSlow != 0 && firstSlow == g.verdict.ID
 }
 
 // shareMembers passes a committed change of members on through the catalog, when its leader was lost before all
@@ -74,9 +79,12 @@ func (h *Host) unreachable(node placement.NodeID) {
 
 // hasSlowLeader reports whether the metas call the leader slow, while most voters are prompt and could do without it.
 func (g *group) hasSlowLeader() bool {
+	return g.leader != 0 && !g.leads() && g.host.layout.Load().Nodes[g.leader.Node()].Slow && g.hasPromptMajority()
+}
+
+func (g *group) hasPromptMajority() bool {
 	nodes := g.host.layout.Load().Nodes
-	return g.leader != 0 && !g.leads() && nodes[g.leader.Node()].Slow &&
-		g.log.Config.Majority(func(id membership.ID) bool { return nodes[id.Node()].Prompt() })
+	return g.log.Config.Majority(func(id membership.ID) bool { return nodes[id.Node()].Prompt() })
 }
 
 // deposeIfSlow stands against a slow leader that has had time to hand over. The verdict and the hand-over must both
@@ -117,14 +125,24 @@ func (g *group) noteCandidacy() {
 }
 
 // tickLead ticks a leader's Raft, which steps down after one timeout without answers. The first of those take as long
-// as the votes did, so until then it only sends the heartbeats.
+// as the votes did, so until then it only sends the heartbeats. One that needs a slow node allows it several timeouts,
+// since an election would need that node too, and three times in turn.
 func (g *group) tickLead() {
-	if g.rest == 0 {
+	const slowTimeouts = 8
+	if g.rest > 0 {
+		g.rest--
+	} else if g.now%slowTimeouts == 0 || !g.needsSlowNode() {
 		g.raft.Tick()
 		return
 	}
-	g.rest--
 	_ = g.raft.Step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)}) // a local message, which cannot fail
+}
+
+// needsSlowNode is for a leader. Raft also times its transfers by its ticks, so it is false during one.
+func (g *group) needsSlowNode() bool {
+	nodes := g.host.layout.Load().Nodes
+	return !g.hasPromptMajority() && nodes[g.host.config.Node].Prompt() && g.raft.BasicStatus().LeadTransferee == raft.None &&
+		g.log.Config.Majority(func(id membership.ID) bool { return nodes[id.Node()].Live })
 }
 
 // campaignEagerly skips the election timeout, when it is known that there is no leader.

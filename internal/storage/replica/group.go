@@ -85,6 +85,7 @@ type group struct {
 	lacksSince  int
 	fetching    bool
 	catchUpTo   uint64
+	trailsSince time.Time         // by its leader's word; zero if it does not
 	heardCommit uint64            // in the last append
 	reopened    bool              // its log is from an earlier process, and it has had no append since
 	missedUpTo  uint64            // the commit index of the first
@@ -166,7 +167,7 @@ func (raftLogger) Infof(string, ...any) {}
 func (g *group) withdraw() {
 	g.raft, g.verdict, g.trusted, g.leader, g.role = nil, membership.Verdict{}, false, 0, raft.StateFollower
 	g.earlier, g.catchUpTo, g.missedUpTo = membership.Verdict{}, 0, 0
-	g.heardCommit, g.sightings = 0, nil
+	g.heardCommit, g.sightings, g.trailsSince = 0, nil, time.Time{}
 	g.failProposals()
 	g.reads.fail(fault.New(fault.NotLeader, "this replica of shard %d has stopped", g.shard))
 	g.announce()
@@ -360,7 +361,7 @@ func (g *group) changeLeader(state *raft.SoftState) {
 	g.leader, g.role = membership.ID(state.Lead), state.RaftState
 	clear(g.followers)
 	clear(g.lagsSince)
-	g.trailers = trailers{}
+	g.trailers, g.trailsSince = trailers{}, time.Time{}
 	if g.leader != 0 {
 		g.eagerUntil, g.candidacies, g.rest = 0, 0, 0
 		g.repeatRead()

@@ -55,9 +55,7 @@ func (g *group) tickLeader() {
 		if id == g.verdict.ID {
 			return
 		}
-		if progress.State != tracker.StateSnapshot {
-			g.trailers.note(id, progress.Match)
-		}
+		g.noteProgress(id, progress, layout.Nodes[id.Node()].Slow)
 		const closeBehind, lately = 256, 3
 		last, heard := g.followers[id]
 		keepsUp := heard && g.now-last.heardAt <= lately && progress.State == tracker.StateReplicate && progress.Match+closeBehind >= g.log.Commit

@@ -302,7 +302,7 @@ func (t *transport) step(from placement.NodeID, arrived []envelope) {
 	if h.layout.Load().Nodes[from].GivenUp {
 		return
 	}
-	if len(arrived) > 1 {
+	if h.spend(len(arrived)); len(arrived) > 1 {
 		h.logs.Cork.Hold()
 		defer h.logs.Cork.Release()
 	}
