@@ -1,15 +1,19 @@
-# A date in a JSON column became a string
+# A date in a JSON column is a string
 
-**Found by** a tester (a model).
+**Found by** a tester (a model). **Open:** its fix was undone.
 
-**Showed.** JSON_TYPE gave STRING where MySQL gives DATE, and the value compared and sorted as a string.
+**Shows.** JSON_TYPE gives STRING where MySQL gives DATE, and the value compares and sorts as a string. That is what MySQL gives after a dump and restore.
 
-**Cause.** A document had no scalar for a date or time, and a column stores text.
+**Cause.** A document has no scalar for a date or time, and a column stores text.
 
-**Fix.** Documents have such a scalar, with MySQL's types and order. From cluster version 8 it is stored as a string whose first character is escaped, as in `"\u0032027-01-05"`. The normal form never escapes a digit, so stored documents keep their meaning, and the text is still JSON.
-Clients and exports get it without the escape. A generated column or an index of an earlier release still makes strings, since its stored values are those.
-A binary form would have changed every reader of stored text, and an extra member would have changed what paths find.
+**Tried.** `a8cb394a` gave documents such a scalar, and stored it as a string whose first character is escaped. Three testers, all models, then found what that broke:
 
-**Cost.** Five bytes for each such value, and a search for the escape in each document that is parsed or exported. As in MySQL, `j->'$.on' = '2027-01-05'` is now false for a date that is stored from now on. `->>` works for both.
+- An old CHECK refused its stored rows. `c2dd48db` mended that.
+- An old generated column stored another value for the same INSERT, and its unique index took a duplicate.
+- During an upgrade one query mixed both meanings, and a DELETE took a sound row.
+- An export and its import both succeeded, but gave other documents. So did a dump, whose rows then broke their own CHECK.
+- `j->'$.on' = '2027-01-05'` turned false, in programs that had worked.
 
-**Tests.** `TestAnswersAsMySQL` (testdata/json-times.txt), `TestADateInAJSONColumnLeavesItsTableAsPlainText`, `TestAGeneratedDocumentOfAnEarlierReleaseKeepsItsStrings`.
+The second and third could be mended. The fourth cannot: CSV, JSON Lines and Parquet have no place for the type, so an everyday export would have to be refused. Those lose rows, and the bug only differs from MySQL. So both commits were reverted.
+
+**Tests.** `TestDateInAJSONColumnKeepsItsType`, which is expected to fail, and `TestADateInJSONMeansTheSameAfterAnUpgradeAndAnExport`.

@@ -107,7 +107,7 @@ func TestRareFormsThatMySQLReadsOtherwiseAreRefused(t *testing.T) {
 	c := connect(t, "CREATE TABLE t (d DATE, s VARCHAR(20), took TIME, u BIGINT UNSIGNED)", "INSERT INTO t VALUES ('2027-01-10', 'zzz', '-33:00:00', 18446744073709551615)")
 	for _, expression := range []string{
 		"s IN (d, 'abc')", "s NOT IN ('abc', d)", "GREATEST(d, s) + 0", "LEAST(d, '2028-01-01') > 3000", "CAST(GREATEST(d, s) AS SIGNED)",
-		"JSON_ARRAY(took)", "CAST(took AS JSON)",
+		"JSON_ARRAY(took)", "CAST(took AS JSON)", "JSON_TYPE(JSON_EXTRACT(JSON_ARRAY(d), '$[0]'))",
 		"d + INTERVAL u DAY", "d - INTERVAL u SECOND", "d + INTERVAL '18446744073709551615' MONTH",
 	} {
 		c.fails(1235, "SELECT "+expression+" FROM t")

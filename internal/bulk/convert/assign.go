@@ -20,7 +20,6 @@ import (
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
 	"bulkhead/internal/data/sqlexpr"
-	"bulkhead/internal/data/sqljson"
 	"bulkhead/internal/data/sqltype"
 	"bulkhead/internal/data/timezone"
 )
@@ -223,7 +222,7 @@ func (a Assigner) documentField(ctx *sql.Context, document sql.JSONWrapper) (for
 		return field, err
 	}
 	scalar, err := document.ToInterface(ctx)
-	switch scalar = sqljson.Untimed(scalar); scalar.(type) {
+	switch scalar.(type) {
 	case nil, []any, map[string]any:
 	case string:
 		fraction := (kind == schema.Int || kind == schema.Year) && bytes.ContainsAny(field.Text, ".eE")

@@ -57,7 +57,7 @@ func newExpressions(t *schema.Table, settings Settings, zone *time.Location) (e 
 	e.session = e.taken.Context
 	for i := range t.Checks {
 		c := check{Check: &t.Checks[i]}
-		c.condition, err = sqltype.BindCheck(sqlvalue.InDefinition(e.session), t, c.Expression, c.KeepsTimes)
+		c.condition, err = sqltype.BindCheck(sqlvalue.InDefinition(e.session), t, c.Expression, c.Revised)
 		if err = sqltype.Judge(e.session, err); err != nil {
 			return nil, fault.New(fault.BadInput, "the CHECK constraint %s fails: %w", c.Name, err)
 		}

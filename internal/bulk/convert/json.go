@@ -57,7 +57,7 @@ func keepDecimals(v *codec.Value, text []byte) error {
 	if err := sqljson.CheckDocument(text); err != nil {
 		return err
 	}
-	parsed, err := sqljson.ParsePrinted(text)
+	parsed, err := sqljson.ParseStored(text)
 	if err == nil {
 		v.Bytes, err = sqljson.Stored(context.Background(), parsed)
 	}

@@ -54,7 +54,7 @@ func NewBreach(ctx context.Context, table *codec.Table, constraint schema.Constr
 	if err != nil {
 		return nil, err
 	}
-	check, err := sqltype.BindCheck(session, t, constraint.Check, constraint.KeepsTimes)
+	check, err := sqltype.BindCheck(session, t, constraint.Check, constraint.Revised)
 	if err != nil {
 		return nil, err
 	}

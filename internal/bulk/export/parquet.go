@@ -137,7 +137,7 @@ func (e *parquetEncoder) valuesOf(t *schema.Type, vector *codec.Vector, n int) [
 		for row := range values {
 			values[row] = parquet.Int64Value(vector.Ints[row])
 		}
-	case (t.Kind == schema.Text || t.Kind == schema.Binary) && len(vector.Cells) > 0:
+	case (t.Kind == schema.Text || t.Kind == schema.Binary || t.Kind == schema.JSON) && len(vector.Cells) > 0:
 		for row := range values {
 			values[row] = parquet.ByteArrayValue(vector.Cells[row].In(vector.Text))
 		}

@@ -16,7 +16,6 @@ import (
 	"bulkhead/internal/bulk/format"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
-	"bulkhead/internal/data/sqljson"
 )
 
 // textEncoder writes CSV or JSON Lines.
@@ -93,10 +92,8 @@ func (e *textEncoder) addCSV(vectors []codec.Vector, row int) {
 		value := vectors[i].Value(row)
 		switch t, v := &e.table.Columns[position].Type, &value; {
 		case v.Null:
-		case t.Kind == schema.Text:
+		case t.Kind == schema.Text || t.Kind == schema.JSON:
 			line = appendCSVString(line, v.Bytes)
-		case t.Kind == schema.JSON:
-			line = appendCSVString(line, sqljson.Shown(v.Bytes))
 		case t.Kind == schema.Enum:
 			e.scratch = appendValue(e.scratch[:0], t, v)
 			line = appendCSVString(line, e.scratch)
@@ -185,10 +182,8 @@ func appendValue(dst []byte, t *schema.Type, v *codec.Value) []byte {
 		return appendDecimal(dst, v, t.Scale)
 	case schema.Float:
 		return appendFloat(dst, v.Float(), t.Bits)
-	case schema.Text:
+	case schema.Text, schema.JSON:
 		return append(dst, v.Bytes...)
-	case schema.JSON:
-		return append(dst, sqljson.Shown(v.Bytes)...)
 	case schema.Binary:
 		return hex.AppendEncode(append(dst, `\x`...), v.Bytes)
 	case schema.Date:

@@ -23,9 +23,9 @@ type Constraint struct {
 	// Name is the CHECK's or the column's.
 	Name    string `json:"name"`
 	NotNull bool   `json:"not_null,omitempty"`
-	// Check is the expression of a CHECK, and KeepsTimes is as in that.
-	Check      string `json:"check,omitempty"`
-	KeepsTimes bool   `json:"keeps_times,omitempty" since:"8"`
+	// Check is the expression of a CHECK, and Revised is as in that.
+	Check   string `json:"check,omitempty"`
+	Revised bool   `json:"revised,omitempty" since:"8"`
 	// BrokenBy picks the rows that break it.
 	BrokenBy Condition `json:"broken_by"`
 }
@@ -55,7 +55,7 @@ func (t *Table) AsConstrained() *Table {
 // HasCheck reports whether t has a constraint of that name, meaning and columns.
 func (t *Table) HasCheck(c Check) bool {
 	return slices.ContainsFunc(t.Checks, func(own Check) bool {
-		return own.Name == c.Name && own.Expression == c.Expression && own.KeepsTimes == c.KeepsTimes && slices.Equal(own.Columns, c.Columns)
+		return own.Name == c.Name && own.Expression == c.Expression && own.Revised == c.Revised && slices.Equal(own.Columns, c.Columns)
 	})
 }
 
@@ -93,7 +93,7 @@ func unproven(old, final *Table, settings Condition) *Unproven {
 	}
 	for _, check := range final.Checks {
 		if !old.HasCheck(check) {
-			add(Constraint{Name: check.Name, Check: check.Expression, KeepsTimes: check.KeepsTimes}, "NOT ("+check.Expression+")")
+			add(Constraint{Name: check.Name, Check: check.Expression, Revised: check.Revised}, "NOT ("+check.Expression+")")
 		}
 	}
 	if u.Constraints == nil {
@@ -103,7 +103,7 @@ func unproven(old, final *Table, settings Condition) *Unproven {
 }
 
 func (t *Table) addCheck(c Clause) error {
-	check := Check{Name: c.Name, Expression: c.Text, KeepsTimes: compat.Active() >= 8}
+	check := Check{Name: c.Name, Expression: c.Text, Revised: compat.Active() >= 8}
 	if check.Name == "" {
 		check.Name = t.freeCheckName()
 	}

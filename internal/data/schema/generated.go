@@ -22,8 +22,8 @@ type Generated struct {
 	Stored bool `json:"stored,omitempty"`
 	// Hidden marks a part of an index. The column lasts as long as that index.
 	Hidden bool `json:"hidden,omitempty"`
-	// KeepsTimes is set unless a date or time that it puts into JSON becomes a string, as before 0.9.0.
-	KeepsTimes bool `json:"keeps_times,omitempty" since:"8"`
+	// Revised is set unless it was made before 0.9.0, and means what it did then: see sqlexpr.Unrevised.
+	Revised bool `json:"revised,omitempty" since:"8"`
 }
 
 // IsKeyExpression reports whether the column stands for an expression in an index.

@@ -107,7 +107,12 @@ type Index struct {
 	// WriteOnly marks an index that writers maintain and readers ignore while it is built.
 	WriteOnly bool   `json:"write_only,omitempty"`
 	Comment   string `json:"comment,omitempty"`
+	// Sound marks a unique index that was made from 0.9.0 on. An earlier release may have left one that lacks entries.
+	Sound bool `json:"sound,omitempty" since:"8"`
 }
+
+// HasAllEntries reports whether a stored row's entry is known to be in the index without a look.
+func (i Index) HasAllEntries() bool { return i.Sound && !i.WriteOnly }
 
 // Check is a CHECK constraint.
 type Check struct {
@@ -115,8 +120,8 @@ type Check struct {
 	Expression string `json:"expression"`
 	// Columns are the positions that Expression names.
 	Columns []int `json:"columns,omitempty"`
-	// KeepsTimes is set unless it takes a date or time in JSON for a string, as before 0.9.0.
-	KeepsTimes bool `json:"keeps_times,omitempty" since:"8"`
+	// Revised is as in Generated.
+	Revised bool `json:"revised,omitempty" since:"8"`
 }
 
 // Condition picks rows, and gives one answer for one row on any node at any time.
@@ -133,14 +138,14 @@ type Condition struct {
 	Shown string `json:"shown,omitempty"`
 	// Line, unless 0, leaves out the rows of the imports that were accepted after it: see IsLater.
 	Line mvcc.Timestamp `json:"line,omitempty" since:"7"`
-	// InDefinition and UntimedJSON are set by Constraint.Breaking, and are never stored.
+	// InDefinition and Unrevised are set by Constraint.Breaking, and are never stored.
 	InDefinition bool `json:"-"`
-	UntimedJSON  bool `json:"-"`
+	Unrevised    bool `json:"-"`
 }
 
 // Breaking is BrokenBy, to be evaluated as the table's CHECKs are.
 func (c Constraint) Breaking() Condition {
-	c.BrokenBy.InDefinition, c.BrokenBy.UntimedJSON = true, !c.NotNull && !c.KeepsTimes
+	c.BrokenBy.InDefinition, c.BrokenBy.Unrevised = true, !c.NotNull && !c.Revised
 	return c.BrokenBy
 }
 

@@ -22,6 +22,8 @@ type call struct {
 	choose func(ctx *sql.Context, row sql.Row, args []sql.Expression) (any, error)
 	// hidden is set if the user did not write the call. It prints as its argument.
 	hidden bool
+	// outdated is set if the call has a meaning that only an earlier release gave it.
+	outdated bool
 	// acts is set if the call has effects.
 	acts bool
 	// seesNull is set if apply takes NULLs too.

@@ -95,7 +95,7 @@ func resolve(a sql.CollationID, aRank byte, b sql.CollationID, bRank byte) (sql.
 
 // checkSpelt refuses a constant that the character set of the winning collation cannot spell, as MySQL does.
 func checkSpelt(ctx *sql.Context, operands ...sql.Expression) error {
-	if !slices.ContainsFunc(operands, func(e sql.Expression) bool { return isNarrow(ctx, e) }) {
+	if !slices.ContainsFunc(operands, func(e sql.Expression) bool { return isNarrow(ctx, e) }) || isUnrevised(ctx) {
 		return nil
 	}
 	operands = mapped(ctx, operands, asLabel)

@@ -39,7 +39,7 @@
 //
 // A CHECK, generated column or index keeps the meaning that its rows were stored under. If 0.6.0 or a dump made it,
 // BETWEEN and CASE … WHEN compare JSON as < and = do. If 0.7.0 or a dump made it, an ENUM that IF or CASE has chosen
-// counts as its label's number.
+// counts as its label's number. One from before 0.9.0 is bound [Unrevised].
 //
 // Text constants in a CHECK or a default have the writer's collation.
 //
@@ -76,8 +76,9 @@
 //     of a date and what is none; GREATEST or LEAST of a parameter that stands for a date or TIME and is a number or
 //     oddly spelled (1292 if it is of the other kind); GREATEST or LEAST of a date and text, as a number; an oddly
 //     spelled date in an IN of dates and text, or text that is no date and is not found there; a TIME of 32 hours or
-//     more in JSON; an INTERVAL of 2^63 or more that is unsigned or text; a TIME BETWEEN a date and text; weeks, LAST_DAY,
-//     DATE_FORMAT and INTERVAL in the year 0; parts of a date such as 2026-01-00; a YEAR column against a fraction.
+//     more in JSON; JSON_TYPE of a string from a document that the expression makes with a date or time; an INTERVAL of
+//     2^63 or more that is unsigned or text; a TIME BETWEEN a date and text; weeks, LAST_DAY, DATE_FORMAT and INTERVAL
+//     in the year 0; parts of a date such as 2026-01-00; a YEAR column against a fraction.
 //   - ENUMs: one that IF, CASE, NULLIF, ELT, MIN, MAX or a UNION with NULL has chosen, as a number or a condition.
 //     MySQL takes its place or its label's number, by its plan. Inside the choice, write tier + 0 or CAST(tier AS
 //     CHAR).

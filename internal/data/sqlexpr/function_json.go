@@ -241,7 +241,7 @@ func jsonText(ctx *sql.Context, value any) any {
 }
 
 func unquoted(ctx *sql.Context, value any) any {
-	if text, ok := sqljson.Untimed(value).(string); ok {
+	if text, ok := value.(string); ok {
 		return text
 	}
 	return jsonText(ctx, value)
@@ -298,8 +298,6 @@ func jsonType(value any) any {
 		return "BOOLEAN"
 	case string:
 		return "STRING"
-	case sqljson.Time:
-		return v.Type()
 	case []any:
 		return "ARRAY"
 	case map[string]any:

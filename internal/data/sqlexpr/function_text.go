@@ -292,7 +292,11 @@ func searchFunctions() map[string]definition {
 			typ := stringType(ctx, args)
 			padded := orderKey(typ)
 			key := func(text string) string { return padded(text + ",") } // unlike =, it counts the spaces at the end
-			return operator("", types.Int64, func(a *arguments) any {
+			outdated := isUnrevised(ctx) && padded("a ") == padded("a")
+			if outdated {
+				key = padded
+			}
+			c := operator("", types.Int64, func(a *arguments) any {
 				wanted, place := key(a.text(0)), 0
 				for element := range strings.SplitSeq(a.text(1), ",") {
 					if place++; a.text(1) != "" && key(element) == wanted {
@@ -301,6 +305,8 @@ func searchFunctions() map[string]definition {
 				}
 				return 0
 			}, mapped(ctx, args, asComparedText(typ, forEquality))...)
+			c.outdated = outdated
+			return c
 		},
 		"field": field,
 	}

@@ -1,7 +1,6 @@
 package sqlexpr
 
 import (
-	"context"
 	"encoding/hex"
 	"time"
 
@@ -9,35 +8,16 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/sqltypes"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/sqljson"
 	"bulkhead/internal/data/sqlvalue"
 )
 
-type untimedKey struct{}
-
-// WithUntimedJSON binds as releases before 0.9.0 did, which made JSON strings of dates and times.
-func WithUntimedJSON(ctx *sql.Context) *sql.Context {
-	return ctx.WithContext(context.WithValue(ctx.Context, untimedKey{}, true))
-}
-
-// Untimed makes strings of the dates and times in a JSON value.
-func Untimed(e sql.Expression) sql.Expression {
-	return wrap("untimed", e, types.JSON, func(_ *sql.Context, value any) (any, error) {
-		if document, ok := value.(types.JSONDocument); ok {
-			value = types.JSONDocument{Val: sqljson.WithScalars(document.Val, sqljson.Untimed)}
-		}
-		return value, nil
-	})
-}
-
 // asJSON makes a JSON scalar of any other value, and so a string of text.
 func asJSON(ctx *sql.Context, e sql.Expression) sql.Expression {
 	e = unpadded(e)
-	t := e.Type(ctx)
-	switch {
+	switch t := e.Type(ctx); {
 	case types.IsJSON(t):
 		return e
 	case isBytes(t) || types.IsBit(t):
@@ -51,9 +31,6 @@ func asJSON(ctx *sql.Context, e sql.Expression) sql.Expression {
 	case t == types.Boolean && isA[*expression.GetField](e): // only a condition itself is true or false
 		e = asInteger(ctx, e)
 	}
-	if isTemporal(t) && ctx.Value(untimedKey{}) == nil {
-		return asJSONTime(t.Type() == sqltypes.Timestamp)(ctx, e)
-	}
 	return wrap("json", e, types.JSON, func(_ *sql.Context, value any) (any, error) {
 		if _, isBool := value.(bool); !isBool {
 			value = sqlvalue.Scalar(value)
@@ -63,20 +40,6 @@ func asJSON(ctx *sql.Context, e sql.Expression) sql.Expression {
 		}
 		return types.JSONDocument{Val: value}, nil
 	})
-}
-
-// asJSONTime takes the text of a date or time.
-func asJSONTime(isTimestamp bool) rewrite {
-	name := "json time"
-	if isTimestamp {
-		name = "json timestamp"
-	}
-	return func(_ *sql.Context, e sql.Expression) sql.Expression {
-		return wrap(name, e, types.JSON, func(ctx *sql.Context, value any) (any, error) {
-			text, err := sqlvalue.StringOf(ctx, value)
-			return types.JSONDocument{Val: sqljson.Time{Text: text, IsTimestamp: isTimestamp}}, err
-		})
-	}
 }
 
 // refusingLongTime is for a TIME in a document, where MySQL keeps only five bits of its hours.
@@ -89,7 +52,7 @@ func refusingLongTime(ctx *sql.Context, e sql.Expression) sql.Expression {
 	})
 }
 
-// holdsTime reports whether a date or time is made a JSON string inside e, as under WithUntimedJSON.
+// holdsTime reports whether a date or time is made a JSON value inside e. It is a string from then on.
 func holdsTime(ctx *sql.Context, e sql.Expression) bool {
 	return transform.InspectExpr(ctx, e, func(ctx *sql.Context, e sql.Expression) bool {
 		c, ok := e.(*call)

@@ -176,7 +176,7 @@ func (c jsonColumn) convert(ctx *sql.Context, value any) (any, error) {
 	case !sqljson.IsScalar(value):
 		return nil, fault.New(fault.BadInput, "Can't store an array or an object in the scalar JSON_TABLE column '%s'", c.Name).WithCode(3666)
 	}
-	value, ok := c.read(ctx, sqljson.Untimed(value))
+	value, ok := c.read(ctx, value)
 	if !ok {
 		return nil, fault.New(fault.BadInput, "Invalid JSON value for CAST to %s from column %s", c.Type, c.Name).WithCode(3156)
 	}

@@ -72,8 +72,6 @@ func (d document) SQL(ctx *sql.Context, dest []byte, value any) (sqltypes.Value,
 	if parsed, ok := value.(types.JSONDocument); ok {
 		text, err := printJSON(ctx, parsed.Val)
 		return sqltypes.MakeTrusted(sqltypes.TypeJSON, text), err
-	} else if stored, ok := value.(*types.LazyJSONDocument); ok {
-		value = types.NewLazyJSONDocument(sqljson.Shown(stored.Bytes))
 	}
 	return d.engineType.SQL(ctx, dest, value)
 }

@@ -33,6 +33,9 @@ func shownPlaces(ctx *sql.Context, e sql.Expression) (places int, fixed bool) {
 	operands, more := e.Children(), 0
 	switch e := e.(type) {
 	case anyValue:
+		if isUnrevised(ctx) {
+			return 0, false
+		}
 	case *arithmetic:
 		if e.Op == "/" {
 			more = QuotientDigits
@@ -149,11 +152,11 @@ func numberPrinter(ctx *sql.Context, e sql.Expression) sql.Type {
 	switch t := e.Type(ctx); t {
 	case types.Float64, types.Float32:
 		if places := doublePlaces(ctx, e); places > 0 {
-			return toPlaces{t, places}
+			return toPlaces{t, places, isUnrevised(ctx)}
 		}
 	case types.Year:
 		if c, ok := e.(*call); ok && c.name == yearCast { // which shows the year 0 as 0
-			return toPlaces{t, 0}
+			return toPlaces{t, 0, false}
 		}
 	}
 	return nil
@@ -186,7 +189,8 @@ func (f asFloat32) SQL(ctx *sql.Context, dest []byte, value any) (sqltypes.Value
 // toPlaces prints a number with so many places.
 type toPlaces struct {
 	engineType
-	places int
+	places    int
+	unrevised bool
 }
 
 func (p toPlaces) SQL(_ *sql.Context, _ []byte, value any) (sqltypes.Value, error) {
@@ -195,7 +199,7 @@ func (p toPlaces) SQL(_ *sql.Context, _ []byte, value any) (sqltypes.Value, erro
 	}
 	number := sqlvalue.DoubleOf(nil, value)
 	text := strconv.FormatFloat(number, 'f', p.places, 64)
-	if whole, fraction, _ := strings.Cut(strconv.FormatFloat(number, 'f', -1, 64), "."); len(fraction) < p.places { // no digit that tells nothing
+	if whole, fraction, _ := strings.Cut(strconv.FormatFloat(number, 'f', -1, 64), "."); len(fraction) < p.places && !p.unrevised { // no digit that tells nothing
 		text = whole + "." + fraction + strings.Repeat("0", p.places-len(fraction))
 	}
 	return sqltypes.MakeTrusted(p.Type(), []byte(text)), nil

@@ -59,7 +59,6 @@ func RecipeOfConstant(ctx *sql.Context, e sql.Expression) Recipe {
 var conversions = map[string]rewrite{
 	"rounded": Rounded, "instant": asInstant, "fields": asFields, "month": asMonth, "compared instant": asComparedInstant,
 	"bits": asBits, "truth": AsCondition, "bytewise": bytewise, "json key": jsonKey, "json": asJSON, "short time": refusingLongTime,
-	"json time": asJSONTime(false), "json timestamp": asJSONTime(true),
 }
 
 // Remake follows a recipe that is not Spelled. typ is the type that the call had.

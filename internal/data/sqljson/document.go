@@ -28,15 +28,12 @@ func Parse(text []byte) (types.JSONDocument, error) {
 	if err := CheckDocument(text); err != nil {
 		return types.JSONDocument{}, err
 	}
-	return parseJSON(text, false, readNumber)
+	return parseJSON(text, readNumber)
 }
 
-// ParsePrinted is ParseStored for a dump or an export, in which all dates are strings.
-func ParsePrinted(text []byte) (types.JSONDocument, error) { return ParseStored(Shown(text)) }
-
-// ParseStored reads what Stored has made. A number that no DOUBLE prints as was a DECIMAL, and keeps its digits.
+// ParseStored reads what was printed from a document. A number that no DOUBLE prints as was a DECIMAL, and keeps its digits.
 func ParseStored(text []byte) (types.JSONDocument, error) {
-	return parseJSON(text, hasTimes(text), func(number json.Number) (any, error) {
+	return parseJSON(text, func(number json.Number) (any, error) {
 		value, err := readNumber(number)
 		_, isWhole := value.(*apd.Decimal)
 		if f, ok := value.(float64); (isWhole || ok && strconv.FormatFloat(f, 'f', -1, 64) != number.String()) && !strings.ContainsAny(number.String(), "eE") {
@@ -46,19 +43,14 @@ func ParseStored(text []byte) (types.JSONDocument, error) {
 	})
 }
 
-func parseJSON(text []byte, withTimes bool, read func(json.Number) (any, error)) (document types.JSONDocument, err error) {
+func parseJSON(text []byte, read func(json.Number) (any, error)) (document types.JSONDocument, err error) {
 	// Package json would replace half of a surrogate pair, and bytes that are not UTF-8.
 	if !jsontext.Value(text).IsValid(jsontext.AllowDuplicateNames(true)) {
 		return document, InvalidJSON(cmp.Or(json.Unmarshal(text, new(any)), errors.New("a string is not valid Unicode")))
 	}
-	if withTimes {
-		document.Val, err = decodeWithTimes(jsontext.NewDecoder(bytes.NewReader(text), jsontext.AllowDuplicateNames(true)))
-	} else {
-		decoder := json.NewDecoder(bytes.NewReader(text))
-		decoder.UseNumber()
-		err = decoder.Decode(&document.Val)
-	}
-	if err == nil {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	if err = decoder.Decode(&document.Val); err == nil {
 		document.Val, err = readNumbers(document.Val, read)
 	}
 	if err != nil {
@@ -151,7 +143,7 @@ func DepthOf(value any) (depth int) {
 
 // SizeOf is about how long a value's text is.
 func SizeOf(value any) int {
-	text, _ := Untimed(value).(string)
+	text, _ := value.(string)
 	object, _ := value.(map[string]any)
 	size := len(text) + len(", ")
 	for key := range object {
@@ -181,8 +173,6 @@ func AppendJSONOrder(key []byte, value any) []byte {
 		return append(key, boolean, byte(sqlvalue.Truth(v)))
 	case string:
 		return append(append(append(key, text), strings.ReplaceAll(v, "\x00", "\x00\xff")...), end, end)
-	case Time:
-		return v.appendOrder(key, boolean+1)
 	case []any:
 		key = append(key, array)
 		for _, cell := range v {

@@ -11,19 +11,12 @@ import (
 	"bulkhead/internal/data/sqlvalue"
 )
 
-// Stored is the text that ParseStored reads back.
+// Stored is the text that ParseStoredJSON reads back.
 func Stored(ctx context.Context, document sql.JSONWrapper) ([]byte, error) {
 	if parsed, ok := document.(types.JSONDocument); ok {
-		document = types.JSONDocument{Val: WithScalars(parsed.Val, storedScalar)}
+		document = types.JSONDocument{Val: WithScalars(parsed.Val, storedNumber)}
 	}
 	return types.JsonToMySqlBytes(ctx, document)
-}
-
-func storedScalar(value any) any {
-	if t, ok := value.(Time); ok {
-		return t.stored()
-	}
-	return storedNumber(value)
 }
 
 // storedNumber gives a large DOUBLE an exponent, without which it would be read back as an integer.

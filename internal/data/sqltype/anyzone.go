@@ -86,7 +86,7 @@ func AnyPasses(readings []Reading, row sql.Row) bool {
 func (m *Matcher) ExcuseOtherZones(c schema.Constraint) (err error) {
 	m.isBox = false
 	m.otherZones, err = NewZoneSearch(m.table, m.ctx.QueryTime(), ConnectionOf(m.ctx), func(ctx *sql.Context) ([]Reading, error) {
-		condition, err := BindCheck(sqlvalue.InDefinition(ctx), m.table, c.Check, c.KeepsTimes)
+		condition, err := BindCheck(sqlvalue.InDefinition(ctx), m.table, c.Check, c.Revised)
 		return []Reading{{ctx, condition}}, err
 	})
 	return err

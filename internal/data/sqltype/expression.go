@@ -69,14 +69,14 @@ func BindCondition(ctx *sql.Context, t *schema.Table, text string, variables ...
 	return (&binder{table: t, variables: variables}).bindCondition(ctx, text)
 }
 
-// BindCheck is BindCondition for a CHECK: see schema.Check for keepsTimes.
-func BindCheck(ctx *sql.Context, t *schema.Table, text string, keepsTimes bool) (sql.Expression, error) {
-	return (&binder{table: t, untimed: !keepsTimes}).bindCondition(ctx, text)
+// BindCheck is BindCondition for a CHECK: see schema.Check for revised.
+func BindCheck(ctx *sql.Context, t *schema.Table, text string, revised bool) (sql.Expression, error) {
+	return (&binder{table: t, unrevised: !revised}).bindCondition(ctx, text)
 }
 
 func (b *binder) bindCondition(ctx *sql.Context, text string) (sql.Expression, error) {
-	if b.untimed {
-		ctx = sqlexpr.WithUntimedJSON(ctx)
+	if b.unrevised {
+		ctx = sqlexpr.Unrevised(ctx)
 	}
 	e, err := b.bind(ctx, text)
 	if err != nil {
@@ -99,7 +99,7 @@ func CheckEnums(t *schema.Table, condition string, variables ...schema.Variable)
 
 // BindWithoutBinary is BindCondition as a release before 0.5.0 had it, where BINARY before a constant did not outrank a column's collation.
 func BindWithoutBinary(ctx *sql.Context, t *schema.Table, text string) (sql.Expression, error) {
-	return (&binder{table: t, dropsBinary: true, untimed: true}).bindCondition(ctx, text)
+	return (&binder{table: t, dropsBinary: true, unrevised: true}).bindCondition(ctx, text)
 }
 
 // binder finds the columns that an expression names.
@@ -107,7 +107,7 @@ type binder struct {
 	table       *schema.Table
 	variables   []schema.Variable
 	dropsBinary bool
-	untimed     bool
+	unrevised   bool
 	err         error
 }
 
@@ -146,11 +146,7 @@ func (b *binder) replacement(tree ast.Expr) ast.Expr {
 		if slices.ContainsFunc(b.variables, func(v schema.Variable) bool { return v.Name == name }) {
 			return e
 		} else if position, ok := b.table.Column(name); ok {
-			field := Field(position, b.table.Columns[position])
-			if b.untimed && b.table.Columns[position].Type.Kind == schema.JSON {
-				field = sqlexpr.Untimed(field)
-			}
-			return sqlexpr.Built(field)
+			return sqlexpr.Built(Field(position, b.table.Columns[position]))
 		}
 		b.err = fault.New(fault.BadInput, "Unknown column '%s'", name).WithCode(mysql.ERBadFieldError)
 	}

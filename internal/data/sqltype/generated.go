@@ -22,8 +22,8 @@ func GeneratingSession() *sql.Context {
 // BindGenerated is Bind for one of t's generated columns, in a new GeneratingSession.
 func BindGenerated(t *schema.Table, g *schema.Generated) (*sql.Context, sql.Expression, error) {
 	ctx := GeneratingSession()
-	if !g.KeepsTimes {
-		ctx = sqlexpr.WithUntimedJSON(ctx)
+	if !g.Revised {
+		ctx = sqlexpr.Unrevised(ctx)
 	}
 	e, err := Bind(ctx, t.ScopeOf(g), g.Expression)
 	return ctx, e, Judge(ctx, err)

@@ -52,7 +52,7 @@ func NewMatcher(t *schema.Table, c schema.Condition) (_ *Matcher, err error) {
 	if err := SetVariables(m.ctx, c.Variables); err != nil {
 		return nil, err
 	}
-	condition, err := (&binder{table: t, variables: c.Variables, untimed: c.UntimedJSON}).bindCondition(m.ctx, c.Expression)
+	condition, err := (&binder{table: t, variables: c.Variables, unrevised: c.Unrevised}).bindCondition(m.ctx, c.Expression)
 	err = Judge(m.ctx, err)
 	if err != nil {
 		failure := fault.From(err)

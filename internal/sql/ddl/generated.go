@@ -20,7 +20,7 @@ import (
 // readGenerated reads the expression of a generated column or of an index.
 func readGenerated(e ast.Expr, where string) (*schema.Generated, error) {
 	names, err := inspect(e, where, changing)
-	g := &schema.Generated{Expression: sqlexpr.Spell(withoutParentheses(e), nil), KeepsTimes: true}
+	g := &schema.Generated{Expression: sqlexpr.Spell(withoutParentheses(e), nil), Revised: sqlexpr.Revises()}
 	for _, name := range names {
 		if !slices.ContainsFunc(g.Names, func(known string) bool { return strings.EqualFold(known, name) }) {
 			g.Names = append(g.Names, name)
@@ -72,7 +72,7 @@ func apply(ctx *sql.Context, change schema.Change, t *schema.Table) (*schema.Tab
 		if repeatsExpression(clause, t) {
 			position, _ := t.Column(clause.Name)
 			kept := *clause.Column.Generated
-			kept.KeepsTimes, clause.Column.Generated = t.Columns[position].Generated.KeepsTimes, &kept
+			kept.Revised, clause.Column.Generated = t.Columns[position].Generated.Revised, &kept
 		} else if err := keepCollation(ctx, final, clause.Column, false); err != nil {
 			return nil, err
 		}

@@ -9,9 +9,6 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
-
-	"bulkhead/internal/data/sqljson"
-	"bulkhead/internal/data/sqlvalue"
 )
 
 // A packed value is a kind and a word. Some kinds go on with a second word, or with as many bytes or values as the word says.
@@ -38,7 +35,6 @@ const (
 	packedJSON
 	packedArray
 	packedObject
-	packedJSONTime
 
 	wordBytes = 8
 )
@@ -131,8 +127,6 @@ func (p *packer) appendRow(ctx *sql.Context, dst []byte, row sql.Row) (_ []byte,
 // appendJSON packs each scalar as itself, since the text of a document does not tell a date from a string.
 func (p *packer) appendJSON(ctx *sql.Context, dst []byte, value any) (_ []byte, err error) {
 	switch v := value.(type) {
-	case sqljson.Time:
-		return packText(pack(dst, packedJSONTime, sqlvalue.Truth(v.IsTimestamp)), packedString, v.Text), nil
 	case []any:
 		dst = pack(dst, packedArray, len(v))
 		for i := 0; err == nil && i < len(v); i++ {
@@ -196,9 +190,6 @@ func (p *packer) next(data []byte) (value any, rest []byte) {
 	case packedJSON:
 		value, rest = p.next(rest)
 		return types.JSONDocument{Val: value}, rest
-	case packedJSONTime:
-		value, rest = p.next(rest)
-		return sqljson.Time{Text: value.(string), IsTimestamp: word != 0}, rest
 	case packedArray:
 		elements := make([]any, word)
 		for i := range elements {

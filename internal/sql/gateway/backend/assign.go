@@ -58,7 +58,7 @@ func (a assigner) assign(ctx *sql.Context, value any) (any, error) {
 		ctx.Session.Warn(&sql.Warning{Level: "Note", Code: mysql.ERWarnDataTruncated, Message: "Data truncated for column '" + column.Name + "'"})
 	}
 	if err == nil && column.Type.Kind == schema.JSON && text != nil && !bytes.Equal(text, stored.Bytes) && session.Restores(ctx) {
-		return sqljson.ParsePrinted(text) // which keeps the digits of its DECIMALs
+		return sqljson.ParseStored(text) // which keeps the digits of its DECIMALs
 	} else if err == nil && a.onlyStores && isLongDocument(column.Type, stored) {
 		return bytes.Clone(stored.Bytes), nil
 	} else if err == nil && a.passing != nil && a.table.staysText(a.passing, a.position, stored) {

@@ -40,7 +40,7 @@ func (e *editor) enforce(ctx *sql.Context, restores bool) (err error) {
 	}
 	for _, stored := range e.stored.Checks {
 		c := check{Check: stored, restores: restores}
-		if c.condition, err = sqltype.BindCheck(sqlvalue.InDefinition(ctx), e.stored, stored.Expression, stored.KeepsTimes); err == nil && restores {
+		if c.condition, err = sqltype.BindCheck(sqlvalue.InDefinition(ctx), e.stored, stored.Expression, stored.Revised); err == nil && restores {
 			read := func(ctx *sql.Context) ([]sqltype.Reading, error) { return e.readingsOf(ctx, stored, made) }
 			if c.dependsOnZone, err = sqltype.DependsOnZone(e.stored, stored.Expression); err == nil {
 				c.readings, err = read(ctx)
@@ -60,7 +60,7 @@ func (e *editor) enforce(ctx *sql.Context, restores bool) (err error) {
 // readingsOf binds a CHECK as each release did. Made says that it has come with the rows.
 func (e *editor) readingsOf(ctx *sql.Context, c schema.Check, made bool) (all []sqltype.Reading, failure error) {
 	add := func(session *sql.Context, t *schema.Table) {
-		condition, err := sqltype.BindCheck(session, t, c.Expression, c.KeepsTimes)
+		condition, err := sqltype.BindCheck(session, t, c.Expression, c.Revised)
 		all, failure = append(all, sqltype.Reading{Session: ctx, Condition: condition}), cmp.Or(failure, err)
 	}
 	add(sqlvalue.InDefinition(ctx), e.stored)
@@ -68,7 +68,7 @@ func (e *editor) readingsOf(ctx *sql.Context, c schema.Check, made bool) (all []
 		return all, failure
 	}
 	add(sqlexpr.WithOrderOfJSON(ctx), e.stored)
-	add(sqlexpr.WithUntimedJSON(ctx), e.stored)
+	add(sqlexpr.Unrevised(ctx), e.stored)
 	// One that needs its BINARY excuses nothing.
 	if condition, err := sqltype.BindWithoutBinary(sqlexpr.WithOldEquality(ctx), e.stored.WithOldWeights(), c.Expression); err == nil {
 		all = append(all, sqltype.Reading{Session: sqlexpr.WithFlatContains(ctx), Condition: condition})

@@ -48,7 +48,7 @@ func keyExpressionsOf(t *schema.Table) (found []keyExpression) {
 			}
 			return pushdown.Column(field.Index()), true
 		})
-		if ok && !sqlexpr.ReadsToday(ctx, e) {
+		if ok && !sqlexpr.ReadsToday(ctx, e) && !sqlexpr.IsOutdated(ctx, e) {
 			found = append(found, keyExpression{uncollated(described), position, sqlexpr.CollationsIn(ctx, e), sqlexpr.ReadsOffsets(ctx, e)})
 		}
 	}
