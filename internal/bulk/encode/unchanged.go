@@ -33,11 +33,11 @@ type uniquePair struct {
 // Omissions has, for each stream, the ascending positions of the rows whose entries are left out.
 type Omissions [][]int
 
-// NewUnchanged takes the index position of each stream. An index that is being built may not have a stored row's entry yet.
+// NewUnchanged takes the index position of each stream.
 func NewUnchanged(table *codec.Table, shard int, indexes []int) *Unchanged {
 	u := &Unchanged{tally: verify.NewLoadTally(table, shard, nil), inRows: make(Omissions, len(indexes)), inStored: make(Omissions, len(indexes))}
 	for stream, position := range indexes {
-		if index := table.Schema.Indexes[position]; position != 0 && index.Unique && !index.WriteOnly {
+		if index := table.Schema.Indexes[position]; position != 0 && index.Unique && index.HasAllEntries() {
 			u.streams = append(u.streams, uniquePair{stream, position, index.ID, table.NewDeriver(position), table.NewDeriver(position)})
 		}
 	}

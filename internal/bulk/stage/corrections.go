@@ -167,11 +167,11 @@ func VerifyDeletions(table *schema.Table, staged *verify.Report, removed verify.
 
 // withUnchanged returns the report of the staged files as if the load deleted the unchanged entries and added them
 // again. One digest stands in on both sides, so what the files lack on the one they must lack on the other.
-// That proves nothing of an index that is being built.
+// That proves nothing of an index that may lack entries.
 func (l *Load) withUnchanged(table *schema.Table) (staged verify.Report) {
 	staged.Merge(l.Built.Report)
 	for _, index := range table.Indexes[1:] {
-		if digest, found := l.Totals.Corrected.Unchanged[index.ID]; found && !index.WriteOnly {
+		if digest, found := l.Totals.Corrected.Unchanged[index.ID]; found && index.HasAllEntries() {
 			entries := map[schema.IndexID]verify.Digest{index.ID: digest}
 			staged.Merge(verify.Report{Have: entries, Deleted: &verify.Report{Have: entries}})
 		}

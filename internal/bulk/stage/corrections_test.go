@@ -17,7 +17,7 @@ func TestUnchangedEntriesCountOnlyInAFinishedIndex(t *testing.T) {
 	l := new(Load)
 	l.Built.Report.Want, l.Totals.Corrected.Unchanged = entries, entries
 	for _, writeOnly := range []bool{false, true} {
-		table := &schema.Table{Indexes: []schema.Index{{ID: schema.PrimaryID}, {ID: id, Unique: true, WriteOnly: writeOnly}}}
+		table := &schema.Table{Indexes: []schema.Index{{ID: schema.PrimaryID}, {ID: id, Unique: true, Sound: true, WriteOnly: writeOnly}}}
 		staged := l.withUnchanged(table)
 		require.Equal(t, writeOnly, staged.Compare(table, nil) != nil)
 	}

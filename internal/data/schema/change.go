@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"bulkhead/internal/base/compat"
 	"bulkhead/internal/base/fault"
 )
 
@@ -213,7 +214,9 @@ func (t *Table) addIndex(c Clause) error {
 	} else if name == "" {
 		name = t.freeIndexName(t.Columns[columns[0]].Name)
 	}
-	t.Indexes = append(t.Indexes, Index{ID: t.takeIndexID(), Name: name, Columns: columns, Unique: c.Unique, Comment: c.Text})
+	t.Indexes = append(t.Indexes, Index{
+		ID: t.takeIndexID(), Name: name, Columns: columns, Unique: c.Unique, Comment: c.Text, Sound: c.Unique && compat.Active() >= 8,
+	})
 	return nil
 }
 
