@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/testhook"
+	"bulkhead/test/knownbug"
 	"bulkhead/test/virtual"
 )
 
@@ -315,5 +316,56 @@ func TestAHeldUpFileLeavesALaterOneAloneThatNoPollHasFound(t *testing.T) {
 		release()
 		c.await("SELECT state FROM information_schema.pipeline_files WHERE url LIKE '%/1.csv'", "failed")
 		require.Equal(c, []string{"later"}, c.run("SELECT note FROM t"))
+	})
+}
+
+func TestAWaitingFileLeavesALaterOneAloneThatIsImportedDuringItsSurvey(t *testing.T) {
+	t.Parallel()
+	// The other import is sent before the file's turn or during its poll, and is published before the look-up or after it.
+	for _, c := range []struct {
+		mode, path      string
+		sentAfter, slow time.Duration
+	}{
+		{"replace", "job", 0, 3 * time.Second}, {"replace", "job", time.Second, 2 * time.Second}, {"replace", "job", time.Second, 0},
+		{"replace", "always-group", 0, 3 * time.Second}, {"replace", "always-group", time.Second, 2 * time.Second},
+		{"update", "job", time.Second, 2 * time.Second}, {"update", "job", time.Second, 0},
+	} {
+		t.Run(fmt.Sprint(c.mode, c.path, c.sentAfter, c.slow), func(t *testing.T) {
+			onVirtualClock(t, virtual.Config{}, func(k *client, cluster *virtual.Cluster) {
+				testhook.Set(c.path)
+				k.put("0.csv", "id,note\n1,first\n")
+				k.put("1.csv", "id,note\n1,earlier\n")
+				k.put("2/2.csv", "id,note\n1,later\n")
+				k.put("other/x.txt", "id,note\n3,other\n")
+				release := testhook.Set("before-noting-files")
+				k.run(keyed, create+under(c.mode)+", poll_seconds = 600")
+				k.await("SELECT note FROM t", "first")
+				k.run("IMPORT INTO t FROM '$/other/x.txt' WITH format = 'csv'") // after which a survey polls
+				cluster.StallObjects("in/2", false, c.sentAfter+c.slow)
+				cluster.StallObjects("in", true, 2*time.Second)
+				time.AfterFunc(100*time.Millisecond, release)
+				time.Sleep(c.sentAfter)
+				k.run("IMPORT INTO t FROM '$/2/2.csv'" + under(c.mode))
+				k.await("SELECT COUNT(*) FROM information_schema.pipeline_files WHERE state = 'waiting'", "0")
+				require.Equal(k, []string{"later"}, k.run("SELECT note FROM t WHERE id = 1"))
+			})
+		})
+	}
+}
+
+func TestAWaitingFileLeavesACopyOfALaterOneAlone(t *testing.T) {
+	onVirtualClock(t, virtual.Config{}, func(c *client, cluster *virtual.Cluster) {
+		c.put("1.csv", "id,note\n1,earlier\n")
+		c.put("2.csv", "id,note\n1,later\n")
+		cluster.WriteFile("elsewhere/2.csv", "id,note\n1,later\n")
+		c.run(keyed, "IMPORT INTO t FROM 's3://files/elsewhere/2.csv'", create+under("replace"))
+		c.await("SELECT COUNT(*) FROM information_schema.pipeline_files WHERE state <> 'waiting'", "2")
+		note := c.run("SELECT note FROM t")[0]
+		knownbug.Open(c.T, "pipeline-overwrites-a-copy-of-a-later-file", func() error {
+			if note == "later" {
+				return nil
+			}
+			return fmt.Errorf("the row is of the %s file", note)
+		})
 	})
 }

@@ -3,6 +3,7 @@ package imports
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -16,6 +17,7 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/columns"
 	"bulkhead/internal/data/mvcc"
@@ -29,8 +31,25 @@ type Piped struct {
 	Once bool
 	// Ticket, unless 0, is its place among the imports. See order.NumberAt.
 	Ticket mvcc.Timestamp
+	// TakenAt is set if the Ticket is of this try. The file is then refused, as any batch is, once a removal has passed it.
+	TakenAt time.Time
 	// InCompany says that more are being sent, so that a tick pays.
 	InCompany bool
+}
+
+// TakeTicket gives a pipeline's file its place before it is sent, unless it has one. Later imports wait for it as they must, until end.
+func (s *Service) TakeTicket(ctx context.Context, i *Import) (end func(), _ error) {
+	record, _, err := i.job()
+	if err != nil || i.Piped.Ticket != 0 {
+		return func() {}, err
+	}
+	pending := s.Announce(job.OnTable(record, i.Table))
+	now, _, err := s.Catalog.Now(ctx)
+	if err == nil {
+		i.Piped.Ticket, i.Piped.TakenAt = order.NumberAt(now), time.Now()
+		pending.Number(i.Piped.Ticket)
+	}
+	return pending.End, err
 }
 
 // Contents are those of some files of a pipeline's job.

@@ -137,7 +137,7 @@ func (i Import) job() (catalog.Job, plan.Spec, error) {
 	job.Fingerprint, job.FormerFingerprint = current+sent, former+sent
 	job.Removes, job.Corrects, job.Amends = spec.Removes, options.OnDuplicate != "", options.OnDuplicate == plan.Update
 	job.Lender, job.Overwrites = i.Lender, options.OnDuplicate.Overwrites()
-	job.Sent, job.Receipt, spec.Options.Once = i.Piped.Ticket, i.Piped.Receipt, i.Piped.Once
+	job.Sent, job.SentAt, job.Receipt, spec.Options.Once = i.Piped.Ticket, i.Piped.TakenAt, i.Piped.Receipt, i.Piped.Once
 	job.Replaces = spec.Removes != nil && !options.DryRun
 	if options.DryRun {
 		job.Kind = catalog.DryRun

@@ -68,7 +68,7 @@ func New(config Config, kinds Resumer) (*Service, error) {
 	s.lookout = newLookout()
 	enterShare.Handle(config.Server, s.enterShare)
 	s.pendings.all = map[*Pending]bool{}
-	hasEarlierCall.Handle(config.Server, s.pendings.hasEarlier)
+	hasEarlierCall.Handle(config.Server, s.hasEarlier)
 	s.adopting, s.adopted, s.unlinking = make(chan struct{}, adoptionsAtOnce), make(chan struct{}, 1), make(chan struct{}, unlinksAtOnce)
 	return s, err
 }

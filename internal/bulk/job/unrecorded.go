@@ -23,6 +23,9 @@ import (
 const hasEarlierCall = wire.Method[order.Ticket, bool]("job.hasEarlier")
 
 const (
+	// forPipeline is the What of a question that leaves out pipelines' files.
+	forPipeline = "pipeline"
+
 	askingPause = 50 * time.Millisecond
 	// longestSilence is for a node that keeps its lease, and does not answer.
 	longestSilence = 10 * time.Second
@@ -35,6 +38,8 @@ type Pending struct {
 	among *pendings
 	name  catalog.Name
 	role  order.Role
+	// isPiped is set for a pipeline's file.
+	isPiped bool
 	// sent is 0 until it is known, and so comes before any ticket.
 	sent mvcc.Timestamp
 }
@@ -46,7 +51,7 @@ type pendings struct {
 
 // Announce has later removals wait for an import until End. It must come before the timestamp that numbers the import.
 func (s *Service) Announce(job catalog.Job) *Pending {
-	p := &Pending{among: &s.pendings, name: job.Name(), role: job.TicketRole(), sent: job.Sent}
+	p := &Pending{among: &s.pendings, name: job.Name(), role: job.TicketRole(), isPiped: job.Receipt.Key != "", sent: job.Sent}
 	p.among.mu.Lock()
 	defer p.among.mu.Unlock()
 	p.among.all[p] = true
@@ -70,15 +75,20 @@ func (p *Pending) End() {
 	delete(p.among.all, p)
 }
 
-func (among *pendings) hasEarlier(_ context.Context, removal order.Ticket) (bool, error) {
+// hasEarlier denies the batches of a node that cannot load them. The catalog then refuses those, as it does a silent node's.
+func (s *Service) hasEarlier(_ context.Context, removal order.Ticket) (bool, error) {
+	return s.pendings.hasEarlier(removal) && !s.Catalog.IsStranded(), nil
+}
+
+func (among *pendings) hasEarlier(removal order.Ticket) bool {
 	among.mu.Lock()
 	defer among.mu.Unlock()
 	for p := range among.all {
-		if p.sent < removal.Number && removal.Role.Follows(p.role) && p.name.Overlaps(removal.Names...) {
-			return true, nil
+		if p.sent < removal.Number && removal.Role.Follows(p.role) && p.name.Overlaps(removal.Names...) && (!p.isPiped || removal.What != forPipeline) {
+			return true
 		}
 	}
-	return false, nil
+	return false
 }
 
 // awaitUnrecorded comes before a claim.
@@ -87,12 +97,35 @@ func (c *Coordinator) awaitUnrecorded(ctx context.Context) error {
 	if c.Job.Claimed || !own.Role.FollowsBatches() {
 		return nil
 	}
-	layout, _ := c.Catalog.Map()
+	isListing, began := c.Job.Kind == catalog.Import, time.Now()
+	return c.awaitEarlier(ctx, own, func(isHeldUp bool) error {
+		if isListing { // or later migrations would pass it while it waits
+			if err := c.Catalog.EndListing(ctx, c.Hold); err != nil {
+				return err
+			}
+			isListing = false
+		}
+		if limit := c.LockWait(); isHeldUp && limit != 0 && time.Since(began) > limit {
+			return fault.New(fault.LockWait, "lock wait timeout exceeded: the table is held by an earlier import; try again")
+		}
+		c.Progress.Beat()
+		return nil
+	})
+}
+
+// AwaitUnpiped returns once the imports of a table that were sent before some number have ended or become jobs. It leaves out pipelines' files.
+func (s *Service) AwaitUnpiped(ctx context.Context, table catalog.Name, number mvcc.Timestamp) error {
+	all := order.Ticket{Number: number, Names: []catalog.Name{table}, Role: order.Replace, What: forPipeline}
+	return s.awaitEarlier(ctx, all, func(bool) error { return nil })
+}
+
+// awaitEarlier asks all nodes until none has a batch that a ticket must follow. Before each pause it tells whether one has said so.
+func (s *Service) awaitEarlier(ctx context.Context, own order.Ticket, waits func(isHeldUp bool) error) error {
+	layout, _ := s.Catalog.Map()
 	asked, heardAt := layout.Addrs(func(n placement.Node) bool { return n.Live }), map[placement.NodeID]time.Time{}
-	isListing := c.Job.Kind == catalog.Import
 	for began := time.Now(); time.Since(began) < longestUnrecorded; {
-		answers, isHeldUp := wire.SurveyMany(ctx, c.Client, hasEarlierCall, asked, own), false
-		layout, _ = c.Catalog.Map()
+		answers, isHeldUp := wire.SurveyMany(ctx, s.Client, hasEarlierCall, asked, own), false
+		layout, _ = s.Catalog.Map()
 		maps.DeleteFunc(asked, func(node placement.NodeID, _ string) bool {
 			hasEarlier, answered := answers[node]
 			if answered {
@@ -101,21 +134,13 @@ func (c *Coordinator) awaitUnrecorded(ctx context.Context) error {
 			}
 			return !layout.Nodes[node].Live || min(time.Since(began), time.Since(heardAt[node])) > longestSilence
 		})
-		if isListing && len(asked) > 0 { // or later migrations would pass it while it waits
-			if err := c.Catalog.EndListing(ctx, c.Hold); err != nil {
-				return err
-			}
-			isListing = false
-		}
-		switch limit := c.LockWait(); {
-		case len(asked) == 0:
+		if len(asked) == 0 {
 			return nil
-		case isHeldUp && limit != 0 && time.Since(began) > limit:
-			return fault.New(fault.LockWait, "lock wait timeout exceeded: the table is held by an earlier import; try again")
-		case !wait.Sleep(ctx, askingPause):
+		} else if err := waits(isHeldUp); err != nil {
+			return err
+		} else if !wait.Sleep(ctx, askingPause) {
 			return context.Cause(ctx)
 		}
-		c.Progress.Beat()
 	}
 	return nil
 }

@@ -143,26 +143,38 @@ func (a attempt) try(ctx context.Context) outcome {
 	if err := a.watch.Vet(ctx, a.Object); err != nil {
 		return a.judge(ctx, err)
 	}
+	addressed, n, err := a.address()
+	if err != nil {
+		return outcome{setback: err}
+	}
 	if a.ordered && a.Retried || a.onDuplicate.Overwrites() {
+		// The ticket comes first, so that every import which the check misses is a later one.
+		end, err := a.imports.TakeTicket(ctx, &addressed)
+		defer end()
+		if err != nil {
+			return a.judge(ctx, err)
+		}
 		if err := a.checkPassers(ctx); err != nil {
 			judged := a.judge(ctx, err)
 			judged.isPassed = true
 			return judged
 		}
 	}
-	return a.load(ctx)
+	return a.load(ctx, addressed, n)
 }
 
-func (a attempt) load(ctx context.Context) outcome {
+// address returns the statement for the file, and what its receipt will say.
+func (a attempt) address() (imports.Import, note, error) {
 	n := note{URL: a.Object.URL, Number: a.Load.Number + 1, Edition: edition(a.Object), Size: a.Object.Size, Cluster: a.imports.Catalog.Origins(), Place: a.Place}
 	encoded, err := wire.Marshal(n)
-	if err != nil {
-		return outcome{setback: err}
-	}
 	statement := a.statement
 	statement.URLs, statement.Access = []string{a.Object.URL}, a.run.Access()
 	statement.Sent, statement.Piped.Ticket = []source.Object{a.Object}, a.Ticket.Number
 	statement.Piped.Once, statement.Piped.Receipt = !a.Forced, fence.Receipt{Key: receiptKey(a.run.Task, n.URL), Note: encoded}
+	return statement, n, err
+}
+
+func (a attempt) load(ctx context.Context, statement imports.Import, n note) outcome {
 	job, err := a.imports.Import(ctx, statement)
 	if isRefusal := fault.Has(err, fault.Overloaded) || fault.Is(err, fault.Conflict, fault.LockWait, fault.SchemaChanged,
 		fault.BadInput, fault.NotFound, fault.Denied, fault.NoSpace, fault.Unsupported, fault.Corrupt); isRefusal {

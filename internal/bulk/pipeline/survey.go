@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/base/wait"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/order"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
@@ -72,7 +73,7 @@ func (a attempt) importedAfter(ctx context.Context, from []byte) ([]File, error)
 
 func (a attempt) renewSurvey(ctx context.Context) error {
 	v, basis := &a.survey, surveyBasis{}
-	if err := a.checkNoImportRuns(); err != nil {
+	if err := a.checkNoImportRuns(ctx); err != nil {
 		return err
 	}
 	err := a.history.view(ctx, func(s *sheet) error {
@@ -105,8 +106,19 @@ func (a attempt) renewSurvey(ctx context.Context) error {
 }
 
 // checkNoImportRuns sets a file back while an import from the pipeline's folders runs, since the ledger cannot yet say which files that has.
-func (a attempt) checkNoImportRuns() error {
-	jobs, _ := a.imports.Catalog.Unsettled()
+// It first waits for the batches that have no record.
+func (a attempt) checkNoImportRuns(ctx context.Context) error {
+	now, _, err := a.imports.Catalog.Now(ctx)
+	if err == nil {
+		err = a.imports.AwaitUnpiped(ctx, order.NameOf(a.statement.Table), order.NumberAt(now))
+	}
+	if err != nil {
+		return err
+	}
+	jobs, err := a.imports.Catalog.UnsettledNow(ctx)
+	if err != nil {
+		return err
+	}
 	for _, j := range jobs {
 		isNear := func(p *poller) bool { return slices.ContainsFunc(strings.Split(j.Source, ", "), p.watch.MayShareFiles) }
 		if j.Kind == catalog.Import && j.Table == a.statement.Table.ID && j.Receipt.Key == "" && !j.Ended() && slices.ContainsFunc(a.pollers, isNear) {

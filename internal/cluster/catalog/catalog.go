@@ -124,6 +124,7 @@ type Catalog struct {
 	// silence ticks while no news comes.
 	silence   *time.Ticker
 	isolation isolation
+	stranding stranding
 
 	// current ends once the cluster has gone on to a version that this binary does not know.
 	current  context.Context
@@ -174,6 +175,7 @@ func Connect(ctx context.Context, config Config) (*Catalog, error) {
 	c.tasks.Go(c.follow)
 	c.tasks.Go(c.watchSilence)
 	c.tasks.Go(c.watchIsolation)
+	c.tasks.Go(c.leaveStrandedPlaces)
 	c.tasks.Go(c.keepMetasTold)
 	c.tasks.Go(func() { metas.witness.keepSaved(c.life, c.mirror.nodes) })
 	return c, nil

@@ -29,6 +29,13 @@ func (c *Catalog) RemovalsAhead(ctx context.Context, job Job) ([]order.Removal, 
 	}
 }
 
+// UnsettledNow is Unsettled, with every job that had been accepted before the call.
+func (c *Catalog) UnsettledNow(ctx context.Context) ([]*Job, error) {
+	err := c.refresh(ctx)
+	jobs, _ := c.Unsettled()
+	return jobs, err
+}
+
 // WaitingRemovals is that of order.Queue. It asks the metas only if this node's copy has any, or is older than the ticket.
 func (c *Catalog) WaitingRemovals(ctx context.Context, table Name, ticket mvcc.Timestamp) ([]schema.Condition, error) {
 	if state := c.mirror.state.Load(); state.Revision >= ticket.Revision()-1 && state.Queue.WaitingRemovals(table, ticket) == nil {

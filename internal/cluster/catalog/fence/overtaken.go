@@ -59,7 +59,7 @@ func (j Job) checkNotOvertaken(tx *kv.Tx) error {
 			isPassed = isPassed || j.Sent < mvcc.Timestamp(highest)
 		}
 	}
-	if j.isPiped() { // whose commit still depends on those receipts
+	if j.isPiped() && j.SentAt.IsZero() { // whose commit still depends on those receipts
 		isPassed = slices.ContainsFunc(j.followers(tx), (*order.Ticket).HasBegun)
 	}
 	if isPassed {
@@ -69,7 +69,7 @@ func (j Job) checkNotOvertaken(tx *kv.Tx) error {
 }
 
 // isPiped reports whether the job brings a pipeline's file. That is always still wanted. After a RETRY it has
-// an old ticket, so that it never overwrites a later file's rows. Only unfinished work is in its way.
+// an old ticket and no SentAt, so that it never overwrites a later file's rows. Only unfinished work is then in its way.
 func (j Job) isPiped() bool { return j.Receipt.Key != "" }
 
 // followers returns the tickets that were issued after a batch was Sent, and that must follow it.
