@@ -8,8 +8,8 @@
 
 **Fix.** A job whose last write fails reads that file back, and succeeds if it is there. So does an export. If the last listing fails, the base's manifest is read instead. A removal goes on through an outage of up to ten minutes.
 
-**Open.** If the store takes the manifest and then answers nothing, the job cannot tell that from a manifest that never came. Success would promise a backup that may not exist, and waiting would never end, so it fails. The backup that stays is whole. Hiding it would take a second file, whose write has the same doubt.
+If the store takes the manifest and then answers nothing, the job cannot tell that from a manifest that never came, so it fails. The catalog [keeps a note](backup-that-ends-with-its-node-leaves-its-files.md) of it, and the next BACKUP, SHOW BACKUPS or DROP BACKUPS withdraws the manifest before it looks. Until then another cluster may list the backup, which is whole.
 
 **Cost.** None in a job that meets no fault.
 
-**Test.** `TestAJobWhoseLastFileHasArrivedSucceeds`. `TestABackupThatHasFailedIsNotListed` is expected to fail.
+**Test.** `TestAJobWhoseLastFileHasArrivedSucceeds`, `TestABackupThatHasFailedIsNotListed`.

@@ -11,6 +11,6 @@
 //   - store/data/WATERMARKS, store/raft/log/WATERMARKS: the synced length and CRC of Pebble's MANIFEST and logs, since
 //     Pebble takes damage there for the file's end. A power cut can lose their last seconds.
 //   - Old labels and listings: beyond a table's last 110,000 of each, only the name and the job's id, in up to 4,096
-//     keys under archive/ in the catalog.
+//     keys under archive/ in the catalog. A label moves on to the table's ledger once its job cannot be undone.
 //   - Raft entries: until every replica has them. One that is 256 MiB or 5 minutes behind gets a snapshot.
 package datadir

@@ -35,7 +35,7 @@
 //     fields. One that Deletes has only keys.
 //   - labels-…: each a list of jobs. The jobs that labels attach to.
 //   - history-…: each a list of the ledger's records, or before 0.8.0 of digests. The files and labels that the table
-//     has loaded.
+//     has loaded. A new file begins after 128 MiB.
 //
 // Indexes are not stored. A restore keeps each row's origin and first key, makes its ticket 0, and gives hidden keys
 // new values.

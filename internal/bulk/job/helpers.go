@@ -12,7 +12,6 @@ import (
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/bulk/loaded"
 	"bulkhead/internal/bulk/plan"
-	"bulkhead/internal/cluster/placement"
 )
 
 const enterShare = wire.Method[loaded.Share, []loaded.Met]("bulk.entershare")
@@ -34,31 +33,12 @@ func (s *Service) enterShare(ctx context.Context, share loaded.Share) ([]loaded.
 // HelpersAmong picks those for the ledger from the half of a job's nodes that have run the most tasks, and so are quick.
 func (c *Coordinator) HelpersAmong(sources []plan.Source) loaded.Helpers {
 	slices.SortStableFunc(sources, func(a, b plan.Source) int { return cmp.Compare(len(b.Outputs), len(a.Outputs)) })
-	var nodes []placement.NodeID
-	for _, source := range sources[:min((len(sources)+1)/2, mostHelpers)] {
-		nodes = append(nodes, source.Producer.Node)
-	}
-	return c.helpersOn(nodes)
-}
-
-// AnyHelpers is HelpersAmong for a job that has run no task yet.
-func (c *Coordinator) AnyHelpers() loaded.Helpers {
-	var nodes []placement.NodeID
-	layout, _ := c.Catalog.Map()
-	for id, node := range layout.Nodes {
-		if node.Live && !node.Slow && !node.Draining && len(nodes) < mostHelpers {
-			nodes = append(nodes, id)
-		}
-	}
-	return c.helpersOn(nodes)
-}
-
-func (c *Coordinator) helpersOn(nodes []placement.NodeID) loaded.Helpers {
-	if len(nodes) == 0 || len(nodes) < leastHelpers && !testhook.On("small-ledger-shares") {
+	sources = sources[:min((len(sources)+1)/2, mostHelpers)]
+	if len(sources) < leastHelpers && !testhook.On("small-ledger-shares") {
 		return loaded.Helpers{}
 	}
 	var turn, longest atomic.Int64
-	return loaded.Helpers{AtOnce: len(nodes), Enter: func(ctx context.Context, share loaded.Share) ([]loaded.Met, error) {
+	return loaded.Helpers{AtOnce: len(sources), Enter: func(ctx context.Context, share loaded.Share) ([]loaded.Met, error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		began := time.Now()
@@ -70,7 +50,7 @@ func (c *Coordinator) helpersOn(nodes []placement.NodeID) loaded.Helpers {
 			}
 		}()
 		layout, _ := c.Catalog.Map()
-		node := nodes[turn.Add(1)%int64(len(nodes))]
+		node := sources[turn.Add(1)%int64(len(sources))].Producer.Node
 		found, err := enterShare.Call(ctx, c.Client, layout.Nodes[node].Addr, share)
 		if err == nil {
 			longest.Store(max(longest.Load(), int64(time.Since(began))))

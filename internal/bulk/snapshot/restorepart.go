@@ -45,7 +45,6 @@ func (c filling) runRestorePart(ctx context.Context) error {
 		withSources := *p.Table // an earlier release's records depend on those that a restore drops
 		withSources.Lineage.Sources = stored.Definition.Lineage.Sources
 		err := c.LedgerOf(p.Table.ID).PersistMoving(ctx, func(ledger loaded.Ledger, step func()) error {
-			ledger.Helpers = c.AnyHelpers()
 			return ledger.Adopt(ctx, c.Job, func(add func(loaded.Load) error) (loaded.Summary, error) {
 				return stored.History.Read(ctx, place, &withSources, stepping(step, add))
 			})

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -35,13 +34,17 @@ func (c *Catalog) FinalLabels(ctx context.Context, table schema.TableID, from st
 // ReleaseLabels is fence.ReleaseLabels, for labels that are in their table's ledger by now. It waits for the ticks under way.
 func (c *Catalog) ReleaseLabels(ctx context.Context, part fence.ArchivePart) error {
 	last, err := c.LastJobID(ctx)
-	for released := false; err == nil; {
-		released, err = result(ctx, c, func(tx *kv.Tx) (bool, error) { return fence.ReleaseLabels(tx, part, last) })
-		if released || !wait.Sleep(ctx, time.Second/4) {
-			return cmp.Or(err, ctx.Err())
+	if err != nil {
+		return err
+	}
+	for {
+		released, err := result(ctx, c, func(tx *kv.Tx) (bool, error) { return fence.ReleaseLabels(tx, part, last) })
+		if released || err != nil {
+			return err
+		} else if !wait.Sleep(ctx, time.Second/4) {
+			return ctx.Err()
 		}
 	}
-	return err
 }
 
 // JobsAt is fence.JobsByID as of a timestamp that the safe point has not passed. No job has the id 0.

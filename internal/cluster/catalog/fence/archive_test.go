@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -168,4 +169,32 @@ func TestAnEndedJobKeepsLittleOfALongListOfURLs(t *testing.T) {
 		require.LessOrEqual(t, len(source), maxSource+10)
 		require.True(t, strings.HasSuffix(source, "a.csv, …"))
 	}
+}
+
+// largestReply notes the most entries that one read has returned.
+type largestReply struct {
+	kv.Store
+	entries int
+}
+
+func (l *largestReply) Read(ctx context.Context, q kv.Query) (kv.Result, error) {
+	result, err := l.Store.Read(ctx, q)
+	l.entries = max(l.entries, len(result.Entries))
+	return result, err
+}
+
+func TestLabelsAreReadAPageAtATime(t *testing.T) {
+	const labels = 3000
+	w, jobs := newWorld(t), make([]Job, labels)
+	for i := range jobs {
+		jobs[i] = Job{ID: uint64(i + 1), Label: fmt.Sprint(i)}
+	}
+	w.putLabels(w.id, jobs...)
+	store := &largestReply{Store: w.store}
+	require.NoError(t, kv.ReadAt(t.Context(), store, 0, func(tx *kv.Tx) {
+		require.Len(t, slices.Collect(LabelledJobs(tx, w.id, 0)), labels)
+		require.Len(t, maps.Collect(Labels(tx, w.id, 0)), labels)
+		require.Len(t, Marks(tx), labels)
+	}))
+	require.Less(t, store.entries, labels/2)
 }
