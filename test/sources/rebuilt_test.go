@@ -30,9 +30,14 @@ var rebuilds = map[string][]string{
 	"refilled from a temporary table": {
 		"CREATE TEMPORARY TABLE spare AS SELECT * FROM t", "TRUNCATE t", "INSERT INTO t SELECT * FROM spare", "DROP TABLE spare",
 	},
-	"refilled from a copy":    {createFresh, "IMPORT INTO fresh FROM TABLE t", "TRUNCATE t", "INSERT INTO t SELECT * FROM fresh"},
-	"refilled by a copy":      {createFresh, fillFresh, "TRUNCATE t", "IMPORT INTO t FROM TABLE fresh"},
-	"refilled from a backup":  {"BACKUP TABLE t TO $backups", "TRUNCATE t", "RESTORE TABLE $db.t AS $db.old FROM $backups", fillAgain},
+	"refilled from a copy":   {createFresh, "IMPORT INTO fresh FROM TABLE t", "TRUNCATE t", "INSERT INTO t SELECT * FROM fresh"},
+	"refilled by a copy":     {createFresh, fillFresh, "TRUNCATE t", "IMPORT INTO t FROM TABLE fresh"},
+	"refilled from a backup": {"BACKUP TABLE t TO $backups", "TRUNCATE t", "RESTORE TABLE $db.t AS $db.old FROM $backups", fillAgain},
+	"refilled after UNDROP":  {"TRUNCATE t", "UNDROP TABLE t AS old", fillAgain},
+	"refilled after two restores": {
+		"BACKUP TABLE t TO $backups", "TRUNCATE t", "RESTORE TABLE $db.t AS $db.first FROM $backups",
+		"BACKUP TABLE first TO $backups", "RESTORE TABLE $db.first AS $db.old FROM $backups", fillAgain,
+	},
 	"refilled after a night":  {renameAway, createAgain, "IMPORT INTO t FROM $other", "DELETE FROM t", fillAgain},
 	"its source is rewritten": {renameAway, createAgain, fillAgain, "ALTER TABLE old MODIFY id DECIMAL(20,1)", "DROP TABLE old"},
 	"it is rewritten":         {renameAway, createAgain, fillAgain, "ALTER TABLE t MODIFY id DECIMAL(20,1)"},

@@ -123,3 +123,51 @@ func TestTwoTablesOfOneDumpMayHaveTheSameRows(t *testing.T) {
 	c.run("IMPORT INTO other FROM TABLE staging", "DELETE FROM staging", "INSERT INTO staging (id) VALUES (2)", fromStaging)
 	c.requireCount(2)
 }
+
+func TestARebuildKeepsItsDoubtWhateverBecomesOfItsSources(t *testing.T) {
+	t.Parallel()
+	const backUp = "BACKUP TABLE fresh TO $backups"
+	crowd := []string{createFresh, fillFresh}
+	for day := range 20 {
+		crowd = append(crowd, fmt.Sprintf("CREATE TABLE d%d LIKE t", day), fmt.Sprintf("IMPORT INTO d%d FROM $other", day), fmt.Sprintf("INSERT INTO fresh SELECT * FROM d%d", day))
+	}
+	for name, statements := range map[string][]string{
+		"crowded":     append(crowd, swapFresh),
+		"restored":    {createFresh, fillFresh, backUp, "DROP TABLE fresh", "RESTORE TABLE $db.fresh FROM $backups", swapFresh},
+		"restored as": {createFresh, fillFresh, backUp, "DROP TABLE t", "RESTORE TABLE $db.fresh AS $db.t FROM $backups"},
+		"moved": {
+			createFresh, fillFresh, "BACKUP DATABASE $db TO $backups", "RESTORE DATABASE $db AS $db_new FROM $backups", "USE $db_new", swapFresh,
+		},
+		"renamed later": {
+			"CREATE TABLE s LIKE t", "TRUNCATE t", "IMPORT INTO s FROM $file", "CREATE TABLE fresh AS SELECT * FROM s", "RENAME TABLE t TO older, s TO t", swapFresh,
+		},
+		"truncated": {
+			"CREATE TABLE sofar AS SELECT * FROM t", "TRUNCATE t", "IMPORT INTO t FROM $other", "INSERT INTO sofar SELECT * FROM t",
+			"CREATE TABLE fresh AS SELECT * FROM sofar", swapFresh,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := connect(t, shared.Get(t), keyless)
+			url := c.write("a.csv", numbered(0, 5))
+			c.load(url, "")
+			c.rebuild(strings.Split(strings.ReplaceAll(strings.Join(statements, ";"), "$file", "'"+url+"'"), ";"))
+			c.refused(importOf(url, "skip_loaded"), "took the name")
+		})
+	}
+}
+
+func TestAStagingTableMayLookRowsUpInARestoredTarget(t *testing.T) {
+	t.Parallel()
+	c := connect(t, shared.Get(t), keyless, bareStaging)
+	night := func(n int) []string {
+		return []string{
+			"TRUNCATE staging", "INSERT INTO staging SELECT * FROM t LIMIT 1",
+			intoStaging(c.write(fmt.Sprint(n, ".csv"), numbered(10*n, 10*n+5))), "INSERT INTO t SELECT * FROM staging",
+		}
+	}
+	c.run(night(0)...)
+	c.rebuild(append(night(1), "BACKUP TABLE t TO $backups", "DROP TABLE t", "RESTORE TABLE $db.t FROM $backups"))
+	for n := 2; n < 22; n++ { // more than a table has donors
+		c.run(night(n)...)
+	}
+}

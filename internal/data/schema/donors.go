@@ -17,10 +17,15 @@ import (
 // maxDonors is small, since a table's record travels with every task.
 const maxDonors = 16
 
+// forgotten is the FirstID of a Donor that has only the names of those which were crowded out, or were another cluster's.
+// No table has it, so its heir knows none of their files. It has up to maxForgotten: the first and the last half.
+const forgotten, maxForgotten = ^TableID(0), 128
+
 // Donor is a table with files, whose rows queries have handed on to another, directly or by way of further tables.
 type Donor struct {
-	// FirstID and LastLoad are its own, as a query saw them.
+	// FirstID, Identity and LastLoad are its own, as a query saw them.
 	FirstID  TableID        `json:"first_id"`
+	Identity int64          `json:"identity,omitempty"`
 	LastLoad mvcc.Timestamp `json:"last_load,omitempty"`
 	// FirstRead is the least LastLoad of the snapshots that queries have read, or 0. They had no row of a job that was undone by then.
 	FirstRead mvcc.Timestamp `json:"first_read,omitempty"`
@@ -90,16 +95,20 @@ func (d Donor) Key() uint64 {
 	return xxh3.HashString(fmt.Sprint(d.FirstID, d.LastLoad, d.FirstRead, d.Rekeyed))
 }
 
-func hashOfName(full string) uint32 { return uint32(xxh3.HashString(full)) }
+// hashOfName adds the database's part to the table's, so that a restore can exchange it.
+func hashOfName(full string) uint32 {
+	database, table, _ := strings.Cut(full, "\x00")
+	return uint32(xxh3.HashString(database)>>32) + uint32(xxh3.HashString(table))
+}
 
 // MayHaveFiles is false for a table that no import, copy or dump has filled.
 func (t *Table) MayHaveFiles() bool {
 	return t.LastImport != 0 || t.RestoredAt != 0 || t.OldOrigin() != 0 && t.LastLoad != 0
 }
 
-// IsHeirOf reports whether the table has a name that a Donor had.
+// IsHeirOf reports whether the table has a name that a Donor had then, or has taken one from it since.
 func (t *Table) IsHeirOf(d Donor) bool {
-	return slices.Contains(d.Names, hashOfName(FullName(t.Database, t.Name)))
+	return slices.Contains(d.Names, hashOfName(FullName(t.Database, t.Name))) || slices.Contains(t.Lineage.Predecessors, d.Identity)
 }
 
 // Inheritance lists the Donors that the table IsHeirOf, oldest first.
@@ -108,18 +117,15 @@ func (t *Table) Inheritance() []Donor {
 }
 
 func (t *Table) asDonor() Donor {
-	names := []uint32{hashOfName(FullName(t.Database, t.Name))}
+	names := append([]uint32{hashOfName(FullName(t.Database, t.Name))}, t.Lineage.OtherNames...)
 	for _, former := range t.Lineage.FormerNames {
 		names = append(names, hashOfName(former.Name))
 	}
 	for _, source := range t.Lineage.Sources {
 		names = append(names, hashOfName(source.Name))
 	}
-	if t.Lineage.BackedUpAs != "" {
-		names = append(names, hashOfName(t.Lineage.BackedUpAs))
-	}
 	slices.Sort(names)
-	return Donor{FirstID: t.FirstID(), LastLoad: t.LastLoad, Names: slices.Compact(names)}
+	return Donor{FirstID: t.FirstID(), Identity: t.Identity(), LastLoad: t.LastLoad, Names: slices.Compact(names)}
 }
 
 // MayRenumber is MayChangeKey for a primary key that users see.
@@ -204,30 +210,99 @@ func (t *Table) NoteOf(flows []Flow, now mvcc.Timestamp) (n Note) {
 // withDonors returns the table's Donors with some more, and whether those tell anything new. A query that runs again
 // and again tells nothing new, unless its source has loaded more since and the table is that one's heir.
 func (t *Table) withDonors(added []Donor) (donors []Donor, isNews bool) {
-	donors = slices.Clone(t.Lineage.Donors)
+	donors, lost := splitForgotten(t.Lineage.Donors)
+	added, lostBefore := splitForgotten(added)
+	knownLost := lost
+	lost = joinNames(lost, lostBefore...)
 	isAdded := func(d Donor) bool {
 		return slices.ContainsFunc(added, func(other Donor) bool { return other.FirstID == d.FirstID })
 	}
-	for _, d := range added[max(0, len(added)-maxDonors):] {
-		d.Displaces = false // or a staging table that gets one row from its target would doubt each new file
+	for _, d := range added {
+		d.Displaces = d.Displaces && !t.IsHeirOf(d) // or a staging table that gets one row from its target would doubt each new file
 		if i := slices.IndexFunc(donors, func(known Donor) bool { return known.FirstID == d.FirstID }); i >= 0 {
 			known := donors[i]
 			d.Names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.Names, known.Names))))
 			d.LastLoad, d.Rekeyed = max(d.LastLoad, known.LastLoad), max(d.Rekeyed, known.Rekeyed)
-			d.FirstRead, d.Displaces = min(d.FirstRead, known.FirstRead), known.Displaces
-			if d.Rekeyed == known.Rekeyed && d.FirstRead == known.FirstRead && len(d.Names) == len(known.Names) && (d.LastLoad == known.LastLoad || !t.IsHeirOf(d)) {
+			d.FirstRead, d.Displaces = min(d.FirstRead, known.FirstRead), d.Displaces || known.Displaces
+			isSame := d.Rekeyed == known.Rekeyed && d.FirstRead == known.FirstRead && d.Displaces == known.Displaces && len(d.Names) == len(known.Names)
+			if isSame && (d.LastLoad == known.LastLoad || !t.IsHeirOf(d)) {
 				continue
 			}
 			donors = slices.Delete(donors, i, i+1)
 		}
 		// A staging table is another each night, and must not crowd out the rest.
 		before := len(donors)
-		donors = slices.DeleteFunc(donors, func(old Donor) bool { return slices.Equal(old.Names, d.Names) && !isAdded(old) && !t.IsHeirOf(old) })
-		if d.Displaces = d.Displaces || len(donors) < before; len(donors) == maxDonors {
-			i := max(0, slices.IndexFunc(donors, func(old Donor) bool { return !t.IsHeirOf(old) && !isAdded(old) }))
-			donors = slices.Delete(donors, i, i+1)
+		if !t.IsHeirOf(d) {
+			donors = slices.DeleteFunc(donors, func(old Donor) bool { return slices.Equal(old.Names, d.Names) && !isAdded(old) && !t.IsHeirOf(old) })
+			lost = slices.DeleteFunc(lost, func(name uint32) bool { return slices.Contains(d.Names, name) }) // it is back
 		}
-		donors, isNews = append(donors, d), true
+		d.Displaces = d.Displaces || len(donors) < before
+		if donors, isNews = append(donors, d), true; len(donors) > maxDonors {
+			// The first is mostly what a rebuild reads, and the last may be what a repeated query does.
+			i := 1 + max(0, slices.IndexFunc(donors[1:], func(old Donor) bool { return !t.IsHeirOf(old) }))
+			donors, lost = slices.Concat(donors[:i], donors[i+1:]), joinNames(lost, donors[i].lastingNames(donors)...)
+		}
 	}
-	return donors, isNews
+	donors = withForgotten(donors, lost)
+	if len(added) > maxDonors { // they crowd each other out anew each time
+		isSame := func(a, b Donor) bool { return a.Key() == b.Key() && slices.Equal(a.Names, b.Names) }
+		return donors, !slices.EqualFunc(donors, t.Lineage.Donors, isSame)
+	}
+	return donors, isNews || !slices.Equal(lost, knownLost)
+}
+
+// lastingNames leaves out those of a staging table, whose next night would be their heir.
+func (d Donor) lastingNames(fellows []Donor) []uint32 {
+	if d.Displaces || slices.ContainsFunc(fellows, func(other Donor) bool { return other.FirstID != d.FirstID && slices.Equal(other.Names, d.Names) }) {
+		return nil
+	}
+	return d.Names
+}
+
+func splitForgotten(all []Donor) (donors []Donor, names []uint32) {
+	for _, d := range all {
+		if d.FirstID == forgotten {
+			names = joinNames(names, d.Names...)
+		} else {
+			donors = append(donors, d)
+		}
+	}
+	return donors, names
+}
+
+func withForgotten(donors []Donor, names []uint32) []Donor {
+	if len(names) == 0 {
+		return donors
+	}
+	return slices.Insert(donors, 0, Donor{FirstID: forgotten, Names: names})
+}
+
+func joinNames(names []uint32, more ...uint32) []uint32 {
+	names = slices.Clone(names)
+	for _, name := range more {
+		if !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	if extra := len(names) - maxForgotten; extra > 0 {
+		return slices.Delete(names, maxForgotten/2, maxForgotten/2+extra)
+	}
+	return names
+}
+
+// forgetDonors is for a table that is restored from a backup, in which it had a name. That has the files of its Inheritance.
+func (l Lineage) forgetDonors(name string) []Donor {
+	var names []uint32
+	for _, d := range l.Donors {
+		if own := hashOfName(name); d.FirstID == forgotten || !slices.Contains(d.Names, own) {
+			names = joinNames(names, slices.DeleteFunc(slices.Clone(d.lastingNames(l.Donors)), func(n uint32) bool { return n == own })...)
+		}
+	}
+	return withForgotten(nil, names)
+}
+
+// AlsoNamed returns the lineage of a table that has lost a FullName other than by RENAME.
+func (l Lineage) AlsoNamed(name string) Lineage {
+	l.OtherNames = joinNames(l.OtherNames, hashOfName(name))
+	return l
 }

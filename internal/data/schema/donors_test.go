@@ -8,7 +8,7 @@ import (
 )
 
 func loadedTable(id TableID, name string) *Table {
-	return &Table{ID: id, Database: "d", Name: name, LastImport: 1, LastLoad: 1}
+	return &Table{ID: id, Database: "d", Name: name, LastImport: 1, LastLoad: 1, Columns: []Column{{Name: "id"}}, Indexes: []Index{{Columns: []int{0}}}}
 }
 
 func TestARepeatedQueryWritesNothingToTheCatalog(t *testing.T) {
@@ -33,6 +33,22 @@ func TestOtherDonorsDoNotCrowdOutAPredecessor(t *testing.T) {
 	for id := range TableID(3 * maxDonors) {
 		table.Lineage.Donors, _ = table.withDonors([]Donor{loadedTable(200+id, fmt.Sprint("night", id)).asDonor()})
 	}
-	require.Len(t, table.Lineage.Donors, maxDonors)
+	require.Len(t, table.Lineage.Donors, 1+maxDonors)
 	require.Len(t, table.Inheritance(), 1)
+}
+
+func TestADonorThatIsCrowdedOutLeavesItsName(t *testing.T) {
+	var donors []Donor
+	for id := range TableID(5 * maxDonors) {
+		donors = append(donors, loadedTable(100+id, fmt.Sprint("night", id)).asDonor())
+	}
+	table := loadedTable(1, "t").Noting(Note{Donors: donors})
+	next := loadedTable(2, "next")
+	next = next.Noting(next.NoteOf([]Flow{{From: table}}, 1))
+	for id := range donors {
+		next.Name = fmt.Sprint("night", id)
+		require.Len(t, next.Inheritance(), 1)
+	}
+	table = table.Noting(Note{Donors: donors})
+	require.Same(t, table, table.Noting(Note{Donors: donors}), "a repeated query writes nothing")
 }

@@ -36,7 +36,9 @@ type Lineage struct {
 	Renumbered bool `json:"renumbered,omitempty" since:"8"`
 	// Revived says which undone loads may have got their rows back.
 	Revived Revival `json:"revived,omitzero" since:"8"`
-	// BackedUpAs is the FullName that a restored table had in its backup.
+	// OtherNames has hashes of those that it had before an UNDROP or a restore.
+	OtherNames []uint32 `json:"other_names,omitempty" since:"8"`
+	// BackedUpAs is set while it is being restored under another FullName than its backup has.
 	BackedUpAs string `json:"backed_up_as,omitempty" since:"8"`
 }
 
@@ -87,9 +89,16 @@ var sawNothing = mvcc.Snapshot{At: 1}
 // InDoubt reports whether nobody knows what the copy has of the source.
 func (s Source) InDoubt() bool { return s.Snapshot == sawNothing }
 
-// Restored returns what is left of the lineage in a cluster whose ids and timestamps are others: the sources' names and identities.
-func (l Lineage) Restored() (restored Lineage) {
-	restored.BackedUpAs, restored.Renumbered = l.BackedUpAs, l.Renumbered
+// RestoredLineage returns what is left of it in a cluster whose ids and timestamps are others: names and identities.
+func (t *Table) RestoredLineage() Lineage {
+	l := t.Lineage
+	restored := Lineage{
+		Identity: t.Identity(), Renumbered: l.Renumbered, OtherNames: l.OtherNames,
+		Donors: l.forgetDonors(cmp.Or(l.BackedUpAs, FullName(t.Database, t.Name))),
+	}
+	if l.BackedUpAs != "" {
+		restored = restored.AlsoNamed(l.BackedUpAs)
+	}
 	for _, source := range l.Sources {
 		if !source.Replaced {
 			kept := Source{Name: source.Name, Snapshot: sawNothing, Identity: source.TableIdentity()}
@@ -105,6 +114,12 @@ func (l Lineage) Moving(from, to string) Lineage {
 		if table, found := strings.CutPrefix(source.Name, FullName(from, "")); found && FullName(to, table) != source.Name {
 			source.Name = FullName(to, table)
 			l.Sources = append(slices.Clip(l.Sources), source)
+		}
+	}
+	l.Donors = slices.Clone(l.Donors)
+	for i, d := range l.Donors {
+		for _, name := range d.Names {
+			l.Donors[i].Names = joinNames(l.Donors[i].Names, name-hashOfName(FullName(from, ""))+hashOfName(FullName(to, "")))
 		}
 	}
 	return l

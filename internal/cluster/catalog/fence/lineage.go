@@ -14,8 +14,7 @@ import (
 // One that a query creates keeps that query's donors.
 func restoreLineage(tx *kv.Tx, hold Hold, staged, backedUp *schema.Table) {
 	if job, _ := activeJob(tx, hold.Job); job.Kind == Restore {
-		staged.Lineage = backedUp.Lineage.Restored()
-		staged.Lineage.Identity = backedUp.Identity()
+		staged.Lineage = backedUp.RestoredLineage()
 	} else {
 		staged.Lineage.Donors = backedUp.Lineage.Donors
 	}

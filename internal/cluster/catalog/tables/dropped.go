@@ -125,6 +125,9 @@ func Undrop(tx *kv.Tx, record DroppedTable, from, to order.Name) error {
 	if !found {
 		return fault.New(fault.Corrupt, "the catalog lacks the definition of the dropped table '%s'", from)
 	}
+	if name := schema.FullName(t.Database, t.Name); name != fullName(to) && keepsSuccessions(tx) {
+		t.Lineage = t.Lineage.AlsoNamed(name)
+	}
 	t.Database, t.Name, t.FrozenBy = to.Database, to.Table, ""
 	if err := TakeName(tx, NextGeneration(tx, t, withProvenance(tx, t))); err != nil {
 		return err
