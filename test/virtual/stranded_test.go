@@ -68,3 +68,20 @@ func TestABatchOnAStrandedNodeDoesNotHoldUpARemoval(t *testing.T) {
 		})
 	}
 }
+
+// The stranded node still answers the coordinator, which goes on taking it for the leader of its shards.
+func TestAnIndexIsBuiltBesideAStrandedNode(t *testing.T) {
+	t.Parallel()
+	Test(t, Config{Nodes: 5, Shards: 96}, func(t *testing.T, c *Cluster) {
+		k := newTicking(t, c)
+		k.load(manyRows(1, 3000), "")
+		for _, peer := range c.Nodes[2:] {
+			c.Cut(c.Nodes[0], peer)
+			c.Cut(peer, c.Nodes[0])
+		}
+		time.Sleep(8 * time.Second)
+		began := time.Now()
+		execute(t, c.Nodes[1].DB("d"), "CREATE UNIQUE INDEX again ON t (n, id)")
+		require.Less(t, time.Since(began), mostLate)
+	})
+}

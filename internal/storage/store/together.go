@@ -21,10 +21,7 @@ func (s *Store) logAll(ctx context.Context, proposals []remote.Proposal) (applie
 	}
 	var others goroutines.Group
 	route := func(p remote.Proposal) {
-		others.Go(func() error {
-			_, err := s.remote.Propose(ctx, p)
-			return err
-		})
+		others.Go(func() error { return s.remote.ProposeFor(ctx, s.node, p) })
 	}
 	pending := s.host.ProposeAll(commands)
 	for i, p := range proposals {

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wire"
+	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/pages"
@@ -33,6 +35,19 @@ type Proposal struct {
 // returns its result. After fault.Unavailable it may or may not have been logged.
 func (c *Client) Propose(ctx context.Context, p Proposal) (shard.Result, error) {
 	return onLeader(ctx, c, p.Shard, ProposeCall, p)
+}
+
+// ProposeFor is Propose on behalf of another node. It gives up once this one is cut off from the shard's other replicas,
+// which that node may well reach.
+func (c *Client) ProposeFor(ctx context.Context, self placement.NodeID, p Proposal) error {
+	trying, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	defer c.whenCutOff(trying, p.Shard, self, giveUp).Stop()
+	_, err := c.Propose(trying, p)
+	if err != nil && trying.Err() != nil && ctx.Err() == nil {
+		return fault.New(fault.Unavailable, "this node hears from no other replica of shard %d", p.Shard)
+	}
+	return err
 }
 
 // KeepAlive is how often a committing transaction tells its primary that it lives. In a large cluster it is half as often.

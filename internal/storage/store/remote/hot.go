@@ -10,7 +10,6 @@ import (
 
 	"bulkhead/internal/base/batch"
 	"bulkhead/internal/base/compat"
-	"bulkhead/internal/base/wait"
 	"bulkhead/internal/base/wire"
 	"bulkhead/internal/cluster/placement"
 	"bulkhead/internal/data/codec"
@@ -33,8 +32,8 @@ const (
 	mostHot = 1024
 	// A relay rests for at most longestRest times its last call. A leader that is full and still quick needs little relief.
 	longestRest = 16
-	// A relay waits for a shard for relayPatience, unless it has heard from none of the replicas for cutOffAfter.
-	relayPatience, cutOffAfter = patience / 2, 3 * time.Second
+	// relayPatience is how long a relay waits for a shard that it is not cut off from.
+	relayPatience = patience / 2
 )
 
 // Relief is what a leader asks of a key's readers. The zero value has them call it directly.
@@ -194,24 +193,13 @@ func (c *Client) gathererOf(key []byte) *batch.Batcher[OneKey, Answers] {
 func (c *Client) passOn(reads []OneKey) []Answers {
 	ctx, cancel := context.WithTimeout(context.Background(), relayPatience)
 	defer cancel()
-	defer time.AfterFunc(cutOffAfter/3, func() { // it may have been cut off for the last call too
-		for ctx.Err() == nil && c.hearsReplica(codec.ShardOf(reads[0].Reads.Keys[0].Key)) {
-			wait.Sleep(ctx, slow)
-		}
-		cancel()
-	}).Stop()
+	defer c.whenCutOff(ctx, codec.ShardOf(reads[0].Reads.Keys[0].Key), 0, cancel).Stop()
 	all, err := c.askShard(ctx, together(reads))
 	answers := make([]Answers, len(reads))
 	for i := 0; err == nil && i < len(reads); i++ {
 		answers[i] = Answers{Items: all.Items[i : i+1], Relief: all.Relief}
 	}
 	return answers
-}
-
-func (c *Client) hearsReplica(shard int) bool {
-	m, _ := c.directory.Map()
-	isHeard := func(id placement.NodeID) bool { return c.wire.Liveness(m.Nodes[id].Addr).HeardWithin(cutOffAfter) }
-	return shard < len(m.Shards) && slices.ContainsFunc(m.Shards[shard].Holders(), isHeard)
 }
 
 // together has the LastLead that asks the most of the leader: the latest, unless one is not known.

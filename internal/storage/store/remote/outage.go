@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bulkhead/internal/base/wait"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -73,4 +74,23 @@ func (c *Client) unreachable(node placement.NodeID) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.outages[node] != nil
+}
+
+// cutOffAfter is how long a node that acts for another goes on while it hears from none of a shard's replicas.
+const cutOffAfter = 3 * time.Second
+
+// whenCutOff calls giveUp once no replica but self has been heard from for that long, unless the timer is stopped soon.
+func (c *Client) whenCutOff(ctx context.Context, shard int, self placement.NodeID, giveUp func()) *time.Timer {
+	hearsReplica := func() bool {
+		m, _ := c.directory.Map()
+		return shard < len(m.Shards) && slices.ContainsFunc(m.Shards[shard].Holders(), func(id placement.NodeID) bool {
+			return id != self && c.wire.Liveness(m.Nodes[id].Addr).HeardWithin(cutOffAfter) || len(m.Shards[shard].Holders()) == 1
+		})
+	}
+	return time.AfterFunc(cutOffAfter/3, func() { // it may have been cut off for the last call too
+		for ctx.Err() == nil && hearsReplica() {
+			wait.Sleep(ctx, slow)
+		}
+		giveUp()
+	})
 }
