@@ -52,3 +52,26 @@ func TestAnUndoAndAnImportNeverBothBringANightBack(t *testing.T) {
 		})
 	}
 }
+
+// The import has a lower id than the removal, which passes it while it lists its files.
+func TestAnUndoMeetsAnImportThatWasSentBeforeItsRemoval(t *testing.T) {
+	withHooks(t, func(k *ticking) {
+		for table, isRebuilt := range map[string]bool{"rebuilt": true, "mended": false} {
+			k.WriteFile(table+"/night.csv", "id\n1\n2\n")
+			night := "IMPORT INTO " + table + " FROM 's3://files/" + table + "/*.csv'"
+			if execute(k.T, k.db, "CREATE TABLE "+table+" (id INT)", night); isRebuilt {
+				execute(k.T, k.db, "CREATE TABLE fresh AS SELECT * FROM rebuilt", "RENAME TABLE rebuilt TO old, fresh TO rebuilt")
+			} else {
+				k.WriteFile(table+"/night.csv", "id\n3\n4\n")
+			}
+			release := testhook.Set("before-plan")
+			again := k.send(0, night)
+			testhook.LetOthersPass("before-plan")
+			execute(k.T, k.db, "DELETE FROM "+table+" WHERE id > 0")
+			release()
+			removal := k.succeeds(k.send(0, "SHOW IMPORT JOBS WHERE kind = 'delete' AND table_name = '"+table+"'")).ID
+			require.Less(k, k.succeeds(again).ID, removal)
+			k.fails(k.send(0, fmt.Sprint("UNDO IMPORT JOB ", removal)), "holds rows that the job removed again")
+		}
+	}, "delete-as-job")
+}

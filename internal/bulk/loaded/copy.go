@@ -224,7 +224,7 @@ func (l Ledger) JudgeReturn(ctx context.Context, job catalog.Job, undone fence.P
 	from := leastConcerned(origins, l.Catalog.Origins())
 	err = l.PersistMoving(ctx, func(quiet Ledger, step func()) error {
 		j := quiet.newJudge(Attempt{Job: job, State: state, DryRun: true})
-		j.undone = undone.Job
+		j.undone, j.undoneAt = undone.Job, undone.Version
 		err := j.enter(ctx, func(add func(stamp, Load) error) error {
 			return quiet.within(ctx, l.Txns.Begin, func(r *reader) error {
 				return r.eachLoad(ctx, from, func(load Load) error {

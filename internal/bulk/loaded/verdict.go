@@ -7,9 +7,11 @@ import (
 	"strings"
 	"sync"
 
+	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/lineup"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog/fence"
+	"bulkhead/internal/data/mvcc"
 	"bulkhead/internal/data/schema"
 )
 
@@ -67,6 +69,9 @@ type judge struct {
 	from string
 	// undone is the job that an undo takes back. That has no Into, and only looks, as a dry run does.
 	undone uint64
+	// undoneAt is its version. Later has what predatesUndone has found out.
+	undoneAt mvcc.Timestamp
+	later    sync.Map
 
 	mu      sync.Mutex
 	verdict Verdict
@@ -117,9 +122,7 @@ func (j *judge) enter(ctx context.Context, produce func(add func(stamp, Load) er
 // concerns reports whether a mark that a probe has found is of another job, and of rows that its file may have too.
 func (j *judge) concerns(p probe, m mark) bool {
 	own, none := p.load.Holding, schema.OriginRange{}
-	if m.By.Job == j.Job.ID || own.Origins == none || own.HeirOf != 0 || m.Holding.Origins == none {
-		return false
-	} else if own.Queried && (j.undone == 0 || m.By.Job <= j.undone) { // only a load since the undone job can have repeated its rows
+	if m.By.Job == j.Job.ID || own.Origins == none || own.HeirOf != 0 || m.Holding.Origins == none || own.Queried && j.undone == 0 {
 		return false
 	}
 	switch p.likeness {
@@ -130,7 +133,7 @@ func (j *judge) concerns(p probe, m mark) bool {
 	case sameStem: // so many files have begun alike that their marks were joined: these are snapshots
 		return (m.Folders.Columns == 0 || m.Folders.Values != nil) && !m.Folders.differs(p.file.Beside)
 	case sameName:
-		return sharesRow(p, m) || j.mayBeReordered(p, m) || j.doubtsName(p.file) && (j.undone == 0 || m.By.Job > j.undone && !m.Reused)
+		return sharesRow(p, m) || j.mayBeReordered(p, m) || j.doubtsName(p.file) && (j.undone == 0 || !m.Reused)
 	default:
 		return true
 	}
@@ -164,7 +167,11 @@ func (j *judge) meet(ctx context.Context, probes []probe, marks [][]mark) error 
 	for i, p := range probes {
 		marks[i] = nil
 		for _, m := range found[i] {
-			if j.concerns(p, m) {
+			if !j.concerns(p, m) {
+				continue
+			} else if predates, err := j.predatesUndone(ctx, p, m); err != nil {
+				return err
+			} else if !predates {
 				marks[i], jobs = append(marks[i], m), append(jobs, m.By.sharer())
 			}
 		}
@@ -193,6 +200,30 @@ func (j *judge) meet(ctx context.Context, probes []probe, marks [][]mark) error 
 		}
 		return nil
 	})
+}
+
+// predatesUndone is for a mark that has only a name or a query in common with the rows that an undo brings back. If its job
+// was published before the undone one, the table has had the rows of both side by side. Ids are not in that order.
+func (j *judge) predatesUndone(ctx context.Context, p probe, m mark) (bool, error) {
+	job := m.By.Job
+	if j.undone == 0 || job > j.undone || !p.load.Holding.Queried && (p.likeness != sameName || sharesRow(p, m)) {
+		return false, nil
+	} else if job == 0 || job == j.undone {
+		return true, nil
+	} else if isLater, known := j.later.Load(job); known {
+		return isLater == false, nil
+	}
+	sharers, err := j.sharers(ctx)
+	if err != nil {
+		return false, err
+	}
+	load, err := j.Catalog.PastLoad(ctx, job)
+	if err != nil && !fault.Is(err, fault.TooOld, fault.NotFound, fault.BadInput) {
+		return false, err
+	}
+	isLater := load.Version > j.undoneAt || slices.Contains(sharers, m.By.sharer())
+	j.later.Store(job, isLater)
+	return !isLater, nil
 }
 
 // isSettled reports whether the user has said that a file which differs from this one only as snapshots do is no edition
