@@ -7,6 +7,7 @@ import (
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/data/codec"
 	"bulkhead/internal/data/schema"
+	"bulkhead/internal/storage/shard"
 	"bulkhead/internal/storage/store"
 )
 
@@ -21,15 +22,25 @@ type blame struct {
 	// Preceded have a primary key that a stored row has, which for a correction is the same as Outdated.
 	Preceded []int    `cbor:",omitempty"`
 	Rivals   []uint64 `cbor:",omitempty"`
+	// Suspects remove entries from a shard on which one has changed. Only the shard of its row can say whose that is.
+	Suspects []int `cbor:",omitempty"`
 }
 
 func (b *blame) merge(other blame) {
-	b.Clashes, b.Rivals = append(b.Clashes, other.Clashes...), append(b.Rivals, other.Rivals...)
+	b.Clashes, b.Rivals, b.Suspects = append(b.Clashes, other.Clashes...), append(b.Rivals, other.Rivals...), append(b.Suspects, other.Suspects...)
 	b.Blocked, b.Outdated, b.Preceded = append(b.Blocked, other.Blocked...), append(b.Outdated, other.Outdated...), append(b.Preceded, other.Preceded...)
 }
 
 func (b *blame) namesAny() bool {
-	return len(b.Clashes)+len(b.Blocked)+len(b.Outdated)+len(b.Preceded) > 0
+	return len(b.Clashes)+len(b.Blocked)+len(b.Outdated)+len(b.Preceded)+len(b.Suspects) > 0
+}
+
+// outdated is for the blame of all shards.
+func (b *blame) outdated() []int {
+	if len(b.Outdated) > 0 {
+		return b.Outdated
+	}
+	return b.Suspects
 }
 
 // having returns those of some sorted entries that have a key.
@@ -73,8 +84,17 @@ func (p *packer) clashes() (pairs [][2]int) {
 	return pairs
 }
 
-// blameFor finds the members that have the keys which the shard has found in the way.
-func (p *packer) blameFor(found store.Obstacles) (b blame, _ error) {
+// blameFor finds the members that have the keys which the shard has found in the way, or that may have failed its check.
+func (p *packer) blameFor(found store.Obstacles, err error) (b blame, _ error) {
+	if err != nil {
+		if fault.From(err).Code == shard.CodeRowChanged {
+			b.Suspects = p.removers()
+		}
+		if !b.namesAny() {
+			return b, err
+		}
+		return b, nil
+	}
 	b.Rivals = found.Rivals
 	for i, key := range slices.Concat(found.Taken, found.Outdated) {
 		list := &b.Blocked
@@ -91,6 +111,17 @@ func (p *packer) blameFor(found store.Obstacles) (b blame, _ error) {
 		}
 	}
 	return b, nil
+}
+
+func (p *packer) removers() (members []int) {
+	for f, entries := range p.files {
+		for i := 0; i < len(entries) && f.operation() == deletes; i++ {
+			if !slices.Contains(members, entries[i].member) {
+				members = append(members, entries[i].member)
+			}
+		}
+	}
+	return members
 }
 
 func (p *packer) ownerOf(key []byte) (member int, found bool) {

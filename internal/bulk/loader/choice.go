@@ -91,7 +91,7 @@ func (s *Service) nodeFor(table schema.TableID, tried []placement.NodeID) placem
 	ticking := s.Catalog.TickingNodes(table)
 	mayServe := func(id placement.NodeID) bool {
 		node, exists := layout.Nodes[id]
-		return exists && s.isPrompt(node) && !slices.Contains(tried, id)
+		return exists && s.isPrompt(node) && !node.Draining && !slices.Contains(tried, id)
 	}
 	chosen, highest := s.Node, uint64(0)
 	for id, node := range layout.Nodes {

@@ -52,8 +52,8 @@
 //     only once their entries have come (tardy.go).
 //   - There a relay repeats a late call on another replica, and takes the first answer (repeat.go). A call is late after
 //     250 ms, and twice the time of three quarters of the relay's calls.
-//   - A leader that takes 2.5 times as long as nine in ten, and 250 ms, in two ticks of seven is marked as crowded
-//     (late.go). For five to ten minutes its partners then lead its shards, and it is no relay. It works on as before.
+//   - A leader that takes 2.5 times as long as nine in ten, and 250 ms, in two ticks of seven is marked as crowded,
+//     and so is one that keeps being the last (late.go). For five to ten minutes its partners then lead its shards, and it is no relay. It works on as before.
 //     That is for up to a twelfth of the nodes, of which no two share a shard. A mark that is in the way of a new one
 //     ends after a minute.
 //   - On a node of one or two cores, other bulk work stays back (yield/ahead.go) while a batch is read, routed or

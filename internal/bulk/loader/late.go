@@ -23,6 +23,8 @@ const (
 	lateFactor, leastLate = 2.5, 250 * time.Millisecond
 	// Each tick adds one to the score of a node that is late, and keeps keptScore of the rest. Two of seven pass markingScore.
 	keptScore, markingScore = 0.9, 1.5
+	// Where many are full none may stand out so. The last then gets lastScore, if it stands out from half of them.
+	lastScore = 0.5
 	// markEvery spaces the changes of the map. After each, every shard's next read must ask a majority.
 	markEvery = 3 * time.Second
 	// mostMarked bounds the nodes of one change, since few can be marked in all.
@@ -59,13 +61,21 @@ func (l *lateness) note(began time.Time, times []stageTimes) (late []string) {
 			records[addr] = r
 		}
 	}
-	most := slices.Sorted(maps.Values(own))[(len(own)-1)*9/10]
-	bar := max(time.Duration(lateFactor*float64(most)), leastLate)
+	sorted := slices.Sorted(maps.Values(own))
+	barAbove := func(percent int) time.Duration {
+		return max(time.Duration(lateFactor*float64(sorted[(len(own)-1)*percent/100])), leastLate)
+	}
 	for addr, took := range own {
-		if r := records[addr]; took > bar && !began.Before(r.lateAt) {
-			records[addr] = record{r.score + 1, time.Now()}
+		points := 1.0
+		if isLast := took > sorted[max(len(own)-2, 0)]; took <= barAbove(90) && isLast && took > barAbove(50) {
+			points = lastScore
+		} else if took <= barAbove(90) {
+			continue
 		}
-		if took > bar && records[addr].score >= markingScore {
+		if r := records[addr]; !began.Before(r.lateAt) {
+			records[addr] = record{r.score + points, time.Now()}
+		}
+		if records[addr].score >= markingScore {
 			late = append(late, addr)
 		}
 	}

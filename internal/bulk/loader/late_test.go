@@ -29,3 +29,22 @@ func TestOnlyANodeThatStandsOutAgainIsLate(t *testing.T) {
 	}
 	require.Equal(t, []string{"0"}, l.note(time.Now(), fleetTimes(2, time.Second)))
 }
+
+func TestANodeThatKeepsBeingTheLastOfManySlowOnesIsLate(t *testing.T) {
+	lastOf := func(few, last int) []stageTimes {
+		times := fleetTimes(few, 1500*time.Millisecond)
+		times[last].Pack = 2 * time.Second
+		return times
+	}
+	var l lateness
+	for tick := range 20 {
+		require.Empty(t, l.note(time.Now(), lastOf(20, 1+tick%10)), "they take turns")
+	}
+	for range 20 {
+		require.Empty(t, l.note(time.Now(), lastOf(100, 0)), "all are slow")
+	}
+	for range 3 {
+		require.Empty(t, l.note(time.Now(), lastOf(20, 0)))
+	}
+	require.Equal(t, []string{"0"}, l.note(time.Now(), lastOf(20, 0)))
+}

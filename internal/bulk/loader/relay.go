@@ -83,8 +83,10 @@ func (s *Service) isPrompt(node placement.Node) bool {
 	return node.Prompt() && !s.Client.Liveness(node.Addr).Silent()
 }
 
-// hasTime reports whether a node may be given work that any could do.
-func (s *Service) hasTime(node placement.Node) bool { return !node.Crowded && s.isPrompt(node) }
+// hasTime reports whether a node may be given work that any could do. A drained one may be switched off.
+func (s *Service) hasTime(node placement.Node) bool {
+	return !node.Crowded && !node.Draining && s.isPrompt(node)
+}
 
 // delegate makes a call that may be repeated, or does its work here.
 func delegate[Req, Resp any](

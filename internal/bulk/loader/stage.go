@@ -119,11 +119,8 @@ func (s *Service) stage(ctx context.Context, req stageRequest) (all stageResult,
 		if slices.Contains(applied, false) { // those wait for their leaders
 			cores = len(loads)
 		}
-		err = worker.InParallel(bounded, cores, len(loads), func(ctx context.Context, i int) error {
-			found, err := s.check(ctx, &packers[i], applied[i])
-			if err == nil {
-				packers[i].result.Blame, err = packers[i].blameFor(found)
-			}
+		err = worker.InParallel(bounded, cores, len(loads), func(ctx context.Context, i int) (err error) {
+			packers[i].result.Blame, err = packers[i].blameFor(s.check(ctx, &packers[i], applied[i]))
 			return err
 		})
 	}

@@ -287,7 +287,7 @@ func (t *tick) heed(found blame, verdicts []loaded.Verdict) error {
 			m.end(Answer{Outcome: Alone, HadStoredKey: len(found.Rivals) == 0}, nil)
 		}
 	}
-	for _, i := range found.Outdated {
+	for _, i := range found.outdated() {
 		t.members[i].outdate()
 	}
 	for _, pair := range found.Clashes {
