@@ -58,6 +58,11 @@ func TestQuorumLost(t *testing.T) {
 	require.True(t, quorumLost(cut, all, []string{"c"}))
 	require.True(t, quorumLost(cut, []string{"a", "b"}, nil))
 	require.True(t, quorumLost([]metarpc.Status{voting("a"), waiting("b", 1, 1), waiting("c", 0, 0)}, all, nil))
+
+	restarted := metarpc.Status{Name: "b", Live: true, Phase: metarpc.Starting}
+	require.False(t, quorumLost([]metarpc.Status{voting("a"), restarted}, []string{"a", "b"}, nil), "b may be founding the catalog")
+	restarted.Checking = true
+	require.True(t, quorumLost([]metarpc.Status{voting("a"), restarted}, []string{"a", "b"}, nil))
 }
 
 func TestLeases(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -147,9 +146,9 @@ func verifyRecords(tx backend.UnsafeReader, stored storedChecksums, visit func(d
 	keys, values := allRecords(tx)
 	var puts []uint64
 	for i, key := range keys {
-		var pair mvccpb.KeyValue
 		revision := mvcc.BytesToRev(key).Main
-		if err := proto.Unmarshal(values[i], &pair); err != nil {
+		pair, err := viewPair(values[i])
+		if err != nil {
 			return nil, fmt.Errorf("a record of revision %d: %w", revision, err)
 		}
 		switch {

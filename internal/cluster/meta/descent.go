@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -56,8 +55,8 @@ func readDescent(tx backend.UnsafeReader, log storedLog, found *metarpc.Copy) er
 		return wire.Unmarshal(value, &found.Cluster)
 	}
 	err := tx.UnsafeForEach(schema.Key, func(key, value []byte) error {
-		var pair mvccpb.KeyValue
-		if err := proto.Unmarshal(value, &pair); err != nil {
+		pair, err := viewPair(value)
+		if err != nil {
 			return err
 		}
 		revision = mvcc.BytesToRev(key).Main

@@ -163,7 +163,7 @@ func newServer(config Config) (*server, *wire.Server, error) {
 		return nil, nil, err
 	}
 	s := &server{Config: config, client: wire.NewClientOn(config.Network, tls), relays: semaphore.NewWeighted(maxRelays)}
-	s.self.Phase, s.unheard = metarpc.Starting, missed{}
+	s.self.Phase, s.self.Checking, s.unheard = metarpc.Starting, true, missed{}
 	if err := s.loadRoster(); err != nil {
 		return nil, nil, err
 	}

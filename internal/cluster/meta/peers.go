@@ -266,12 +266,13 @@ func (s *session) reinstateIfIdle() {
 }
 
 // quorumLost reports whether the voters that may still be running are no majority.
+// One that is still checking its copy counts already, so that the others check theirs meanwhile.
 // A meta that has only just joined knows no voters yet, and goes by all of the metas.
 func quorumLost(metas []metarpc.Status, voters, givenUp []string) bool {
 	all, running := cmp.Or(len(voters), len(metas)), 0
 	for _, m := range metas {
 		if slices.Contains(voters, m.Name) || len(voters) == 0 {
-			if m.Live && m.Phase != metarpc.Waiting || !m.Live && !slices.Contains(givenUp, m.Name) {
+			if m.Live && m.Phase != metarpc.Waiting && !m.Checking || !m.Live && !slices.Contains(givenUp, m.Name) {
 				running++
 			}
 		}

@@ -220,6 +220,8 @@ type Status struct {
 	Starved bool `cbor:",omitempty"`
 
 	Phase Phase
+	// Checking says that its process has just started, and is reading its copy. It will then be Waiting.
+	Checking bool `cbor:",omitempty"`
 	// Quorate says that the meta votes and has a leader. Elected says that it serves the nodes.
 	Quorate, Elected bool
 	// Refusal says why an elected meta serves nobody. AwaitsNodes is set if it needs some that are silent.
