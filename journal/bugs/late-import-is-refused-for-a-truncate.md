@@ -8,6 +8,6 @@
 
 **Fix.** An import that had its timestamp within 0.25 s takes the next place instead, as it did before `02ed544a`. It had not returned, so the TRUNCATE owed it nothing. It is still refused if a removal has come too, or if it overwrites rows and the table has had another import. Joint imports and uploads are announced until they have their tickets.
 
-**Cost.** Its rows stay, although the TRUNCATE was sent a moment later.
+**Cost.** Its rows stay, although the TRUNCATE was sent [up to a second](paused-import-outlives-a-later-truncate.md) later.
 
 **Test.** `TestAnImportThatIsALittleLateFollowsATruncateThatHasPassedIt`, `TestACorrectionThatATruncateHasPassedSparesALaterBatch`, `TestAReplacementWaitsForAJointImportWhoseWriteIsLate`.

@@ -287,6 +287,9 @@ func (s *search) try(next *step) (afters []state, objections []string) {
 			now = next.spared(earlier, now)
 		}
 	}
+	if next.cannotTellLaterRows(s.steps) {
+		return []state{s.now()}, nil
+	}
 	if next.lostItsTable() {
 		if slices.ContainsFunc(s.steps, next.mayLoseItsTableTo) {
 			return []state{now}, nil

@@ -83,6 +83,14 @@ func TestTheCheckerTellsSoundHistoriesFromDoctoredOnes(t *testing.T) {
 		s.text += onlyFile
 		return s
 	}
+	blinded := func() *step {
+		s := failed(1, 9, edit{table: "a", picks: ofNight(0)}.step("DELETE FROM a"), refused, "Error 1213: has brought one of its rows")
+		s.place.unqueued = true
+		return s
+	}
+	late := func(ended float64) *step {
+		return failed(2, ended, truncateOf("a"), refused, "Error 1297: got its place late")
+	}
 	first, removal := adds(0, 1, "a", 1), deletes(2, 3, 1)
 	stored := loadAnswer(1, 0, 0)
 
@@ -115,6 +123,14 @@ func TestTheCheckerTellsSoundHistoriesFromDoctoredOnes(t *testing.T) {
 		"a batch is refused for an earlier TRUNCATE": {
 			[]*step{passed(), at(2, 3, truncateOf("a"), "")}, []*step{at(0, 3, truncateOf("a"), ""), passed()},
 		},
+		"a DELETE is refused for a swap that follows no later import": {
+			[]*step{blinded(), adds(2, 3, "a", 1), at(4, 5, swapOf("a", "b"), "")}, []*step{first, blinded(), at(4, 5, swapOf("a", "b"), "")},
+		},
+		"a DELETE is refused for a later import with no swap": {
+			[]*step{blinded(), adds(2, 3, "a", 1), at(4, 5, swapOf("a", "b"), "")}, []*step{blinded(), at(2, 3, swapOf("a", "b"), ""), adds(4, 5, "a", 1)},
+		},
+		"a TRUNCATE is late for an earlier import": {[]*step{late(3), adds(2.1, 3, "a", 1)}, []*step{late(3), first}},
+		"a TRUNCATE is late within 50 ms":          {[]*step{late(2.1), adds(2, 3, "a", 1)}, []*step{late(2.04), adds(2, 3, "a", 1)}},
 		"an import passes a TRUNCATE": {
 			[]*step{at(0, 5, truncateOf("a"), ""), adds(1, 4, "a", 1), sees(6, "a", 1)},
 			[]*step{at(0, 5, truncateOf("a"), ""), adds(1, 4, "a", 1), sees(6, "a")},

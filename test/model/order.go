@@ -66,6 +66,24 @@ func (s *step) mayLoseItsTableTo(other *step) bool {
 	return isUnqueued && !other.precedes(s) && other.sent <= s.ended && slices.ContainsFunc(s.place.imports, takes)
 }
 
+// cannotTellLaterRows reports whether the step was refused as a write or a correction whose table has changed, and some
+// steps justify that: an import into that name which was not surely sent first, and then a RENAME while the step ran.
+func (s *step) cannotTellLaterRows(steps []*step) bool {
+	overwrites := s.place.removes != "" || overwritesStoredRows.MatchString(s.text) || changesStoredRows.MatchString(s.text)
+	if s.outcome != refused || !overwrites || !s.lostItsTable() && !strings.Contains(s.err.Error(), "has brought one of its rows") {
+		return false
+	}
+	return slices.ContainsFunc(steps, func(swap *step) bool {
+		cameBetween := func(later *step) bool {
+			isSwapped := func(name string) bool {
+				return slices.Contains(s.tables, name) && slices.Contains(swap.place.empties, name)
+			}
+			return later != s && !later.precedes(s) && later.sent <= swap.ended && slices.ContainsFunc(later.place.imports, isSwapped)
+		}
+		return strings.HasPrefix(swap.text, "RENAME ") && swap.outcome != refused && swap.sent <= s.ended && slices.ContainsFunc(steps, cameBetween)
+	})
+}
+
 // cameLate reports whether the step was refused as a TRUNCATE or a RENAME that was held up before it had its ticket.
 func (s *step) cameLate() bool {
 	allowed := order.OnTime
@@ -97,7 +115,7 @@ func (s *step) mayHalve(steps []*step) bool {
 	})
 }
 
-var changesStoredRows = regexp.MustCompile(`\b(UPDATE|REPLACE|DELETE) `)
+var changesStoredRows, overwritesStoredRows = regexp.MustCompile(`\b(UPDATE|REPLACE|DELETE) `), regexp.MustCompile(`'(replace|update)'`)
 
 // takesSkipped reports whether an unqueued removal picks a row whose key a later import has skipped.
 func (s *step) takesSkipped(t *table, picked []row) bool {

@@ -3,7 +3,7 @@ package mutation
 // These keep a statement's meaning when it becomes a job or runs again. test/corrections and test/virtual show that each is needed.
 var statements = []Mutation{
 	{"no-hiding-of-later-rows", "sql/gateway/backend/later.go", "if !session.HidesLater(ctx) {", "if !session.HidesLater(ctx) || MUTATED {"},
-	{"no-refusal-of-later-rows", "sql/gateway/backend/editor.go", "if !e.codec.IsLater(row, e.line) {", "if !e.codec.IsLater(row, e.line) || MUTATED {"},
+	{"no-refusal-of-later-rows", "sql/gateway/backend/editor.go", "if !schema.IsLater(ticket, e.line) {", "if !schema.IsLater(ticket, e.line) || MUTATED {"},
 	{"no-line-of-an-arrival", "sql/session/line.go", "s.arrival.isLate()", "s.arrival.isLate() && !MUTATED"},
 	{"no-number-of-an-arrival", "cluster/catalog/order/arrival.go", "if a.IsLate(now) {", "if a.IsLate(now) && !MUTATED {"},
 	{"no-refusal-of-a-late-drop", "cluster/catalog/fence/since.go", "return ErrLatePlace", "if !MUTATED { return ErrLatePlace }"},

@@ -295,7 +295,7 @@ func TestARetriedFileLeavesALaterOneAloneThatFailedAndWasImported(t *testing.T) 
 }
 
 func TestAHeldUpFileLeavesALaterOneAloneThatNoPollHasFound(t *testing.T) {
-	inEachMode(t, []string{"imported", "running", "local"}, func(c *client, cluster *virtual.Cluster, mode string) {
+	inEachMode(t, []string{"imported", "running", "manifest", "local"}, func(c *client, cluster *virtual.Cluster, mode string) {
 		if mode == "local" {
 			c.top = "file://in/"
 			c.put = func(name, content string) { c.putLocal(cluster, "in/"+name, content) }
@@ -308,7 +308,11 @@ func TestAHeldUpFileLeavesALaterOneAloneThatNoPollHasFound(t *testing.T) {
 		c.await("SELECT note FROM t", "first")
 		c.put("2/2.csv", "id,note\n1,later\n")
 		statement := "IMPORT INTO t FROM '$/2/*.csv'" + under("replace")
-		if mode == "running" {
+		if mode == "manifest" {
+			cluster.WriteFile("lists/list.txt", "s3://files/in/2/2.csv\n")
+			statement = "IMPORT INTO t FROM 's3://files/lists/list.txt'" + under("replace") + ", manifest"
+		}
+		if mode == "running" || mode == "manifest" {
 			cluster.StallObjects("in/2", false, 10*time.Second)
 			statement += ", detached"
 		}

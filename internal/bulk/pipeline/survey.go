@@ -11,6 +11,8 @@ import (
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
+	"bulkhead/internal/base/wire"
+	"bulkhead/internal/bulk/plan"
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/order"
@@ -120,12 +122,18 @@ func (a attempt) checkNoImportRuns(ctx context.Context) error {
 		return err
 	}
 	for _, j := range jobs {
-		isNear := func(p *poller) bool { return slices.ContainsFunc(strings.Split(j.Source, ", "), p.watch.MayShareFiles) }
-		if j.Kind == catalog.Import && j.Table == a.statement.Table.ID && j.Receipt.Key == "" && !j.Ended() && slices.ContainsFunc(a.pollers, isNear) {
+		if j.Kind == catalog.Import && j.Table == a.statement.Table.ID && j.Receipt.Key == "" && !j.Ended() && a.mayShareFiles(j) {
 			return fault.New(fault.LockWait, "job %d may be importing later files", j.ID)
 		}
 	}
 	return nil
+}
+
+// mayShareFiles is true of any import whose files are named by a manifest or a lake's log, since those may lie anywhere.
+func (a attempt) mayShareFiles(j *catalog.Job) bool {
+	isNear := func(p *poller) bool { return slices.ContainsFunc(strings.Split(j.Source, ", "), p.watch.MayShareFiles) }
+	var spec plan.Spec
+	return slices.ContainsFunc(a.pollers, isNear) || wire.Unmarshal(j.Spec, &spec) != nil || spec.Options.Manifest || spec.Options.Dialect.Kind.IsLake()
 }
 
 func (a attempt) surveyWaiting(ctx context.Context, s *sheet) error {

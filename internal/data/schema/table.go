@@ -47,6 +47,8 @@ type Table struct {
 	LastAmend mvcc.Timestamp `json:"last_amend,omitempty" since:"8"`
 	// LastTicket is the highest of a published import. It is 0 if all came before cluster version 8.
 	LastTicket mvcc.Timestamp `json:"last_ticket,omitempty" since:"8"`
+	// LastOfName is the highest that its name had before it. It may hold the rows of such imports, without their tickets.
+	LastOfName mvcc.Timestamp `json:"last_of_name,omitempty" since:"8"`
 	// LastUnpiped is the version of the newest import of files that was no pipeline's.
 	LastUnpiped mvcc.Timestamp `json:"last_unpiped,omitempty" since:"8"`
 	// RestoredAt is when a dump created the table, in nanoseconds since 1970, or 0. A dump has no such history.

@@ -58,12 +58,12 @@ func (s *Session) Depart() {
 
 func (a arrival) isLate() bool { return !a.began.IsZero() && time.Since(a.earliest) > order.OnTime }
 
-// passableFor gives the PassableUntil of an order.Arrival, for a statement that has just had its timestamp.
-func (a arrival) passableFor(delay time.Duration) time.Time {
+// passableUntil is that of an order.Arrival, for a statement that has just had its timestamp.
+func (a arrival) passableUntil() time.Time {
 	if a.began.IsZero() || time.Since(a.earliest) > order.BrieflyLate {
 		return time.Time{}
 	}
-	return a.earliest.Add(delay)
+	return a.earliest.Add(longDelay)
 }
 
 // Backdate gives a statement whose first timestamp came late the line of its arrival, or narrows the doubt about it.
@@ -110,7 +110,7 @@ func Arrival(ctx *sql.Context) (order.Arrival, error) {
 func ArrivalOfImport(ctx *sql.Context, place fence.Place, overwrites bool) (order.Arrival, error) {
 	s := Of(ctx)
 	a, err := Arrival(ctx)
-	a.PassableUntil, a.Overwrites = s.arrival.passableFor(time.Minute), overwrites // its write may lose many races, and back off
+	a.PassableUntil, a.Overwrites = s.arrival.passableUntil(), overwrites
 	if isSure := s.first.known == 0 && a.Number != 0; err != nil || isSure || !a.IsLate(time.Now()) {
 		return a, err
 	}
@@ -135,7 +135,7 @@ func WithArrival(ctx *sql.Context, keepsRows bool) (context.Context, error) {
 		a.Line = max(a.Line, a.Number)
 	}
 	if keepsRows {
-		a.PassableUntil = s.arrival.passableFor(longDelay)
+		a.PassableUntil = s.arrival.passableUntil()
 	}
 	return catalog.WithArrival(ctx, a), err
 }

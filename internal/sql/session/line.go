@@ -86,7 +86,9 @@ func DrawLine(ctx *sql.Context, table catalog.Name) (mvcc.Timestamp, error) {
 	}
 	testhook.Wait(ctx, "after-line")
 	if t, err := s.first.view.Find(table); err == nil {
-		if err := s.CheckUnfollowed(ctx, t.ID); err != nil {
+		if schema.IsLater(t.LastOfName, s.SureLine()) {
+			return 0, order.ErrLaterRow
+		} else if err := s.CheckUnfollowed(ctx, t.ID); err != nil {
 			return 0, err
 		}
 	}

@@ -127,7 +127,7 @@ func (j Job) judgeClaim(tx *kv.Tx, claim Claim) (table *schema.Table, isStale bo
 	if table, err = tables.Named(tx, j.Name()); err != nil {
 		return nil, false, err
 	}
-	if err := checkJob(tx, j, table); err != nil {
+	if err := cmp.Or(checkJob(tx, j, table), j.checkTellsLaterRows(table, claim.Removes)); err != nil {
 		return nil, false, err
 	}
 	if earlier, found := loadedUnderLabel(tx, j, table); found {

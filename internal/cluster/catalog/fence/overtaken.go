@@ -110,7 +110,7 @@ func (r Request) acceptDrop(tx *kv.Tx, ticket *order.Ticket) error {
 	if tx.Get(recentDropsKey, &recent); len(recent.Tickets) >= kept {
 		recent.Forgotten, recent.Tickets = max(recent.Forgotten, recent.Tickets[0].Number), recent.Tickets[1:]
 	}
-	recent.Tickets = append(recent.Tickets, order.Ticket{Number: ticket.Number, Names: ticket.Names, Role: ticket.Role})
+	recent.Tickets = append(recent.Tickets, order.Ticket{Number: ticket.Number, Names: ticket.Names, Role: ticket.Role, Since: time.Now()})
 	tx.Put(recentDropsKey, recent)
 	return nil
 }
@@ -162,11 +162,13 @@ func (p Place) asBatch(sent mvcc.Timestamp) Job {
 // RENAME that has passed it. No removal may have come meanwhile, since that would then leave its rows.
 func NumberIfLate(tx *kv.Tx, a order.Arrival, now time.Time, jobs ...Job) mvcc.Timestamp {
 	sent, isTaken := a.NumberIfLate(now), false
-	if sent == 0 || !now.Before(a.PassableUntil) {
-		return sent
+	if sent == 0 {
+		return 0
 	}
 	for _, job := range jobs {
-		job.Sent = sent
+		if job.Sent = sent; !job.wasPassedOnlyBefore(tx, a.PassableUntil) {
+			return sent
+		}
 		isTaken = isTaken || errors.Is(job.checkNothingPassed(tx), ErrTableTaken)
 	}
 	needsItsPlace := func(job Job) bool {
@@ -182,6 +184,17 @@ func NumberIfLate(tx *kv.Tx, a order.Arrival, now time.Time, jobs ...Job) mvcc.T
 		return 0
 	}
 	return sent
+}
+
+// wasPassedOnlyBefore reports whether every TRUNCATE, DROP or RENAME that has passed a batch was accepted before a time.
+func (j Job) wasPassedOnlyBefore(tx *kv.Tx, until time.Time) bool {
+	var recent recentDrops
+	if tx.Get(recentDropsKey, &recent); recent.Forgotten > j.Sent {
+		return time.Now().Before(until)
+	}
+	return !until.IsZero() && !slices.ContainsFunc(recent.Tickets, func(drop order.Ticket) bool {
+		return j.Sent < drop.Number && j.Name().Overlaps(drop.Names...) && (drop.Since.IsZero() || !drop.Since.Before(until))
+	})
 }
 
 // numberIfLate is NumberIfLate for an upload.
@@ -225,7 +238,7 @@ func CheckNotPassed(tx *kv.Tx, p Place, line mvcc.Timestamp) error {
 		return ErrOvertaken
 	}
 	err := batch.checkNothingPassed(tx)
-	if errors.Is(err, ErrTableTaken) && time.Now().Before(p.Arrival.PassableUntil) {
+	if errors.Is(err, ErrTableTaken) && batch.wasPassedOnlyBefore(tx, p.Arrival.PassableUntil) {
 		return batch.checkNotOvertaken(tx)
 	} else if errors.Is(err, ErrTableTaken) { // which would say that the other was later, and that is not known
 		return ErrOvertaken

@@ -2,6 +2,7 @@ package fence
 
 import (
 	"strings"
+	"slices"
 	"time"
 
 	"bulkhead/internal/base/fault"
@@ -121,11 +122,18 @@ func NameRestored(tx *kv.Tx, restore uint64, r Restored) error {
 			return err
 		}
 	}
-	lostAt := map[schema.TableID]time.Time{}
+	lostAt, v := map[schema.TableID]time.Time{}, readVacated(tx)
+	if r.ByNameplate { // whose write has no room for all tables' records
+		v.Names = slices.DeleteFunc(v.Names, func(n vacatedName) bool { return n.Name.Table == "" })
+		v.Forgotten = 0
+	}
 	for _, target := range r.Tables {
 		staged, err := tables.Named(tx, stagingName(restore, target))
 		if err != nil || staged.LastLoad == 0 {
 			return fault.New(fault.Internal, "job %d cannot publish: table %s has not been restored", restore, target)
+		}
+		if v.noteNamed(staged, target) && r.ByNameplate {
+			tables.Put(tx, staged)
 		}
 		named := tables.UnderName(staged, target)
 		tables.FreeName(tx, order.NameOf(staged))

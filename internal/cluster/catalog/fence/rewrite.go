@@ -304,7 +304,7 @@ func SwapRewritten(tx *kv.Tx, hold Hold, swap RewriteSwap) error {
 	// Its history of loaded files is a copy of the old one's, which these fields complete.
 	hidden.LastImport, hidden.LastImportKeys, hidden.EarlierImports = old.LastImport, old.LastImportKeys, old.EarlierImports
 	hidden.Lineage, hidden.LastSkip, hidden.LastAmend = old.Lineage.Rewriting(old.ID, hidden.LastLoad), old.LastSkip, old.LastAmend
-	hidden.LastTicket = old.LastTicket
+	hidden.LastTicket, hidden.LastOfName = old.LastTicket, old.LastOfName
 	hidden.Removing, old.Removing = old.Removing, nil // of a job that has given way
 	if r.Backfill {
 		hidden.Lineage.SameKeysSince = cmp.Or(old.Lineage.SameKeysSince, old.ID)

@@ -53,7 +53,7 @@ func MayHaveImportSince(tx *kv.Tx, name order.Name, line mvcc.Timestamp) (bool, 
 func hasImportSince(tx *kv.Tx, name order.Name, line, number mvcc.Timestamp) bool {
 	isLoadedSince := func(id schema.TableID) bool {
 		table, found := tables.Get(tx, id)
-		return found && (table.LastTicket > line || compat.Active() < 8 && table.LastLoad > line)
+		return found && (max(table.LastTicket, table.LastOfName) > line || compat.Active() < 8 && table.LastLoad > line)
 	}
 	isLater := func(t *order.Ticket) bool {
 		canWait := t.Number > number && !t.HasBegun()

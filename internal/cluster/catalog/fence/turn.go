@@ -110,6 +110,7 @@ func Migrate(tx *kv.Tx, r Request, m Migration, permit access.Permit) (*order.Bl
 	if err != nil {
 		return nil, err
 	}
+	placed := ticket
 	if m.turn == "" {
 		if err := r.acceptDrop(tx, ticket); err != nil {
 			return nil, err
@@ -118,11 +119,14 @@ func Migrate(tx *kv.Tx, r Request, m Migration, permit access.Permit) (*order.Bl
 			wait(tx, ticket, r.Since)
 			return blocker, nil
 		}
-	} else if _, err := m.turn.pass(tx); err != nil {
+	} else if placed, err = m.turn.pass(tx); err != nil {
 		return nil, err
 	}
 	if err := permit.Check(tx); err != nil {
 		return nil, err
+	}
+	if m.role == order.Drop {
+		noteVacated(tx, m.names, placed.Number)
 	}
 	if err := m.apply(tx); err != nil {
 		return nil, err

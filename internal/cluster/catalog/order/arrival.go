@@ -22,8 +22,8 @@ type Arrival struct {
 	Line mvcc.Timestamp
 	// At is by the clock of the statement's node.
 	At time.Time
-	// Until PassableUntil it takes the next place rather than be refused: a RENAME for a later import, and an import for
-	// a later TRUNCATE, DROP or RENAME. One that Overwrites rows does so only if there has been no other import.
+	// It takes the next place rather than be refused for what has passed it before PassableUntil: a RENAME for an import, and
+	// an import for a TRUNCATE, DROP or RENAME. One that Overwrites rows does so only if the name has had no other import.
 	PassableUntil time.Time
 	Overwrites    bool
 }

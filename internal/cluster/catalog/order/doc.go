@@ -44,7 +44,10 @@
 //     past, and gets 1213 if a statement that should follow it has begun. TRUNCATE, DROP and RENAME can spare no row,
 //     and are refused if a later import has begun on the table. A RENAME follows that import instead, if it had its
 //     timestamp within BrieflyLate, and has its ticket within a second. An import that was as prompt follows one of
-//     the three that has passed it, unless a removal has come too, or it might overwrite a later row.
+//     the three that has passed it within a second, unless a removal has come too, or it might overwrite a later row.
+//   - The three also pass an upload, and an import that is listing, which then load the table that has the name.
+//   - A table that has taken its name by RENAME, RESTORE or CREATE TABLE … SELECT may hold the rows of that name's
+//     imports. So a write or a correction that was sent before one of those gets 1213.
 //   - The moment is in doubt if more bytes followed the statement while its node stood still, or if an earlier meta
 //     worked on after it. A write is then refused where it would take a row that was imported meanwhile, and a job or a
 //     correction if the table has had any such import.

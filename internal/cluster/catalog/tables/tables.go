@@ -94,7 +94,7 @@ func ShardsOfNewTable(tx *kv.Tx) int {
 // FirstGeneration is t without all that has happened to it, under the given id.
 func FirstGeneration(t *schema.Table, id schema.TableID) *schema.Table {
 	t = t.Clone()
-	t.ID, t.Generation, t.LastLoad, t.Removing = id, 1, 0, nil
+	t.ID, t.Generation, t.LastLoad, t.LastOfName, t.Removing = id, 1, 0, 0, nil
 	t.Overtaken, t.LastImport, t.LastImportKeys, t.EarlierImports = "", 0, schema.KeySpan{}, nil
 	t.FrozenBy, t.Lineage, t.Closing, t.LastSkip, t.LastAmend, t.LastUnpiped, t.LastTicket = "", schema.Lineage{}, nil, 0, 0, 0, 0
 	return t
@@ -129,7 +129,7 @@ func NextGeneration(tx *kv.Tx, old, next *schema.Table) *schema.Table {
 	next.ID, next.Generation, next.LastLoad, next.Removing = old.ID, old.Generation+1, old.LastLoad, old.Removing
 	next.LastImport, next.LastImportKeys, next.EarlierImports = old.LastImport, old.LastImportKeys, old.EarlierImports
 	next.Overtaken, next.LastSkip, next.LastAmend, next.LastUnpiped = old.Overtaken, old.LastSkip, old.LastAmend, old.LastUnpiped
-	next.LastTicket = old.LastTicket
+	next.LastTicket, next.LastOfName = old.LastTicket, old.LastOfName
 	next.FrozenBy, next.Lineage, next.Closing = old.FrozenBy, old.Lineage, old.Closing
 	Put(tx, next)
 	return next

@@ -101,13 +101,16 @@ func (e *editor) change(ctx *sql.Context, before, after []codec.Value) error {
 
 // checkEarlier ends a try that would change a later row. A statement that came late asks for its line only now.
 func (e *editor) checkEarlier(ctx *sql.Context, row []codec.Value) error {
-	if !e.codec.IsLater(row, e.line) {
+	ticket := e.stored.LastOfName // which any row may stand for
+	if p, hasTickets := e.stored.Provenance(); hasTickets {
+		ticket = max(ticket, mvcc.Timestamp(row[p.Ticket].Int))
+	}
+	if !schema.IsLater(ticket, e.line) {
 		return nil
 	}
-	p, _ := e.stored.Provenance()
-	if err := session.MeetLater(ctx, mvcc.Timestamp(row[p.Ticket].Int)); err != nil {
+	if err := session.MeetLater(ctx, ticket); err != nil {
 		return err
-	} else if e.line = session.Of(ctx).SureLine(); e.codec.IsLater(row, e.line) {
+	} else if e.line = session.Of(ctx).SureLine(); schema.IsLater(ticket, e.line) {
 		return ErrLaterRow
 	}
 	return nil
