@@ -3,6 +3,7 @@
 package virtual
 
 import (
+	"database/sql"
 	"testing"
 	"time"
 
@@ -69,19 +70,36 @@ func TestABatchOnAStrandedNodeDoesNotHoldUpARemoval(t *testing.T) {
 	}
 }
 
-// The stranded node still answers the coordinator, which goes on taking it for the leader of its shards.
-func TestAnIndexIsBuiltBesideAStrandedNode(t *testing.T) {
+// besideAStrandedNode plays once the first node has lost its leads. It still answers the second, which has yet to hear of that.
+func besideAStrandedNode(t *testing.T, play func(t *testing.T, db *sql.DB)) {
 	t.Parallel()
 	Test(t, Config{Nodes: 5, Shards: 96}, func(t *testing.T, c *Cluster) {
-		k := newTicking(t, c)
-		k.load(manyRows(1, 3000), "")
+		newTicking(t, c).load(manyRows(1, 3000), "")
 		for _, peer := range c.Nodes[2:] {
 			c.Cut(c.Nodes[0], peer)
 			c.Cut(peer, c.Nodes[0])
 		}
 		time.Sleep(8 * time.Second)
+		play(t, c.Nodes[1].DB("d"))
+	})
+}
+
+func TestAnIndexIsBuiltBesideAStrandedNode(t *testing.T) {
+	besideAStrandedNode(t, func(t *testing.T, db *sql.DB) {
 		began := time.Now()
-		execute(t, c.Nodes[1].DB("d"), "CREATE UNIQUE INDEX again ON t (n, id)")
+		execute(t, db, "CREATE UNIQUE INDEX again ON t (n, id)")
+		require.Less(t, time.Since(began), mostLate)
+	})
+}
+
+func TestOnlyTheFirstReadsWaitForAStrandedNode(t *testing.T) {
+	besideAStrandedNode(t, func(t *testing.T, db *sql.DB) {
+		began := time.Now()
+		for range 40 {
+			var rows int
+			require.NoError(t, db.QueryRow("SELECT COUNT(n) FROM t WHERE id <= 300").Scan(&rows))
+			require.Equal(t, 300, rows)
+		}
 		require.Less(t, time.Since(began), mostLate)
 	})
 }

@@ -25,6 +25,8 @@ const (
 	patience = deadline.Call
 	// shunned is how long a node that could not be reached is tried last.
 	shunned = 5 * time.Second
+	// slowRefusal is that of a replica which has waited for a leader in vain.
+	slowRefusal = time.Second
 	// callsAtOnce bounds the memory of a statement that asks every node.
 	callsAtOnce = 256
 )
@@ -111,6 +113,7 @@ func (c *Client) fanOut(ctx context.Context, shards []int, s search, visit func(
 	}
 	groups := c.group(m, shards, s.tried)
 	call := func(ctx context.Context, node placement.NodeID) error {
+		began := time.Now()
 		err := c.watched(ctx, m, node, groups[node][0], func(ctx context.Context) error {
 			return visit(ctx, m.Nodes[node], groups[node])
 		})
@@ -121,6 +124,10 @@ func (c *Client) fanOut(ctx context.Context, shards []int, s search, visit func(
 			c.mu.Lock()
 			c.noteFailure(node)
 			c.mu.Unlock()
+		} else if time.Since(began) > slowRefusal { // a read names no leader, so each later one would wait here too
+			for _, shard := range groups[node] {
+				c.shareInquiry(ctx, m, node, shard)
+			}
 		}
 		next, ok := s.after(ctx, node)
 		if !ok {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"bulkhead/internal/base/deadline"
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
@@ -107,18 +109,22 @@ func (c *Client) doubted(ctx context.Context, id placement.NodeID, forPing time.
 
 // avoidable reports whether the shard has left a doubted node, or only the link to that is cut.
 // It is cut if the node confirms its lead to a follower at once, and then still answers no ping.
-// All the calls that wait for the node and shard share one inquiry.
 func (c *Client) avoidable(ctx context.Context, m *placement.Map, node placement.NodeID, shard int) bool {
 	select {
 	case <-ctx.Done():
 		return false
-	case found := <-c.inquiries.DoChan(fmt.Sprint(node, shard), func() (any, error) {
+	case found := <-c.shareInquiry(ctx, m, node, shard):
+		return found.Val.(bool)
+	}
+}
+
+// shareInquiry begins one for all the calls that wait for a node and shard. It notes the leader even if nobody awaits it.
+func (c *Client) shareInquiry(ctx context.Context, m *placement.Map, node placement.NodeID, shard int) <-chan singleflight.Result {
+	return c.inquiries.DoChan(fmt.Sprint(node, shard), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shunned)
 		defer cancel()
 		return c.inquire(ctx, m, node, shard), nil
-	}):
-		return found.Val.(bool)
-	}
+	})
 }
 
 func (c *Client) inquire(ctx context.Context, m *placement.Map, node placement.NodeID, shard int) bool {
