@@ -5,6 +5,7 @@ package bulk
 import (
 	"context"
 
+	"bulkhead/internal/base/goroutines"
 	"bulkhead/internal/bulk/change"
 	"bulkhead/internal/bulk/check"
 	"bulkhead/internal/bulk/feed"
@@ -74,6 +75,9 @@ func (s *Service) familyOf(kind fence.Kind, spec *plan.Spec) job.Resumer {
 
 // Run is the runner's, beside the upkeep of labels.
 func (s *Service) Run(ctx context.Context) {
-	go s.Imports.MoveOldLabels(ctx)
+	new(goroutines.Group).Go(func() error {
+		s.Imports.MoveOldLabels(ctx)
+		return nil
+	})
 	s.Service.Run(ctx)
 }
