@@ -2,11 +2,13 @@ package ops
 
 import (
 	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/app/sqlclient"
@@ -139,6 +141,45 @@ func TestCtrlCCancelsTheJob(t *testing.T) {
 	hold.Release()
 	require.Zero(t, s.count())
 	s.run("import", "t", s.file(1, 100)).exits(0)
+}
+
+func TestCtrlCSparesAJobThatTheCommandHasAttachedTo(t *testing.T) {
+	s := newSession(t, shared.Get(t))
+	hold, url := s.Hook(holdClaimed), s.file(1, 100)
+	first := s.run("import", "t", url, "--label", "night")
+	hold.Reached()
+	second := s.run("import", "t", url, "--label", "night")
+	second.says("already has this label")
+	require.NoError(t, second.Process.Signal(os.Interrupt))
+	told := second.exits(130).stderr.String()
+	hold.Release()
+	first.exits(0)
+	require.Equal(t, 100, s.count())
+	require.Contains(t, told, "may still be running")
+}
+
+func TestAnImportsExitCodeIsItsJobsThoughItsResultCannotBeWritten(t *testing.T) {
+	s := newSession(t, shared.Get(t))
+	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer full.Close()
+	reader, unread, err := os.Pipe()
+	require.NoError(t, err)
+	defer unread.Close()
+	require.NoError(t, reader.Close())
+
+	exitCode := func(out *os.File, args ...string) int {
+		cmd := exec.Command(testcluster.Binary(t), append(args, "--dir", s.Local.Dir(), "--database", s.database)...)
+		cmd.Stdout, cmd.Env = out, []string{}
+		_ = cmd.Run() // its state has the exit code
+		return cmd.ProcessState.ExitCode()
+	}
+	for i, out := range []*os.File{full, unread} {
+		assert.Zero(t, exitCode(out, "import", "t", s.file(2*i, 2*i), "--json"), out.Name())
+		assert.Zero(t, exitCode(out, "import", "t", s.file(2*i+1, 2*i+1)), out.Name())
+		assert.Equal(t, 75, exitCode(out, "import", "t", s.URL("missing/*.csv"), "--json"), out.Name())
+	}
+	require.Equal(t, 4, s.count())
 }
 
 func TestCtrlCSaysThatAnIndexBuildGoesOn(t *testing.T) {

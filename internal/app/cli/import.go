@@ -21,7 +21,7 @@ func importCommand() *cobra.Command {
 		Short: "Import files into a table, all of them or none",
 		Long: "Imports each SOURCE, an s3:// or file:// URL or a path, as one job, and shows the progress. Quote its wildcards.\n" +
 			"With --local each is a file on this machine, or - for standard input, and is sent to the cluster.\n" +
-			"If its node is lost it goes on through another. Ctrl-C cancels the job.\n\n" +
+			"If its node is lost it goes on through another. Ctrl-C cancels the job, if this command has started it.\n\n" +
 			"--with takes every option of IMPORT INTO, with its value as it is, unquoted: dialect=mysql, compression=gzip, null=, skip_loaded.\n\n" +
 			"Exit codes: 0 published, now or earlier under the label, 1 failed for good, 2 wrong usage,\n" +
 			"75 worth running again, as when files have yet to arrive, 130 interrupted.",
@@ -111,7 +111,7 @@ func (c client) see(job sqlclient.Job, detach bool) (err error) {
 		return c.printOutcome(job)
 	}
 	job, err = follow(c.Context(), c.db, job, c.ErrOrStderr())
-	if err != nil && c.Context().Err() != nil {
+	if err != nil && c.Context().Err() != nil && job.Attached == 0 { // an earlier command's job is not this one's to end
 		c.PrintErrf("Cancelling job %d. Press Ctrl-C again to leave without waiting.\n", job.ID)
 		return c.cancel(job.ID, false)
 	}

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -107,17 +110,24 @@ func (c client) cancel(id uint64, aim bool) error {
 	return err
 }
 
-// printOutcome prints a job's result, and returns its failure.
+// printOutcome prints a job's result, and returns its failure. The exit code tells of the job alone, even if the result
+// cannot be written: a scheduler must not take a published import for a failed one.
 func (c client) printOutcome(job sqlclient.Job) error {
+	brokenPipe := make(chan os.Signal, 1) // which would otherwise end the process
+	signal.Notify(brokenPipe, syscall.SIGPIPE)
+	defer signal.Stop(brokenPipe)
+
 	if job.Warning != "" {
 		c.printWarning(job.Warning)
 	}
+	var err error
 	if c.json {
-		if err := printJSON(c.Command, job.Row); err != nil {
-			return err
-		}
+		err = printJSON(c.Command, job.Row)
 	} else if job.Err() == nil {
-		fmt.Fprintln(c.OutOrStdout(), summary(job))
+		_, err = fmt.Fprintln(c.OutOrStdout(), summary(job))
+	}
+	if err != nil {
+		c.printWarning(fmt.Sprintf("cannot write the result of job %d (%s): %v", job.ID, job.State, err))
 	}
 	return job.Err()
 }
