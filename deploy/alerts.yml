@@ -35,25 +35,38 @@ groups:
           summary: "{{ $labels.instance }} is offered more {{ $labels.queue }} than the cluster carries. Send fewer, or add nodes."
 
       - alert: BulkheadJobFailed
-        # It fires for a day, or until a job of the same kind succeeds on that table.
+        # It fires for a day, or until a job of the same kind succeeds on that table. A batch does not make up for a night.
         expr: >-
-          max by (cluster, table, kind) (bulkhead_job_last_ended_timestamp_seconds{state="failed"}) > time() - 24 * 3600
-          unless
-          max by (cluster, table, kind) (bulkhead_job_last_ended_timestamp_seconds{state="succeeded"})
-          > max by (cluster, table, kind) (bulkhead_job_last_ended_timestamp_seconds{state="failed"})
+          (
+            max by (cluster, table, kind) (bulkhead_job_last_ended_timestamp_seconds{state="failed"}) > time() - 24 * 3600
+            unless
+            max by (cluster, table, kind) (bulkhead_job_last_ended_timestamp_seconds{state="succeeded"})
+            > max by (cluster, table, kind) (bulkhead_job_last_ended_timestamp_seconds{state="failed"})
+          ) or max without (class) (
+            max by (cluster, table, kind, class) (bulkhead_night_last_ended_timestamp_seconds{state="failed"}) > time() - 24 * 3600
+            unless
+            max by (cluster, table, kind, class) (bulkhead_night_last_ended_timestamp_seconds{state="succeeded"})
+            > max by (cluster, table, kind, class) (bulkhead_night_last_ended_timestamp_seconds{state="failed"})
+          )
         labels: {severity: warning}
         annotations:
           summary: The latest {{ $labels.kind }} job of {{ $labels.table }} failed. Run SHOW IMPORT JOBS.
 
       - alert: BulkheadNightMissing
-        # A table counts as nightly if imports ended on three different days of the last week.
+        # A table counts as nightly if imports ended on three different days of the last week. Nights count apart from batches.
         expr: >-
-          time() - max by (cluster, table) (bulkhead_job_last_ended_timestamp_seconds{kind="import", state="succeeded"}) > 26 * 3600
-          and
-          changes(max by (cluster, table) (bulkhead_job_last_ended_timestamp_seconds{kind="import", state="succeeded"})[7d:1d]) >= 2
+          (
+            time() - max by (cluster, table) (bulkhead_job_last_ended_timestamp_seconds{kind="import", state="succeeded"}) > 26 * 3600
+            and
+            changes(max by (cluster, table) (bulkhead_job_last_ended_timestamp_seconds{kind="import", state="succeeded"})[7d:1d]) >= 2
+          ) or max without (class) (
+            time() - max by (cluster, table, class) (bulkhead_night_last_ended_timestamp_seconds{state="succeeded"}) > 26 * 3600
+            and
+            changes(max by (cluster, table, class) (bulkhead_night_last_ended_timestamp_seconds{state="succeeded"})[7d:1d]) >= 2
+          )
         labels: {severity: warning}
         annotations:
-          summary: No import into {{ $labels.table }} has succeeded for 26 hours.
+          summary: No nightly import into {{ $labels.table }} has succeeded for 26 hours.
 
       - alert: BulkheadBackupMissing
         expr: >-

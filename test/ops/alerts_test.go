@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,7 +25,8 @@ func TestAlertsFireOnRecordedSeries(t *testing.T) {
 
 func TestAlertsUseMetricsThatExist(t *testing.T) {
 	s := newSession(t, shared.Get(t))
-	s.run("import", "t", s.file(1, 10)).exits(0)
+	s.file(1, 10)
+	s.run("import", "t", s.URL(s.database+"/*.csv")).exits(0)
 	s.run("sql", "CREATE EVENT watched ON SCHEDULE EVERY 1 DAY DO SELECT 1").exits(0)
 	rules, err := os.ReadFile("../../deploy/alerts.yml")
 	require.NoError(t, err)
@@ -38,4 +40,19 @@ func TestAlertsUseMetricsThatExist(t *testing.T) {
 			require.Contains(collect, own+cluster, "# TYPE "+name+" ")
 		}
 	}, time.Minute, 100*time.Millisecond)
+}
+
+func TestBatchesLeaveTheMetricOfAFailedNight(t *testing.T) {
+	s := newSession(t, shared.Get(t))
+	s.run("import", "t", s.URL("missing/*.csv")).exits(75)
+	s.run("import", "t", s.WriteFile(s.database+"/night.csv", []byte("id,name\n"+strings.Repeat("no number,name\n", 2<<20)))).exits(1)
+	s.run("import", "t", s.file(1, 10)).exits(0)
+	ofTable := `table="` + s.database + `.t"}`
+	var metrics string
+	require.Eventually(t, func() bool {
+		_, metrics = get(t, s.Node(1), "/metrics/cluster", s.Local.MonitorPassword)
+		return strings.Contains(metrics, `state="succeeded",`+ofTable)
+	}, time.Minute, 100*time.Millisecond)
+	require.Equal(t, []string{`class="bulk",kind="import",state="failed",` + ofTable, `class="large",kind="import",state="failed",` + ofTable},
+		regexp.MustCompile(`class=.*`+ofTable).FindAllString(metrics, -1))
 }

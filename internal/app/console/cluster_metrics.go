@@ -3,12 +3,13 @@ package console
 import (
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"bulkhead/internal/cluster/catalog"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/storage/health"
 )
 
@@ -44,20 +45,32 @@ func (o *observer) serveClusterMetrics(w http.ResponseWriter, r *http.Request) {
 	}
 
 	ended := gauge("job_last_ended_timestamp_seconds", "When a table's latest job of each kind and outcome ended.", "table", "kind", "state")
+	nightEnded := gauge("night_last_ended_timestamp_seconds",
+		"The same for its imports of over 16 MiB (large), and for those together with the ones that have a wildcard (bulk).", "table", "kind", "state", "class")
 	running := []string{"table", "kind", "job_id"}
 	age := gauge("job_age_seconds", "Age of a running job.", running...)
 	progress := gauge("job_progress_ratio", "Share of a running job that is done.", running...)
 	rows := gauge("job_rows", "Rows that a running job has read.", running...)
-	latest := map[[3]string]catalog.Job{}
+	latest := map[[4]string]time.Time{}
 	for _, job := range view.jobs {
-		if key := [3]string{tableOf(job), string(job.Kind), string(job.State)}; !job.Ended() {
+		if !job.Ended() {
 			labels := []string{tableOf(job), string(job.Kind), strconv.FormatUint(job.ID, 10)}
 			age.WithLabelValues(labels...).Set(view.at.Sub(job.Created).Seconds())
 			progress.WithLabelValues(labels...).Set(job.Progress.Fraction)
 			rows.WithLabelValues(labels...).Set(float64(job.Progress.Rows))
-		} else if job.Finished.After(latest[key].Finished) {
-			latest[key] = job
-			ended.WithLabelValues(key[:]...).Set(float64(job.Finished.UnixMilli()) / 1000)
+			continue
+		}
+		for _, class := range job.Classes() {
+			if key := [4]string{tableOf(job), string(job.Kind), string(job.State), string(class)}; job.Finished.After(latest[key]) {
+				latest[key] = job.Finished
+			}
+		}
+	}
+	for key, at := range latest {
+		if seconds := float64(at.UnixMilli()) / 1000; fence.Class(key[3]) == fence.AnyJob {
+			ended.WithLabelValues(key[:3]...).Set(seconds)
+		} else {
+			nightEnded.WithLabelValues(key[:]...).Set(seconds)
 		}
 	}
 

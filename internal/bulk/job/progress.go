@@ -13,6 +13,7 @@ import (
 	"bulkhead/internal/bulk/worker"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/cluster/catalog/access"
+	"bulkhead/internal/cluster/catalog/fence"
 	"bulkhead/internal/cluster/placement"
 )
 
@@ -267,4 +268,4 @@ func (p *Progress) ReportRarely(every time.Duration) {
 }
 
 // BatchBytes of input are about what goes through the shards' logs.
-const BatchBytes = 16 << 20
+const BatchBytes = fence.BatchBytes

@@ -66,6 +66,37 @@ tests:
           - {labels: '{alertname="BulkheadJobFailed",table="broken"}', value: 1}
           - {labels: '{alertname="BulkheadJobFailed",table="new"}', value: 1}
 
+  - name: a batch does not make up for a failed night
+    interval: 5m
+    input_series:
+      - {series: 'bulkhead_job_last_ended_timestamp_seconds{table="t",kind="import",state="failed"}', values: 20x2}
+      - {series: 'bulkhead_job_last_ended_timestamp_seconds{table="t",kind="import",state="succeeded"}', values: 30 30 400}
+      - {series: 'bulkhead_night_last_ended_timestamp_seconds{table="t",kind="import",state="failed",class="bulk"}', values: 20x2}
+      - {series: 'bulkhead_night_last_ended_timestamp_seconds{table="t",kind="import",state="succeeded",class="bulk"}', values: 10 10 400}
+    promql_expr_test:
+      - eval_time: 5m
+        expr: count by (alertname, table) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="BulkheadJobFailed",table="t"}', value: 1}
+      - eval_time: 10m
+        expr: count by (alertname, table) (ALERTS{alertstate="firing"})
+        exp_samples: []
+
+  - name: a night is missed while batches go on
+    interval: 5m
+    input_series:
+      - {series: 'bulkhead_job_last_ended_timestamp_seconds{table="t",kind="import",state="succeeded"}', values: 0+300x1200}
+      - {series: 'bulkhead_night_last_ended_timestamp_seconds{table="t",kind="import",state="succeeded",class="bulk"}', values: 0x287 86400x287 172800x600}
+      - {series: 'bulkhead_night_last_ended_timestamp_seconds{table="t",kind="import",state="succeeded",class="large"}', values: 0x287 86400x287 172800x600}
+    promql_expr_test:
+      - eval_time: 73h
+        expr: count by (alertname, table) (ALERTS{alertstate="firing"})
+        exp_samples: []
+      - eval_time: 75h
+        expr: count by (alertname, table) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="BulkheadNightMissing",table="t"}', value: 1}
+
   - name: only a nightly table is missed
     interval: 5m
     input_series:

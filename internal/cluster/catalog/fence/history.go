@@ -285,7 +285,7 @@ func Surplus(tx *kv.Tx, keep int) []Job {
 	return jobs
 }
 
-// WithoutLatest takes out of jobs the latest of each kind and outcome, which alerts and the status page go by:
+// WithoutLatest takes out of jobs the latest of each kind, outcome and class, which alerts and the status page go by:
 // that of each table, and that of each database or the cluster, as for a backup.
 func WithoutLatest(tx *kv.Tx, jobs []Job) []Job {
 	if len(jobs) == 0 {
@@ -295,15 +295,19 @@ func WithoutLatest(tx *kv.Tx, jobs []Job) []Job {
 		order.Name
 		Kind
 		JobState
+		Class
 	}
 	latest := map[series]Job{}
 	for _, job := range kv.List[Job](tx, historyPrefix) {
-		if key := (series{job.Name(), job.Kind, job.State}); !job.Finished.Before(latest[key].Finished) {
-			latest[key] = job
+		for _, class := range job.Classes() {
+			if key := (series{job.Name(), job.Kind, job.State, class}); !job.Finished.Before(latest[key].Finished) {
+				latest[key] = job
+			}
 		}
 	}
 	return slices.DeleteFunc(jobs, func(job Job) bool {
-		return latest[series{job.Name(), job.Kind, job.State}].ID == job.ID && tables.Exists(tx, job.Name())
+		isLatest := func(class Class) bool { return latest[series{job.Name(), job.Kind, job.State, class}].ID == job.ID }
+		return slices.ContainsFunc(job.Classes(), isLatest) && tables.Exists(tx, job.Name())
 	})
 }
 

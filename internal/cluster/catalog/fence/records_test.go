@@ -294,3 +294,19 @@ func TestATablesLatestJobOfEachOutcomeIsNeverSurplus(t *testing.T) {
 	w.migrate("drop", DropTables([]order.Name{theName}, nil))
 	require.Equal(t, []uint64{1, 2, 3}, surplus())
 }
+
+func TestBatchesDoNotMakeATablesLatestNightSurplus(t *testing.T) {
+	w := newWorld(t)
+	large := Progress{Bytes: BatchBytes + 1}
+	for _, job := range []Job{{Progress: large}, {Progress: large}, {Source: "s3://b/1/*"}, {Source: "s3://b/2/*"}, {}, {}} {
+		job.Kind = Import
+		job, _, err := w.trySubmit(job)
+		require.NoError(t, err)
+		require.NoError(t, w.abort(job.Hold()))
+	}
+	var ids []uint64
+	for _, job := range get(w, func(tx *kv.Tx) []Job { return WithoutLatest(tx, Surplus(tx, 0)) }) {
+		ids = append(ids, job.ID)
+	}
+	require.Equal(t, []uint64{1, 3, 5}, ids)
+}
