@@ -53,6 +53,26 @@ func TestResultsHaveMySQLsTypes(t *testing.T) {
 	}
 }
 
+// Drivers give a program bytes for a column that is described as binary. The answers are those of MySQL 8.4.
+func TestComputedJSONIsDescribedAsText(t *testing.T) {
+	const binaryCharacters = 63
+	w := connect(t, "CREATE TABLE t (id INT PRIMARY KEY, j JSON, b BLOB)").wire()
+	for query, isBinary := range map[string]bool{
+		"SELECT JSON_OBJECT('a', 1)":                false,
+		"SELECT j->'$.a' FROM t":                    false,
+		"SELECT JSON_ARRAYAGG(id) FROM t":           false,
+		"SELECT (SELECT j FROM t)":                  false,
+		"SELECT j FROM t":                           true,
+		"SELECT j FROM t UNION ALL SELECT b FROM t": true,
+	} {
+		id, _, prepared := w.tryPrepare(query)
+		for _, a := range []answer{prepared, w.query(query), w.execute(id)} {
+			require.Zero(t, a.code, "%s: %s", query, a.message)
+			assert.Equal(t, isBinary, a.columns[0].characters == binaryCharacters, query)
+		}
+	}
+}
+
 func TestAPlaceholderHasTheWidestTypeOfItsFamily(t *testing.T) {
 	c := connect(t, charges)
 	w := c.wire()

@@ -120,7 +120,7 @@ type column struct {
 	table, realTable, name, realName string
 	length                           uint32
 	kind, decimals                   byte
-	flags                            uint16
+	flags, characters                uint16
 }
 
 func (a answer) String() string {
@@ -191,6 +191,7 @@ func (w *wire) columns() (columns []column) {
 		c := column{table: takeText(b), realTable: takeText(b), name: takeText(b), realName: takeText(b)}
 		rest := b.Bytes()
 		c.length, c.kind, c.flags, c.decimals = little.Uint32(rest[3:]), rest[7], little.Uint16(rest[8:]), rest[10]
+		c.characters = little.Uint16(rest[1:])
 		columns = append(columns, c)
 	}
 	return columns

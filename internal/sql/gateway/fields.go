@@ -47,7 +47,8 @@ func fieldsOf(ctx *sql.Context, schema sql.Schema) []*query.Field {
 			Name: c.Name, Table: c.Source, Database: c.DatabaseSource, OrgTable: heading.Table, OrgName: heading.Column, Charset: uint32(characters),
 		}
 		heading.Describe(f, characters.MaxLength())
-		if types.IsBinaryType(c.Type) || types.IsBit(c.Type) {
+		// MySQL calls JSON binary only in a table's column, and its drivers give bytes for any other that is called so.
+		if isComputedJSON := types.IsJSON(c.Type) && heading.Table == ""; types.IsBinaryType(c.Type) && !isComputedJSON || types.IsBit(c.Type) {
 			f.Charset = uint32(sql.Collation_binary)
 		}
 		flag := func(flag query.MySqlFlag, set bool) {
