@@ -16,11 +16,18 @@ import (
 
 // Vet refuses a parsed statement of which some part would be ignored. It balances its ANDs and ORs.
 func Vet(stmt sqlparser.Statement, restores bool) error {
-	listed := IsListed(stmt)
+	listed, used := IsListed(stmt), map[*sqlparser.IntervalExpr]bool{}
 	return walk(stmt, 0, func(part any, depth int) (bool, error) {
+		if interval := intervalOf(part); interval != nil {
+			used[interval] = true
+		}
 		switch n := part.(type) {
 		case *sqlparser.SQLVal:
 			return false, nil
+		case *sqlparser.IntervalExpr:
+			if !used[n] && !restores {
+				return false, errLoneInterval
+			}
 		case *sqlparser.CollateExpr:
 			if IsLanguageCollation(n.Collation) && !restores {
 				return false, fault.NotSupported("COLLATE %s, which has a language's own rules,", n.Collation)

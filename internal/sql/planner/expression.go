@@ -109,9 +109,6 @@ func (b *binder) arguments(s *scope, list ast.SelectExprs) (values []sql.Express
 
 // finish corrects a raw expression, and notes what the block needs for it.
 func (b *binder) finish(owner *block, raw sql.Expression) sql.Expression {
-	if _, alone := raw.(*expression.Interval); alone {
-		fail(sql.ErrSyntaxError.New("an INTERVAL must be added to a date"))
-	}
 	fail(sqlexpr.CheckOperands(b.ctx, raw, 1))
 	enums := b.enums()
 	e := must(sqlexpr.CorrectExpression(sqlexpr.WithOrigins(b.ctx, enums.Origin), raw))
