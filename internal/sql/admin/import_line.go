@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -11,21 +10,31 @@ import (
 	"bulkhead/internal/bulk/source"
 	"bulkhead/internal/cluster/catalog"
 	"bulkhead/internal/sql/session"
+	"bulkhead/internal/sql/statement"
 )
 
 // EnterLine is for a statement that must wait for its node. If that is an import, it gets its number now, and later
 // removals wait for it as for a batch with no record. It reports false for any other, and does nothing.
-func (c *Client) EnterLine(ctx *sql.Context, text string) bool {
+// Nor does an account hold up a table that it may not insert into, by the grants that this node has last read.
+func (c *Client) EnterLine(call *statement.Call, text string) bool {
+	ctx := call.Context
 	t := newTokens(text, sql.LoadSqlMode(ctx).ParserOptions())
 	requests := c.importsIn(ctx, t)
 	if t.err != nil || len(requests) == 0 {
 		return false
 	}
-	for _, r := range requests {
+	names := make([]statement.Name, len(requests))
+	for i, r := range requests {
+		var err error
+		if names[i], err = call.AuthorizeAny(r.table, sql.PrivilegeType_Insert); err != nil {
+			return false
+		}
+	}
+	for i, r := range requests {
 		_, replaces := r.options["replace_where"]
 		c.inLine = append(c.inLine, c.admin.Bulk.Imports.Announce(catalog.Job{
 			Kind: catalog.Import, Corrects: r.options["on_duplicate"] != "", Replaces: replaces,
-			Database: cmp.Or(r.table.DbQualifier.String(), ctx.GetCurrentDatabase()), TableName: r.table.Name.String(),
+			Database: names[i].Database, TableName: names[i].Table,
 		}))
 	}
 	session.Of(ctx).DrawLineEarly(ctx)

@@ -16,6 +16,7 @@ import (
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/data/sqltext"
 	"bulkhead/internal/sql/session"
+	"bulkhead/internal/sql/statement"
 )
 
 // queues are what a node's clients wait at. Each class of work has its own, so that none starves another.
@@ -70,7 +71,12 @@ func (c *connection) queueFor(text string) (*admission.Queue, admission.Standing
 		if hasFrom(text) {
 			return queues.statements, admission.New
 		}
-	case "insert", "replace", "update", "delete", "with", "table", "(", "execute":
+	case "execute":
+		if p := session.Of(c.session).Prepared.Find(executedName(text)); p != nil {
+			return c.queueFor(p.Text) // which is no EXECUTE
+		}
+		return queues.statements, admission.New
+	case "insert", "replace", "update", "delete", "with", "table", "(":
 		return queues.statements, admission.New
 	case "commit":
 		return queues.statements, admission.Urgent
@@ -87,6 +93,18 @@ func (c *connection) queueFor(text string) (*admission.Queue, admission.Standing
 		return queues.batches, admission.New
 	}
 	return nil, admission.New
+}
+
+// executedName returns the name after EXECUTE, as a session keeps it.
+func executedName(text string) string {
+	follows := false
+	for t := range sqltext.StatementTokens(text, sqlparser.ParserOptions{}) {
+		if follows && t.Kind != sqltext.CommentToken {
+			return strings.ToLower(strings.Trim(t.Text, "`"))
+		}
+		follows = follows || t.Is("execute")
+	}
+	return ""
 }
 
 func hasFrom(text string) bool {
@@ -144,7 +162,7 @@ func (c *connection) await(ctx *sql.Context, text string, turn *admission.Turn) 
 	account := session.Of(ctx).Account()
 	account.SetIdle(true)
 	defer account.SetIdle(false)
-	if !c.files.EnterLine(listed, text) && sqltext.MayOverwrite(text) {
+	if !c.files.EnterLine(statement.NewCall(listed, c.gateway.engine.Analyzer.Catalog), text) && sqltext.MayOverwrite(text) {
 		session.Of(ctx).DrawLineEarly(listed)
 	}
 	return turn.Await(listed)
