@@ -2,10 +2,12 @@ package sources_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
 func TestALoadedNameWithOtherRowsIsInDoubtWhereNoKeyWouldNotice(t *testing.T) {
+	t.Parallel()
 	for name, second := range map[string]string{
 		"one row in the middle of both": numbered(1000, 1500) + "250,again\n" + numbered(1500, 2000)[len("id,note\n"):],
 		"every row corrected":           "id,note\n0,mended\n1,mended\n",
@@ -25,6 +27,7 @@ func TestALoadedNameWithOtherRowsIsInDoubtWhereNoKeyWouldNotice(t *testing.T) {
 }
 
 func TestAFeedThatReusesItsNameKeepsTheRestOfItsGuard(t *testing.T) {
+	t.Parallel()
 	const days = 20 // more than a name has marks
 	c := connect(t, shared.Get(t), generatedKey)
 	url := c.url("today.csv")
@@ -45,12 +48,14 @@ func TestAFeedThatReusesItsNameKeepsTheRestOfItsGuard(t *testing.T) {
 }
 
 func TestAUniqueKeySettlesAReusedName(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (k INT AUTO_INCREMENT PRIMARY KEY, id INT NOT NULL UNIQUE, note TEXT)")
 	c.load(c.write("today.csv", numbered(0, 5)), "")
 	c.load(c.write("today.csv", numbered(5, 9)), "")
 }
 
 func TestAReusedNameIsInDoubtThroughAStagingTable(t *testing.T) {
+	t.Parallel()
 	const publish = "IMPORT INTO t FROM TABLE staging"
 	c := connect(t, shared.Get(t), generatedKey, "CREATE TABLE staging (id INT, note TEXT)")
 	stage := func(day int, options string) {
@@ -67,6 +72,7 @@ func TestAReusedNameIsInDoubtThroughAStagingTable(t *testing.T) {
 }
 
 func TestOnlyOtherValuesOfTheSameFoldersMakeAFileNew(t *testing.T) {
+	t.Parallel()
 	const table, rows = "CREATE TABLE t (id INT, night INT, zone INT)", "id\n1\n2\n"
 	for _, folders := range [][2]string{
 		{"night=1", "archive"}, {"archive", "night=1"}, {"night=1", "zone=1"}, {"night=1/zone=1", "night=1"}, {"night=1", "night=1/zone=1"},
@@ -170,5 +176,38 @@ func TestAMendedFileIsKnownByItsLastRowsOnceItsKeysAreGone(t *testing.T) {
 		c := connect(t, shared.Get(t), notes)
 		c.run(importOf(c.write("a.csv", numbered(0, 20)), ""), change)
 		c.refused(importOf(c.write("b.csv", numbered(1, 20)), options), "grown or changed")
+	}
+}
+
+func TestANightIsKnownInAnyOrderOnceItsKeysAreGone(t *testing.T) {
+	t.Parallel()
+	const count = 3000
+	type row struct {
+		ID   int64  `parquet:"id"`
+		Note string `parquet:"note"`
+	}
+	for suffix, write := range map[string]func([]row) string{
+		".parquet": func(rows []row) string { return parquetOf(t, rows) },
+		".csv": func(rows []row) string {
+			lines := []string{"id,note"}
+			for _, r := range rows {
+				lines = append(lines, fmt.Sprint(r.ID, ",", r.Note))
+			}
+			return strings.Join(lines, "\n")
+		},
+	} {
+		night := func(step int64, note string) string {
+			rows := make([]row, count)
+			for i := range rows {
+				rows[i] = row{(int64(i)*step + step/2) % count, note}
+			}
+			return write(rows)
+		}
+		for change, options := range map[string]string{"UPDATE t SET id = id + 5000": "", "DELETE FROM t": "skip_loaded"} {
+			c := connect(t, shared.Get(t), notes)
+			c.run(importOf(c.write("a"+suffix, night(1, "first")), ""), change)
+			c.refused(importOf(c.write("b"+suffix, night(77, "first")), options), "grown or changed")
+			c.load(c.write("c"+suffix, night(1, "second")), options)
+		}
 	}
 }

@@ -18,6 +18,8 @@ type File struct {
 	// Sample goes by the fields that the table takes. OwnEnds goes by all of a text's, so that no migration changes it.
 	// It has no Least, and is empty if it would be no different.
 	Sample, OwnEnds Sample
+	// Picked takes the place of Sample's Least if not all rows are hashed: see Pick.
+	Picked Sample
 	// Tops is for Parquet and Avro, of which only the fields that the table takes are read. It has each of those, in the
 	// file's order, with its first EndRows values. It is empty unless all rows are sampled.
 	Tops []Top
@@ -59,7 +61,7 @@ func (f *File) Append(next File) {
 		f.Tops = next.Tops
 	}
 	f.Rows += next.Rows
-	f.Repeat = max(f.Repeat, next.Repeat, ^f.Sample.Append(next.Sample))
+	f.Repeat = max(f.Repeat, next.Repeat, ^f.Sample.Append(next.Sample), ^f.Picked.Append(next.Picked))
 	f.OwnEnds.Append(next.OwnEnds)
 	f.RowSum, f.SkipsColumns = f.RowSum+next.RowSum, f.SkipsColumns || next.SkipsColumns
 	f.FromFolders, f.Head = f.FromFolders|next.FromFolders, cmp.Or(f.Head, next.Head)
@@ -77,14 +79,30 @@ func (f *File) AddRows(rows []uint32) {
 // AddOwnRows is AddRows for OwnEnds.
 func (f *File) AddOwnRows(rows []uint32) { f.OwnEnds.addEnds(rows, rows) }
 
-// Core is a digest of the least rows, which a file keeps in any order. It needs a sample of all rows, and reports false
+// keyBits of a picked row's hash are its key's. So nearly all rows are ruled out by their keys alone.
+const keyBits = 0xffff0000
+
+// PickBelow is above the hash of each key that Pick could still take.
+func (f *File) PickBelow() uint64 {
+	if least := f.Picked.Least; len(least) == leastRows {
+		return uint64(least[leastRows-1]|^uint32(keyBits)) + 1
+	}
+	return 1 << 32
+}
+
+// Pick takes the hashes of a row's key and of all of it.
+func (f *File) Pick(key, row uint32) {
+	f.Repeat = max(f.Repeat, ^f.Picked.addLeast([]uint32{key&keyBits | row&^keyBits}))
+}
+
+// Core is a digest of the least rows of a sample of all, or of Picked, which a file keeps in any order. It reports false
 // if another file could have it by chance: if these rows recur, as among a few kinds of row, or are the least of many millions.
-func (f File) Core() (digest [16]byte, known bool) {
+func (f File) Core(of Sample) (digest [16]byte, known bool) {
 	const crowded = 1 << 10
-	if len(f.Sample.Least) < coreRows {
+	if len(of.Least) < coreRows {
 		return digest, false
 	}
-	core := f.Sample.Least[:coreRows]
+	core := of.Least[:coreRows]
 	return digestOfRows(core), crowded <= core[coreRows-1] && core[coreRows-1] < ^f.Repeat
 }
 

@@ -92,7 +92,7 @@ func BenchmarkRead(b *testing.B) {
 		for table, samples := range map[string]bool{"keyed": false, "keyless": true} {
 			b.Run(name+"/"+table, func(b *testing.B) {
 				reader, pieces := input{name: name, content: content, columns: shipmentColumns}.open(b, b.TempDir())
-				reader.columns.SamplesAllRows = samples
+				reader.columns.SamplesAllRows, reader.columns.KeyFields = samples, []int{0}
 				for b.Loop() {
 					_, err := reader.Read(b.Context(), pieces, &counter{})
 					require.NoError(b, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"math/bits"
 	"slices"
 	"strconv"
 
@@ -54,6 +55,8 @@ func (r *Reader) sample() {
 	head := min(int(max(content.EndRows-r.content.Rows, 0)), rows)
 	if r.columns.SamplesAllRows {
 		head = rows
+	} else if len(r.columns.KeyFields) > 0 {
+		r.pickRows(rows)
 	}
 	r.sampleRows(0, head)
 	r.sampleRows(max(head, rows-content.EndRows), rows)
@@ -79,6 +82,35 @@ func (r *Reader) sampleRows(first, end int) {
 	}
 	if r.content.AddRows(hashes[:end-first]); r.columns.Sampled != nil {
 		r.columns.Sampled(slices.Clone(hashes[:end-first])) // which keeps them on the stack otherwise
+	}
+}
+
+// pickRows hashes the key of each row of the batch, and the rest of the few that this may pick.
+func (r *Reader) pickRows(rows int) {
+	var keys [BatchLen]uint32
+	var hasher cellHasher
+	for _, slot := range r.columns.KeyFields {
+		column := &r.batch.Columns[slot]
+		if column.Numbers == nil {
+			r.hashCells(&hasher, keys[:rows], slot, 0)
+			continue
+		}
+		for i, value := range column.Numbers.Values[:rows] { // to spell each would take several times as long
+			high, low := bits.Mul64(uint64(value), r.factors[slot])
+			keys[i] += uint32((high ^ low) * r.factors[slot] >> 32)
+		}
+	}
+	below := r.content.PickBelow()
+	for i, key := range keys[:rows] {
+		if uint64(key) >= below {
+			continue
+		}
+		var row [1]uint32
+		for slot := range r.factors {
+			r.hashCells(&hasher, row[:], slot, i)
+		}
+		r.content.Pick(key, row[0])
+		below = r.content.PickBelow()
 	}
 }
 

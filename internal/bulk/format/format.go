@@ -83,6 +83,8 @@ type Target struct {
 	SkipsBadRows bool
 	// SamplesAllRows lets any row into a file's content.Sample, and not only those at its ends. That costs a hash of each field.
 	SamplesAllRows bool
+	// KeyFields are those of Columns from which the primary key is made. They pick the rows for a content.File otherwise.
+	KeyFields []int
 	// Sampled, unless nil, is also given the hashes of those rows.
 	Sampled func([]uint32)
 	// DefaultBytes is what the sink may add to each row, which so counts towards a batch's size.

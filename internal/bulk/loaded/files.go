@@ -123,7 +123,9 @@ func (r Read) file() File {
 		addTrait(ends.Ending())
 	}
 	if r.SamplesAll {
-		addTrait(r.Core())
+		addTrait(r.Core(r.Sample))
+	} else {
+		addTrait(r.Core(r.Picked))
 	}
 	f.Stems, f.Beside = r.stems(ends)
 	return f

@@ -152,7 +152,11 @@ func (r *Recipe) Target() format.Target {
 	for _, name := range r.listedInputs {
 		target.Known = append(target.Known, name)
 	}
-	for _, f := range r.fields() {
+	_, behindKey := r.Transform.Behind(namesOf(r.Table, r.Table.Indexes[0].Columns)...)
+	for slot, f := range r.fields() {
+		if isAmong(behindKey, f.name) {
+			target.KeyFields = append(target.KeyFields, slot)
+		}
 		column := r.targetColumn(f, r.storedIn(f))
 		column.Input, column.Computed = f.isInput, !f.isInput && f.position != convert.NoColumn && r.computes(f)
 		if f.isInput {
