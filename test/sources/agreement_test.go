@@ -10,6 +10,7 @@ import (
 
 // Whatever a column makes of a field, SET and WHERE make the same of it, and what it refuses they do not load.
 func TestAFieldMeansTheSameInAColumnInSetAndInWhere(t *testing.T) {
+	t.Parallel()
 	options := []string{"", "dialect = 'oracle'", "dialect = 'postgresql'", "two_digit_years = 1950", "date_format = 'dmy'", "date_format = 'mdy', two_digit_years = 1930", "decimal_separator = ','"}
 	for _, kind := range []struct {
 		column string

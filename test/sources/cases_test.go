@@ -96,6 +96,7 @@ func (c *client) runStep(s step) bool {
 
 // The wanted values are DuckDB's reading of the same files.
 func TestParquetOfOtherWriters(t *testing.T) {
+	t.Parallel()
 	const allTypes = "id INT, bool_col BOOLEAN, tinyint_col TINYINT, smallint_col SMALLINT, int_col INT, bigint_col BIGINT, " +
 		"float_col FLOAT, double_col DOUBLE, date_string_col VARCHAR(20), string_col VARBINARY(20), timestamp_col DATETIME"
 	for _, file := range []struct{ name, columns, query, want string }{

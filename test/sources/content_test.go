@@ -23,6 +23,7 @@ func gzippedAt(t *testing.T, text string, second int64) string {
 }
 
 func TestAFileIsKnownHoweverItIsCompressed(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), generatedKey)
 	text, standing := numbered(0, 50), importOf(c.url("in/*"), "skip_loaded")
 	c.load(c.write("in/a.csv", text), "")
@@ -37,6 +38,7 @@ func TestAFileIsKnownHoweverItIsCompressed(t *testing.T) {
 }
 
 func TestAnotherEditionOfALoadedFileIsRefused(t *testing.T) {
+	t.Parallel()
 	const header = "id,note\n"
 	rows := func(first, end int) string { return strings.TrimPrefix(numbered(first, end), header) }
 	for name, edition := range map[string]struct{ name, rows string }{
@@ -62,6 +64,7 @@ func TestAnotherEditionOfALoadedFileIsRefused(t *testing.T) {
 }
 
 func TestANameMayBeUsedAgainForOtherRows(t *testing.T) {
+	t.Parallel()
 	const nights = 20 // more than a name remembers
 	c := connect(t, shared.Get(t), keyless)
 	for night := range nights {
@@ -72,6 +75,7 @@ func TestANameMayBeUsedAgainForOtherRows(t *testing.T) {
 }
 
 func TestAGrownFileAddsItsNewRowsUnderAKeyOfItsOwn(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes)
 	for end := 10; end <= 30; end += 10 {
 		c.load(c.write("a.csv", numbered(0, end)), "skip_loaded, on_duplicate = 'skip'")
@@ -82,6 +86,7 @@ func TestAGrownFileAddsItsNewRowsUnderAKeyOfItsOwn(t *testing.T) {
 }
 
 func TestAFolderSetsAFileApartOnlyIfItsRowsGetItsValue(t *testing.T) {
+	t.Parallel()
 	for ending, files := range map[string]struct{ own, lacking string }{
 		"csv":   {"id,note\n1,a\n", "id\n2\n"},
 		"jsonl": {`{"id": 1, "note": "a"}`, `{"id": 2, "note": "a"}` + "\n" + `{"id": 3}`},
@@ -101,6 +106,7 @@ func TestAFolderSetsAFileApartOnlyIfItsRowsGetItsValue(t *testing.T) {
 }
 
 func TestTwoCopiesOfAFileInOneImportAreRefused(t *testing.T) {
+	t.Parallel()
 	for name, second := range map[string]string{"the same": numbered(0, 9), "half sent": numbered(0, 5)} {
 		t.Run(name, func(t *testing.T) {
 			c := connect(t, shared.Get(t), generatedKey)
@@ -115,6 +121,7 @@ func TestTwoCopiesOfAFileInOneImportAreRefused(t *testing.T) {
 }
 
 func TestMarkLoadedKnowsAFileThatTheTableCouldNotRead(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless, ownRow)
 	const former = "id,gone\n1,a\n"
 	c.write("in/a.csv", former)
@@ -126,6 +133,7 @@ func TestMarkLoadedKnowsAFileThatTheTableCouldNotRead(t *testing.T) {
 }
 
 func TestADeletedNightLoadsAgainWhateverElseHasHappened(t *testing.T) {
+	t.Parallel()
 	for _, table := range []string{notes, keyless, generatedKey} {
 		c := connect(t, shared.Get(t), table)
 		for night := range 2 {
@@ -141,6 +149,7 @@ func TestADeletedNightLoadsAgainWhateverElseHasHappened(t *testing.T) {
 }
 
 func TestANightlyStagingTableStopsOnlyANightThatComesAgain(t *testing.T) {
+	t.Parallel()
 	for table, set := range map[string]string{keyless: "", generatedKey: "", notes: "SET id = id + 100 * RUN"} {
 		c := connect(t, shared.Get(t), table, keyedStaging)
 		for run, night := range []int{5, 6, 7, 6} {
@@ -157,6 +166,7 @@ func TestANightlyStagingTableStopsOnlyANightThatComesAgain(t *testing.T) {
 }
 
 func TestEachNightsLabelledCopyAttachesUntilALateFileComes(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, keyedStaging)
 	copyOf := func(night int) string {
 		return fmt.Sprintf(fromStaging+" WHERE id DIV 10 = %[1]d WITH label = '%[1]d'", night)
@@ -172,6 +182,7 @@ func TestEachNightsLabelledCopyAttachesUntilALateFileComes(t *testing.T) {
 }
 
 func TestFilesThatOnlyRepeatAFewRowsMayBeAlikeInOneImport(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	for _, name := range []string{"a.csv", "b.csv"} {
 		c.write(name, "id\n1\n1\n1\n2\n")
@@ -181,6 +192,7 @@ func TestFilesThatOnlyRepeatAFewRowsMayBeAlikeInOneImport(t *testing.T) {
 }
 
 func TestAFileIsKnownOnceSetGivesTheValueOfItsFolder(t *testing.T) {
+	t.Parallel()
 	const rows = "id\n1\n2\n"
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, day INT, hour INT, note TEXT)")
 	for _, folder := range []string{"day=1/hour=1", "day=1/hour=2"} {

@@ -36,6 +36,7 @@ func requireFolderReadings(t *testing.T, readings []folderReading) {
 }
 
 func TestADecimalCommaPutsThousandsInDoubt(t *testing.T) {
+	t.Parallel()
 	const exact, double, two = "id INT, kg DECIMAL(12,3)", "id INT, kg DOUBLE", "price DECIMAL(9,2), kg DOUBLE"
 	const german, doubt = "id;kg\n1;12,50\n2;1.250\n", `line 3, column kg: "1.250" may have decimals or thousands`
 	far := "id;kg\n1;12,50\n" + strings.Repeat("2;7"+strings.Repeat(" ", 200)+"\n", 60_000) + "3;1.250\n"
@@ -61,6 +62,7 @@ func TestADecimalCommaPutsThousandsInDoubt(t *testing.T) {
 }
 
 func TestAColumnsDatesHaveOneOrder(t *testing.T) {
+	t.Parallel()
 	const table, mixed = "day DATE", "day\n25/12/2027\n12/26/2027\n"
 	requireReadings(t, []reading{
 		{"two orders", table, "a.csv", mixed, "", nil, "another order"},
@@ -76,6 +78,7 @@ func TestAColumnsDatesHaveOneOrder(t *testing.T) {
 }
 
 func TestAnExtraFieldIsNoSpareDelimiter(t *testing.T) {
+	t.Parallel()
 	const table, bare, ask = "code TEXT, note TEXT", "header = false", "trailing_delimiter = 'spare'"
 	requireReadings(t, []reading{
 		{"a file of changes", table, "a.csv", "I,a,\nD,b,\n", bare, nil, ask},
@@ -90,6 +93,7 @@ func TestAnExtraFieldIsNoSpareDelimiter(t *testing.T) {
 }
 
 func TestTheOnlyFileThatEndsInAValueMayBeCut(t *testing.T) {
+	t.Parallel()
 	const table = "n INT"
 	requireFolderReadings(t, []folderReading{
 		{"the only one", table, []string{"n\n10\n", "n\n20\n3", "n\n40\n"}, "", nil, "1.csv, line 3: the file ends in the middle"},
@@ -100,6 +104,7 @@ func TestTheOnlyFileThatEndsInAValueMayBeCut(t *testing.T) {
 }
 
 func TestARowOfNullsIsNotDropped(t *testing.T) {
+	t.Parallel()
 	const table, file, ask = "kg INT, cm INT", "kg,cm\n1,2\n,\n3,4\n", "line 3: this line has only delimiters"
 	both, gap := []string{"1|2", "3|4"}, "kg,cm\n1,2\n,\n"+strings.Repeat(strings.Repeat(" ", 200)+"\n", 60_000)
 	requireReadings(t, []reading{
@@ -114,6 +119,7 @@ func TestARowOfNullsIsNotDropped(t *testing.T) {
 }
 
 func TestAHeaderWithMostlyNewNamesIsNoRow(t *testing.T) {
+	t.Parallel()
 	const table, top, other = "name TEXT, note TEXT, city TEXT", "name,note,city\nAnn,a,Oslo\n", "joined files one by one"
 	requireReadings(t, []reading{
 		{"a year", "name TEXT, note TEXT", "a.csv", "name,note\nAnn,a\n2027,name\nb,Bob\n", "", nil, other},
@@ -129,6 +135,7 @@ func TestAHeaderWithMostlyNewNamesIsNoRow(t *testing.T) {
 }
 
 func TestAPageWithAColumnOfItsOwnIsNoRow(t *testing.T) {
+	t.Parallel()
 	const table, ignore, wraps = "id INT, kg INT", "ignore_unknown_columns, max_bad_rows = 5", "wraps rows"
 	const rows = `[{"id": 2, "kg": 3}, {"id": 4, "kg": 5}]`
 	requireReadings(t, []reading{
@@ -142,6 +149,7 @@ func TestAPageWithAColumnOfItsOwnIsNoRow(t *testing.T) {
 }
 
 func TestAFolderMayStandForNull(t *testing.T) {
+	t.Parallel()
 	const table, file, ask = "id INT, hub TEXT", "id\n1\n", "null_folder"
 	requireReadings(t, []reading{
 		{"DuckDB's", table, "hub=NULL/a.csv", file, "max_bad_rows = 1", nil, ask},
@@ -154,6 +162,7 @@ func TestAFolderMayStandForNull(t *testing.T) {
 }
 
 func TestMySQLShellsBinaryColumnsNeedTheirFormat(t *testing.T) {
+	t.Parallel()
 	const table, mysql, ask = "id INT, image BLOB", "dialect = 'mysql'", "MySQL Shell"
 	requireReadings(t, []reading{
 		{"by its name", table, "db@t@@0.tsv", "1\tYWJj\n", mysql, nil, ask},
@@ -165,6 +174,7 @@ func TestMySQLShellsBinaryColumnsNeedTheirFormat(t *testing.T) {
 }
 
 func TestParquetStringsAndUUIDsSuitTheirColumns(t *testing.T) {
+	t.Parallel()
 	var ids, documents strings.Builder
 	require.NoError(t, parquet.Write(&ids, []struct {
 		ID [16]byte `parquet:"id,uuid"`

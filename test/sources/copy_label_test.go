@@ -11,6 +11,7 @@ import (
 )
 
 func TestTheLabelOfACopyDoesNotVouchForAnotherPartOfItsInput(t *testing.T) {
+	t.Parallel()
 	for _, where := range []string{"", " WHERE id >= 0"} {
 		for _, empty := range []string{"TRUNCATE staging", "DELETE FROM staging"} {
 			for _, from := range []string{"a file", "a table"} {
@@ -35,6 +36,7 @@ func TestTheLabelOfACopyDoesNotVouchForAnotherPartOfItsInput(t *testing.T) {
 }
 
 func TestTheLabelOfACopyDoesNotVouchForANightOfWhichAnotherTookAPart(t *testing.T) {
+	t.Parallel()
 	const labelled = fromStaging + " WHERE id >= 0 WITH label = 'n'"
 	c := connect(t, shared.Get(t), notes, keyedStaging)
 	earlier, later := intoStaging(c.write("a.csv", numbered(0, 2))), intoStaging(c.write("c.csv", numbered(4, 6)))
@@ -46,6 +48,7 @@ func TestTheLabelOfACopyDoesNotVouchForANightOfWhichAnotherTookAPart(t *testing.
 }
 
 func TestTheLabelOfACopyDoesNotVouchForANightThatItsSourceHadDeleted(t *testing.T) {
+	t.Parallel()
 	const labelled = fromStaging + " WITH label = 'n'"
 	c := connect(t, shared.Get(t), notes, keyedStaging)
 	dropped, kept := intoStaging(c.write("a.csv", numbered(0, 2))), intoStaging(c.write("b.csv", numbered(2, 4)))
@@ -57,6 +60,7 @@ func TestTheLabelOfACopyDoesNotVouchForANightThatItsSourceHadDeleted(t *testing.
 }
 
 func TestTheLabelsOfACopyInSlicesAllAttach(t *testing.T) {
+	t.Parallel()
 	const slices = 12 // more than a record lists
 	c := connect(t, shared.Get(t), notes, keyedStaging)
 	stage, place := intoStaging(c.write("a.csv", numbered(0, slices))), "'"+c.url("backup")+"'"
@@ -72,6 +76,7 @@ func TestTheLabelsOfACopyInSlicesAllAttach(t *testing.T) {
 }
 
 func TestARestoredLabelDoesNotVouchForANightOfWhichAnotherCopyTookAPart(t *testing.T) {
+	t.Parallel()
 	const labelled = fromStaging + " WHERE id >= 0 WITH label = 'n'"
 	c := connect(t, shared.Get(t), notes, keyedStaging)
 	place := "'" + c.url("backup") + "'"
@@ -81,6 +86,7 @@ func TestARestoredLabelDoesNotVouchForANightOfWhichAnotherCopyTookAPart(t *testi
 }
 
 func TestARerunThroughTwoStagingTablesKeepsItsLabel(t *testing.T) {
+	t.Parallel()
 	const labelled, part = fromStaging + " WITH label = 'n'", "IMPORT INTO staging FROM TABLE raw WHERE id % 2 = "
 	c := connect(t, shared.Get(t), notes, keyedStaging, "CREATE TABLE raw LIKE t")
 	stage := func(url, remainder string) {
@@ -100,6 +106,7 @@ func TestARerunThroughTwoStagingTablesKeepsItsLabel(t *testing.T) {
 }
 
 func TestTheLabelOfACopyDoesNotVouchForAFirstStageThatStatementsRefilled(t *testing.T) {
+	t.Parallel()
 	const labelled, part = fromStaging + " WITH label = 'n'", "IMPORT INTO staging FROM TABLE raw WHERE id > 0"
 	c := connect(t, shared.Get(t), notes, keyedStaging, "CREATE TABLE raw LIKE t")
 	c.run("INSERT INTO raw (id) VALUES (1)", part, labelled, "TRUNCATE raw", "INSERT INTO raw (id) VALUES (2)", "TRUNCATE staging", part)
@@ -124,6 +131,7 @@ func TestTheLabelsOfSlicesAttachIfTheirSourceIsFromAnotherCluster(t *testing.T) 
 }
 
 func TestTheLabelOfACopyDoesNotVouchForOlderRowsThatWereStagedLater(t *testing.T) {
+	t.Parallel()
 	const labelled, part = fromStaging + " WITH label = 'n'", "IMPORT INTO staging FROM TABLE raw WHERE id = "
 	c := connect(t, shared.Get(t), notes, keyedStaging, "CREATE TABLE raw LIKE t", "INSERT INTO raw (id) VALUES (1)", "INSERT INTO raw (id) VALUES (2)")
 	c.run(part+"1", labelled, "TRUNCATE staging", part+"1", labelled, "TRUNCATE staging", part+"2")

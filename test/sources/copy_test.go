@@ -81,6 +81,7 @@ func inBerlin(t *testing.T) *client {
 }
 
 func TestCopyReadsLoadedWrittenAndMigratedRows(t *testing.T) {
+	t.Parallel()
 	const columns = "id, note, added, code"
 	c := connect(t, shared.Get(t), "CREATE TABLE old (note VARCHAR(200) COLLATE utf8mb4_0900_ai_ci PRIMARY KEY, id INT, gone INT)")
 	c.job("IMPORT INTO old FROM '%s'", c.write("a.csv", numbered(0, 30000)))
@@ -104,6 +105,7 @@ func TestCopyReadsLoadedWrittenAndMigratedRows(t *testing.T) {
 }
 
 func TestCopyRefusals(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE old (id INT PRIMARY KEY, n INT, note TEXT)",
 		"CREATE TABLE t (id INT PRIMARY KEY, n TINYINT NOT NULL CHECK (n <> 13), code INT UNIQUE)",
 		"INSERT INTO old VALUES (1, 1, ''), (2, 300, ''), (3, NULL, ''), (4, 13, ''), (5, 5, '')")
@@ -132,6 +134,7 @@ func TestCopyRefusals(t *testing.T) {
 }
 
 func TestCopyCorrectsRows(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), uniqueNotes, "CREATE TABLE old (serial INT PRIMARY KEY, id INT, note TEXT)",
 		"INSERT INTO t VALUES (1, 'a'), (2, 'b'), (9, 'z')", "INSERT INTO old VALUES (10, 2, 'B'), (11, 3, 'C')")
 	const load = "IMPORT INTO t (id, note) FROM TABLE old WITH "

@@ -12,6 +12,7 @@ import (
 
 // No damage here leaves a line that is another good row, so none may be stored.
 func TestEveryDamagedRowIsListed(t *testing.T) {
+	t.Parallel()
 	const rows, width = 12, 24
 	c := connect(t, shared.Get(t), fmt.Sprintf("CREATE TABLE t (id INT NOT NULL, item VARCHAR(%d) NOT NULL, n TINYINT NOT NULL)", width))
 	succeeded := map[string]int{}

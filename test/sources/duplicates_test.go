@@ -11,6 +11,7 @@ import (
 const uniqueNotes = "CREATE TABLE t (id INT PRIMARY KEY, note VARCHAR(200), UNIQUE KEY by_note (note))"
 
 func TestFailedIndexBuildListsItsDuplicates(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes)
 	c.load(c.write("a.csv", numbered(0, 5000)), "")
 	c.lines("INSERT INTO t SELECT id + 10000, note FROM t WHERE id < 50")
@@ -30,6 +31,7 @@ func TestFailedIndexBuildListsItsDuplicates(t *testing.T) {
 }
 
 func TestFailedImportListsItsDuplicates(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), uniqueNotes, "INSERT INTO t VALUES (9000, 'parcel 5')")
 	c.load(c.write("earlier.csv", numbered(100, 140)), "")
 	c.write("night/a.csv", numbered(0, 200)+"bad,row\n")
@@ -52,6 +54,7 @@ func TestFailedImportListsItsDuplicates(t *testing.T) {
 }
 
 func TestTheListOfDuplicatesHasALimit(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes)
 	c.load(c.write("a.csv", numbered(0, 60000)), "")
 	for rows, total := range map[int]string{3000: "found 3000 duplicate keys, of which 1000 are listed", 60000: "found at least "} {

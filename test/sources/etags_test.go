@@ -98,6 +98,7 @@ func TestBytesUnderAnotherETagAreNotLoadedTwice(t *testing.T) {
 }
 
 func TestSumsTellALocalCorrectionFromTheFileOfALoadData(t *testing.T) {
+	t.Parallel()
 	const options = "on_duplicate = 'replace', skip_loaded"
 	c := connect(t, shared.Get(t), notes)
 	night := numbered(10_000, 20_000) // more than a file's head

@@ -21,6 +21,7 @@ func (c *client) stageNight(night int) error {
 var manualRows = []string{"CREATE TABLE manual (id INT, note TEXT)", "INSERT INTO manual VALUES (999, '')"}
 
 func TestAStagingTableIsSwappedInByTwoStatements(t *testing.T) {
+	t.Parallel()
 	for name, swap := range map[string][]string{
 		"drop":    {"DROP TABLE t", "RENAME TABLE stage TO t"},
 		"renames": {"RENAME TABLE t TO old", "RENAME TABLE stage TO t", "DROP TABLE old"},
@@ -38,6 +39,7 @@ func TestAStagingTableIsSwappedInByTwoStatements(t *testing.T) {
 }
 
 func TestAStagingTableThatFirstReplacedNoneIsUsedAgain(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), manualRows...)
 	require.NoError(t, c.stageNight(0))
 	c.run("RENAME TABLE stage TO t")
@@ -45,6 +47,7 @@ func TestAStagingTableThatFirstReplacedNoneIsUsedAgain(t *testing.T) {
 }
 
 func TestARebuildThatFirstDropsItsLastArchiveAsksForItsFiles(t *testing.T) {
+	t.Parallel()
 	c, standing := expiredFeed(t, keyless)
 	for range 2 {
 		c.run("DROP TABLE IF EXISTS old", "RENAME TABLE t TO old", "CREATE TABLE t LIKE old", "INSERT INTO t SELECT * FROM old")
@@ -54,6 +57,7 @@ func TestARebuildThatFirstDropsItsLastArchiveAsksForItsFiles(t *testing.T) {
 }
 
 func TestOnlyAQueryThatHandsOnRowsOfItsTableBlocksADeletedNight(t *testing.T) {
+	t.Parallel()
 	for query, blocks := range map[string]bool{
 		"SELECT * FROM other o WHERE NOT EXISTS (SELECT 1 FROM t WHERE t.id = o.id)": false,
 		"SELECT * FROM other WHERE id NOT IN (SELECT id FROM t)":                     false,
@@ -85,6 +89,7 @@ func TestOnlyAQueryThatHandsOnRowsOfItsTableBlocksADeletedNight(t *testing.T) {
 }
 
 func TestALabelAttachesAlthoughItsWhereIsNoLongerRecognized(t *testing.T) {
+	t.Parallel()
 	const alter = "ALTER TABLE t MODIFY night DECIMAL(9,1)"
 	for name, feed := range map[string]struct {
 		where                   string
@@ -118,6 +123,7 @@ func TestALabelAttachesAlthoughItsWhereIsNoLongerRecognized(t *testing.T) {
 }
 
 func TestAParquetFileThatDiffersInAnUnreadColumnIsNotSkipped(t *testing.T) {
+	t.Parallel()
 	type row struct {
 		ID  int64 `parquet:"id"`
 		Day int64 `parquet:"day"`
@@ -135,6 +141,7 @@ func TestAParquetFileThatDiffersInAnUnreadColumnIsNotSkipped(t *testing.T) {
 }
 
 func TestFilesThatOnlyEndAlikeAreNoEditions(t *testing.T) {
+	t.Parallel()
 	for name, feed := range map[string]struct{ footer, set, rest string }{
 		"bad rows": {footer: "page %d,end", rest: "WITH max_bad_rows = 4,"},
 		"filtered": {footer: "%d,test", rest: "WHERE note <> 'test' WITH"},

@@ -10,6 +10,7 @@ import (
 )
 
 func TestDefaultsOfExporters(t *testing.T) {
+	t.Parallel()
 	const table = "id INT PRIMARY KEY, note VARCHAR(20), seal VARBINARY(20), kg DECIMAL(6,2), seen DATETIME(2)"
 	want := []string{`1|a, b\|ok!|12.50|2027-01-05 13:05:06.25`, "2|<null>|<null>|<null>|<null>"}
 	for _, e := range []struct{ name, dialect, file, content, asks string }{
@@ -32,6 +33,7 @@ func TestDefaultsOfExporters(t *testing.T) {
 }
 
 func TestMarkersInDoubt(t *testing.T) {
+	t.Parallel()
 	const table = "id INT PRIMARY KEY, note VARCHAR(20)"
 	var far strings.Builder // past the top of the file, and among records that are cut many at a time
 	for id := range 30_000 {
@@ -59,6 +61,7 @@ func TestMarkersInDoubt(t *testing.T) {
 }
 
 func TestSetMayDealWithAMarker(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, hub TEXT, note TEXT)")
 	from := " FROM '" + c.write("a.csv", "id,h,n\n1,NULL,\\\\N\n") + "'"
 	c.refused("IMPORT INTO t SET hub = UPPER(@h), note = UPPER(@n)"+from, "may stand for NULL")
@@ -69,6 +72,7 @@ func TestSetMayDealWithAMarker(t *testing.T) {
 }
 
 func TestLinesOfAReport(t *testing.T) {
+	t.Parallel()
 	const one, two, skip = "code VARCHAR(20)", "code VARCHAR(20), hub VARCHAR(9)", "report_lines = 'skip'"
 	requireReadings(t, []reading{
 		{"a ruler", two, "a.csv", "code,hub\n----,---\nA1,OSL\n", "", nil, "report_lines"},
@@ -84,6 +88,7 @@ func TestLinesOfAReport(t *testing.T) {
 }
 
 func TestEncodedBytesInDoubt(t *testing.T) {
+	t.Parallel()
 	const table = "id INT PRIMARY KEY, seal VARBINARY(20)"
 	nulls := "id,seal\n"
 	for id := range 300 {
@@ -106,6 +111,7 @@ func TestEncodedBytesInDoubt(t *testing.T) {
 }
 
 func TestMembersThatAnExporterLeavesOut(t *testing.T) {
+	t.Parallel()
 	const table, plain = "id INT PRIMARY KEY, kg INT DEFAULT 7", `{"id":1}`
 	requireReadings(t, []reading{
 		{"BigQuery's name", table, "t000000000012.json", plain, "", nil, "missing_member"},
@@ -122,11 +128,13 @@ func TestMembersThatAnExporterLeavesOut(t *testing.T) {
 }
 
 func TestSetHidesNoSignOfAnExporter(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, kg INT DEFAULT 7)")
 	c.refused("IMPORT INTO t SET id = @id + 1 FROM '"+c.write("t.json", `{"id":"1"}`)+"'", "missing_member")
 }
 
 func TestADialectLeavesACommaInDoubt(t *testing.T) {
+	t.Parallel()
 	const table, file, oracle = "id INT, kg DECIMAL(9,3)", "\"ID\";\"KG\"\n1;1,125\n", "dialect = 'oracle'"
 	requireReadings(t, []reading{
 		{"no separator", table, "a.csv", file, oracle, nil, "decimal_separator"},
@@ -138,6 +146,7 @@ func TestADialectLeavesACommaInDoubt(t *testing.T) {
 }
 
 func TestTimesInNamedZones(t *testing.T) {
+	t.Parallel()
 	const table = "seen DATETIME"
 	requireReadings(t, []reading{
 		{"America", table, "a.csv", "seen\n2027-01-05 13:05:06 America/New_York\n2027-01-05 1:05:07 PM America/Lima\n", "", []string{"2027-01-05 18:05:06", "2027-01-05 18:05:07"}, ""},
@@ -148,6 +157,7 @@ func TestTimesInNamedZones(t *testing.T) {
 }
 
 func TestATornRowTakesNoSoundOneWithIt(t *testing.T) {
+	t.Parallel()
 	const table, sound, skip = "id INT, hub TEXT", `{"id":3,"hub":"A{\"}"}`, "max_bad_rows = 1"
 	var readings []reading
 	for torn, end := `{"id":2,"hub":"Be\"r"}`, 1; end < len(torn); end++ {
@@ -159,6 +169,7 @@ func TestATornRowTakesNoSoundOneWithIt(t *testing.T) {
 }
 
 func TestCenturiesInDoubt(t *testing.T) {
+	t.Parallel()
 	const table, file = "id INT, built DATE", "id,built\n1,17-DEC-65\n2,17-DEC-49\n"
 	requireReadings(t, []reading{
 		{"no option", table, "a.csv", file, "", nil, "two_digit_years"},
@@ -173,6 +184,7 @@ func TestCenturiesInDoubt(t *testing.T) {
 }
 
 func TestPaddingWithNoHeaderIsInDoubt(t *testing.T) {
+	t.Parallel()
 	const table, bare = "id INT, note VARCHAR(20)", "header = false"
 	far := strings.Repeat("10001,Nuuk\r\n", 30_000) // past the top, and among records that are cut many at a time
 	requireReadings(t, []reading{
@@ -191,6 +203,7 @@ func TestPaddingWithNoHeaderIsInDoubt(t *testing.T) {
 }
 
 func TestORCIsNamed(t *testing.T) {
+	t.Parallel()
 	const table, orc = "id INT", "ORC\n\x06\x00\x08\x01\x82\xf4\x03\x03ORC\x17"
 	requireReadings(t, []reading{
 		{"by its name", table, "a.snappy.orc", orc, "", nil, "is ORC"},
@@ -201,6 +214,7 @@ func TestORCIsNamed(t *testing.T) {
 }
 
 func TestAvrosStringKeepsItsDigitsInAJSONColumn(t *testing.T) {
+	t.Parallel()
 	file := func(doc string) string {
 		return avroWith(t, `{"name": "doc", "type": ["null", "string"]}`, map[string]any{"doc": doc})
 	}
@@ -211,6 +225,7 @@ func TestAvrosStringKeepsItsDigitsInAJSONColumn(t *testing.T) {
 }
 
 func TestARowThatADefaultTookPastTheLimitIsNotExported(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, body LONGTEXT)")
 	c.load(c.write("a.csv", "id,body\n1,"+strings.Repeat("x", 16<<20-200)+"\n"), "")
 	c.run("EXPORT INTO '"+c.url("before")+"/' FROM TABLE t WITH format = 'parquet'",

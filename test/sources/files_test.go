@@ -55,6 +55,7 @@ func TestOneTableAsManyProgramsSaveIt(t *testing.T) {
 }
 
 func TestRefusalsNameThePlaceAndTheCause(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), freight)
 	whole := gzipped(t, "id\n1\n2\n")
 	for _, file := range []struct {
@@ -84,6 +85,7 @@ func TestRefusalsNameThePlaceAndTheCause(t *testing.T) {
 }
 
 func TestHugeFileWithLineBreaksInQuotes(t *testing.T) {
+	t.Parallel()
 	const rows = 150_000
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, note MEDIUMTEXT)")
 	var content strings.Builder
@@ -104,6 +106,7 @@ func TestHugeFileWithLineBreaksInQuotes(t *testing.T) {
 }
 
 func TestParquetByRowGroup(t *testing.T) {
+	t.Parallel()
 	type row struct {
 		ID   int64    `parquet:"id"`
 		Note string   `parquet:"note"`
@@ -128,6 +131,7 @@ func TestParquetByRowGroup(t *testing.T) {
 }
 
 func TestFoldersFillColumns(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, day DATE, depot VARCHAR(9) DEFAULT 'none', PRIMARY KEY (day, id))")
 	c.write("mixed/day=2027-01-05/depot=a%2Fb/part.csv", "id\n1\n")
 	c.write("mixed/day=2027-01-06/depot=__HIVE_DEFAULT_PARTITION__/part.json", `{"id":1}`)
@@ -141,6 +145,7 @@ func TestFoldersFillColumns(t *testing.T) {
 }
 
 func TestFilesOutsideTheRootAreRefused(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes)
 	secret := filepath.Join(t.TempDir(), "secret.csv")
 	require.NoError(t, os.WriteFile(secret, []byte(numbered(0, 1)), 0o600))

@@ -64,6 +64,7 @@ func reloadBesideAFormerCoordinator(t *testing.T, cluster *testcluster.Cluster) 
 
 // 0.6.0 ran these statements, and made the backup.
 func TestTheLastReleasesLoadsOfAClientsFilesStillCount(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t))
 	c.db.SetMaxOpenConns(1)
 	archive, err := zip.OpenReader("testdata/sent-0.6.0.zip")

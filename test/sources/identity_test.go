@@ -20,6 +20,7 @@ func linesOf(first, end int, format string) (lines []string) {
 }
 
 func TestAnEditionUnderAnotherNameIsFoundByItsOtherRows(t *testing.T) {
+	t.Parallel()
 	rows := linesOf(0, 300, "%d,parcel")
 	reversed := slices.Clone(rows)
 	slices.Reverse(reversed)
@@ -40,6 +41,7 @@ func TestAnEditionUnderAnotherNameIsFoundByItsOtherRows(t *testing.T) {
 }
 
 func TestSkipLoadedKnowsAnExpiredNightInAnotherOrder(t *testing.T) {
+	t.Parallel()
 	c, rows := connect(t, shared.Get(t), notes), linesOf(1000, 2000, "%d,parcel")
 	standing := func(rows ...[]string) string {
 		return importOf(c.write("a.csv", "id,note\n"+strings.Join(slices.Concat(rows...), "")), "skip_loaded")
@@ -51,6 +53,7 @@ func TestSkipLoadedKnowsAnExpiredNightInAnotherOrder(t *testing.T) {
 
 // In some nights, a row at an end is among those with the least hashes too.
 func TestSkipLoadedKnowsEveryExpiredNightInAnotherOrder(t *testing.T) {
+	t.Parallel()
 	for night := range 30 {
 		c, rows := connect(t, shared.Get(t), notes), linesOf(1000*night, 1000*night+1000, "%d,parcel")
 		standing := func(rows ...[]string) string {
@@ -62,6 +65,7 @@ func TestSkipLoadedKnowsEveryExpiredNightInAnotherOrder(t *testing.T) {
 }
 
 func TestNightsOfAFewKindsOfRowAreNoEditions(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), generatedKey)
 	for night := 1; night <= 3; night++ {
 		content := "id,note\n"
@@ -73,6 +77,7 @@ func TestNightsOfAFewKindsOfRowAreNoEditions(t *testing.T) {
 }
 
 func TestAGrownFileIsKnownAfterAMigration(t *testing.T) {
+	t.Parallel()
 	for name, feed := range map[string]struct{ file, header, row, options, migration string }{
 		"added":   {"a.csv", "id,note,hub\n", "%d,parcel,OSL", "ignore_unknown_columns", "ADD hub TEXT"},
 		"dropped": {"a.csv", "id,note\n", "%d,parcel", "ignore_unknown_columns", "DROP note"},
@@ -92,6 +97,7 @@ func TestAGrownFileIsKnownAfterAMigration(t *testing.T) {
 }
 
 func TestOnlyAStoredValueMakesAFileNew(t *testing.T) {
+	t.Parallel()
 	const table = "CREATE TABLE t (id INT, note TEXT, hub INT)"
 	t.Run("a folder that only WHERE reads", func(t *testing.T) {
 		c := connect(t, shared.Get(t), table)
@@ -124,6 +130,7 @@ func TestOnlyAStoredValueMakesAFileNew(t *testing.T) {
 }
 
 func TestAParquetFileThatIsCompressedAgainIsTheLoadedFile(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	type row struct {
 		ID   int64  `parquet:"id"`
@@ -145,6 +152,7 @@ func TestAParquetFileThatIsCompressedAgainIsTheLoadedFile(t *testing.T) {
 }
 
 func TestAStandingUpsertOutlastsNewColumns(t *testing.T) {
+	t.Parallel()
 	for name, feed := range map[string]struct{ before, after string }{
 		"by a header": {"t", "t"},
 		"by a list":   {"t (note, id)", "t (note, id, hub)"},
@@ -164,6 +172,7 @@ func TestAStandingUpsertOutlastsNewColumns(t *testing.T) {
 }
 
 func TestAStandingWhereOutlastsWhatItDoesNotDependOn(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	c.db.SetMaxOpenConns(1)
 	standing := importOf(c.write("a.csv", numbered(0, 9)), "") + " WHERE id > 2 WITH skip_loaded"

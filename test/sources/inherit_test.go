@@ -17,6 +17,7 @@ import (
 )
 
 func TestARewrittenTableRemembersItsFiles(t *testing.T) {
+	t.Parallel()
 	const (
 		itself = "IMPORT INTO t (id, note) FROM TABLE t"
 		back   = "IMPORT INTO t (id, note) FROM TABLE aside"
@@ -49,6 +50,7 @@ func TestARewrittenTableRemembersItsFiles(t *testing.T) {
 }
 
 func TestRowsThatAStatementRenumberedKeepTheirFileOut(t *testing.T) {
+	t.Parallel()
 	const (
 		shift  = "UPDATE t SET k = k + 1000000"
 		again  = "INSERT INTO t (id, note) SELECT id, 'again' FROM t"
@@ -92,6 +94,7 @@ func TestRowsThatAStatementRenumberedKeepTheirFileOut(t *testing.T) {
 }
 
 func TestAFileLoadsAgainIfNothingCanHaveRenumberedItsRows(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), generatedKey)
 	c.db.SetMaxOpenConns(1)
 	own := c.write("own.csv", "k,id\n1,-1\n2,-2\n")
@@ -111,6 +114,7 @@ func TestAFileLoadsAgainIfNothingCanHaveRenumberedItsRows(t *testing.T) {
 }
 
 func TestTransactionsThatRenumberOtherRowsDoNotConflict(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), generatedKey)
 	c.load(c.write("a.csv", "k\n1\n2\n"), "")
 	var open []*sql.Tx
@@ -192,6 +196,7 @@ func TestCopiesToAndFroDoNotMultiplyTheRecordsOfFiles(t *testing.T) {
 }
 
 func TestUndoingCopiesForgetsNoFileWhoseRowsAreLeft(t *testing.T) {
+	t.Parallel()
 	for _, copies := range []int{2, 10} {
 		c := connect(t, shared.Get(t), keyless, "CREATE TABLE aside LIKE t")
 		url := c.write("a.csv", numbered(0, 5))
@@ -216,6 +221,7 @@ func TestUndoingCopiesForgetsNoFileWhoseRowsAreLeft(t *testing.T) {
 
 // Twenty loads are more than a file has marks.
 func TestUndoingAllLoadsOfAFileButOneDoesNotForgetIt(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	url := c.write("a.csv", numbered(0, 5))
 	var jobs []string

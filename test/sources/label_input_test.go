@@ -41,6 +41,7 @@ func TestALabelChecksTheFilesThatAreLeft(t *testing.T) {
 }
 
 func TestALabelWithAWhereVouchesOnlyForItsOwnRows(t *testing.T) {
+	t.Parallel()
 	const nights = 18 // more than a file has marks
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, night INT)")
 	nightly := func(night int) string {
@@ -93,6 +94,7 @@ func TestALabelWaitsForWhatMayFreeIt(t *testing.T) {
 }
 
 func TestMarkLoadedRefusesAFileThatItCannotRead(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), generatedKey)
 	url := c.write("a.csv", strings.TrimPrefix(numbered(0, 9), "id,note\n"))
 	c.refused(importOf(url, "mark_loaded"), "mark_loaded cannot read", "a.csv")
@@ -100,6 +102,7 @@ func TestMarkLoadedRefusesAFileThatItCannotRead(t *testing.T) {
 }
 
 func TestALabelDoesNotAttachOverAFileThatAnotherWhereLoaded(t *testing.T) {
+	t.Parallel()
 	for _, skips := range []bool{false, true} {
 		for _, restores := range []bool{false, true} {
 			c := connect(t, shared.Get(t), notes)

@@ -28,6 +28,7 @@ type pricedRow struct {
 }
 
 func TestADeltaTablesColumnsAreFoundAsItsProtocolSays(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, price INT)")
 	head := deltaHead(t, "price", "long", `, "configuration": {"delta.columnMapping.mode": "name"}`)
 	table := files{"a.parquet": parquetOf(t, []pricedRow{{1, 5}}), deltaCommit(0): head + deltaAdd("a.parquet", "")}
@@ -37,6 +38,7 @@ func TestADeltaTablesColumnsAreFoundAsItsProtocolSays(t *testing.T) {
 }
 
 func TestABooleanPartitionIsSpeltForItsColumn(t *testing.T) {
+	t.Parallel()
 	table := files{
 		"a.parquet": parquetOf(t, []pricedRow{{ID: 1}}), "b.parquet": parquetOf(t, []pricedRow{{ID: 2}}),
 		deltaCommit(0): deltaHead(t, "paid", "boolean", `, "partitionColumns": ["paid"]`) +
@@ -50,6 +52,7 @@ func TestABooleanPartitionIsSpeltForItsColumn(t *testing.T) {
 }
 
 func TestDeltaFilesOfOneSecondAreInTheOrderOfTheirCommits(t *testing.T) {
+	t.Parallel()
 	const older, newer = "part-0-e4a00000-0000-0000-0000-000000000000.parquet", "part-0-19cd0000-0000-0000-0000-000000000000.parquet"
 	const checkpoint, options = "_delta_log/00000000000000000001.checkpoint.00000000-0000-0000-0000-000000000000.json", "format = 'delta', on_duplicate = 'replace'"
 	first := deltaHead(t, "price", "long", "") + deltaAdd(older, "")
@@ -85,6 +88,7 @@ func icebergOfFile(t *testing.T, data, fields, properties string) files {
 }
 
 func TestAnIcebergNameMappingIsExact(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (weight_lb INT, weight INT)")
 	const fields = `{"id": 1, "name": "weight_lb", "type": "long"}, {"id": 2, "name": "weight", "type": "long"}`
 	mapping := fmt.Sprintf(`"schema.name-mapping.default": %q`, `[{"field-id": 1, "names": ["Weight", "weight_lb"]}, {"field-id": 2, "names": ["weight"]}]`)
@@ -93,6 +97,7 @@ func TestAnIcebergNameMappingIsExact(t *testing.T) {
 }
 
 func TestAnIcebergStructHasTheFieldsOfItsTable(t *testing.T) {
+	t.Parallel()
 	type parcel struct {
 		Kg int64 `parquet:"kg,id(3)"`
 	}
@@ -112,6 +117,7 @@ func TestAnIcebergStructHasTheFieldsOfItsTable(t *testing.T) {
 }
 
 func TestDeltaFilesKeepTheirOrderOrAreRefused(t *testing.T) {
+	t.Parallel()
 	const checkpoint, options = "_delta_log/00000000000000000009.checkpoint.00000000-0000-0000-0000-000000000000.json", "format = 'delta', on_duplicate = 'replace'"
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, price INT)")
 	head := deltaHead(t, "price", "long", "")
@@ -126,6 +132,7 @@ func TestDeltaFilesKeepTheirOrderOrAreRefused(t *testing.T) {
 }
 
 func TestALakesColumnThatMatchesNothingNeedsAReason(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, cost INT)")
 	data := parquetOf(t, []pricedRow{{1, 5}})
 	delta := func(head, partition string) files {
@@ -149,6 +156,7 @@ func TestALakesColumnThatMatchesNothingNeedsAReason(t *testing.T) {
 }
 
 func TestALakesValuesHaveItsPresentTypes(t *testing.T) {
+	t.Parallel()
 	type parcel struct {
 		Kg   int64  `parquet:"col-kg"`
 		Seal []byte `parquet:"col-seal"`
@@ -180,6 +188,7 @@ func TestALakesValuesHaveItsPresentTypes(t *testing.T) {
 }
 
 func TestOnDuplicateDoesNotTakeRewrittenRowsForNewOnes(t *testing.T) {
+	t.Parallel()
 	const checkpoint = "_delta_log/00000000000000000009.checkpoint.00000000-0000-0000-0000-000000000000.json"
 	const remove, overwrite = `{"remove": {"path": "old"}}`, `{"commitInfo": {"operation": "WRITE"}}`
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, price INT)")
@@ -223,6 +232,7 @@ func TestOnDuplicateDoesNotTakeRewrittenRowsForNewOnes(t *testing.T) {
 }
 
 func TestARewriteThatHasExpiredIsNotTakenForNew(t *testing.T) {
+	t.Parallel()
 	const checkpoint = "_delta_log/00000000000000000002.checkpoint.00000000-0000-0000-0000-000000000000.json"
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, price INT)")
 	// Version 0 added the price 100, 1 added 200, and 2 moved the first. An empty version 0 and two appends leave the same log.
@@ -239,6 +249,7 @@ func TestARewriteThatHasExpiredIsNotTakenForNew(t *testing.T) {
 }
 
 func TestADeltaPartitionsTimestampIsInItsWritersZone(t *testing.T) {
+	t.Parallel()
 	const checkpoint = "_delta_log/00000000000000000001.checkpoint.00000000-0000-0000-0000-000000000000.json"
 	const rust, spark = `{"commitInfo": {"engineInfo": "delta-rs:py-1.5.0"}}`, `{"commitInfo": {"engineInfo": "Apache-Spark/3.5.0 Delta-Lake/3.2.0"}}`
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, seen DATETIME)")
@@ -272,6 +283,7 @@ func TestADeltaPartitionsTimestampIsInItsWritersZone(t *testing.T) {
 }
 
 func TestAnIcebergFileWithOnlySomeIDs(t *testing.T) {
+	t.Parallel()
 	data := parquetOf(t, []struct {
 		ID    int64 `parquet:"id,id(1)"`
 		Price int64 `parquet:"cost"`

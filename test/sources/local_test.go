@@ -184,6 +184,7 @@ func TestTheFileOfALoadDataJobIsNotImportedAgain(t *testing.T) {
 }
 
 func TestAnImportRefillsWhatALoadDataJobStoredOnceAllOfItIsGone(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes)
 	url := c.write("a.csv", numbered(0, 2))
 	mysql.RegisterLocalFile(c.path("a.csv"))

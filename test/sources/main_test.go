@@ -5,6 +5,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"flag"
 	"fmt"
 	"strings"
 	"testing"
@@ -17,7 +18,13 @@ import (
 
 var shared testcluster.Shared
 
-func TestMain(m *testing.M) { shared.Main(m) }
+// Most tests only wait for the shared cluster. More than a few at once would overload it.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", "6"); err != nil {
+		panic(err)
+	}
+	shared.Main(m)
+}
 
 // client has a database of its own, and a folder of that name for its files.
 type client struct {

@@ -15,6 +15,7 @@ import (
 )
 
 func TestSeveralURLsAreOneImport(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes)
 	c.write("oslo/a.csv", numbered(0, 3))
 	c.write("oslo/_SUCCESS", "")
@@ -37,6 +38,7 @@ func TestSeveralURLsAreOneImport(t *testing.T) {
 }
 
 func TestAManifestNamesExactlyItsFiles(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes)
 	first, second := c.write("n/b*.csv", numbered(0, 2)), c.write("n/a.csv", "id,note\n1,later\n")
 	c.write("n/bad.csv", "id,note\nx,y\n")

@@ -17,6 +17,7 @@ import (
 func (c *client) path(name string) string { return strings.TrimPrefix(c.url(name), "file://") }
 
 func TestTheSameBytesAreNotLoadedTwice(t *testing.T) {
+	t.Parallel()
 	const old = "in/a.csv"
 	for name, test := range map[string]struct {
 		change  func(c *client) error
@@ -47,6 +48,7 @@ func TestTheSameBytesAreNotLoadedTwice(t *testing.T) {
 }
 
 func TestOneFileUnderTwoNamesOfAListingIsRefused(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	c.write("5.csv", numbered(0, 5))
 	c.write("6.csv", numbered(5, 10))
@@ -56,6 +58,7 @@ func TestOneFileUnderTwoNamesOfAListingIsRefused(t *testing.T) {
 }
 
 func TestFilesWithoutRowsMayBeAlike(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	const nights = 20 // more than a digest keeps apart
 	for night := range nights {
@@ -67,6 +70,7 @@ func TestFilesWithoutRowsMayBeAlike(t *testing.T) {
 }
 
 func TestManyReloadsDoNotMakeATableForgetTheFirstLoad(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), generatedKey)
 	url := c.write("a.csv", numbered(0, 1))
 	for range 20 {
@@ -77,6 +81,7 @@ func TestManyReloadsDoNotMakeATableForgetTheFirstLoad(t *testing.T) {
 }
 
 func TestAFileWhoseRowsHaveOtherKeysIsNotLoadedTwice(t *testing.T) {
+	t.Parallel()
 	const byCode, numberedByCode = "(k INT PRIMARY KEY)", "(id INT AUTO_INCREMENT PRIMARY KEY, k INT NOT NULL UNIQUE)"
 	for name, test := range map[string]struct{ table, value, first, between, second string }{
 		"date_format":       {"(k DATE PRIMARY KEY)", "05/01/2027", "date_format = 'mdy'", "SELECT 1", "date_format = 'dmy'"},
@@ -103,6 +108,7 @@ func TestAFileWhoseRowsHaveOtherKeysIsNotLoadedTwice(t *testing.T) {
 }
 
 func TestADeletedNightLoadsAgain(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (at TIMESTAMP PRIMARY KEY, night INT)")
 	c.db.SetMaxOpenConns(1)
 	around := c.write("1.csv", "at,night\n2027-01-01,1\n2027-01-09,1\n")
@@ -119,6 +125,7 @@ func TestADeletedNightLoadsAgain(t *testing.T) {
 }
 
 func TestACopyIsNotMadeTwice(t *testing.T) {
+	t.Parallel()
 	for name, table := range map[string]string{"no key": keyless, "generated key": generatedKey} {
 		t.Run(name, func(t *testing.T) {
 			const again = "IMPORT INTO fresh (id) FROM TABLE t"
@@ -132,6 +139,7 @@ func TestACopyIsNotMadeTwice(t *testing.T) {
 }
 
 func TestANightIsNotLoadedTwiceByWayOfAnotherTable(t *testing.T) {
+	t.Parallel()
 	const fromStaging = "IMPORT INTO t FROM TABLE staging"
 	c := connect(t, shared.Get(t), keyless, "CREATE TABLE staging LIKE t")
 	stage := func(night int) {
@@ -150,6 +158,7 @@ func TestANightIsNotLoadedTwiceByWayOfAnotherTable(t *testing.T) {
 }
 
 func TestAColumnThatWasUpdatedBeforeItJoinedAKeyNoticesNothing(t *testing.T) {
+	t.Parallel()
 	for name, statements := range map[string][]string{
 		"an index": {"CREATE UNIQUE INDEX i ON t (id)"},
 		"a copy":   {"CREATE TABLE fresh (id INT PRIMARY KEY, note TEXT)", copyToFresh, swapInFresh},
@@ -166,6 +175,7 @@ func TestAColumnThatWasUpdatedBeforeItJoinedAKeyNoticesNothing(t *testing.T) {
 }
 
 func TestALabelFollowsItsRowsIntoACopy(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), generatedKey)
 	night := importOf(c.write("a.csv", numbered(0, 2)), "label = 'night', replace_where = 'id >= 0'")
 	first := c.job("%s", night)["job_id"]
@@ -197,6 +207,7 @@ func (c *client) writeAt(offset time.Duration, name, content string) string {
 }
 
 func TestARestoredTableAsksAboutOlderFiles(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t))
 	c.restore(generatedKey, "INSERT INTO t (id) VALUES (1)")
 	nightly := importOf(c.url("*.csv"), "skip_loaded")
@@ -224,6 +235,7 @@ func TestARestoredTableAsksAboutOlderFiles(t *testing.T) {
 }
 
 func TestARestoredTableTakesOlderFilesThatCannotBeInIt(t *testing.T) {
+	t.Parallel()
 	for name, dump := range map[string][]string{"no rows": {generatedKey}, "a key": {notes, "INSERT INTO t (id) VALUES (9)"}} {
 		t.Run(name, func(t *testing.T) {
 			c := connect(t, shared.Get(t))
@@ -237,6 +249,7 @@ func TestARestoredTableTakesOlderFilesThatCannotBeInIt(t *testing.T) {
 }
 
 func TestSkipLoadedUndoesNoWriteAfterARestore(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t))
 	c.restore(notes, "INSERT INTO t VALUES (1, 'billed')")
 	c.refused(importOf(c.writeAt(-time.Hour, "1.csv", numbered(1, 2)), "skip_loaded, on_duplicate = 'replace'"), "restore")
@@ -259,6 +272,7 @@ func TestObjectsWithoutAnETagAreKnownByTheirBytes(t *testing.T) {
 
 // The test tells the catalog what accept-loss would, so that the history itself stays whole.
 func TestALostNightIsNotSkipped(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), generatedKey)
 	whole, lost := c.write("1.csv", numbered(0, 2)), c.write("2.csv", numbered(2, 4))
 	c.load(whole, "")
@@ -283,6 +297,7 @@ func TestALostNightIsNotSkipped(t *testing.T) {
 
 // So many digests are written without being read, and are looked up by scans.
 func TestOneLoadedFileIsFoundAmongThousands(t *testing.T) {
+	t.Parallel()
 	const files = 1500
 	c := connect(t, shared.Get(t), keyless)
 	for i := range files {
@@ -298,6 +313,7 @@ func TestOneLoadedFileIsFoundAmongThousands(t *testing.T) {
 }
 
 func TestOneLoadedFileWhoseKeysHaveChangedIsFoundAmongThousands(t *testing.T) {
+	t.Parallel()
 	const files = 4096 // whose digests fill whole batches
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, note VARCHAR(200))")
 	for i := range files {

@@ -51,6 +51,7 @@ func (c *client) errorsOf(message string) string {
 }
 
 func TestDryRunReportsEverythingAndStoresNothing(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, "INSERT INTO t VALUES (50, 'stored')")
 	c.write("a.csv", "id,note\n1,x\nten,x\n2,x\n3\n")
 	c.write("b.csv", "id,note\n2,again\n50,taken\n1e99,x\n")
@@ -63,6 +64,7 @@ func TestDryRunReportsEverythingAndStoresNothing(t *testing.T) {
 }
 
 func TestMaxBadRows(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes)
 	url := c.write("a.csv", "id,note\n1,x\nten,x\n2,x,y\n3,x\n")
 	c.refused(importOf(url, "max_bad_rows = 1"), "line 4", "max_bad_rows")
@@ -80,6 +82,7 @@ func TestMaxBadRows(t *testing.T) {
 }
 
 func TestExpectFiles(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes)
 	c.write("a.csv", numbered(0, 5))
 	c.refused(importOf(c.url("*.csv"), "expect_files = 2"), "matches 1", "expect_files")
@@ -89,6 +92,7 @@ func TestExpectFiles(t *testing.T) {
 }
 
 func TestReloadGuard(t *testing.T) {
+	t.Parallel()
 	for name, table := range map[string]string{
 		"no key":        keyless,
 		"generated key": "CREATE TABLE t (k INT AUTO_INCREMENT PRIMARY KEY, id INT, note TEXT)",
@@ -110,6 +114,7 @@ func TestReloadGuard(t *testing.T) {
 }
 
 func TestALabelAttachesAfterItsColumnsAreGone(t *testing.T) {
+	t.Parallel()
 	for name, statement := range map[string]string{
 		"column list":   "IMPORT INTO t (id, note) FROM '%s' WITH label = '%s'",
 		"replace_where": "IMPORT INTO t FROM '%s' WITH label = '%s', replace_where = 'note IS NOT NULL'",

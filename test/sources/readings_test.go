@@ -36,6 +36,7 @@ func requireReadings(t *testing.T, readings []reading) {
 }
 
 func TestLastFieldOrSpareDelimiter(t *testing.T) {
+	t.Parallel()
 	const charges, file, bare = "hub INT, id INT PRIMARY KEY, price INT, refund INT", "hub=7/a.csv", "header = false"
 	requireReadings(t, []reading{
 		{"both fit", charges, file, "7,1001,250,\n", bare, nil, "trailing_delimiter"},
@@ -50,6 +51,7 @@ func TestLastFieldOrSpareDelimiter(t *testing.T) {
 }
 
 func TestRowsAboveASecondHeaderAreNoTitles(t *testing.T) {
+	t.Parallel()
 	const table, ignore = "id INT PRIMARY KEY, hub CHAR(3), kg INT", "ignore_unknown_columns"
 	requireReadings(t, []reading{
 		{"it has gained a column", table, "a.csv", "id,hub,clerk\n1,OSL,ann\nid,hub,kg,clerk\n2,BGO,7,bob\n", ignore, nil, "skip_rows"},
@@ -64,6 +66,7 @@ func TestRowsAboveASecondHeaderAreNoTitles(t *testing.T) {
 }
 
 func TestABadRowTakesNoOtherRowsWithIt(t *testing.T) {
+	t.Parallel()
 	const table, skip = "id INT PRIMARY KEY, item VARCHAR(12), n INT CHECK (n < 9)", "max_bad_rows = 5"
 	requireReadings(t, []reading{
 		{"too long", table, "a.csv", "id,item,n\n1,\"Big pipe,1\n2,box,1\n3,pipe 12\",1\n", skip, nil, "read as rows"},
@@ -78,6 +81,7 @@ func TestABadRowTakesNoOtherRowsWithIt(t *testing.T) {
 }
 
 func TestDateFormatsHaveOneMeaning(t *testing.T) {
+	t.Parallel()
 	var readings []reading
 	for _, c := range [][3]string{
 		{"%d/%m/%Y", "20110412", "2011-04-12 00:00:00"},
@@ -106,6 +110,7 @@ func TestDateFormatsHaveOneMeaning(t *testing.T) {
 }
 
 func TestDecodersReplaceNothing(t *testing.T) {
+	t.Parallel()
 	wide := func(text string) string { return strings.Join(strings.Split(text, ""), "\x00") + "\x00" }
 	const notes, documents, halfPair = "id INT, note TEXT", "doc JSON", "\x3d\xd8"
 	asParquet := func(doc string) string {
@@ -134,6 +139,7 @@ func TestDecodersReplaceNothing(t *testing.T) {
 }
 
 func TestLongJSONStringAfterBadRows(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, body LONGTEXT)")
 	var file strings.Builder
 	var want []string
@@ -152,6 +158,7 @@ func TestLongJSONStringAfterBadRows(t *testing.T) {
 
 // Damage may change the lines that it hits. Every other row is stored unchanged, unless the import fails.
 func TestDamageSparesOtherRows(t *testing.T) {
+	t.Parallel()
 	const rows, width = 12, 24
 	c := connect(t, shared.Get(t), fmt.Sprintf("CREATE TABLE t (id INT, item VARCHAR(%d), n INT)", width))
 	succeeded := 0
@@ -202,6 +209,7 @@ func TestDamageSparesOtherRows(t *testing.T) {
 }
 
 func TestRowsWithTheOtherLineEndAreNeverDropped(t *testing.T) {
+	t.Parallel()
 	const table, skip, mixed = "id INT PRIMARY KEY, hub CHAR(3)", "max_bad_rows = 1", "both CR and LF"
 	requireReadings(t, []reading{
 		{"returns below a feed", table, "a.csv", "id,hub\n1,OSL\r2,BGO\r3,TRD\r", skip, nil, "read as rows"},
@@ -218,6 +226,7 @@ func TestRowsWithTheOtherLineEndAreNeverDropped(t *testing.T) {
 }
 
 func TestTheOtherLineEndIsNeverStored(t *testing.T) {
+	t.Parallel()
 	const table, one, mixed = "tracking VARCHAR(20) PRIMARY KEY, hub VARCHAR(9)", "tracking VARCHAR(20), hub CHAR(1) DEFAULT '-'", "both CR and LF"
 	requireReadings(t, []reading{
 		{"joined with a CRLF file", table, "a.csv", "tracking,hub\rT1,OSL\rtracking,hub\r\nT1,BGO\r\n", "", nil, mixed},
@@ -231,6 +240,7 @@ func TestTheOtherLineEndIsNeverStored(t *testing.T) {
 }
 
 func TestAFileOnOneLineIsNoBadRow(t *testing.T) {
+	t.Parallel()
 	const table, skip, held = "id INT PRIMARY KEY, hub CHAR(3)", "max_bad_rows = 1", "read as rows"
 	requireReadings(t, []reading{
 		{"an array", table, "a.json", `[{"id": 1}, {"id": 2}]`, skip, nil, held},
@@ -251,6 +261,7 @@ func TestAFileOnOneLineIsNoBadRow(t *testing.T) {
 }
 
 func TestFirstAndLastFieldsOfTwoLinesAreOneRow(t *testing.T) {
+	t.Parallel()
 	const table, header = "sender VARCHAR(20), kg INT, receiver VARCHAR(20)", "sender\tkg\treceiver\n"
 	const parcel, stored = "\"Gate 1\nOslo\"\t5\t\"Kai 2\nBergen\"\n", "Gate 1\nOslo|5|Kai 2\nBergen"
 	tooLong := strings.Replace(parcel, "Kai 2", "Kai 2 by the old fish market", 1)
@@ -265,6 +276,7 @@ func TestFirstAndLastFieldsOfTwoLinesAreOneRow(t *testing.T) {
 }
 
 func TestALineFeedInsideARowOfACRFileIsText(t *testing.T) {
+	t.Parallel()
 	const table, mixed = "id VARCHAR(9), note TEXT", "both CR and LF"
 	requireReadings(t, []reading{
 		{"unquoted", table, "a.csv", "id,note\r1,one\ntwo\r2,c\r", "", []string{"1|one\ntwo", "2|c"}, ""},
@@ -279,6 +291,7 @@ func TestALineFeedInsideARowOfACRFileIsText(t *testing.T) {
 }
 
 func TestANestedRowIsToldFromATable(t *testing.T) {
+	t.Parallel()
 	const table, skip, held = "id INT, doc JSON", "max_bad_rows = 5", "read as rows"
 	const page = `{"next": 2, "rows": [{"id": 1}, {"id": 2}]}` + "\n"
 	requireReadings(t, []reading{
@@ -297,6 +310,7 @@ func TestANestedRowIsToldFromATable(t *testing.T) {
 }
 
 func TestAPageOfListsIsNoRow(t *testing.T) {
+	t.Parallel()
 	const table, skip, ignore = "id INT, note TEXT", "max_bad_rows = 5", "ignore_unknown_columns"
 	const page, row = `{"columns": ["id", "note"], "data": [[1, "a"], [2, "b"]]}` + "\n", `{"id": 3}` + "\n"
 	const wraps, held = "write each row as an object", "read as rows"
@@ -326,6 +340,7 @@ func TestAPageOfListsIsNoRow(t *testing.T) {
 }
 
 func TestALastLineAfterALineFeedJoinsNoValue(t *testing.T) {
+	t.Parallel()
 	const table, mixed = "id INT, note TEXT", "both CR and LF"
 	requireReadings(t, []reading{
 		{"a total", table, "a.csv", "id,note\r1,a\r2,b\nTOTAL\n", "", nil, mixed},
@@ -338,6 +353,7 @@ func TestALastLineAfterALineFeedJoinsNoValue(t *testing.T) {
 }
 
 func TestByteOrderMarksOfJoinedFilesAreNotStored(t *testing.T) {
+	t.Parallel()
 	const codes, numbers, bare, mark = "code VARCHAR(9), n INT", "n INT, code VARCHAR(9)", "header = false", "\ufeff"
 	requireReadings(t, []reading{
 		{"before a number", numbers, "a.csv", "1,A\r\n" + mark + "2,B\r\n", bare, []string{"1|A", "2|B"}, ""},
@@ -357,6 +373,7 @@ func TestByteOrderMarksOfJoinedFilesAreNotStored(t *testing.T) {
 }
 
 func TestASecondHeaderWithOtherColumnsIsNoRow(t *testing.T) {
+	t.Parallel()
 	const table, first, other = "code VARCHAR(9), origin VARCHAR(9), dest VARCHAR(9), via VARCHAR(9)", "code,origin,dest\n1,OSL,BGO\n", "joined files one by one"
 	requireReadings(t, []reading{
 		{"as many", table, "a.csv", first + "code,via,origin\n2,TRD,OSL\n", "", nil, other},
@@ -374,6 +391,7 @@ func TestASecondHeaderWithOtherColumnsIsNoRow(t *testing.T) {
 }
 
 func TestPandasRangeIndexIsAColumn(t *testing.T) {
+	t.Parallel()
 	const table = "id BIGINT AUTO_INCREMENT PRIMARY KEY, amount INT"
 	saved := func(index string) string {
 		var out strings.Builder
@@ -402,6 +420,7 @@ func TestPandasRangeIndexIsAColumn(t *testing.T) {
 }
 
 func TestALineFeedInMySQLsCRLFExportCutsNoRow(t *testing.T) {
+	t.Parallel()
 	const one, first, last = "name TEXT", "name TEXT, id INT", "id INT, name TEXT"
 	const mysql, crlf, bare = "dialect = 'mysql', max_bad_rows = 5", "dialect = 'mysql', max_bad_rows = 5, line_end = 'crlf'", "may be a value's"
 	requireReadings(t, []reading{
@@ -424,6 +443,7 @@ func TestALineFeedInMySQLsCRLFExportCutsNoRow(t *testing.T) {
 }
 
 func TestARowOfListsIsNoPage(t *testing.T) {
+	t.Parallel()
 	const table, ignore = "tokens JSON, spans JSON", "ignore_unknown_columns, max_bad_rows = 5"
 	const row = `{"tokens": ["a"], "spans": [[0, 2]], "meta": {"unit": "tokens"}}` + "\n"
 	requireReadings(t, []reading{
@@ -435,6 +455,7 @@ func TestARowOfListsIsNoPage(t *testing.T) {
 }
 
 func TestASecondHeaderWithAnUnknownNameIsNoRow(t *testing.T) {
+	t.Parallel()
 	const numbers, texts = "id INT, amount INT, customer INT", "email TEXT, name TEXT, city TEXT"
 	const charges, people = "id,amount,customer,note_id\n1,100,7,55\n", "email,name,city,note_id\na@x,Ann,Oslo,1\n"
 	const ignore, skip, other = "ignore_unknown_columns", "ignore_unknown_columns, max_bad_rows = 5", "joined files one by one"
@@ -454,6 +475,7 @@ func TestASecondHeaderWithAnUnknownNameIsNoRow(t *testing.T) {
 }
 
 func TestPaddingAtAFilesEndJoinsNoValue(t *testing.T) {
+	t.Parallel()
 	const table, top, padded = "id INT, note TEXT", "id,note\r\n1,a", "NUL bytes"
 	requireReadings(t, []reading{
 		{"Ctrl-Z after a value", table, "a.csv", top + "\x1a", "", []string{"1|a"}, ""},
@@ -479,6 +501,7 @@ func TestPaddingAtAFilesEndJoinsNoValue(t *testing.T) {
 }
 
 func TestCtrlZOfAJoinedFileJoinsNoValue(t *testing.T) {
+	t.Parallel()
 	const numbers, texts, bare, doubt = "id INT, note TEXT", "name TEXT, note TEXT", "header = false", "begins with Ctrl-Z"
 	const raws = "name VARBINARY(9), note TEXT"
 	requireReadings(t, []reading{
@@ -510,6 +533,7 @@ func TestCtrlZOfAJoinedFileJoinsNoValue(t *testing.T) {
 }
 
 func TestAPartOfAPrettyPrintedDocumentIsNoRow(t *testing.T) {
+	t.Parallel()
 	const table, skip, pretty = "id INT", "max_bad_rows = 50", "pretty-printed"
 	const row = `{"id": 3}` + "\n"
 	requireReadings(t, []reading{
@@ -533,6 +557,7 @@ func TestAPartOfAPrettyPrintedDocumentIsNoRow(t *testing.T) {
 }
 
 func TestMySQLsNULLUnderAnotherEscape(t *testing.T) {
+	t.Parallel()
 	const table, none = "id INT, note TEXT", "dialect = 'mysql', escape = ''"
 	const both = "1\tNULL\n2\t\\N\n"
 	requireReadings(t, []reading{
@@ -560,6 +585,7 @@ func TestALabelIsBoundToWhatEarlierReleasesDerived(t *testing.T) {
 }
 
 func TestALabelTellsMySQLsNULLsApart(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, note TEXT)")
 	for i, nulls := range [][2]string{{`, null = '\\N'`, ""}, {"", `, null = '\\N'`}} {
 		url, options := c.write(fmt.Sprint(i, ".txt"), fmt.Sprint(i, "\t\\N\n")), fmt.Sprintf("label = 'n%d', dialect = 'mysql', escape = '|'", i)
@@ -570,6 +596,7 @@ func TestALabelTellsMySQLsNULLsApart(t *testing.T) {
 }
 
 func TestABooleanIsNoPositionInAnEnum(t *testing.T) {
+	t.Parallel()
 	var saved strings.Builder
 	require.NoError(t, parquet.Write(&saved, []struct {
 		Paid bool `parquet:"paid"`

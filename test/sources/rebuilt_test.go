@@ -91,6 +91,7 @@ func TestARebuildThatRunsAsAJobHandsOnItsFiles(t *testing.T) {
 }
 
 func TestARebuiltTableKeepsItsCorrections(t *testing.T) {
+	t.Parallel()
 	const autoKey = "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, note TEXT)"
 	for _, table := range []string{notes, autoKey} {
 		c := connect(t, shared.Get(t), table)
@@ -108,6 +109,7 @@ func TestARebuiltTableKeepsItsCorrections(t *testing.T) {
 }
 
 func TestANightThatARebuildRenumberedIsNotLoadedAgain(t *testing.T) {
+	t.Parallel()
 	for _, statements := range [][]string{
 		{createFresh, "INSERT INTO fresh SELECT id + 100, note FROM t", swapFresh},
 		{createFresh, fillFresh, swapFresh, "UPDATE t SET id = id + 100"},
@@ -131,6 +133,7 @@ func TestANightThatARebuildRenumberedIsNotLoadedAgain(t *testing.T) {
 }
 
 func TestABackupOfARebuiltTableKeepsItsOldFiles(t *testing.T) {
+	t.Parallel()
 	for _, inherits := range []bool{false, true} {
 		c, standing := expiredFeed(t, keyless)
 		backUp := "BACKUP TABLE t TO '" + c.url("backups") + "'"
@@ -144,6 +147,7 @@ func TestABackupOfARebuiltTableKeepsItsOldFiles(t *testing.T) {
 }
 
 func TestAStandingUpsertOverwritesNothingInARestoredRebuild(t *testing.T) {
+	t.Parallel()
 	c, standing := expiredFeed(t, notes)
 	place := "'" + c.url("backups") + "'"
 	c.run("UPDATE t SET note = 'mended'", createFresh, fillFresh, swapFresh, "BACKUP TABLE t TO "+place, "DROP TABLE t", "RESTORE TABLE "+c.name+".t FROM "+place)
@@ -151,6 +155,7 @@ func TestAStandingUpsertOverwritesNothingInARestoredRebuild(t *testing.T) {
 }
 
 func TestAStandingUpsertOverwritesNothingInARebuildThatKnowsNoFiles(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t))
 	standing := importOf(c.write("a.csv", numbered(0, 2)), "skip_loaded, on_duplicate = 'replace'")
 	c.restore(notes, "INSERT INTO t VALUES (1, 'mended')")
@@ -159,6 +164,7 @@ func TestAStandingUpsertOverwritesNothingInARebuildThatKnowsNoFiles(t *testing.T
 }
 
 func TestAFileThatWasUndoneBeforeARebuildLoadsAgain(t *testing.T) {
+	t.Parallel()
 	for _, options := range []string{"", "skip_loaded"} {
 		c := connect(t, shared.Get(t), keyless)
 		c.load(c.write("a.csv", numbered(0, 5)), "")
@@ -173,6 +179,7 @@ func TestAFileThatWasUndoneBeforeARebuildLoadsAgain(t *testing.T) {
 }
 
 func TestAQueryThatGaveNoRowHandsOnNoFile(t *testing.T) {
+	t.Parallel()
 	for _, empty := range [][]string{
 		{"CREATE TABLE fresh AS SELECT * FROM t LIMIT 0"}, {"CREATE TABLE fresh AS SELECT * FROM t WHERE 1 = 0"}, {createFresh, fillFresh + " WHERE id < 0"},
 	} {
@@ -186,6 +193,7 @@ func TestAQueryThatGaveNoRowHandsOnNoFile(t *testing.T) {
 }
 
 func TestAnUndoDoesNotDoubleAFileOfARebuiltTable(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	first, second := c.write("a.csv", numbered(0, 5)), c.write("b.csv", numbered(5, 10))
 	c.run(importOf(first, ""), importOf(second, ""), createFresh, fillFresh, swapFresh, importOf(second, "replace_where = 'id >= 5'"))
@@ -200,6 +208,7 @@ func TestAnUndoDoesNotDoubleAFileOfARebuiltTable(t *testing.T) {
 }
 
 func TestATableThatWasFilledAcrossATruncateDoubtsItsEarlierFiles(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	first := importOf(c.write("a.csv", numbered(0, 5)), "")
 	c.run(createFresh, first, fillFresh, "TRUNCATE t", importOf(c.write("b.csv", numbered(5, 10)), ""), fillFresh)

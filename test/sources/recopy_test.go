@@ -92,12 +92,14 @@ func TestOnlyARenumberingSinceTheLastCopyStopsTheNext(t *testing.T) {
 }
 
 func TestAnInsertMakesNewRows(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, keyedStaging, "INSERT INTO staging (id) VALUES (1)", upsert)
 	c.run("INSERT INTO staging SELECT id + 10, note FROM staging", "DELETE FROM staging WHERE id = 1", upsert)
 	require.Equal(t, []string{"1", "11"}, c.lines("SELECT id FROM t ORDER BY id"))
 }
 
 func TestARenumberingThatACopyDidNotSeeStopsTheNext(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, keyedStaging, "INSERT INTO staging (id) VALUES (1)", "UPDATE staging SET id = 2")
 	tx, err := c.db.Begin()
 	require.NoError(t, err)
@@ -134,18 +136,21 @@ func TestAJobThatRenumbersItsSourceDuringACopyStopsTheNext(t *testing.T) {
 }
 
 func TestAMigrationOfItsSourcesValuesStopsASecondCopy(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id CHAR(9) PRIMARY KEY, note TEXT)", "CREATE TABLE staging (id CHAR(9), note TEXT)",
 		"INSERT INTO staging VALUES ('007', '1')", ownRow, upsert, "ALTER TABLE staging MODIFY note INT", upsert, "ALTER TABLE staging MODIFY id INT")
 	c.refused(upsert, "reload")
 }
 
 func TestACorrectionOfItsSourceStopsASecondCopyUnderAnotherKey(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, uniqueStaging, "INSERT INTO staging (k, id) VALUES (1, 1)", upsert)
 	c.run(intoStaging(c.write("a.csv", "k,id\n1,2\n")) + " WITH on_duplicate = 'replace'")
 	c.refused(upsert, "reload")
 }
 
 func TestARenumberingOutlastsARestore(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, uniqueStaging, "INSERT INTO staging (id) VALUES (1)", upsert, "UPDATE staging SET id = 2")
 	place := "'" + c.url("backup") + "'"
 	c.run("BACKUP DATABASE " + c.name + " TO " + place)
@@ -156,6 +161,7 @@ func TestARenumberingOutlastsARestore(t *testing.T) {
 }
 
 func TestARestoredSourceIsNotCopiedTwice(t *testing.T) {
+	t.Parallel()
 	const standing = "IMPORT INTO t (k, id) FROM TABLE staging WITH on_duplicate = 'skip'"
 	for key, steps := range map[string][]string{
 		"k":  {"UPDATE staging SET k = k + 10"},
@@ -178,6 +184,7 @@ func TestARestoredSourceIsNotCopiedTwice(t *testing.T) {
 }
 
 func TestARenumberedNightReplacesNoOtherAfterARestoreOrASwap(t *testing.T) {
+	t.Parallel()
 	for _, way := range []string{"restore", "incremental", "swap"} {
 		t.Run(way, func(t *testing.T) {
 			c := connect(t, shared.Get(t), "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, note TEXT)")
@@ -205,6 +212,7 @@ func TestARenumberedNightReplacesNoOtherAfterARestoreOrASwap(t *testing.T) {
 }
 
 func TestAReplaceThatKeepsItsKeysStopsNoCopy(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, ownRow, keyedStaging, "INSERT INTO staging (id) VALUES (1)", upsert)
 	c.run("REPLACE INTO staging SELECT id, 'new' FROM staging", upsert)
 	require.Equal(t, []string{"-1|own", "1|new"}, c.lines("SELECT * FROM t ORDER BY id"))
@@ -234,12 +242,14 @@ func TestAnUndoInItsSourceStopsASecondCopy(t *testing.T) {
 }
 
 func TestAStandingCopyByAColumnWithNoKeyGoesOnBesideInserts(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, ownRow, numberedStaging, "INSERT INTO staging (id) VALUES (1)", upsert, "INSERT INTO staging (id) VALUES (2)")
 	c.run(upsert)
 	c.requireCount(3)
 }
 
 func TestAStandingCopyGoesOnAfterARestore(t *testing.T) {
+	t.Parallel()
 	const standing = fromStaging + " WITH on_duplicate = 'skip'"
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, note VARCHAR(20) PRIMARY KEY)",
 		"CREATE TABLE staging (id INT PRIMARY KEY, note VARCHAR(20) NOT NULL UNIQUE)")
@@ -254,6 +264,7 @@ func TestAStandingCopyGoesOnAfterARestore(t *testing.T) {
 }
 
 func TestRowsThatOneTransactionInsertedIntoTwoTablesCanBothBeCopied(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t))
 	c.run(keyless, keyedStaging, "CREATE TABLE other LIKE staging")
 	tx, err := c.db.BeginTx(t.Context(), nil)

@@ -19,6 +19,7 @@ func fileCounts(job map[string]string) string {
 }
 
 func TestFileAmongOthersIsNotLoadedTwice(t *testing.T) {
+	t.Parallel()
 	for name, table := range map[string]string{"no key": keyless, "generated key": generatedKey} {
 		t.Run(name, func(t *testing.T) {
 			c := connect(t, shared.Get(t), table)
@@ -49,6 +50,7 @@ func TestFileAmongOthersIsNotLoadedTwice(t *testing.T) {
 }
 
 func TestFailedJobLoadedNothing(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, "INSERT INTO t VALUES (7, 'in the way')")
 	c.write("a.csv", numbered(0, 5))
 	c.write("b.csv", numbered(5, 10))
@@ -99,6 +101,7 @@ func TestSkipLoadedAcrossASwapAndATakeover(t *testing.T) {
 }
 
 func TestWildcardsPassOverWhatWritersLeave(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes)
 	c.write("out/part-0.csv", numbered(0, 5))
 	c.write("out/_1.csv", numbered(5, 6))
@@ -109,6 +112,7 @@ func TestWildcardsPassOverWhatWritersLeave(t *testing.T) {
 }
 
 func TestUndoingAReloadLeavesTheFirstLoadRemembered(t *testing.T) {
+	t.Parallel()
 	for name, patterns := range map[string][2]string{"same files": {"a.csv", "a.csv"}, "more files": {"a.csv", "*.csv"}, "fewer files": {"*.csv", "a.csv"}} {
 		t.Run(name, func(t *testing.T) {
 			c := connect(t, shared.Get(t), generatedKey)
@@ -129,6 +133,7 @@ func TestUndoingAReloadLeavesTheFirstLoadRemembered(t *testing.T) {
 }
 
 func TestACopyRemembersItsSourcesFiles(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), generatedKey)
 	all := c.url("*.csv")
 	c.load(c.write("a.csv", numbered(0, 2)), "")

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAFileWithOtherPermissionsIsStillLoaded(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	url := c.write("a.csv", "id,note\n1,a\n")
 	c.load(url, "")
@@ -32,6 +33,7 @@ func (c *client) rewrite(url, text string) {
 }
 
 func TestAFileRewrittenWithItsSizeAndTimeIsNotSkipped(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	const rows = 500_000 // of several tasks
 	c.write("a.csv", "id,note\n1,a\n")
@@ -47,6 +49,7 @@ func TestAFileRewrittenWithItsSizeAndTimeIsNotSkipped(t *testing.T) {
 }
 
 func TestAListingWhoseOnlyFileWasRewrittenIsNew(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	url := c.write("a.csv", "id,note\n1,a\n")
 	c.load(url, "")
@@ -85,6 +88,7 @@ func TestARunningImportTellsARewriteFromAChmod(t *testing.T) {
 }
 
 func TestALinkToAnotherFileOfTheSameTickIsNew(t *testing.T) {
+	t.Parallel()
 	const batches = 10 // so that some are changed within one tick of the kernel's clock
 	c := connect(t, shared.Get(t), keyless)
 	var paths []string

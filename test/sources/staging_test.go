@@ -14,6 +14,7 @@ const fromStaging = "IMPORT INTO t FROM TABLE staging"
 func intoStaging(url string) string { return "IMPORT INTO staging FROM '" + url + "'" }
 
 func TestAStandingImportGoesThroughAStagingTableWithNoKey(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging (id INT, note TEXT)")
 	const publish = fromStaging + " WITH on_duplicate = 'replace'"
 	for night := range 4 {
@@ -26,6 +27,7 @@ func TestAStandingImportGoesThroughAStagingTableWithNoKey(t *testing.T) {
 }
 
 func TestATableDoesNotComeTwiceThroughAStagingTable(t *testing.T) {
+	t.Parallel()
 	const stage = "IMPORT INTO staging FROM TABLE source"
 	c := connect(t, shared.Get(t), keyless, "CREATE TABLE staging LIKE t", "CREATE TABLE source LIKE t", "INSERT INTO source (id) VALUES (1), (2)")
 	c.run(stage+" WHERE id = 1", fromStaging, "TRUNCATE staging", stage+" WHERE id = 2", fromStaging, "TRUNCATE staging", stage)
@@ -33,6 +35,7 @@ func TestATableDoesNotComeTwiceThroughAStagingTable(t *testing.T) {
 }
 
 func TestATableFromADumpTakesNoUnknownFileThroughAStagingTable(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE staging (id INT, note TEXT)")
 	c.db.SetMaxOpenConns(1)
 	url := c.write("a.csv", numbered(1, 2))
@@ -42,6 +45,7 @@ func TestATableFromADumpTakesNoUnknownFileThroughAStagingTable(t *testing.T) {
 }
 
 func TestAnUndoneNightDoesNotPassForLoadedWithTheNextOne(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging LIKE t")
 	url := c.write("a.csv", numbered(1, 2))
 	c.run(intoStaging(url))
@@ -52,6 +56,7 @@ func TestAnUndoneNightDoesNotPassForLoadedWithTheNextOne(t *testing.T) {
 }
 
 func TestASecondCopyOfARenumberedTableIsRefused(t *testing.T) {
+	t.Parallel()
 	const standing = fromStaging + " WITH on_duplicate = 'replace'"
 	for _, columns := range []string{"id INT PRIMARY KEY, note TEXT", "id INT, note TEXT", "id INT, note CHAR(1) PRIMARY KEY"} {
 		c := connect(t, shared.Get(t), notes, "CREATE TABLE staging ("+columns+")", "INSERT INTO staging VALUES (1, 'a')", fromStaging, standing)
@@ -65,6 +70,7 @@ func TestASecondCopyOfARenumberedTableIsRefused(t *testing.T) {
 }
 
 func TestARenumberedTableDoesNotComeAgainThroughAStagingTable(t *testing.T) {
+	t.Parallel()
 	const stage = "IMPORT INTO staging FROM TABLE source"
 	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging LIKE t", "CREATE TABLE source LIKE t", "INSERT INTO source (id) VALUES (1)")
 	c.run(stage, fromStaging, "UPDATE source SET id = 2", "TRUNCATE staging", stage)
@@ -72,6 +78,7 @@ func TestARenumberedTableDoesNotComeAgainThroughAStagingTable(t *testing.T) {
 }
 
 func TestARemovalIsNotUndoneOnceItsRowsHaveComeBackAndMoved(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes)
 	url := c.write("a.csv", numbered(1, 2))
 	c.load(url, "")
@@ -82,6 +89,7 @@ func TestARemovalIsNotUndoneOnceItsRowsHaveComeBackAndMoved(t *testing.T) {
 }
 
 func TestARemovalIsNotUndoneOnceAQueryHasBroughtItsRowsBack(t *testing.T) {
+	t.Parallel()
 	for _, table := range []string{keyless, generatedKey, "CREATE TABLE t (k INT AUTO_INCREMENT, id INT, note TEXT, PRIMARY KEY (id, k), KEY (k))"} {
 		c := connect(t, shared.Get(t), table, bareStaging)
 		url := c.write("a.csv", numbered(1, 3))
@@ -96,6 +104,7 @@ func TestARemovalIsNotUndoneOnceAQueryHasBroughtItsRowsBack(t *testing.T) {
 }
 
 func TestARemovalIsUndoneAfterAnotherNightWasLoadedAgain(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	c.load(c.write("a.csv", numbered(1, 3)), "")
 	other := c.write("b.csv", numbered(3, 5))
@@ -106,6 +115,7 @@ func TestARemovalIsUndoneAfterAnotherNightWasLoadedAgain(t *testing.T) {
 }
 
 func TestANightThatWasNeverCopiedDoesNotPassForLoaded(t *testing.T) {
+	t.Parallel()
 	for name, steps := range map[string][]string{
 		"emptied":            {"DELETE FROM staging WHERE id > 0", "inside"},
 		"restored":           {"backup", "DELETE FROM staging", "inside", "backup", "DROP TABLE staging", "restore", "skip"},
@@ -137,6 +147,7 @@ func TestANightThatWasNeverCopiedDoesNotPassForLoaded(t *testing.T) {
 }
 
 func TestADeletedNightStaysLoadedIfItWasCopiedOrItsTableIsReplaced(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging LIKE t")
 	for night := range 3 {
 		c.run("DELETE FROM staging", intoStaging(c.write(fmt.Sprint(night, ".csv"), numbered(night, night+1))), fromStaging)
@@ -151,6 +162,7 @@ func TestADeletedNightStaysLoadedIfItWasCopiedOrItsTableIsReplaced(t *testing.T)
 }
 
 func TestANightThatLeftFromAmongAnothersKeysDoesNotPassForLoaded(t *testing.T) {
+	t.Parallel()
 	for _, other := range []string{"", "INSERT INTO staging (id) VALUES (2)"} {
 		c := connect(t, shared.Get(t), notes, keyedStaging)
 		url := c.write("a.csv", "id\n1\n3\n")
@@ -161,6 +173,7 @@ func TestANightThatLeftFromAmongAnothersKeysDoesNotPassForLoaded(t *testing.T) {
 }
 
 func TestANightWhoseKeysAreUnknownDoesNotPassForLoaded(t *testing.T) {
+	t.Parallel()
 	for _, steps := range [][]string{{"both"}, {"first", "second", "UPDATE staging SET id = 4 WHERE id = 3"}} {
 		c := connect(t, shared.Get(t), notes, keyedStaging)
 		url := c.write("a.csv", numbered(1, 3))
@@ -177,6 +190,7 @@ func TestANightWhoseKeysAreUnknownDoesNotPassForLoaded(t *testing.T) {
 }
 
 func TestANightThatItsStagingTableHasCleanedStaysLoaded(t *testing.T) {
+	t.Parallel()
 	long := strings.Repeat("x", 100)
 	for _, staging := range []string{keyedStaging, bareStaging, numberedStaging, "CREATE TABLE staging (id INT, note VARCHAR(100), PRIMARY KEY (note, id))"} {
 		for _, bad := range []string{"id < 255", "id > 253", "id = 254"} {
@@ -189,6 +203,7 @@ func TestANightThatItsStagingTableHasCleanedStaysLoaded(t *testing.T) {
 }
 
 func TestSkipLoadedLoadsADeletedNightOfWhichACopyBroughtNoRow(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless, "CREATE TABLE staging LIKE t")
 	url := c.write("a.csv", numbered(0, 2))
 	standing := importOf(url, "skip_loaded")
@@ -199,6 +214,7 @@ func TestSkipLoadedLoadsADeletedNightOfWhichACopyBroughtNoRow(t *testing.T) {
 }
 
 func TestARemovalIsNotUndoneOnceAClientHasInsertedItsRowsAgain(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	c.load(c.write("a.csv", numbered(1, 2)), "")
 	undo := "UNDO IMPORT JOB " + c.load(c.write("wrong.csv", numbered(5, 6)), "replace_where = 'id < 9'")["job_id"]
@@ -207,6 +223,7 @@ func TestARemovalIsNotUndoneOnceAClientHasInsertedItsRowsAgain(t *testing.T) {
 }
 
 func TestARepairOfANewNightDoesNotStopItsCopy(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, keyedStaging)
 	c.run(intoStaging(c.write("a.csv", numbered(1, 2))), fromStaging, "DELETE FROM staging", intoStaging(c.write("b.csv", numbered(2, 4))), "SELECT SLEEP(0.2)")
 	then := c.lines("SELECT CAST(NOW(6) AS CHAR)")[0]
@@ -215,6 +232,7 @@ func TestARepairOfANewNightDoesNotStopItsCopy(t *testing.T) {
 }
 
 func TestADeletedNightComesBackThroughAStagingTableWithNoKey(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, bareStaging)
 	url := c.write("a.csv", "id\n1\n3\n")
 	c.run(importOf(url, ""), "INSERT INTO t (id) VALUES (2)", "DELETE FROM t WHERE id <> 2", intoStaging(url))
@@ -223,6 +241,7 @@ func TestADeletedNightComesBackThroughAStagingTableWithNoKey(t *testing.T) {
 }
 
 func TestARemovalIsUndoneAfterAQueryAndAnotherNightsReload(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	other := c.write("b.csv", numbered(3, 5))
 	c.run(importOf(c.write("a.csv", numbered(1, 3)), ""), importOf(other, ""), "INSERT INTO t (id) SELECT 9")
@@ -233,6 +252,7 @@ func TestARemovalIsUndoneAfterAQueryAndAnotherNightsReload(t *testing.T) {
 }
 
 func TestACopyOfAnEmptyTableKeepsItsMarkedFilesUnderItsName(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless, "CREATE TABLE staging LIKE t")
 	url := c.write("a.csv", numbered(0, 2))
 	c.run(intoStaging(url)+" WITH mark_loaded", fromStaging, "RENAME TABLE staging TO old, t TO staging")
@@ -240,6 +260,7 @@ func TestACopyOfAnEmptyTableKeepsItsMarkedFilesUnderItsName(t *testing.T) {
 }
 
 func TestACopyOfAnEmptiedTableDoesNotVouchForItsMarkedNight(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, keyedStaging, "INSERT INTO staging (id) VALUES (0), (1)")
 	url := c.write("a.csv", numbered(0, 2))
 	c.run(intoStaging(url)+" WITH mark_loaded", "DELETE FROM staging WHERE id < 2", fromStaging, importOf(url, "skip_loaded"))
@@ -247,6 +268,7 @@ func TestACopyOfAnEmptiedTableDoesNotVouchForItsMarkedNight(t *testing.T) {
 }
 
 func TestASecondCopyDoesNotVouchForANightWhoseFirstWasUndone(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ key, change, options string }{
 		"an update": {"note", "UPDATE staging SET id = 9 WHERE id = 3", ""},
 		"a query":   {"id", "INSERT INTO staging SELECT 9, 'other'", " WITH reload"},
@@ -267,6 +289,7 @@ func TestASecondCopyDoesNotVouchForANightWhoseFirstWasUndone(t *testing.T) {
 }
 
 func TestARenumberingInAStagingTableStopsNoRepairOfAnEarlierNight(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, keyedStaging)
 	earlier, renumbered := c.write("a.csv", numbered(1, 3)), c.write("b.csv", numbered(3, 5))
 	c.run(intoStaging(earlier), fromStaging, "DELETE FROM staging", intoStaging(renumbered), "UPDATE staging SET id = id + 10", fromStaging)

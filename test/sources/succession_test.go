@@ -24,6 +24,7 @@ func expiredFeed(t *testing.T, table string) (_ *client, standing string) {
 }
 
 func TestACopyUnderItsSourcesNameKeepsItsFiles(t *testing.T) {
+	t.Parallel()
 	for name, statements := range map[string][]string{
 		"renamed first": {"RENAME TABLE t TO old", "CREATE TABLE t LIKE old", "IMPORT INTO t FROM TABLE old"},
 		"written meanwhile": {
@@ -44,6 +45,7 @@ func TestACopyUnderItsSourcesNameKeepsItsFiles(t *testing.T) {
 }
 
 func TestARestoredTableInItsOriginalsPlaceAsksOnlyAboutLaterQueries(t *testing.T) {
+	t.Parallel()
 	for _, catchesUp := range []bool{false, true} {
 		c, standing := expiredFeed(t, generatedKey)
 		place := "'" + c.url("backups") + "'"
@@ -63,6 +65,7 @@ func TestARestoredTableInItsOriginalsPlaceAsksOnlyAboutLaterQueries(t *testing.T
 }
 
 func TestNightlySwapsAreNotRefused(t *testing.T) {
+	t.Parallel()
 	night := func(c *client, into string, n int) string {
 		return fmt.Sprintf("IMPORT INTO %s FROM '%s'", into, c.write(fmt.Sprint(n, ".csv"), numbered(10*n, 10*n+5)))
 	}
@@ -89,6 +92,7 @@ func TestNightlySwapsAreNotRefused(t *testing.T) {
 }
 
 func TestAnUndoReopensTheDoubtOfARestoredDump(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t))
 	old := importOf(c.writeAt(-time.Hour, "old.csv", numbered(0, 5)), "")
 	c.restore(generatedKey, "INSERT INTO t (id) VALUES (0), (1), (2), (3), (4)")
@@ -98,6 +102,7 @@ func TestAnUndoReopensTheDoubtOfARestoredDump(t *testing.T) {
 }
 
 func TestARestoredDumpTakesUploadsOnceItsFilesAreMarked(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t))
 	c.restore(generatedKey, "INSERT INTO t (id) VALUES (0)")
 	c.load(c.write("old.csv", numbered(0, 1)), "mark_loaded")
@@ -107,6 +112,7 @@ func TestARestoredDumpTakesUploadsOnceItsFilesAreMarked(t *testing.T) {
 }
 
 func TestRowsThatAQueryCopiedWithinTheirTableCountAgainstTheirFile(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, "CREATE TABLE other LIKE t", "INSERT INTO other VALUES (500, '')")
 	night := importOf(c.write("a.csv", numbered(0, 5)), "")
 	c.run(night, "INSERT INTO t SELECT * FROM other", "DELETE FROM t WHERE id < 5", night)
@@ -115,6 +121,7 @@ func TestRowsThatAQueryCopiedWithinTheirTableCountAgainstTheirFile(t *testing.T)
 }
 
 func TestAStagedCorrectionIsNotCopiedTwiceAfterARenumbering(t *testing.T) {
+	t.Parallel()
 	const correct = "IMPORT INTO t FROM TABLE staging WITH on_duplicate = 'replace'"
 	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging LIKE t")
 	c.run(importOf(c.write("a.csv", numbered(0, 2)), ""), "IMPORT INTO staging FROM '"+c.write("fix.csv", "id,note\n1,fixed\n")+"'", correct, correct)
@@ -157,6 +164,7 @@ func TestACorrectionCountsTheRowsOfALaterJobThatItMet(t *testing.T) {
 }
 
 func TestAnUndoDoesNotDoubleAFileOfAnEmptiedDump(t *testing.T) {
+	t.Parallel()
 	for _, before := range [][]int{nil, {10}} {
 		c := connect(t, shared.Get(t))
 		old := importOf(c.writeAt(-time.Hour, "old.csv", numbered(0, 1)), "")
@@ -173,6 +181,7 @@ func TestAnUndoDoesNotDoubleAFileOfAnEmptiedDump(t *testing.T) {
 }
 
 func TestARenumberedNightIsKnownInAnotherOrder(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes)
 	night := func(rows ...[]string) string {
 		return importOf(c.write("a.csv", "id,note\n"+strings.Join(slices.Concat(rows...), "")), "")
@@ -184,6 +193,7 @@ func TestARenumberedNightIsKnownInAnotherOrder(t *testing.T) {
 }
 
 func TestACorrectionOfARowThatIsRenumberedTwiceLoadsOnce(t *testing.T) {
+	t.Parallel()
 	for _, mode := range []string{"update", "replace", "skip"} {
 		c := connect(t, shared.Get(t), notes)
 		correction := importOf(c.write("b.csv", "id,note\n100,mended\n"), "on_duplicate = '"+mode+"'")

@@ -50,6 +50,7 @@ func (c *client) start(statement string) <-chan error {
 }
 
 func TestASwapIsRefusedIfItsSourceHasChanged(t *testing.T) {
+	t.Parallel()
 	const insert, second = "INSERT INTO t VALUES (3, 'c')", "CREATE TABLE second LIKE fresh"
 	const remove = "DELETE FROM t WHERE id = 2"
 	for name, statements := range map[string][]string{
@@ -92,6 +93,7 @@ func TestASwapIsRefusedIfItsSourceHasChanged(t *testing.T) {
 }
 
 func TestASwapThatLosesNothingSucceeds(t *testing.T) {
+	t.Parallel()
 	const insert, exchange = "INSERT INTO t VALUES (3, 'c')", "RENAME TABLE t TO spare, fresh TO t, spare TO fresh"
 	const anew = copyToFresh + " WITH replace_where = 'id > 0'"
 	for name, statements := range map[string][]string{
@@ -122,12 +124,14 @@ func TestASwapThatLosesNothingSucceeds(t *testing.T) {
 }
 
 func TestACopyTakesTheNameOfADroppedSourceThatHadNotChanged(t *testing.T) {
+	t.Parallel()
 	c := copied(t, shared.Get(t))
 	c.run("DROP TABLE t", "RENAME TABLE fresh TO t")
 	c.requireCount(2)
 }
 
 func TestACopyThatHasReplacedItsSourceIsAnOrdinaryTable(t *testing.T) {
+	t.Parallel()
 	const insert, exchange = "INSERT INTO t VALUES (3, 'c')", "RENAME TABLE t TO spare, old TO t, spare TO old"
 	const refill = "UPDATE old SET note = CONCAT(note, 'x')"
 	for name, statements := range map[string][]string{

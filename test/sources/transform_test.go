@@ -13,6 +13,7 @@ import (
 )
 
 func TestSetAndWhereReadAnyFile(t *testing.T) {
+	t.Parallel()
 	var saved strings.Builder
 	require.NoError(t, parquet.Write(&saved, []struct {
 		ID    int64  `parquet:"id"`
@@ -85,6 +86,7 @@ func TestAMistakeInSetOrWhereMakesNoJob(t *testing.T) {
 }
 
 func TestEveryRowIsStoredBadOrFiltered(t *testing.T) {
+	t.Parallel()
 	const rows = 30_000
 	c := connect(t, shared.Get(t), notes, "CREATE TABLE u LIKE t", "CREATE TABLE v LIKE t")
 	url := c.write("a.csv", numbered(0, rows))
@@ -103,6 +105,7 @@ func TestEveryRowIsStoredBadOrFiltered(t *testing.T) {
 }
 
 func TestAFilteredFileIsNotTakenForLoaded(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes, "CREATE TABLE u (id CHAR(36) PRIMARY KEY, note TEXT)")
 	from := " FROM '" + c.write("a.csv", numbered(0, 10)) + "' "
 	c.job("IMPORT INTO t SET note = 'first' %s WHERE id < 4 WITH skip_loaded", from)
@@ -128,6 +131,7 @@ func TestLongResultsOfSetStayWithinMemory(t *testing.T) {
 }
 
 func TestSetAndWhereAgreeWithInsertSelect(t *testing.T) {
+	t.Parallel()
 	const typed = "i INT, u BIGINT UNSIGNED, d DECIMAL(12,3), f DOUBLE, c VARCHAR(20) COLLATE utf8mb4_0900_ai_ci, day DATE, at DATETIME(3)"
 	const copied, rows, seeds = "id, i, u, d, f, c, day, at", 60, 40
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, n LONGTEXT, s LONGTEXT, "+typed+")")

@@ -18,6 +18,7 @@ import (
 )
 
 func TestOnlyAnUnchangedPrimaryKeyIsTrustedWithALoadedFile(t *testing.T) {
+	t.Parallel()
 	const unique, mend = "(id INT AUTO_INCREMENT PRIMARY KEY, k INT NOT NULL, UNIQUE KEY u (k))", "UPDATE t SET k = 2"
 	for name, test := range map[string]struct {
 		table, set, value string
@@ -45,6 +46,7 @@ func TestOnlyAnUnchangedPrimaryKeyIsTrustedWithALoadedFile(t *testing.T) {
 }
 
 func TestAFileIsKnownByItsContentWhateverKeysItsTableHad(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT NOT NULL, UNIQUE KEY u (id))")
 	c.load(c.write("a.csv", "id\n1\n"), "")
 	c.run("DROP INDEX u ON t")
@@ -55,6 +57,7 @@ func TestAFileIsKnownByItsContentWhateverKeysItsTableHad(t *testing.T) {
 }
 
 func TestACompactedLakeIsNotLoadedTwice(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), generatedKey)
 	type row struct {
 		ID int64 `parquet:"id"`
@@ -80,6 +83,7 @@ func TestACompactedLakeIsNotLoadedTwice(t *testing.T) {
 }
 
 func TestANightDoesNotComeTwiceThroughAStagingTable(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ key, empty, folder string }{
 		"with no ids":           {"", "TRUNCATE staging", "1"},
 		"with the stage's ids":  {"AUTO_INCREMENT PRIMARY KEY", "DELETE FROM staging", "1"},
@@ -101,6 +105,7 @@ func TestANightDoesNotComeTwiceThroughAStagingTable(t *testing.T) {
 }
 
 func TestAClientsFileIsKnownByItsPathAndItsBytes(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	load := func(name, content, options string) string {
 		c.write(name, content)
@@ -137,6 +142,7 @@ func TestAClientsFileIsKnownByItsPathAndItsBytes(t *testing.T) {
 }
 
 func TestSkipLoadedDoesNotTrustARerunOfAnUndoneImport(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes)
 	url := c.write("a.csv", numbered(0, 2))
 	first := c.load(url, "on_duplicate = 'skip'")["job_id"]
@@ -151,6 +157,7 @@ func TestSkipLoadedDoesNotTrustARerunOfAnUndoneImport(t *testing.T) {
 }
 
 func TestSkipLoadedDoesNotTrustALoadThatReliedOnAnUndoneOne(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		second, options string
 		then            []string
@@ -172,6 +179,7 @@ func TestSkipLoadedDoesNotTrustALoadThatReliedOnAnUndoneOne(t *testing.T) {
 }
 
 func TestALabelDoesNotVouchForWhatWasLeftOutAndUndone(t *testing.T) {
+	t.Parallel()
 	for _, option := range []string{"skip_loaded", "on_duplicate = 'skip'"} {
 		c := connect(t, shared.Get(t), notes)
 		url := c.write("a.csv", numbered(0, 2))
@@ -183,6 +191,7 @@ func TestALabelDoesNotVouchForWhatWasLeftOutAndUndone(t *testing.T) {
 }
 
 func TestAFileDoesNotReplaceTheRowsThatHaveTakenItsKeys(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes)
 	url := c.write("a.csv", numbered(2, 4))
 	c.run(importOf(url, ""), "INSERT INTO t (id) VALUES (0), (1)", "UPDATE t SET id = id + 2 ORDER BY id DESC")
@@ -190,6 +199,7 @@ func TestAFileDoesNotReplaceTheRowsThatHaveTakenItsKeys(t *testing.T) {
 }
 
 func TestAFileDoesNotReplaceRenumberedRowsUnderAGeneratedKey(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, note TEXT)")
 	url := c.write("a.csv", numbered(3, 5))
 	c.run(importOf(url, ""), "INSERT INTO t (id) VALUES (1), (2)", "UPDATE t SET id = id + 2 ORDER BY id DESC")
@@ -197,6 +207,7 @@ func TestAFileDoesNotReplaceRenumberedRowsUnderAGeneratedKey(t *testing.T) {
 }
 
 func TestAWhereIsAnotherOnceItsColumnsHaveChanged(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, mine INT DEFAULT 1)")
 	statement := importOf(c.write("a.csv", "id\n1\n2\n"), "") + " WHERE id = mine WITH skip_loaded"
 	c.run(statement, "ALTER TABLE t ADD note TEXT", statement, "ALTER TABLE t ALTER mine SET DEFAULT 2")
@@ -204,6 +215,7 @@ func TestAWhereIsAnotherOnceItsColumnsHaveChanged(t *testing.T) {
 }
 
 func TestARestoredCopyKnowsItsSourceUnderALaterName(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE first (id INT)", "CREATE TABLE fresh LIKE first", "IMPORT INTO fresh FROM TABLE first")
 	place := "'" + c.url("backups") + "'"
 	c.run("RENAME TABLE first TO t", "INSERT INTO t VALUES (1)", "BACKUP TABLE fresh TO "+place, "DROP TABLE fresh",
@@ -212,6 +224,7 @@ func TestARestoredCopyKnowsItsSourceUnderALaterName(t *testing.T) {
 }
 
 func TestSkipLoadedDoesNotTrustAFilteredCopy(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless, "CREATE TABLE whole LIKE t")
 	url := c.write("a.csv", numbered(0, 2))
 	c.run("IMPORT INTO whole FROM '"+url+"'", "IMPORT INTO t FROM TABLE whole WHERE id > 0")
@@ -221,6 +234,7 @@ func TestSkipLoadedDoesNotTrustAFilteredCopy(t *testing.T) {
 }
 
 func TestARestoredTableRemembersWhatItHolds(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), generatedKey, "CREATE TABLE staging (id INT)", "INSERT INTO staging VALUES (9)")
 	const again = "IMPORT INTO t FROM TABLE staging"
 	url, place := c.write("a.csv", numbered(0, 2)), "'"+c.url("backups")+"'"
@@ -357,6 +371,7 @@ func TestATableThatIsNoLongerKeptMayHaveChanged(t *testing.T) {
 }
 
 func TestARemovalIsNotUndoneOnceItsRowsHaveBeenLoadedAgain(t *testing.T) {
+	t.Parallel()
 	for _, option := range []string{"", "reload", "replace_where = 'id < 2'"} {
 		c := connect(t, shared.Get(t), generatedKey)
 		url := c.write("a.csv", numbered(0, 2))
@@ -382,6 +397,7 @@ func TestALabelDoesNotVouchForRowsThatWentWithAStatementsJob(t *testing.T) {
 }
 
 func TestALabelDoesNotVouchForAFileThatWasOverwrittenOrCameLate(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes)
 	nightly := importOf(c.url("*.csv"), "label = 'n'")
 	for _, attached := range []string{"0", "1"} {
@@ -397,6 +413,7 @@ func TestALabelDoesNotVouchForAFileThatWasOverwrittenOrCameLate(t *testing.T) {
 }
 
 func TestALabelDoesNotVouchForALateFileThatAGapMayHide(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t))
 	c.db.SetMaxOpenConns(1)
 	nightly := importOf(c.url("*.csv"), "label = 'n'")
@@ -408,6 +425,7 @@ func TestALabelDoesNotVouchForALateFileThatAGapMayHide(t *testing.T) {
 }
 
 func TestALabelAttachesAfterItsFileWasRenamed(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	nightly := importOf(c.url("**/*.csv"), "label = 'n'")
 	c.write("a.csv", "id\n1\n")
@@ -422,6 +440,7 @@ func TestALabelAttachesAfterItsFileWasRenamed(t *testing.T) {
 }
 
 func TestALabelDoesNotVouchForALakesLaterFiles(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT PRIMARY KEY, price INT)")
 	table := files{"a": parquetOf(t, []pricedRow{{1, 5}}), deltaCommit(0): deltaHead(t, "price", "long", "") + deltaAdd("a", "")}
 	nightly := importOf(c.place("lake", table), "format = 'delta', label = 'n'")
@@ -431,6 +450,7 @@ func TestALabelDoesNotVouchForALakesLaterFiles(t *testing.T) {
 }
 
 func TestALabelDoesNotVouchForTheNextNightOfAStagingTable(t *testing.T) {
+	t.Parallel()
 	const earlier, nightly = fromStaging + " WITH label = 'm'", fromStaging + " WITH label = 'n'"
 	for _, empty := range []string{"TRUNCATE staging", "DELETE FROM staging"} {
 		c := connect(t, shared.Get(t), notes, keyedStaging)
@@ -445,6 +465,7 @@ func TestALabelDoesNotVouchForTheNextNightOfAStagingTable(t *testing.T) {
 }
 
 func TestALabelDoesNotVouchForOtherRowsOfItsSource(t *testing.T) {
+	t.Parallel()
 	const first, second = fromStaging + " WITH label = 'm'", fromStaging + " WITH label = 'n'"
 	c := connect(t, shared.Get(t), notes, keyedStaging, "INSERT INTO staging (id) VALUES (8)", first)
 	c.run("DELETE FROM staging WHERE id > 0", "INSERT INTO staging (id) VALUES (9)")
@@ -455,6 +476,7 @@ func TestALabelDoesNotVouchForOtherRowsOfItsSource(t *testing.T) {
 }
 
 func TestAPartitionsFileIsKnownElsewhereAfterAMigration(t *testing.T) {
+	t.Parallel()
 	for columns, migration := range map[string]string{"": "ADD day INT", ", hub INT": "ADD day INT", ", day INT": "DROP day"} {
 		c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, note TEXT"+columns+")")
 		c.run(importOf(c.write("in/hub=1/day=5/a.csv", numbered(0, 2)), ""), "ALTER TABLE t "+migration)
@@ -463,6 +485,7 @@ func TestAPartitionsFileIsKnownElsewhereAfterAMigration(t *testing.T) {
 }
 
 func TestAFileWithNoHeaderIsRefusedOnceItsKeyComesFromAnotherField(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (legacy INT, id INT PRIMARY KEY, grams INT)")
 	statement := importOf(c.write("a.csv", "1,101,500\n"), "header = false")
 	c.run(statement, "ALTER TABLE t DROP legacy, ADD cents INT")
@@ -470,6 +493,7 @@ func TestAFileWithNoHeaderIsRefusedOnceItsKeyComesFromAnotherField(t *testing.T)
 }
 
 func TestARestoredTableWithNoKeyTakesAFileWhoseRowsWereDeleted(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless, ownRow)
 	load, place := importOf(c.write("a.csv", numbered(1, 3)), ""), "'"+c.url("backup")+"'"
 	c.run(load, "DELETE FROM t WHERE id > 0", "BACKUP TABLE t TO "+place, "DROP TABLE t", "RESTORE TABLE "+c.name+".t FROM "+place)
@@ -478,6 +502,7 @@ func TestARestoredTableWithNoKeyTakesAFileWhoseRowsWereDeleted(t *testing.T) {
 }
 
 func TestALabelAttachesAfterItsSourceGotAnotherKey(t *testing.T) {
+	t.Parallel()
 	const nightly = fromStaging + " WITH label = 'n'"
 	c := connect(t, shared.Get(t), notes, "CREATE TABLE staging (id INT PRIMARY KEY, note INT)", "INSERT INTO staging VALUES (1, 100)", nightly)
 	c.run("ALTER TABLE staging DROP PRIMARY KEY, ADD PRIMARY KEY (note, id)")
@@ -485,6 +510,7 @@ func TestALabelAttachesAfterItsSourceGotAnotherKey(t *testing.T) {
 }
 
 func TestALabelDoesNotVouchForAFileThatGotAnothersBytes(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), keyless)
 	nightly := importOf(c.url("*.csv"), "label = 'n'")
 	c.write("a.csv", numbered(1, 2))
@@ -499,6 +525,7 @@ func TestALabelDoesNotVouchForAFileThatGotAnothersBytes(t *testing.T) {
 }
 
 func TestRenamedPartsWithoutRowsKeepTheirLabel(t *testing.T) {
+	t.Parallel()
 	c := connect(t, shared.Get(t), notes)
 	nightly, parts := importOf(c.url("*.csv"), "label = 'n'"), map[string]int{"a.csv": 2, "b.csv": 0, "c.csv": 0}
 	for name, rows := range parts {
@@ -514,6 +541,7 @@ func TestRenamedPartsWithoutRowsKeepTheirLabel(t *testing.T) {
 }
 
 func TestEqualFilesAreEachKnownHoweverManyTheyAre(t *testing.T) {
+	t.Parallel()
 	const files = 1500 // more than one transaction enters
 	c := connect(t, shared.Get(t), generatedKey)
 	writeAll := func(offset time.Duration) {
