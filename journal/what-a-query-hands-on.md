@@ -46,6 +46,5 @@ Jobs that begin together each copy the ledger, which was not measured.
 
 ## What is left
 
-- A row that was renumbered before a rebuild loses its first key in the query. Only `skip_loaded` then refuses its file. The query would have to carry hidden columns.
 - A table with another name inherits nothing. Otherwise each target of a staging table would lose its donors' ledgers nightly, and be in doubt.
-- A grown file under another name and another SET would need one more digest for each file. A Parquet file would need a read of the columns that its table leaves out.
+- Later testers found [five more ways to lose a donor](bugs/table-forgets-its-donors.md). To doubt by default would end that kind, but is the first option above, and refuses staging tables.

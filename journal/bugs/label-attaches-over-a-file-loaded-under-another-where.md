@@ -8,6 +8,6 @@
 
 **Fix.** A job records its WHERE's hash, which backups keep with the label (04933c38). A load vouches only under that hash or today's.
 
-**Cost.** A label from before 0.9.0 has no such record. If it has a WHERE, and has skipped files or been restored, it still takes any earlier load.
+**Cost.** A label from before 0.9.0 has no such record. If it has a WHERE, and has skipped files or been restored, it first still took any earlier load. `mayPrecede` is now gone (64ea4c40), so such a label is refused once its WHERE's hash has changed.
 
-**Test.** `TestALabelDoesNotAttachOverAFileThatAnotherWhereLoaded`, and against needless refusals `TestALabelAttachesAlthoughItsWhereIsNoLongerRecognized`.
+**Test.** `TestALabelDoesNotAttachOverAFileThatAnotherWhereLoaded`, `TestAnOldLabelDoesNotAttachOverAFileThatAnotherWhereLoaded`, and against needless refusals `TestALabelAttachesAlthoughItsWhereIsNoLongerRecognized`.

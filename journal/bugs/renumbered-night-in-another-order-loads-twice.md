@@ -6,7 +6,7 @@
 
 **Cause.** A table with a key samples only the ends of its files, and leaves the rest to the key, which no longer had those values.
 
-**Fix.** A text with a loaded one's name and size is compared with it by first keys (cf1ded03). A compressed file has no such size, and stays a known issue.
+**Fix.** A text with a loaded one's name and size is compared with it by first keys (cf1ded03). A compressed file has no such size, and is [known by its least rows](keyed-table-knows-a-file-only-by-its-first-rows.md).
 
 **Cost.** A batch with such a name and size is staged alone, and not by a tick.
 

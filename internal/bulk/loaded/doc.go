@@ -16,14 +16,12 @@
 // rows don't count. A Parquet file's content is its bytes, and also its rows where the table generates its keys
 // and takes all of its columns.
 //
-//   - A file that was renamed, touched, uploaded or compressed again counts as the loaded file.
-//   - A file that has a loaded file's content, in other folders counts as the loaded file, unless the folders of both
-//     fill one column, with different values.
-//   - A file that begins with the same four different rows as a loaded one, under the same SET and folders'
-//     values, is an edition of that file, which is judged as it is but never skipped. Where no key would notice, so
-//     is one that ends alike, or whose six rows with the least hashes are the same and do not recur. A text's rows are
-//     compared both by the fields that the table takes and by all that they have. Its last rows don't count if a key would
-//     notice, or under WHERE, max_bad_rows or a SET that reads SOURCE_FILE().
+//   - A file with a loaded one's content counts as that file, unless the folders of both fill one column with different values.
+//   - A file that has a loaded one's first four rows, its last four, or its six with the least hashes, under the same SET
+//     and folders' values, is an edition of it. That is judged as it is, but never skipped. The rows must differ from
+//     each other. Its last don't count under WHERE, max_bad_rows or a SET that reads SOURCE_FILE().
+//   - So is one with the same first rows under another SET or other folders, unless those give one column different values.
+//     Where the table generates its keys, Parquet and Avro are compared so by the columns that it took of both.
 //   - A file that has a loaded file's name, and one of its sampled rows is an edition too. The sample is four rows at
 //     each end, and eight more where the table generates its keys. A name keeps the samples of its last 16 files.
 //     In a table with a key, a text with a loaded one's name and size is compared with it by first keys.
@@ -46,15 +44,17 @@
 // the query hands on rows of that table: directly, or through other tables and under other keys. Only the changed files
 // and the copies of a standing upsert are spared that.
 //
-// A query's target notes the tables with files behind its rows: see schema.Donor. If it has or takes one of their names, its
-// next import takes in their files, which then count for all its rows from queries. They are compared by their keys if
+// A query's target notes the tables with files behind its rows: see schema.Donor. If it has or takes one of their names,
+// its next import takes in their files, which then count for all its rows from queries. They are compared by their keys if
 // the query kept those, and skip_loaded refuses them until they are marked. Other files load as ever, and so do those that
-// were undone before the first query. An undo may not bring rows of queries back beside a later load of such a file.
+// were undone before the first query. A table also notes that it was renumbered, since a query's rows forget their first
+// keys, and that a query has given it rows from its own past, which may be an undone file's. An undo may not bring rows of
+// queries back beside a later load of such a file.
 //
 // # Gaps
 //
 // A table may hold files that it has no record of: after a dump's restore or an accepted loss, and if its donor had
-// expired or been displaced before that import, or it was restored from a backup before it. It then asks for mark_loaded, unless a key
+// expired or been crowded out before that import, or stayed behind in a backup's cluster. It then asks for mark_loaded, unless a key
 // would notice. A marked file needs reload for as long as any older row is left. If the table holds no file, the user
 // loads one with reload and marks that. A load that finds no row in doubt ends the Gap, until an undo brings one back.
 // That needs reload if the table has meanwhile loaded a file from before the Gap.
@@ -70,9 +70,10 @@
 // twice. A key does not count if it depends on the clock, on chance or on SOURCE_FILE(), or if its assignments have
 // changed. Otherwise give reload.
 //
-// A copy is refused if the table still holds one of its rows, so a copy of a table into itself needs replace_where or
-// reload. The table remembers the files whose rows came. skip_loaded skips those if the copy had no WHERE. It refuses
-// them if they were loaded together, with keys of their own, and the source had deleted some of their rows.
+// A copy is refused if the table still holds one of its rows, or may since one dump has filled both. So a copy of a table
+// into itself needs replace_where or reload. The table remembers the files whose rows came. skip_loaded skips those if the
+// copy had no WHERE. It refuses them if they were loaded together, with keys of their own, and the source had deleted some
+// of their rows.
 //
 // A copy that leaves its table no other rows also takes the rest of its source's files, and its labels. Those count
 // once it has the source's name, before or after the copy, and such a label gives an error instead of attaching.
