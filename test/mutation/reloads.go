@@ -17,7 +17,7 @@ var reloads = []Mutation{
 	{"no-revival-of-an-undone-file", "data/schema/donors.go", "if first < now {", "if first < now && !MUTATED {"},
 	{"no-subquery-in-a-flow", "sql/planner/flow.go", "!e.Exists && !e.Constant", "!e.Exists && !e.Constant && !MUTATED"},
 	{"no-older-file-in-the-way-of-an-undo", "bulk/loaded/copy.go", "; suspect != 0 {", "; suspect != 0 && !MUTATED {"},
-	{"no-doubt-of-another-order", "bulk/loaded/verdict.go", "m.Size > 0 &&", "m.Size > 0 && !MUTATED &&"},
+	{"no-doubt-of-another-order", "bulk/format/content.go", "len(r.columns.KeyFields) > 0", "len(r.columns.KeyFields) > 0 && !MUTATED"},
 	{"no-moved-row-behind-a-correction", "bulk/loaded/verdict.go", "if held.Mingled && !held.Undone &&", "if held.Mingled && !MUTATED && !held.Undone &&"},
 	{"no-where-behind-a-label", "bulk/loaded/labels.go", "return in.isOwn(m) ||", "return in.isOwn(m) || MUTATED ||"},
 	{"no-doubt-of-an-edition", "bulk/loaded/verdict.go", "m.Sample.Overlaps(p.file.Sample)", "m.Sample.Overlaps(p.file.Sample) && !MUTATED"},

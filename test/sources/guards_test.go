@@ -166,7 +166,7 @@ func TestEachGuardOfTheHistoryIsNeeded(t *testing.T) {
 		"no-doubt-of-another-order": func(c *client) string {
 			rows := linesOf(0, 100, "%d,parcel")
 			c.run(notes, importOf(c.write("a.csv", "id,note\n"+strings.Join(rows, "")), ""), "UPDATE t SET id = id + 500")
-			return importOf(c.write("a.csv", "id,note\n"+strings.Join(rows[50:], "")+strings.Join(rows[:50], "")), "")
+			return importOf(c.write("b.csv", "id,note\n"+strings.Join(rows[50:], "")+strings.Join(rows[:50], "")), "")
 		},
 		"no-moved-row-behind-a-correction": func(c *client) string {
 			renumbered(c)

@@ -10,9 +10,8 @@ import (
 	"bulkhead/internal/data/schema"
 )
 
-// A table with a key samples only the ends of its files, which another order changes. Nor does the key notice rows that
-// have expired or been renumbered. But skip_loaded reads a file with a loaded one's name and size anyway, and so can look
-// for that one's ends anywhere in it.
+// In a table with a key, a file from before 0.9 is known only by its ends, which another order changes. But skip_loaded
+// reads a file with a loaded one's name and size anyway, and so can look for that one's ends anywhere in it.
 
 // Namesakes has, by URL, the marks of the loaded files with the names of some others.
 type Namesakes map[string][]mark

@@ -146,7 +146,7 @@ func (p probe) isEdition() bool {
 
 func sharesRow(p probe, m mark) bool { return m.Sample.Overlaps(p.file.Sample) }
 
-// mayBeReordered is for a table with a key, which samples only the ends of its files. Another order keeps a text's size.
+// mayBeReordered is for a table with a key, of whose files 0.8 sampled only the ends. Another order keeps a text's size.
 // skip_loaded reads such a file ahead, and knows better: see Namesakes.
 func (j *judge) mayBeReordered(p probe, m mark) bool {
 	own := p.load.Holding.Reading
