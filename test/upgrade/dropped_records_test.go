@@ -72,3 +72,16 @@ func TestABatchMeetsTheOldFilesThatACopyBringsWhileItWaits(t *testing.T) {
 	queued.Release()
 	require.ErrorContains(t, <-ended, "already loaded")
 }
+
+func TestAFileOfTheLastReleaseIsKnownInAnotherOrderUnderItsName(t *testing.T) {
+	t.Parallel()
+	f := startFeeder(t, "6e1913a7")
+	night := "IMPORT INTO t" + f.from("a.csv", 0, 100)
+	f.run("CREATE TABLE t"+givesKeys, night, "UPDATE t SET id = id + 500")
+	f.upgrade()
+
+	f.WriteFile("a.csv", append(idsFrom(50, 100), idsFrom(0, 50)[len("id,note\n"):]...))
+	f.isRefused(night, "under other keys")
+	f.run("DELETE FROM t")
+	f.isRefused(night+" WITH skip_loaded", "grown or changed")
+}
