@@ -75,7 +75,7 @@ func (e examination) addArrears(verdicts map[placement.NodeID]health) {
 		v, verdict := e.vitals[id], verdicts[id]
 		isBehind := bar > 0 && v.poll.Behind >= bar && !e.ignoresLags
 		a := v.arrears.after(e.now, verdict.live, isBehind, v.poll)
-		verdict.arrears, verdict.overtaxed = a, e.nodes[id].Overtaxed && a.length > overtaxing/2
+		verdict.arrears, verdict.overtaxed = a, e.nodes[id].Overtaxed && a.length > overtaxing/2 && !verdict.away && !e.nodes[id].GivenUp
 		// The copies burden the others, so an overloaded cluster must not lose one node after another.
 		if !verdict.overtaxed && verdict.live && a.length >= overtaxing && overtaxed <= len(e.nodes)/outlierShare && compat.Active() >= 8 {
 			verdict.overtaxed, overtaxed = true, overtaxed+1

@@ -78,6 +78,13 @@ func TestANodeThatStaysBehindGivesUpItsReplicasForAWhile(t *testing.T) {
 	require.Equal(t, allWell, w.pass(2*time.Minute))
 }
 
+func TestANodeThatHasGoneIsNoLongerOvertaxed(t *testing.T) {
+	w := newWard(6)
+	require.Equal(t, oneOvertaxed, w.pass(overtaxing, far))
+	require.Equal(t, [2]int{0, 1}, w.pass(time.Minute, unheard))
+	require.Equal(t, allWell, w.pass(time.Hour, unheard))
+}
+
 func TestOnlyOneNodeInAHundredIsOvertaxed(t *testing.T) {
 	require.Equal(t, [2]int{2, 1}, newWard(6).pass(10*time.Minute, far, far))
 	require.Equal(t, [2]int{6, 3}, newWard(200).pass(3*time.Minute, far, far, far, far, far, far))

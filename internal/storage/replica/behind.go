@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -92,21 +93,37 @@ func (g *group) hearOfLog(trails bool) {
 	} else if g.trailsSince.IsZero() {
 		g.trailsSince = time.Now()
 	}
-	g.host.logsFirst.noteTrailing()
+	h := g.host
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	h.logsFirst.noteTrailing(g.shard, len(h.groups), h.ticks(idleTicks))
 }
 
 // logsFirst holds a slow node's applying back.
 type logsFirst struct {
 	mu sync.Mutex
-	// toldAt is when a leader last said that a log here trails, and ranAt when a run last began.
+	// told says when leaders have lately said so of each log that trails.
+	told map[int]time.Time
+	// toldAt is when those were last a quarter of all, and ranAt when a run last began.
 	toldAt, ranAt time.Time
 	running       int
 }
 
-func (l *logsFirst) noteTrailing() {
+// noteTrailing holds nothing back for a few logs, which may well wait for something else than the processor.
+func (l *logsFirst) noteTrailing(shard, shards int, lately time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.toldAt = time.Now()
+	now := time.Now()
+	if l.told == nil {
+		l.told = map[int]time.Time{}
+	} else if now.Sub(l.told[shard]) < lately/10 {
+		return
+	}
+	l.told[shard] = now
+	maps.DeleteFunc(l.told, func(_ int, at time.Time) bool { return now.Sub(at) > lately })
+	if 4*len(l.told) >= shards {
+		l.toldAt = now
+	}
 }
 
 // begin reports whether a run may. Once the logs have not trailed for a pause one does at a time, and twice as many after
