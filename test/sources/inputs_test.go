@@ -55,6 +55,21 @@ func TestExpressionsReadAFieldByTheImportsOptions(t *testing.T) {
 	}
 }
 
+func TestTheExpressionsOfLoadDataHeedItsOptions(t *testing.T) {
+	t.Parallel()
+	for _, k := range []struct{ written, with, want string }{
+		{"03/04/27", "WITH date_format = 'dmy'", "2027-04-03"},
+		{"03/04/2027", "WITH date_format = 'mdy'", "2027-03-04"},
+		{"55-04-03", "WITH date_format = 'ymd', two_digit_years = 1950", "1955-04-03"},
+	} {
+		c := connect(t, shared.Get(t), "CREATE TABLE t (bare DATE, chosen DATE, parsed DATE, year INT)")
+		_, err := loadData(t, c.db, k.written+"\n",
+			"INTO TABLE t (@v) SET bare = @v, chosen = NULLIF(@v, ''), parsed = DATE(TRIM(@v)), year = YEAR(@v) "+k.with)
+		require.NoError(t, err, k.with)
+		require.Equal(t, []string{strings.Repeat(k.want+"|", 3) + k.want[:4]}, c.lines("SELECT * FROM t"), k.with)
+	}
+}
+
 func TestTheOptionsLeaveTypedAndRespeltNumbersAlone(t *testing.T) {
 	t.Parallel()
 	c := connect(t, shared.Get(t), "CREATE TABLE t (id INT, a DOUBLE, b DOUBLE)")

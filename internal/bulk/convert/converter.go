@@ -41,7 +41,7 @@ type Settings struct {
 	Inputs    []Input
 	// FromTable is set if the fields are values of a table, and no file's.
 	FromTable bool
-	// LoadData is set for that statement, whose expressions read a date as MySQL's do.
+	// LoadData is set for that statement, whose expressions read a date as MySQL's do unless an option says otherwise.
 	LoadData bool
 	// Updates is set if the fields are the table's own stored rows, which have their generated columns.
 	Updates bool

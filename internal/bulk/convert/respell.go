@@ -2,6 +2,7 @@ package convert
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -122,14 +123,14 @@ func (r *respelt) respell(text string) (string, error) {
 		text = strings.TrimSuffix(strings.TrimSpace(text), "Z")
 	}
 	if r.t.loadData {
-		s.order = "ymd"
+		s.order = cmp.Or(s.order, "ymd")
 	}
 	spelt, err := s.respellTime(text)
 	hasOptions := s.order != "" && s.order != "ymd" || s.firstYear != 0
 	switch {
 	case errors.Is(err, format.TwoDates), errors.Is(err, format.TwoCenturies):
 		return "", err
-	case err != nil && (r.as == sqlexpr.AsTime || !hasOptions), r.t.loadData && !strings.HasSuffix(spelt, "+00:00"):
+	case err != nil && (r.as == sqlexpr.AsTime || !hasOptions), r.t.loadData && !hasOptions && !strings.HasSuffix(spelt, "+00:00"):
 		return text, nil
 	}
 	return r.unlessInDoubt(text, spelt, err, respellSQLTime)
