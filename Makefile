@@ -7,7 +7,7 @@ VERSION := $(shell git describe --tags --always --dirty 2>/dev/null || echo unkn
 BUILD   := go build -tags $(TAGS) -ldflags '-w -X main.version=$(VERSION)'
 RELEASE := bulkhead-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build demo test lint bench release clean
+.PHONY: build demo test lint bench release manual clean
 
 build:
 	$(BUILD) -o bin/bulkhead ./cmd/bulkhead
@@ -37,11 +37,18 @@ lint: bin/golangci-lint
 	bin/golangci-lint run ./...
 	go vet -tags $(TAGS) ./...
 
-release:
-	$(BUILD) -o dist/$(RELEASE)/bulkhead ./cmd/bulkhead
-	cp -R README.md CHANGELOG.md docs journal deploy dist/$(RELEASE)/
+STAGE := dist/$(RELEASE)
+
+release: manual
+	$(BUILD) -o $(STAGE)/bulkhead ./cmd/bulkhead
 	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
-	rm -r dist/$(RELEASE)
+	rm -r $(STAGE)
+
+# The source files that the pages link to go with them.
+manual:
+	mkdir -p $(STAGE)
+	grep -rohE '\]\((\.\./)*(cmd|internal|test)/[^)#]+' README.md CHANGELOG.md docs | sed 's/^[](./]*//' | sort -u | \
+		tar -cf - README.md CHANGELOG.md docs journal deploy -T - | tar -xf - -C $(STAGE)
 
 clean:
 	rm -rf bin dist

@@ -4,6 +4,7 @@ package manual
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"regexp"
 	"strings"
@@ -22,8 +23,12 @@ var (
 	punctuation = regexp.MustCompile(`[^\pL\pN_ -]`)
 )
 
+// The released manual is a part of the project, so its links resolve there too.
 func TestLinksResolve(t *testing.T) {
-	project := os.DirFS("../..")
+	stage := t.TempDir()
+	out, err := exec.Command("make", "-C", "../..", "manual", "STAGE="+stage).CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	project := os.DirFS(stage)
 	pages, err := fs.Glob(project, "docs/*.md")
 	require.NoError(t, err)
 	require.NotEmpty(t, pages)
