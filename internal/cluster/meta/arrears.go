@@ -20,8 +20,10 @@ const (
 	forgetting = 20
 	// With arrears of overtaxing it gives up its replicas, until half of that is left. They grow to twice as much.
 	overtaxing = 2 * time.Minute
-	// A node that was away is expected to be behind. It has heard by how much after leastExcuse.
-	leastExcuse, longestExcuse = 15 * time.Second, 5 * time.Minute
+	// A node that was away may be behind for excusing times as long, and a new process for longestExcuse.
+	excusing, longestExcuse = 4, 5 * time.Minute
+	// It has heard how far behind it is after orienting.
+	orienting = 15 * time.Second
 )
 
 // arrears is the time for which a process has been far behind the others, less what is forgotten. Its clock is the term's.
@@ -29,14 +31,13 @@ type arrears struct {
 	length time.Duration
 	// lookedAt is the last diagnosis, and behindAt the last that added to the length.
 	lookedAt, behindAt time.Duration
-	// hasCaughtUp is set once it has done so since returnedAt.
-	returnedAt  time.Duration
-	hasCaughtUp bool
+	// excusedUntil is 0 once it has caught up since returnedAt.
+	returnedAt, excusedUntil time.Duration
 }
 
 // firstArrears takes up what an earlier term has found.
 func firstArrears(node placement.Node, now time.Duration) arrears {
-	a := arrears{lookedAt: now, returnedAt: now}
+	a := arrears{lookedAt: now, returnedAt: now, excusedUntil: now + longestExcuse}
 	if node.Overtaxed {
 		a.length = overtaxing
 	}
@@ -48,11 +49,13 @@ func (a arrears) after(now time.Duration, isLive, isBehind bool, poll metarpc.Po
 	a.lookedAt = now
 	switch {
 	case !isLive:
-		a.returnedAt, a.hasCaughtUp = now, false
+		a.returnedAt, a.excusedUntil = now, now+min(max(a.excusedUntil-now+passed, 0)+excusing*passed, longestExcuse)
 	case !isBehind:
 		a.length = max(a.length-passed/forgetting, 0)
-		a.hasCaughtUp = a.hasCaughtUp || back >= leastExcuse && !poll.CatchingUp && poll.Behind < metarpc.FarBehind
-	case a.hasCaughtUp || a.length > 0 || back >= longestExcuse:
+		if back >= orienting && !poll.CatchingUp && poll.Behind < metarpc.FarBehind {
+			a.excusedUntil = 0
+		}
+	case a.length > 0 || now >= a.excusedUntil:
 		a.length, a.behindAt = min(max(a.length+passed, metarpc.FarBehind), 2*overtaxing), now
 	}
 	return a

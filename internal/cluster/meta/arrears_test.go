@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -98,4 +99,28 @@ func TestANodeThatWasAwayIsNotBlamedForCatchingUp(t *testing.T) {
 
 	w.pass(time.Minute, unheard)
 	require.Equal(t, oneOvertaxed, w.pass(longestExcuse+overtaxing+time.Second, far), "unless it never does")
+}
+
+func TestABriefLapseIsNoLongExcuse(t *testing.T) {
+	w := newWard(6)
+	w.pass(6*time.Second, unheard)
+	require.False(t, w.nodes[1].Live)
+	require.Equal(t, oneOvertaxed, w.pass(overtaxing+15*time.Second, far))
+}
+
+func TestALaggingNodeIsSlowWithoutAJobIfEntriesWaitForIt(t *testing.T) {
+	for behind, isSlow := range map[time.Duration]bool{0: false, time.Second: true} {
+		e := during("abcabc")
+		for id, v := range e.vitals {
+			lag := ms
+			if id == 1 {
+				lag, v.poll.Behind = time.Second, behind
+			}
+			v.lags = [lagSamples]time.Duration(slices.Repeat([]time.Duration{lag}, lagSamples))
+			e.vitals[id] = v
+		}
+		e.jobRuns = false
+		verdicts, _ := diagnose(e)
+		require.Equal(t, isSlow, verdicts[1].slow)
+	}
 }

@@ -33,7 +33,7 @@ type examination struct {
 	// now and listened are the times by the term's clock and by the chart's.
 	now, listened time.Duration
 	rebuildAfter  time.Duration
-	// jobRuns is the only reason to call a node slow for its lags, or to cut a zone's leases short.
+	// jobRuns is a reason to call a node slow for its lags, as are entries that wait for it. It is the only one to cut a zone's leases short.
 	jobRuns bool
 	// ignoresLags is for tests on crowded machines.
 	ignoresLags bool
@@ -64,7 +64,7 @@ func diagnose(e examination) (verdicts map[placement.NodeID]health, bar time.Dur
 		verdicts[id] = health{
 			live: live,
 			away: !live && (node.Away || e.now >= v.expires+e.rebuildAfter),
-			slow: (lags && !e.ignoresLags || v.poll.SlowLink) && (e.jobRuns || node.Slow) || v.poll.CatchingUp,
+			slow: (lags && !e.ignoresLags || v.poll.SlowLink) && (e.jobRuns || node.Slow || v.poll.Behind > 0) || v.poll.CatchingUp,
 		}
 	}
 	e.addArrears(verdicts)
