@@ -1,8 +1,8 @@
 package fence
 
 import (
-	"strings"
 	"slices"
+	"strings"
 	"time"
 
 	"bulkhead/internal/base/fault"
