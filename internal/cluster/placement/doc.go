@@ -8,7 +8,7 @@
 // Replicas are spread by count while the disks have room. A disk that is half full, and a tenth fuller than the
 // cluster, gives replicas to the others once that has lasted 30 s, so disks may differ in size. No move or rebuild
 // takes a disk past about three quarters full, unless you drain or give up a node. A shard that has a replica down is
-// not moved for balance. An Overtaxed node is treated as one with no room at all.
+// not moved for balance. An Overtaxed node gives all its replicas away, and gets only those that no other can take.
 //
 // Moving replicas takes only the bandwidth that is spare: the copies slow down once they delay other traffic by 5 ms,
 // but not below 2 MiB/s a node. bulk_rate_limit caps them too. A copy that a shard needs for its majority is never held

@@ -232,9 +232,13 @@ func (p *plan) trim(target []NodeID) []NodeID {
 
 // addLeastLoaded adds the least loaded of the nodes that are furthest from the rest, so that a lost node's shards
 // are rebuilt on many nodes at once. It returns nil if no node gives the least diversity that is asked for.
-// A node without room is taken only if no other will do, and the replica is needed for good.
+// An Overtaxed node is taken only if no other will do, since a slow replica is better than none. For a node without
+// room the replica must also be needed for good.
 func (p *plan) addLeastLoaded(rest []NodeID, least diversity, needed bool) []NodeID {
-	if best := p.addAmong(rest, least, p.takesCopy); best != nil || !needed {
+	if best := p.addAmong(rest, least, p.takesCopy); best != nil {
+		return best
+	}
+	if best := p.addAmong(rest, least, p.fitsCopy); best != nil || !needed {
 		return best
 	}
 	return p.addAmong(rest, least, func(NodeID) bool { return true })

@@ -107,8 +107,11 @@ func (p *plan) room(id NodeID) int {
 }
 
 // takesCopy reports whether a node may be sent one more replica.
-func (p *plan) takesCopy(id NodeID) bool {
-	return p.room(id) > 0 && p.roomWithin(int(p.nodes[id].Intake), id) > 0
+func (p *plan) takesCopy(id NodeID) bool { return !p.nodes[id].Overtaxed && p.fitsCopy(id) }
+
+// fitsCopy is takesCopy by its disk alone.
+func (p *plan) fitsCopy(id NodeID) bool {
+	return p.roomWithin(int(p.nodes[id].Share), id) > 0 && p.roomWithin(int(p.nodes[id].Intake), id) > 0
 }
 
 func (p *plan) roomWithin(share int, id NodeID) int {

@@ -123,3 +123,17 @@ func TestALostZoneIsRebuiltOnlyAsFarAsThereIsRoom(t *testing.T) {
 	}
 	require.Equal(t, 4*(30-24), settle(t, m))
 }
+
+func TestAnOvertaxedNodeTakesALostReplicaIfNoOtherCan(t *testing.T) {
+	for nodes, taken := range map[int]int{4: 12, 5: 0} {
+		m := firstMap(nodes, nodes, 12)
+		edit(m, 1, func(n *Node) { n.Overtaxed = true })
+		settle(t, m)
+		require.Zero(t, count(m).holds[1])
+
+		edit(m, 2, func(n *Node) { n.Live, n.Away = false, true })
+		settle(t, m)
+		require.Zero(t, count(m).holds[2], "of %d nodes", nodes)
+		require.Equal(t, taken, count(m).holds[1], "of %d nodes", nodes)
+	}
+}

@@ -79,7 +79,7 @@ func (r *Report) assessNodes(m *placement.Map, metas []metarpc.Status, answers m
 			problem := title("node", node.Name) + " " + metarpc.Starved
 			r.Problems, stalled = append(r.Problems, problem), cmp.Or(stalled, problem)
 		}
-		if member.Overtaxed {
+		if member.Overtaxed && !member.Draining && !member.GivenUp { // the mark lasts for as long as the node is off
 			r.Problems = append(r.Problems, title("node", node.Name)+" has not kept up with its replicas, so others take them if they can")
 		}
 		for _, id := range answer.Unreached {

@@ -70,3 +70,16 @@ func TestANodeIsNotDrainedWhileItHoldsAJobsFile(t *testing.T) {
 		require.Equal(t, want, Assess(c.layout, c.metas, c.answers).Nodes[3].State)
 	}
 }
+
+func TestAnOvertaxedNodeIsNoProblemOnceItHasLeft(t *testing.T) {
+	for _, node := range []placement.Node{{Live: true}, {Draining: true}, {GivenUp: true}} {
+		c := newCluster()
+		c.metas[0].Elected = true
+		node.ID, node.Name, node.Overtaxed = 4, "d", true
+		if c.layout.Nodes[4] = node; !node.Live {
+			delete(c.answers, 4)
+		}
+		report := Assess(c.layout, c.metas, c.answers)
+		require.Equal(t, !node.Live, report.Healthy, report.Problems)
+	}
+}
