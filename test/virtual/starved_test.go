@@ -4,6 +4,8 @@ package virtual
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"bulkhead/internal/app/sqlclient"
 	"bulkhead/internal/base/testhook"
 	"bulkhead/internal/storage/health"
+	"bulkhead/test/knownbug"
 )
 
 // withStarvedNode gives one node about half of the processor time that the clients' writes need.
@@ -76,5 +79,34 @@ func TestANodeThatStaysFarBehindLosesItsReplicas(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		require.Zero(t, k.statusOf(starved).Replicas)
 		require.Equal(t, 24, k.statusOf(k.Nodes[0]).Replicas, "they stay in its zone")
+	})
+}
+
+func TestAWriteWaitsLittleForAMajorityWithANodeThatCannotKeepUpItsLog(t *testing.T) {
+	t.Parallel()
+	late := Compute(t, Config{Shards: 1, Zones: 3}, func(t *testing.T, c *Cluster) string {
+		const neighbours = 200
+		createTable(t, c)
+		db, starved := c.Nodes[0].DB("d"), "starved-"+c.Nodes[1].Name
+		defer testhook.Set(starved)()
+		for range neighbours {
+			go testhook.Spend(starved, time.Hour)
+		}
+		for id := range 300 {
+			execute(t, db, fmt.Sprintf("INSERT INTO t VALUES (%d, 't%[1]d')", id))
+		}
+		c.Nodes[2].Kill()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if _, err := db.ExecContext(ctx, "INSERT INTO t VALUES (-1, 'last')"); err != nil {
+			return err.Error()
+		}
+		return ""
+	})
+	knownbug.Open(t, "shard-waits-for-the-log-of-a-starved-node", func() error {
+		if late == "" {
+			return nil
+		}
+		return errors.New(late)
 	})
 }
