@@ -130,7 +130,7 @@ func describe(address string, err error) error {
 	case reply.code == "InvalidObjectState":
 		advice = ": the object is archived, and must be restored first"
 	case strings.HasPrefix(reply.code, "KMS.") || strings.Contains(message, "kms"):
-		kind, advice = fault.Denied, ": the object is encrypted with a KMS key, which must be enabled, and on which the nodes need kms:Decrypt " +
+		kind, advice = fault.Denied, ": the object is encrypted with a KMS key, which must be enabled, and on which the nodes need kms:Decrypt "+
 			"and, to write or in a directory bucket, kms:GenerateDataKey"
 	case reply.status == http.StatusBadRequest && strings.Contains(message, "encryption"):
 		advice = ": the object is encrypted with a customer's key (SSE-C), which is not supported. Copy it under the store's own key or a KMS key"
