@@ -18,7 +18,7 @@ These are the slowest statements after the zone's loss, in seconds. Each row add
 | A slow node comes last in elections, and its leader waits for it | | 37 |
 | Runs of eight, which resume one at a time and double each second | | 8.5, 13.9 |
 | They double every 4 s where a majority needs the node. Trailing logs count for the verdict. | | 6.7, 6.7, 4.1, 3.4 |
-| The same, with messages of 0.5 ms | | 1.9 to 3.9 in ten runs |
+| The same, with messages of 0.5 ms, and only while a quarter of the logs trail | 3.1, 4.0 | 1.9 to 3.9 in eleven runs, ten of them before the last rule |
 
 ## Options
 
