@@ -4,16 +4,21 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"testing/iotest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/bulk/backup"
 	"bulkhead/internal/bulk/source"
+	"bulkhead/internal/cluster/catalog/order"
 )
 
 // watched calls a function before each change to a store, which may fail it.
@@ -74,6 +79,66 @@ func TestADropBesideAFailedBackupLeavesOne(t *testing.T) {
 			require.NotEmpty(t, left, "step %d", step)
 		}
 	}
+}
+
+// slowToRead calls a function once, at the first read of the first backup's manifest.
+type slowToRead struct {
+	source.Place
+	meanwhile func()
+	// hasOpened is set if the store finds the file first, as it may with a request of its own.
+	hasOpened bool
+	once      sync.Once
+}
+
+func (s *slowToRead) Open(ctx context.Context, name string) (io.ReadCloser, int64, error) {
+	isFirst := false
+	if strings.HasPrefix(name, "backup-000001") {
+		s.once.Do(func() { s.meanwhile(); isFirst = true })
+	}
+	if isFirst && s.hasOpened {
+		return io.NopCloser(iotest.ErrReader(fault.New(fault.BadInput, "it was deleted %w", source.ErrChanged))), 1, nil
+	}
+	return s.Place.Open(ctx, name)
+}
+
+func TestADropFailsNoReaderOfOtherBackups(t *testing.T) {
+	for _, hasOpened := range []bool{false, true} {
+		var last backup.Token
+		besideADrop := func() source.Place {
+			place, _ := localPlace(t)
+			commitAt(t, place, 1)
+			last = commitAt(t, place, 2)
+			return &slowToRead{Place: place, hasOpened: hasOpened, meanwhile: func() {
+				_, err := backup.Drop(t.Context(), place, backup.Expiry{Before: time.Now()})
+				assert.NoError(t, err)
+			}}
+		}
+		listed, err := backup.List(t.Context(), besideADrop())
+		require.NoError(t, err)
+		require.Len(t, listed, 1)
+		require.Equal(t, last, listed[0].Token())
+
+		latest, err := backup.Find(t.Context(), besideADrop(), 0, order.Name{})
+		require.NoError(t, err)
+		require.Equal(t, last, latest.Token())
+	}
+}
+
+// A drop that saw neither of two backups could remove what the later needs.
+func TestAListThatMissesABackupHasThoseThatCameBeforeItWent(t *testing.T) {
+	place, root := localPlace(t)
+	first := commitAt(t, place, 1)
+	manifest := filepath.Join(root, "backup-000001-"+string(first)+".json")
+	listed, err := backup.List(t.Context(), &slowToRead{Place: place, meanwhile: func() {
+		commitAt(t, place, 2)
+		assert.NoError(t, os.Remove(manifest))
+	}})
+	require.NoError(t, err)
+	require.Len(t, listed, 1)
+
+	require.NoError(t, os.Symlink("nowhere", manifest))
+	_, err = backup.List(t.Context(), place)
+	require.ErrorContains(t, err, "is missing")
 }
 
 func TestTheNextDropFinishesOneThatWasInterrupted(t *testing.T) {

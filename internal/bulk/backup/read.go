@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/goroutines"
@@ -54,7 +55,16 @@ func listManifestsIn(ctx context.Context, place source.Place, folder string) (ma
 	return manifests, err
 }
 
+// readSmall opens a file again that was removed or replaced once it was open, so that one which has gone is fault.NotFound.
 func readSmall(ctx context.Context, place source.Place, name string) ([]byte, error) {
+	text, err := readSmallOnce(ctx, place, name)
+	if errors.Is(err, source.ErrChanged) {
+		return readSmallOnce(ctx, place, name)
+	}
+	return text, err
+}
+
+func readSmallOnce(ctx context.Context, place source.Place, name string) ([]byte, error) {
 	file, _, err := place.Open(ctx, name)
 	if err != nil {
 		return nil, err
@@ -113,14 +123,36 @@ func readManifests(
 	return manifests, err
 }
 
-// List returns the backups at a place, oldest first.
+// List returns the backups at a place, oldest first. If one goes meanwhile it lists them again, rather than leave that out:
+// a new one may have followed it first, and a drop must see one of the two.
 func List(ctx context.Context, place source.Place) ([]Manifest, error) {
-	names, err := listManifests(ctx, place)
-	if err != nil {
-		return nil, err
+	var known, missed sync.Map
+	for {
+		names, err := listManifests(ctx, place)
+		if err != nil {
+			return nil, err
+		}
+		manifests, err := readManifests(ctx, place, names, func(l listed, ctx context.Context, place source.Place) (Manifest, error) {
+			if m, found := known.Load(l); found {
+				return m.(Manifest), nil
+			}
+			m, err := l.read(ctx, place)
+			if err == nil {
+				known.Store(l, m)
+			} else if fault.Is(err, fault.NotFound) {
+				if _, again := missed.Swap(l, true); !again {
+					return m, errGone
+				}
+			}
+			return m, err
+		})
+		if !errors.Is(err, errGone) {
+			return manifests, err
+		}
 	}
-	return readManifests(ctx, place, names, listed.read)
 }
+
+var errGone = errors.New("a manifest has gone since it was listed")
 
 // Find returns the backup with an id, or for 0 the latest. Damage to another's manifest does no harm.
 func Find(ctx context.Context, place source.Place, id uint64, wanted order.Name) (Manifest, error) {
