@@ -22,10 +22,12 @@ func viewPair(record []byte) (pair storedPair, _ error) {
 		_, _, tag := protowire.ConsumeTag(record)
 		var text []byte
 		var number uint64
-		if kind == protowire.BytesType {
+		switch kind {
+		case protowire.BytesType:
 			text, _ = protowire.ConsumeBytes(record[tag:])
-		} else if kind == protowire.VarintType {
+		case protowire.VarintType:
 			number, _ = protowire.ConsumeVarint(record[tag:])
+		default:
 		}
 		switch record = record[size:]; field {
 		case keyField:
