@@ -43,6 +43,8 @@ These are the slowest statements after the zone's loss, in seconds. Each row add
 - **A node that cannot keep up even its logs** [still holds its shards up](bugs/shard-waits-for-the-log-of-a-starved-node.md).
 - **The first seconds.** A leader that becomes starved held statements up for 6 to 15 s on the virtual clock, and 2 to 6 s among the processes, until the verdict came.
 - **A node that is starved only after the zone has gone** is not blamed for its logs, since no majority is ahead of it. Only its applying and its polls show it.
+- **A leader whose clients wait for each answer** stays under 3 s behind. A tester (a model) saw one lead for three minutes with no verdict.
+- **A new meta forgets the arrears,** unless the node is overtaxed. On 400 machines the starved node so got its leads back for 35 s, and the only statements of over 10 s came as it was called slow again.
 - Moved replicas go to many nodes, so their two partners send more packets.
 
 ## Other reports of lateness

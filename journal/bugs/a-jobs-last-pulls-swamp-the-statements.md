@@ -22,6 +22,8 @@ A node that leads nothing had the same fault in another place: it noted no state
 | The night, s | 41 | 46 |
 | The index build | 59 | 67 |
 
+On 400 machines, 99% of reads and inserts beside the night then took 472 and 1,071 ms, against 730 and 1,223 for 0.8.0. Each is one run, and one machine's links were faulty in both.
+
 With no job, the slowest 1% were those of the first half second, in which the benchmark's clients log in. Why that was slower than in 0.8.0 was not found.
 
 **Test.** `TestTheLastRoundHasFewPullsUnderWayBesideStatements`, `TestJobsGiveWayToAGatewaysReadsThatOtherNodesAnswer`.
