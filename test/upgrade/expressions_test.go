@@ -1,9 +1,12 @@
 package upgrade
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"bulkhead/test/knownbug"
 )
 
 func TestStoredExpressionsKeepTheirMeaningThroughAnUpgrade(t *testing.T) {
@@ -24,6 +27,23 @@ func TestStoredExpressionsKeepTheirMeaningThroughAnUpgrade(t *testing.T) {
 	// A query and a new column count the space, so the old index must not answer for them.
 	f.run("ALTER TABLE t ADD exact INT AS (" + closed + ")")
 	require.Equal(t, "2", f.run("SELECT COUNT(*) AS n FROM t WHERE exact = 0 AND " + closed + " = 0")["n"])
+}
+
+func TestAStoredExpressionKeepsItsMeaningThroughADump(t *testing.T) {
+	t.Parallel()
+	f := startFeeder(t, "6e1913a7")
+	const insert, read = "INSERT INTO t (status) VALUES ('returned ')", "SELECT closed FROM t"
+	before := f.run("CREATE TABLE t (status VARCHAR(20), closed INT AS (FIND_IN_SET(status, 'returned,void'))) COLLATE utf8mb4_general_ci",
+		insert, read)["closed"]
+	f.upgrade()
+	definition := f.run("SHOW CREATE TABLE t")["Create Table"]
+	after := f.run("DROP TABLE t", definition, insert, read)["closed"]
+	knownbug.Open(t, "dump-of-an-old-find-in-set-restores-with-other-values", func() error {
+		if after != before {
+			return fmt.Errorf("the column was %s, and is %s", before, after)
+		}
+		return nil
+	})
 }
 
 // A date in JSON is a string, so a document means the same in every release, and after an export.
