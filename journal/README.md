@@ -5,6 +5,7 @@ Each entry records one design decision: the problem, the options with their figu
 
 ## Measurements and fleets
 
+- [Faults at full size](faults-at-full-size.md)
 - [Speed at full size](speed-at-full-size.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Thirty nights on 400 machines, and a rush hour that failed](thirty-nights.md)
@@ -137,6 +138,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Correcting some columns](correcting-some-columns.md)
 - [A budget for upkeep](a-budget-for-upkeep.md)
 - [How runs age](ageing.md)
+- [The catalog with age](the-catalog-with-age.md)
 - [Compaction under nightly loads](compaction.md)
 - [Merging runs](merging.md)
 - [Reading overlapping runs by column](merging-by-column.md)
@@ -204,6 +206,7 @@ Each entry records one design decision: the problem, the options with their figu
 
 ## Members and faults
 
+- [How long a node is behind](how-long-a-node-is-behind.md)
 - [Cluster version 8](cluster-version-8.md)
 - [How near the tests come to their limits](margins.md)
 - [What a statement waits for beside a lost zone](waits-beside-a-lost-zone.md)
@@ -232,6 +235,7 @@ Each entry records one design decision: the problem, the options with their figu
 
 ## Testing and reviews
 
+- [A tester's store that serves only ranges](a-testers-store-that-serves-only-ranges.md)
 - [A cluster on a virtual clock, and a model of every pair](a-cluster-on-a-virtual-clock.md)
 - [Simulating the protocol](simulation.md)
 - [The promises beside ticks and retirement](promises-beside-ticks.md)

@@ -107,7 +107,7 @@ The last tenth were no slower, but had more work: 1.7 builds as guests against 1
 | Beside the expiry | 176, 291 (115, 261) | 107, 153 (94, 211) |
 | Beside the index | 188, 429 (223, 447) | 601, 1,306 (533, 1,071) |
 
-**The slowest 1% are two to four times as slow as in 0.8.0, and I did not find why.** The medians are within a third, and equal with no job. Ticks are not the cause, since it stays without batches.
+**The slowest 1% are two to four times as slow as in 0.8.0, and I did not find why.** ([It was found later](bugs/a-jobs-last-pulls-swamp-the-statements.md).) The medians are within a third, and equal with no job. Ticks are not the cause, since it stays without batches.
 With no job the first half second, in which the clients log in, was the worst in the one run that I looked at, and holds 1.7% of the statements.
 
 Twelve nodes with a full share each did not show it. Over whole runs without batches, 99% of reads took 135 and 237 ms with `6e1913a7`, 127 with `7a341146`, and 212 and 108 with `781203ae`.

@@ -8,7 +8,7 @@
 
 **Fix.** The survivor stops as soon as it hears that the other is checking, and all checks read the records in place. The same case then took 5.1 s. Each figure is one run on a crowded machine, and the two changes were not timed apart.
 
-**Left.** The wait still grows, by about a second for 100 MiB, half of it for the copy to the joiner. [The catalog is now bounded](../ageing.md), and only bad rows make it this large.
+**Left.** The wait still grows, by about a second for 100 MiB, half of it for the copy to the joiner. [The catalog is now bounded](../the-catalog-with-age.md), and only bad rows make it this large.
 A restarted meta could keep its seat if the survivor has every write, which would spare the copy. That would end [the rule that none votes as the member that it was](../restarting-metas.md), and was not tried.
 
 **Tests.** `TestQuorumLost`, `TestAPairIsReadInPlace`.

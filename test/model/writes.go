@@ -74,9 +74,10 @@ func deleteSlowly(c *client) {
 }
 
 // overlapsASkip reports whether the table has had an import that skips rows, and may have been sent after the step.
+// A batch that has no record and has not returned may count as later too: see order.LineAt.
 func (s *step) overlapsASkip(m moment) bool {
 	return slices.ContainsFunc(m.now[s.tables[0]].changes, func(c pastChange) bool {
-		return c.by != nil && !c.by.precedes(s) && c.by.skips()
+		return c.by != nil && c.by.skips() && (!c.by.precedes(s) || c.by.mayHaveNoRecord() && c.by.ended >= s.sent)
 	})
 }
 

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/internal/base/testhook"
 	"bulkhead/test/knownbug"
 )
 
@@ -54,6 +56,25 @@ func TestAReplaceWhereTakesARowThatOnlyLiesAmongThoseOfALargeSkip(t *testing.T) 
 			require.ErrorContains(k, err, "may have skipped")
 		}
 		knownbug.Open(k.T, "large-skip-refuses-a-removal-of-rows-among-its-keys", func() error { return err })
+	})
+}
+
+func TestADeleteTakesARowThatAnEarlierBatchIsAboutToSkip(t *testing.T) {
+	withTicks(t, func(k *ticking) {
+		testhook.Set("delete-as-job")
+		var err error
+		for id := 0; id < 100 && err == nil; id++ { // it takes a moment in which nothing writes to the catalog
+			k.load(fmt.Sprintf("%d,a%[1]d,5", id), "")
+			time.Sleep(10*time.Second + time.Duration(id)*moment/3)
+			earlier := k.send(1, k.slowBatch(fmt.Sprintf("%d,x%[1]d,5", id), skipping, 5*moment))
+			_, err = k.Nodes[2].DB("d").Exec("DELETE FROM t WHERE n = 5")
+			k.succeeds(earlier)
+		}
+		if err != nil {
+			require.ErrorContains(k, err, "may have skipped")
+			require.Equal(k, 1, k.countRows())
+		}
+		knownbug.Open(k.T, "earlier-batch-that-skips-refuses-a-delete", func() error { return err })
 	})
 }
 

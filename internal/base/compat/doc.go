@@ -36,8 +36,10 @@
 //     table's predecessors under its name. In the ledger: a file's traits, ending and shape, and the rows that a
 //     correction met. The index of labels by job, which earlier members ignore. The tables whose rows a query gave to
 //     another, and the files that it inherits. A job's WHERE, and the keys that it overwrote or left to later imports.
-//     A table's last ticket. Dates and times in JSON, and which expressions keep them. A node's mark that it is crowded.
-//     A draft that is only sorted. The calls that date an arrival, and that relay a hot key's reads.
+//     A table's last ticket. Which expressions and unique indexes this version has made. A node's marks that it is
+//     crowded or overtaxed. A draft that is only sorted. The calls that date an arrival, and that relay a hot key's
+//     reads. The metas' terms, and the names that tables have vacated. A table's marks that its rows were renumbered or
+//     put back. Old labels in the ledger, paged reads, and what failed backups have left.
 //
 // Version 5 adds:
 //
