@@ -54,6 +54,21 @@ The zone was killed 13 s into the night, and the restarts followed as before. **
 One gateway lost a quarter of its core to its host, and had no idle time from before the fault. Its shards needed it for a majority, and it was called slow only as the zone returned.
 About 25,000 statements timed out. No batch failed, but 1% took over 88 s. Ticks were quick again 40 s after the zone's return, when the night's load had gone.
 
+## What the fixes cost on one machine
+
+`6e1913a7` and `50d9cd18` took turns three times on 32 idle cores, with `bench run --store` and `bench season --store --nights 3 --rows 10000000 --files 4000`.
+
+| | `6e1913a7` | `50d9cd18` |
+|---|---|---|
+| 20 million rows into an empty table, s | 2.64, 2.28, 2.37 | 2.48, 2.30, 2.55 |
+| 20 million more | 2.98, 2.23, 2.18 | 2.32, 2.25, 2.24 |
+| A night in a busy hour | 2.24, 2.12, 2.14 | 1.88, 2.10, 2.11 |
+| 99% of inserts beside it, ms | 90, 128, 114 | 81, 80, 83 |
+| The same beside the index | 51, 51, 50 | 76, 74, 69 |
+| The same with no job | 24, 24, 27 | 30, 33, 42 |
+
+The nights show no difference. The last two rows are worse in every run, and I did not find why.
+
 ## Left to try
 
 - Carry a slow node's probation across an election.
