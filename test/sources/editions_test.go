@@ -170,6 +170,37 @@ func TestAGrownParquetFileIsKnownAfterAMigration(t *testing.T) {
 	}
 }
 
+func TestParquetFeedsThatFillOtherColumnsAreNoEditions(t *testing.T) {
+	t.Parallel()
+	type heat struct {
+		Sensor int64 `parquet:"sensor"`
+		Heat   int64 `parquet:"heat"`
+	}
+	type damp struct {
+		Sensor int64 `parquet:"sensor"`
+		Damp   int64 `parquet:"damp"`
+	}
+	type both struct {
+		Sensor int64 `parquet:"sensor"`
+		Heat   int64 `parquet:"heat"`
+		Damp   int64 `parquet:"damp"`
+	}
+	const table, options = "CREATE TABLE t (sensor INT, heat INT, damp INT)", "ignore_unknown_columns"
+	heats, damps := parquetOf(t, []heat{{1, 5}, {2, 6}, {3, 7}, {4, 8}}), parquetOf(t, []damp{{1, 9}, {2, 8}, {3, 7}, {4, 6}})
+	wide := []both{{1, 5, 0}, {2, 6, 0}, {3, 7, 0}, {4, 8, 0}, {5, 9, 0}}
+
+	c := connect(t, shared.Get(t), table)
+	c.run(importOf(c.write("heat.parquet", heats), ""), importOf(c.write("damp.parquet", damps), ""))
+	c.requireCount(8)
+
+	// A file that has gained a field is still an edition, and so is one of which the table takes other fields.
+	c.run("TRUNCATE t", importOf(c.url("heat.parquet"), ""))
+	c.refused(importOf(c.write("grown.parquet", parquetOf(t, wide)), ""), "grown or changed")
+	c.run("TRUNCATE t", "ALTER TABLE t DROP damp", importOf(c.write("wide.parquet", parquetOf(t, wide[:4])), options))
+	c.run("ALTER TABLE t DROP heat, ADD damp INT")
+	c.refused(importOf(c.url("grown.parquet"), options), "grown or changed")
+}
+
 func TestAMendedFileIsKnownByItsLastRowsOnceItsKeysAreGone(t *testing.T) {
 	t.Parallel()
 	for change, options := range map[string]string{renumber: "", "DELETE FROM t": "skip_loaded"} {

@@ -171,3 +171,15 @@ func TestAStagingTableMayLookRowsUpInARestoredTarget(t *testing.T) {
 		c.run(night(n)...)
 	}
 }
+
+func TestALabelDoesNotAttachOverTheRowsOfASecondDump(t *testing.T) {
+	t.Parallel()
+	const labelled = fromStaging + " WITH label = 'night'"
+	c := connect(t, shared.Get(t), keyless)
+	c.restore(keyedStaging, "INSERT INTO staging (id) VALUES (1)")
+	c.run(labelled, labelled, "DELETE FROM staging")
+	c.restore("INSERT INTO staging (id) VALUES (2)")
+	c.refused(labelled, "other rows since")
+	c.run(fromStaging + " WITH label = 'next'")
+	c.requireCount(2)
+}

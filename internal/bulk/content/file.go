@@ -23,6 +23,8 @@ type File struct {
 	// Tops is for Parquet and Avro, of which only the fields that the table takes are read. It has each of those, in the
 	// file's order, with its first EndRows values. It is empty unless all rows are sampled.
 	Tops []Top
+	// Fields, beside Tops, is a hash of the names of all the file's fields, taken or not.
+	Fields uint32
 	// Repeat is the complement of the least hash in Sample that two rows have had, and so 0 for none.
 	Repeat uint32
 	// RowSum adds up all the hashes that Sample was given, each spread over 64 bits.
@@ -58,7 +60,7 @@ func (f *File) Append(next File) {
 	f.Stored.Append(next.Stored)
 	f.Expanded.Append(next.Expanded)
 	if f.Rows == 0 {
-		f.Tops = next.Tops
+		f.Tops, f.Fields = next.Tops, next.Fields
 	}
 	f.Rows += next.Rows
 	f.Repeat = max(f.Repeat, next.Repeat, ^f.Sample.Append(next.Sample), ^f.Picked.Append(next.Picked))

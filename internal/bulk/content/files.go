@@ -17,6 +17,7 @@ func (l *Files) Add(f File) {
 	for _, top := range f.Tops {
 		b = packFlag(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(b, top.Name), top.Values), top.Differ)
 	}
+	b = binary.AppendUvarint(b, uint64(f.Fields))
 	*l = f.Picked.pack(f.OwnEnds.pack(f.Sample.pack(binary.AppendUvarint(b, uint64(f.Repeat)))))
 }
 
@@ -53,6 +54,7 @@ func (l Files) All(yield func(int, File) bool) {
 		for range l.takeNumber() {
 			f.Tops = append(f.Tops, Top{Name: binary.LittleEndian.Uint32(l.take(4)), Values: binary.LittleEndian.Uint32(l.take(4)), Differ: l.take(1)[0] != 0})
 		}
+		f.Fields = uint32(l.takeNumber())
 		f.Repeat, f.Sample, f.OwnEnds, f.Picked = uint32(l.takeNumber()), l.takeSample(), l.takeSample(), l.takeSample()
 		if !yield(i, f) {
 			return

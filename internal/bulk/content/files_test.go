@@ -12,7 +12,7 @@ func TestPackedFilesComeBackAsTheyWere(t *testing.T) {
 	var packed Files
 	var want, got []File
 	for rows := range 40 {
-		f := File{Rows: int64(rows) << rows, FromFolders: random.Uint64() >> (2 * rows), Head: random.Uint64()}
+		f := File{Rows: int64(rows) << rows, FromFolders: random.Uint64() >> (2 * rows), Head: random.Uint64(), Fields: random.Uint32()}
 		for range rows {
 			f.Tops = append(f.Tops, Top{Name: random.Uint32(), Values: random.Uint32(), Differ: random.IntN(2) == 0})
 			f.Sample.Add([]uint32{random.Uint32()})

@@ -118,6 +118,7 @@ func (r *Reader) readAvroHeader(ctx context.Context, file io.Reader) (err error)
 	if refusal != nil {
 		return refusal
 	}
+	r.noteFields(names)
 	var readings []avro.Selected
 	a.slots = a.slots[:0]
 	for field, own := range mapping.slots {

@@ -132,6 +132,18 @@ func (r *Reader) hashCells(hasher *cellHasher, hashes []uint32, slot, first int)
 	}
 }
 
+// noteFields takes the names of all a file's fields, in any order.
+func (r *Reader) noteFields(names []string) {
+	if !r.columns.SamplesAllRows {
+		return
+	}
+	var sum uint64
+	for _, name := range names {
+		sum += factorOf(name)
+	}
+	r.content.Fields = uint32(sum>>32) | 1
+}
+
 // sampleTops takes a piece's first batch, and its columns in the order of the file.
 func (r *Reader) sampleTops(slots []int, rows int) {
 	if r.content.Rows > 0 || rows < content.EndRows || !r.columns.SamplesAllRows {

@@ -35,6 +35,7 @@ func (r *Reader) readParquet(ctx context.Context, piece Piece) error {
 	if err != nil {
 		return err
 	}
+	r.noteFields(file.Names())
 	var positions, slots []int
 	var types []schema.Type
 	for position, slot := range places {

@@ -21,7 +21,8 @@
 //     and folders' values, is an edition of it. That is judged as it is, but never skipped. The rows must differ from
 //     each other. Its last don't count under WHERE, max_bad_rows or a SET that reads SOURCE_FILE().
 //   - So is one with the same first rows under another SET or other folders, unless those give one column different values.
-//     Where the table generates its keys, Parquet and Avro are compared so by the columns that it took of both.
+//     Where the table generates its keys, Parquet and Avro are compared so by the columns that it took of both,
+//     unless the files have other fields and each has filled a column that the other has not.
 //   - A file that has a loaded file's name, and one of its sampled rows is an edition too. The sample is four rows at
 //     each end, and eight more where the table generates its keys. A name keeps the samples of its last 16 files.
 //     In a table with a key, a text with a loaded one's name and size is compared with it by first keys.
@@ -89,7 +90,7 @@
 //   - Its pattern or manifest now has a file that its job has not read, that skip_loaded would not leave out, and of
 //     which its WHERE keeps a row. A job that still runs is judged by its plan.
 //   - It is a copy, and its WHERE now picks a row of a file that it did not bring, or only rows that were inserted
-//     since. To find out, the client's node reads the source, if that has changed.
+//     since, or by a dump that may be later. To find out, the client's node reads the source, if that has changed.
 //   - The job left out files or rows, and an earlier job has been undone since.
 //
 // # Stored form

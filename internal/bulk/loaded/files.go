@@ -134,6 +134,7 @@ func (r Read) file() File {
 // stems returns the digests of the file's first rows that no SET or column of the table changes, and what they leave out.
 func (r Read) stems(ends content.Sample) (stems []Digest, beside folders) {
 	beside = foldersOf(r.FolderValues + r.Assigned)
+	beside.Fields = r.Fields
 	for _, top := range r.Tops {
 		if beside.add(top.Name, top.Values); top.Differ && len(stems) < 2 { // the table may gain or lose either
 			stems = append(stems, digestOf(fmt.Sprint("top ", top.Name), int64(top.Values)))

@@ -13,6 +13,8 @@ type folders struct {
 	Columns uint32 `cbor:"1,keyasint,omitempty"`
 	// Values has, for each column, a hash of its name and one of its value. A mark for several files lacks them.
 	Values [][2]uint32 `cbor:"2,keyasint,omitempty"`
+	// Fields is as in content.File, if the Values include its Tops.
+	Fields uint32 `cbor:"3,keyasint,omitempty" since:"8"`
 }
 
 var folderValue = regexp.MustCompile(`/?(.*?)=("(?:\\.|[^"\\])*")`)
@@ -29,10 +31,20 @@ func (f *folders) add(column, value uint32) {
 	f.Columns, f.Values = (f.Columns+column<<1)|1, append(f.Values, [2]uint32{column, value})
 }
 
-// differs reports whether some column has got a value in both, and another.
+// differs reports whether some column has got a value in both, and another. So do files with other fields, if each has
+// filled a column that the other has not: those are of two feeds, whatever they have in common.
 func (f folders) differs(other folders) bool {
+	if f.Fields != 0 && other.Fields != 0 && f.Fields != other.Fields && f.fillsMoreThan(other) && other.fillsMoreThan(f) {
+		return true
+	}
 	return slices.ContainsFunc(f.Values, func(own [2]uint32) bool {
 		return slices.ContainsFunc(other.Values, func(value [2]uint32) bool { return own[0] == value[0] && own[1] != value[1] })
+	})
+}
+
+func (f folders) fillsMoreThan(other folders) bool {
+	return slices.ContainsFunc(f.Values, func(own [2]uint32) bool {
+		return !slices.ContainsFunc(other.Values, func(value [2]uint32) bool { return own[0] == value[0] })
 	})
 }
 

@@ -243,6 +243,12 @@ func (l Ledger) CheckCopyAttach(ctx context.Context, job catalog.Job, from *sche
 		h := own[0].Holding
 		inserted = h.Since.Space.Until(h.Since.Job, h.Since.At).Within(h.Origins)
 	}
+	// A dump that came after the copy may have given its rows the same origin as one before, so that proves nothing.
+	if from.RestoredAt != 0 && job.Created.Sub(time.Unix(0, from.RestoredAt)) < schema.DumpSpan {
+		dumped, all := l.Catalog.Origins().Dumped(from), schema.Inserted()
+		before, after := schema.OriginRange{First: all.First, Last: dumped - 1}, schema.OriginRange{First: dumped + 1, Last: all.Last}
+		inserted = slices.Concat(inserted.Within(before), inserted.Within(after))
+	}
 	at, _, err := l.Catalog.Now(ctx)
 	if err != nil {
 		return err

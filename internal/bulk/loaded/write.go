@@ -266,7 +266,7 @@ func (r *reader) putLoad(stored *storedLoad) error {
 
 func (m mark) equals(other mark) bool {
 	return m.By == other.By && m.Holding == other.Holding && m.Name == other.Name && m.Size == other.Size &&
-		slices.Equal(m.Folders.Values, other.Folders.Values) && m.Folders.Columns == other.Folders.Columns
+		slices.Equal(m.Folders.Values, other.Folders.Values) && m.Folders.Columns == other.Folders.Columns && m.Folders.Fields == other.Folders.Fields
 }
 
 // saysAll reports whether a stored mark makes another needless, as when a table is copied again.
