@@ -31,6 +31,19 @@ func TestRepeatsThatTheGuardStillMisses(t *testing.T) {
 			c.run(keyless, bareStaging, intoStaging(url), "INSERT INTO t SELECT * FROM staging")
 			return importOf(url, "")
 		},
+		"file-passes-for-new-beside-its-exported-rows": func(c *client) string {
+			for night := range 3 {
+				c.write(fmt.Sprint(night, ".csv"), numbered(100*night, 100*night+100))
+			}
+			c.run(notes, importOf(c.url("*.csv"), ""), "EXPORT INTO '"+c.url("out")+"' FROM TABLE t", "DROP TABLE t")
+			c.run(keyless, importOf(c.url("out/*.csv"), ""))
+			return importOf(c.url("1.csv"), "skip_loaded")
+		},
+		"night-renumbered-before-it-had-a-key-loads-twice": func(c *client) string {
+			load := importOf(c.write("a.csv", numbered(0, 5)), "")
+			c.run(keyless, load, renumber, "CREATE TABLE fresh (id INT PRIMARY KEY, note TEXT)", fillFresh, swapFresh)
+			return load
+		},
 		"unmarked-file-passes-for-new-after-a-dump": func(c *client) string {
 			c.restore(keyless, "INSERT INTO t VALUES (0, 'parcel 0'), (1, 'parcel 1')")
 			c.run(importOf(c.writeAt(-time.Hour, "a.csv", numbered(0, 1)), "mark_loaded"))
