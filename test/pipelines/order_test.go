@@ -357,6 +357,23 @@ func TestAWaitingFileLeavesALaterOneAloneThatIsImportedDuringItsSurvey(t *testin
 	}
 }
 
+func TestFilesLoadBesideImportsByManifestOfWhichOneAlwaysRuns(t *testing.T) {
+	onVirtualClock(t, virtual.Config{}, func(c *client, cluster *virtual.Cluster) {
+		c.run(keyed, create+under("replace"))
+		for i := range 40 {
+			cluster.WriteFile(fmt.Sprintf("feed%d/rows.csv", i), fmt.Sprintf("id,note\n%d,fed\n", 10+i))
+			cluster.WriteFile("lists/"+fmt.Sprint(i), fmt.Sprintf("s3://files/feed%d/rows.csv\n", i))
+			cluster.StallObjects(fmt.Sprint("feed", i), false, time.Second)
+			c.run(fmt.Sprintf("IMPORT INTO t FROM 's3://files/lists/%d' WITH manifest, detached", i))
+			if i == 2 {
+				c.put("1.csv", "id,note\n1,piped\n")
+			}
+			time.Sleep(time.Second / 4)
+		}
+		require.Equal(c, []string{"piped"}, c.run("SELECT note FROM t WHERE id = 1"))
+	})
+}
+
 func TestAWaitingFileLeavesACopyOfALaterOneAlone(t *testing.T) {
 	onVirtualClock(t, virtual.Config{}, func(c *client, cluster *virtual.Cluster) {
 		c.put("1.csv", "id,note\n1,earlier\n")

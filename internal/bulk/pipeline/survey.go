@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"bulkhead/internal/base/fault"
 	"bulkhead/internal/base/wait"
@@ -108,8 +109,9 @@ func (a attempt) renewSurvey(ctx context.Context) error {
 }
 
 // checkNoImportRuns sets a file back while an import from the pipeline's folders runs, since the ledger cannot yet say which files that has.
-// It first waits for the batches that have no record.
+// It first waits for the batches that have no record, and briefly for the jobs: beside a feed, some other would run at the next try.
 func (a attempt) checkNoImportRuns(ctx context.Context) error {
+	const patience = 2 * time.Second
 	now, _, err := a.imports.Catalog.Now(ctx)
 	if err == nil {
 		err = a.imports.AwaitUnpiped(ctx, order.NameOf(a.statement.Table), order.NumberAt(now))
@@ -121,8 +123,14 @@ func (a attempt) checkNoImportRuns(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	for _, j := range jobs {
-		if j.Kind == catalog.Import && j.Table == a.statement.Table.ID && j.Receipt.Key == "" && !j.Ended() && a.mayShareFiles(j) {
+		isUnpiped := j.Kind == catalog.Import && j.Table == a.statement.Table.ID && j.Receipt.Key == ""
+		isLater := schema.IsLater(j.Ticket, order.NumberAt(now)) // than all files that share the survey, and so it may be waiting for them
+		if !isUnpiped || isLater || j.Ended() || !a.mayShareFiles(j) {
+			continue
+		} else if _, err := a.imports.Catalog.Await(ctx, j.ID); err != nil {
 			return fault.New(fault.LockWait, "job %d may be importing later files", j.ID)
 		}
 	}
