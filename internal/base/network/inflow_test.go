@@ -30,6 +30,27 @@ func TestOnlyARequestThatHasTheLastSegmentIsDatedExactly(t *testing.T) {
 	require.Equal(t, in.Awake, earliestAfter(2))
 }
 
+func TestARequestWhoseEndHasWaitedForRoomIsInDoubtFromTheStall(t *testing.T) {
+	now := time.Now()
+	var in Inflow
+	a := &Arrivals{inflow: func() Inflow { return in }}
+	earliestOf := func(awake time.Time, laterSegments uint32) time.Time {
+		in = Inflow{Segments: in.Segments + 3, Last: now, Awake: awake, IsRead: true}
+		a.Expect(1 << 20)
+		if in.Segments += laterSegments; laterSegments > 0 {
+			in.Last, in.Awake = now.Add(time.Second), now.Add(time.Second)
+		}
+		a.Expect(2 << 20)
+		earliest, latest := a.Next(false)
+		require.Equal(t, in.Last, latest)
+		return earliest
+	}
+	stalled := now.Add(-time.Minute)
+	require.Equal(t, stalled, earliestOf(stalled, 1))
+	require.Equal(t, now, earliestOf(stalled, 0), "all of it was there")
+	require.Equal(t, now.Add(time.Second), earliestOf(now, 1), "the client was slow")
+}
+
 func TestAProcessKnowsWhenItStoodStill(t *testing.T) {
 	began := time.Now()
 	at := func(ms int) time.Time { return began.Add(time.Duration(ms) * time.Millisecond) }

@@ -157,6 +157,7 @@ func (c *connection) checkLength(length int64) error {
 
 // admitCommand comes before a command is read up to a length.
 func (c *connection) admitCommand(length int) error {
+	c.peer.arrivals.Expect(length)
 	length += c.sentAhead
 	if err := c.checkLength(int64(length)); err != nil || length < longCommand {
 		return err
