@@ -17,3 +17,8 @@
 **Cost.** One call to the catalog for a write that reads its own table and runs again. It is refused needlessly if a correction and either a later copy or a LOAD DATA that ran as a transaction have come meanwhile.
 
 **Tests.** `TestADeleteTakesNoChildOfAParentThatHasComeAndBeenCorrected`, `TestADeleteWithASubqueryIsNotRefusedForTheNewRowsOfACorrection`.
+
+## A parent that replace_where has replaced
+
+Another tester (a model) showed the same on real processes with `replace_where`, whose rows get new origins and so passed for new keys. If it has removed rows, its own now count as doubtful, and the statement gets 1213 at one whose key the table lacked when it was sent.
+That refusal is needless if the key is new. **Test:** the case `where` of the first test above.

@@ -46,6 +46,7 @@ func (k *ticking) orphansGo(meanwhile func()) error {
 func TestADeleteTakesNoChildOfAParentThatHasComeAndBeenCorrected(t *testing.T) {
 	corrections := map[string]func(*ticking) string{
 		"import": func(k *ticking) string { return k.batch("10,fixed,1", replacing) },
+		"where":  func(k *ticking) string { return k.batch("10,fixed,1", "replace_where = 'id = 10'") },
 		"upload": func(k *ticking) string { return k.loadData("10,fixed,1 12,a,1", "REPLACE") },
 	}
 	for name, correction := range corrections {

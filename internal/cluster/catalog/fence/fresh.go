@@ -18,7 +18,9 @@ func FreshSince(tx *kv.Tx, table *schema.Table, line mvcc.Timestamp, space schem
 	var later, unknown []uint64
 	for _, load := range slices.Concat(slices.Collect(maps.Values(StandingLoads(tx, []schema.TableID{table.ID}, line)))...) {
 		fresh.OnlySome = fresh.OnlySome || load.Sealed && load.Removed > 0
-		if load.Ticket == 0 && load.Sealed {
+		if load.Removes != nil && load.Removed > 0 { // the rows of a replace_where keep nothing of those whose keys they take
+			continue
+		} else if load.Ticket == 0 && load.Sealed {
 			unknown = append(unknown, load.Job)
 		} else if load.Ticket > line {
 			later = append(later, load.Job)
