@@ -129,6 +129,13 @@ func TestTheCheckerTellsSoundHistoriesFromDoctoredOnes(t *testing.T) {
 		"a DELETE is refused for a later import with no swap": {
 			[]*step{blinded(), adds(2, 3, "a", 1), at(4, 5, swapOf("a", "b"), "")}, []*step{blinded(), at(2, 3, swapOf("a", "b"), ""), adds(4, 5, "a", 1)},
 		},
+		"a DELETE is refused for a TRUNCATE that follows no later import": {
+			[]*step{blinded(), adds(2, 3, "a", 1), at(4, 5, truncateOf("a"), "")}, []*step{first, blinded(), at(4, 5, truncateOf("a"), "")},
+		},
+		"a DELETE is refused for a swap that had ended before it": {
+			[]*step{adds(0.92, 5, "a", 1), at(0.5, 2, swapOf("a", "b"), ""), blinded()},
+			[]*step{adds(0.92, 5, "a", 1), at(0.5, 0.95, swapOf("a", "b"), ""), blinded()},
+		},
 		"a TRUNCATE is late for an earlier import": {[]*step{late(3), adds(2.1, 3, "a", 1)}, []*step{late(3), first}},
 		"a TRUNCATE is late within 50 ms":          {[]*step{late(2.1), adds(2, 3, "a", 1)}, []*step{late(2.04), adds(2, 3, "a", 1)}},
 		"an import passes a TRUNCATE": {

@@ -67,7 +67,7 @@ func (s *step) mayLoseItsTableTo(other *step) bool {
 }
 
 // cannotTellLaterRows reports whether the step was refused as a write or a correction whose table has changed, and some
-// steps justify that: an import into that name which was not surely sent first, and then a RENAME while the step ran.
+// steps justify that: an import into that name which was not surely sent first, and then a RENAME or a TRUNCATE while the step ran.
 func (s *step) cannotTellLaterRows(steps []*step) bool {
 	overwrites := s.place.removes != "" || overwritesStoredRows.MatchString(s.text) || changesStoredRows.MatchString(s.text)
 	if s.outcome != refused || !overwrites || !s.lostItsTable() && !strings.Contains(s.err.Error(), "has brought one of its rows") {
@@ -80,7 +80,7 @@ func (s *step) cannotTellLaterRows(steps []*step) bool {
 			}
 			return later != s && !later.precedes(s) && later.sent <= swap.ended && slices.ContainsFunc(later.place.imports, isSwapped)
 		}
-		return strings.HasPrefix(swap.text, "RENAME ") && swap.outcome != refused && swap.sent <= s.ended && slices.ContainsFunc(steps, cameBetween)
+		return swap.outcome != refused && swap.sent <= s.ended && s.sent <= swap.ended && slices.ContainsFunc(steps, cameBetween)
 	})
 }
 

@@ -15,8 +15,11 @@ import (
 
 // rebuilds give the name t to a table that has its rows, but not their tickets.
 var rebuilds = map[string][]string{
-	"query":   {"CREATE TABLE fresh LIKE t", "INSERT INTO fresh SELECT * FROM t", "RENAME TABLE t TO old, fresh TO t"},
-	"restore": {"BACKUP TABLE t TO 's3://files/saved'", "DROP TABLE t", "RESTORE TABLE t FROM 's3://files/saved'"},
+	"query":     {"CREATE TABLE fresh LIKE t", "INSERT INTO fresh SELECT * FROM t", "RENAME TABLE t TO old, fresh TO t"},
+	"restore":   {"BACKUP TABLE t TO 's3://files/saved'", "DROP TABLE t", "RESTORE TABLE t FROM 's3://files/saved'"},
+	"created":   {"RENAME TABLE t TO old", "CREATE TABLE t LIKE old", "INSERT INTO t SELECT * FROM old"},
+	"refilled":  {"CREATE TABLE kept LIKE t", "INSERT INTO kept SELECT * FROM t", "TRUNCATE t", "INSERT INTO t SELECT * FROM kept"},
+	"undropped": {"CREATE TABLE kept LIKE t", "INSERT INTO kept SELECT * FROM t", "DROP TABLE t, kept", "UNDROP TABLE kept AS t"},
 	"twice": {
 		"CREATE TABLE fresh LIKE t", "INSERT INTO fresh SELECT * FROM t", "TRUNCATE t", "DROP TABLE t", "RENAME TABLE fresh TO t",
 		"ALTER TABLE t FORCE",
@@ -82,6 +85,17 @@ func TestACorrectionThatIsListingFollowsASwapIfNoLaterImportHasCome(t *testing.T
 		execute(k.T, k.Nodes[1].DB("d"), rebuilds["query"]...)
 		require.NoError(k, <-ended)
 		require.Equal(k, "1,early,5", k.rows())
+	})
+}
+
+func TestAnEarlierDeleteGoesOnInATableThatWasOnlyUndropped(t *testing.T) {
+	withHooks(t, func(k *ticking) {
+		k.load("2,a,5", "")
+		ended, release := pausedDelete(k)
+		execute(k.T, k.Nodes[1].DB("d"), k.batch("1,late,5", ""), "DROP TABLE t", "UNDROP TABLE t")
+		release()
+		require.NoError(k, <-ended)
+		require.Equal(k, "1,late,5", k.rows())
 	})
 }
 

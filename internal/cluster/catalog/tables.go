@@ -38,7 +38,7 @@ func (c *Catalog) createTable(ctx context.Context, token string, t *schema.Table
 	create := func(tx *kv.Tx) (err error) {
 		id, err = receipts.Once(tx, token, func() (uint64, error) {
 			prepare(tx)
-			id, err := tables.Create(tx, t)
+			id, err := fence.CreateTable(tx, t)
 			tables.StartIDs(tx, id, firstID)
 			return uint64(id), cmp.Or(heldIn(ctx).Check(tx), err)
 		})

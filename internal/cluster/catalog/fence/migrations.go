@@ -43,7 +43,7 @@ func Truncate(name order.Name) Migration {
 		}
 		tables.Drop(tx, old)
 		old.RestoredAt = 0
-		_, err = tables.Create(tx, old)
+		_, err = CreateTable(tx, old)
 		return err
 	}}
 }

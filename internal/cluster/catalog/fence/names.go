@@ -74,16 +74,22 @@ func (v vacated) noteNamed(table *schema.Table, name order.Name) (hasChanged boo
 	return hasChanged
 }
 
-// noteRenamed follows the moves of a RENAME.
-func noteRenamed(tx *kv.Tx, moves []tables.Move) {
-	v := readVacated(tx)
-	for _, move := range moves {
-		for _, id := range tables.Resolve(tx, move.To) {
-			if table, found := tables.Get(tx, id); found && v.noteNamed(table, move.To) {
-				tables.Put(tx, table)
-			}
+// noteTaken is noteNamed for the table that has just taken a name, if it still has it.
+func noteTaken(tx *kv.Tx, name order.Name) {
+	for _, id := range tables.Resolve(tx, name) {
+		if table, found := tables.Get(tx, id); found && readVacated(tx).noteNamed(table, name) {
+			tables.Put(tx, table)
 		}
 	}
+}
+
+// CreateTable is tables.Create for a table that a query may fill with the rows of its name's last one.
+func CreateTable(tx *kv.Tx, t *schema.Table) (schema.TableID, error) {
+	id, err := tables.Create(tx, t)
+	if err == nil && !schema.IsTemporary(t.Database) { // which only its own connection writes
+		noteTaken(tx, order.NameOf(t))
+	}
+	return id, err
 }
 
 // checkTellsLaterRows refuses a job that takes or overwrites stored rows, if it cannot tell which a later import has brought.

@@ -53,11 +53,13 @@ func thaw(tx *kv.Tx, turn Turn) {
 // Rename makes all of the moves, in order, or none. A move sees the names that the earlier ones left.
 func Rename(moves []tables.Move) Migration {
 	return Migration{what: "RENAME TABLE", role: order.Drop, names: tables.NamesOf(moves), apply: func(tx *kv.Tx) error {
-		err := tables.Rename(tx, moves)
-		if err == nil {
-			noteRenamed(tx, moves)
+		if err := tables.Rename(tx, moves); err != nil {
+			return err
 		}
-		return err
+		for _, move := range moves {
+			noteTaken(tx, move.To)
+		}
+		return nil
 	}}
 }
 

@@ -41,7 +41,10 @@ func Undrop(from, to order.Name) Migration {
 		if err := past.CheckKept(tx, record.ID, mvcc.Before(revision)); err != nil {
 			return err
 		}
-		return tables.Undrop(tx, record, from, to)
+		if err = tables.Undrop(tx, record, from, to); err == nil && !from.Overlaps(to) { // or it has noted that name before
+			noteTaken(tx, to)
+		}
+		return err
 	}}
 }
 

@@ -46,11 +46,11 @@
 //     timestamp within BrieflyLate, and has its ticket within a second. An import that was as prompt follows one of
 //     the three that has passed it within a second, unless a removal has come too, or it might overwrite a later row.
 //   - The three also pass an upload, and an import that is listing, which then load the table that has the name.
-//   - A table that has taken its name by RENAME, RESTORE or CREATE TABLE … SELECT may hold the rows of that name's
+//   - A table that has taken another's name, even by CREATE TABLE or TRUNCATE, may hold the rows of that name's
 //     imports. So a write or a correction that was sent before one of those gets 1213.
-//   - The moment is in doubt if more bytes followed the statement while its node stood still, or if an earlier meta
-//     worked on after it. A write is then refused where it would take a row that was imported meanwhile, and a job or a
-//     correction if the table has had any such import.
+//   - The moment is in doubt if the statement outgrew the socket or more bytes followed it while its node stood still,
+//     or if an earlier meta worked on after it. A write is then refused where it would take a row that was imported
+//     meanwhile, and a job or a correction if the table has had any such import.
 //   - A statement that was sent behind another counts from when that would have ended, had it not been held up.
 //     It never comes before that one's ticket, and is in doubt if this was over a second late.
 //   - A DELETE's or UPDATE's subquery on the same table does not see a later import's row either, unless that has
