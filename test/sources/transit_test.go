@@ -15,6 +15,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
 
 	"bulkhead/test/testcluster"
@@ -101,4 +102,62 @@ func TestAnObjectThatCannotBeCheckedLoadsWithAWarning(t *testing.T) {
 		db := connect(t, cluster, "CREATE TABLE t (id INT PRIMARY KEY, note MEDIUMTEXT)")
 		require.Contains(t, db.load(uploads{t, client}.inParts(key, content, sizes...), "")["warning"], "s3://nights/"+key+", so damage would go unnoticed")
 	}
+}
+
+// The file's one row group falls to a piece from its middle, which is then the one to ask for the checksum.
+func TestALaterPieceWarnsOfAnObjectThatCannotBeChecked(t *testing.T) {
+	t.Parallel()
+	cluster, client, damage := startBehindDamager(t)
+	damage.Store(new(damager(func(_ int, reply *httptest.ResponseRecorder) {
+		reply.Header().Set("X-Amz-Server-Side-Encryption", "aws:kms") // so the ETag is no sum
+		maps.DeleteFunc(reply.Header(), func(name string, _ []string) bool { return strings.HasPrefix(name, "X-Amz-Checksum") })
+	})))
+	rows := make([]lakeRow, 8000)
+	for i := range rows {
+		rows[i] = lakeRow{int64(i), fmt.Sprint(i, strings.Repeat("n", 1000))}
+	}
+	var file bytes.Buffer
+	require.NoError(t, parquet.Write(&file, rows))
+	for _, key := range []string{"a.parquet", "b.parquet"} {
+		_, err := client.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: new("nights"), Key: &key, Body: bytes.NewReader(file.Bytes()), ChecksumAlgorithm: types.ChecksumAlgorithmCrc32,
+		})
+		require.NoError(t, err)
+	}
+	db := connect(t, cluster, "CREATE TABLE t (stored_id INT, stored_note TEXT)")
+	require.Contains(t, db.load("s3://nights/*.parquet", "reload")["warning"], "s3://nights/a.parquet and 1 more, so damage would go unnoticed")
+}
+
+// Each piece asks for the parts' sizes by itself, and one that gets none has no share in the check.
+func TestAStoreThatStopsTellingPartsCausesAWarning(t *testing.T) {
+	t.Parallel()
+	cluster, client, damage := startBehindDamager(t)
+	content := "id,note\n" + strings.Repeat("1,"+strings.Repeat("a", 1000)+"\n", 30_000)
+	bucket, key := new("nights"), new("a.csv")
+	upload, err := client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{
+		Bucket: bucket, Key: key, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32, ChecksumType: types.ChecksumTypeComposite,
+	})
+	require.NoError(t, err)
+	var parts types.CompletedMultipartUpload
+	for i, text := range []string{content[:16<<20], content[16<<20:]} {
+		number := new(int32(i + 1))
+		part, err := client.UploadPart(t.Context(), &s3.UploadPartInput{
+			Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: number, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32, Body: strings.NewReader(text),
+		})
+		require.NoError(t, err)
+		parts.Parts = append(parts.Parts, types.CompletedPart{PartNumber: number, ETag: part.ETag, ChecksumCRC32: part.ChecksumCRC32})
+	}
+	_, err = client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{Bucket: bucket, Key: key, UploadId: upload.UploadId, MultipartUpload: &parts})
+	require.NoError(t, err)
+
+	var hasStopped atomic.Bool
+	damage.Store(new(damager(func(first int, reply *httptest.ResponseRecorder) {
+		if first >= len(content)/2 {
+			hasStopped.Store(true)
+		} else if hasStopped.Load() {
+			reply.Header().Del("X-Amz-Mp-Parts-Count")
+		}
+	})))
+	db := connect(t, cluster, "CREATE TABLE t (id INT, note TEXT)")
+	require.Contains(t, db.load("s3://nights/a.csv", "")["warning"], "s3://nights/a.csv, so damage would go unnoticed")
 }

@@ -84,6 +84,16 @@ func (r *Reader) sightUsage(usage Usage, line int64) {
 	r.sightings = append(r.sightings, Sighting{Usage: usage, Piece: r.piece, Line: line, Files: 1})
 }
 
+// sightUnchecked is for any piece, since one that has no share voids its object's check. Only one counts the file.
+func (r *Reader) sightUnchecked() {
+	usage := Usage{Convention: NotChecked}
+	if r.ownsStart {
+		r.sightUsage(usage, 0)
+	} else if !slices.ContainsFunc(r.sightings, func(s Sighting) bool { return s.Usage == usage }) {
+		r.sightings = append(r.sightings, Sighting{Usage: usage, Piece: r.piece})
+	}
+}
+
 // sightShape notes whether a file's rows were taken to end in a spare delimiter, if only their width says so.
 func (r *Reader) sightShape(l *layout) {
 	switch {

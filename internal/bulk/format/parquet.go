@@ -55,7 +55,8 @@ func (r *Reader) readParquet(ctx context.Context, piece Piece) error {
 		return parquetError(err, 0)
 	}
 	defer rows.Close()
-	first, end := file.Groups(source.Span{Start: piece.Start, End: piece.End})
+	span := source.Span{Start: piece.Start, End: piece.End}
+	first, end := file.Groups(span)
 	rowSize := float64(r.size) / max(file.RowCount(first, end), 1)
 	r.position = func() int64 { return int64(float64(r.extent.Lines) * rowSize) }
 	r.deleted.before = int64(file.RowCount(0, first))
@@ -68,7 +69,8 @@ func (r *Reader) readParquet(ctx context.Context, piece Piece) error {
 		}
 	}
 	rows.Close()
-	r.content.Stored, r.extent.Share, err = file.Check(ctx, source.Span{Start: piece.Start, End: piece.End})
+	r.ownsStart = file.OwnsStart(span)
+	r.content.Stored, r.extent.Share, err = file.Check(ctx, span)
 	return err
 }
 

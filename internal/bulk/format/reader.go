@@ -53,6 +53,8 @@ type Reader struct {
 	postponed *source.Postponed
 	unchecked *source.Unchecked
 	sightings []Sighting
+	// ownsStart is set if the piece's share has its object's first byte. That piece asks the store for the whole's checksum.
+	ownsStart bool
 	contents  content.Files
 	// factors are for sampleRows.
 	factors []uint64
@@ -125,6 +127,7 @@ func (r *Reader) readPieces(ctx context.Context, pieces []Piece, sink Sink) ([]E
 		}
 		r.piece, r.extent, r.holding = i, Extent{Start: piece.Start, End: piece.Start}, r.holding[:0]
 		r.before, r.size, r.position = r.before+r.size, piece.End-piece.Start, func() int64 { return r.window.offset - piece.Start }
+		r.ownsStart = piece.Start == 0
 		err := r.readPiece(ctx, piece)
 		if err == nil {
 			err = r.addHead(ctx, piece)
@@ -140,8 +143,8 @@ func (r *Reader) readPieces(ctx context.Context, pieces []Piece, sink Sink) ([]E
 			return extents, err
 		}
 		r.contents.Add(r.content)
-		if piece.Start == 0 && r.unchecked.Has(piece.Object) {
-			r.sightUsage(Usage{Convention: NotChecked}, 0)
+		if r.unchecked.Has(piece.Object) {
+			r.sightUnchecked()
 		}
 	}
 	return extents, nil

@@ -196,6 +196,12 @@ func (f *File) Check(ctx context.Context, span source.Span) (content.Sum, source
 	return f.ranges.Settle(ctx, f.aligned(span))
 }
 
+// OwnsStart reports whether a span's share has the file's first byte. The first span's lacks it if that has no Groups.
+func (f *File) OwnsStart(span source.Span) bool {
+	own := f.aligned(span)
+	return own.Start == 0 && own.End > 0
+}
+
 // aligned moves a span's ends to where its Groups lie. Spans that tile the file still do.
 func (f *File) aligned(span source.Span) source.Span {
 	bound := func(at int64, groupsBefore int) (aligned int64) {
