@@ -254,6 +254,8 @@ func (d *download) withStored(ctx context.Context, span Span, share Share) (Shar
 	stored, answered, err := d.storedChecksum(ctx)
 	if err != nil || !isListed && stored.value == nil && answered {
 		return Share{}, err
+	} else if !isListed && !answered {
+		return d.withWholeIfServed(ctx, share)
 	} else if stored.name != d.object.sharedCRC().name {
 		return d.withWhole(ctx, share)
 	}
@@ -292,6 +294,23 @@ func (d *download) withWhole(ctx context.Context, share Share) (Share, error) {
 	}
 	share.CRC ^= summed.share(size).CRC
 	return share, nil
+}
+
+// withWholeIfServed is for an object that nothing has shown to have a checksum. A store that serves only ranges cannot
+// say whether it has one, so it counts as unchecked.
+func (d *download) withWholeIfServed(ctx context.Context, share Share) (Share, error) {
+	isServed := false
+	err := d.tryOptional(ctx, aboutWhole, func() error {
+		err := d.probe(ctx, d.object.Size)
+		isServed = err == nil
+		return err
+	})
+	if isServed {
+		return d.withWhole(ctx, share)
+	} else if err == nil {
+		d.noteUnchecked()
+	}
+	return Share{}, err
 }
 
 // storedChecksum takes a request of its own, since the reply for a range has no checksum. It is empty if the store refuses.

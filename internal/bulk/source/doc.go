@@ -34,7 +34,8 @@
 // compare their copies of a file's top among themselves.
 //
 // An upload in parts is checked if the store tells the parts' sizes. A store that fails is asked again as for any read.
-// If it serves the object but not the sizes, the job has a warning. An ETag is no sum under a KMS key or in a
+// If it serves the object but not the sizes, the job has a warning. So it has if the store serves only ranges, and
+// neither the listing nor the ETag shows a checksum. An ETag is no sum under a KMS key or in a
 // directory bucket. If it has another form, a Content-MD5 header counts in its place. Any other that looks like one and
 // does not match fails the import. If a store's ETags only look so, name its buckets in opaque_etag_buckets.
 //

@@ -2,11 +2,13 @@ package source_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5" //nolint:gosec // as stores do
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -42,6 +44,8 @@ type taggedStore struct {
 	failures  atomic.Int64
 	isFailing atomic.Bool
 	refusals  atomic.Int64
+	// hangUps is how many more downloads with no range get no reply.
+	hangUps atomic.Int64
 }
 
 const always = 1000
@@ -90,6 +94,9 @@ func startTagged(t *testing.T, header map[string]string, partEnds ...int) *tagge
 			return
 		} else if r.Method == http.MethodGet && r.Header.Get("Range") == "" {
 			store.wholeDownloads.Add(1)
+			if store.hangUps.Add(-1) >= 0 {
+				panic(http.ErrAbortHandler)
+			}
 		}
 		w.Header().Set("ETag", etag)
 		for name, value := range header {
@@ -246,6 +253,30 @@ func TestOnlyTheFirstObjectWaitsOutAQuestionThatAlwaysFails(t *testing.T) {
 	require.EqualValues(t, 3, refusalsAt(http.StatusInternalServerError))
 	require.Zero(t, refusalsAt(0))
 	require.EqualValues(t, 8, refusalsAt(http.StatusInternalServerError), "a store that has answered is waited for again")
+}
+
+func TestAStoreThatServesOnlyRangesLeavesAnObjectUnchecked(t *testing.T) {
+	sum := binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(taggedContent()))
+	store := startTagged(t, map[string]string{"ETag": `"opaque"`, "X-Amz-Checksum-Crc32": base64.StdEncoding.EncodeToString(sum)})
+	store.refusal.Store(http.StatusNotImplemented)
+	store.damages.Store(always)
+	settle := func(hangUps int64) (isUnchecked bool, err error) {
+		store.hangUps.Store(hangUps)
+		ctx, unchecked := source.WatchChecks(t.Context())
+		ranges, used := store.NewRanges(store.object), source.Span{End: 50}
+		in, err := store.Open(ctx, store.object, used)
+		require.NoError(t, err)
+		_, err = io.CopyN(io.Discard, ranges.Note(in, used), used.End)
+		require.NoError(t, cmp.Or(err, in.Close()))
+		_, _, err = ranges.Settle(ctx, source.Span{End: store.object.Size})
+		return unchecked.Has(store.object), err
+	}
+	_, err := settle(5)
+	require.ErrorContains(t, err, "checksum", "a few lost connections switch no check off")
+
+	isUnchecked, err := settle(always)
+	require.NoError(t, err)
+	require.True(t, isUnchecked)
 }
 
 func TestARefusedQuestionFailsNoDownload(t *testing.T) {

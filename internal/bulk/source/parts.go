@@ -112,11 +112,23 @@ func (s *objectStore) isLacking(q question) bool {
 // those that otherwise pass. So such a refusal counts only while the store serves the object, and only after some tries.
 // Otherwise the store is failing, and the request is tried again as any read is.
 func (d *download) askOptional(ctx context.Context, about string, ask func(*s3.Client, func(*s3.Options)) error) error {
+	return d.tryOptional(ctx, about, func() error {
+		return d.store.reads.do(ctx, d.object.URL, func() error { return d.call(ctx, ask) })
+	})
+}
+
+// aboutWhole is the question whether the store serves a download with no range. To hang up on that is a server error.
+const aboutWhole = "whole"
+
+func (d *download) tryOptional(ctx context.Context, about string, attempt func() error) error {
 	const tries, triesOfServerError = 3, 8 // the pauses of the latter take about three seconds
 	refusals, q := 0, question{d.bucket, about}
 	return retry(ctx, d.object.URL, func() error {
-		err := d.store.reads.do(ctx, d.object.URL, func() error { return d.call(ctx, ask) })
+		err := attempt()
 		refused := refusalIn(err)
+		if about == aboutWhole && err != nil && refused.status == 0 && transient(err) {
+			refused.status = http.StatusInternalServerError
+		}
 		if err == nil {
 			d.store.lacks.Delete(q)
 			return nil
@@ -126,7 +138,7 @@ func (d *download) askOptional(ctx context.Context, about string, ask func(*s3.C
 			return err
 		} else if !refused.transient() {
 			return nil
-		} else if err := d.probe(ctx); err != nil {
+		} else if err := d.probe(ctx, 1); err != nil {
 			refusals = 0
 			return err
 		}
@@ -142,9 +154,9 @@ func (d *download) askOptional(ctx context.Context, about string, ask func(*s3.C
 	})
 }
 
-// probe asks once for the object's first byte.
-func (d *download) probe(ctx context.Context) error {
-	first := d.store.open(ctx, d.object, Span{End: 1})
+// probe asks once for the object's first bytes, and reads none.
+func (d *download) probe(ctx context.Context, bytes int64) error {
+	first := d.store.open(ctx, d.object, Span{End: bytes})
 	defer first.Close()
 	first.mu.Lock()
 	defer first.mu.Unlock()

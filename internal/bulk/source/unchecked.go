@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// Unchecked gathers the objects that have a checksum, but whose store has withheld what it takes to check them.
+// Unchecked gathers the objects that have or may have a checksum, but whose store has withheld what it takes to check them.
 type Unchecked struct{ urls sync.Map }
 
 type uncheckedKey struct{}
