@@ -1,6 +1,7 @@
 package ops
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"regexp"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"bulkhead/test/knownbug"
 	"bulkhead/test/unmet"
 )
 
@@ -55,4 +57,42 @@ func TestBatchesLeaveTheMetricOfAFailedNight(t *testing.T) {
 	}, time.Minute, 100*time.Millisecond)
 	require.Equal(t, []string{`class="bulk",kind="import",state="failed",` + ofTable, `class="large",kind="import",state="failed",` + ofTable},
 		regexp.MustCompile(`class=.*`+ofTable).FindAllString(metrics, -1))
+}
+
+// failureStands reports whether some class's latest import has failed, which is what BulkheadJobFailed goes by.
+// The table must have had one failed import, and then one that succeeded.
+func failureStands(t *testing.T, s session) bool {
+	ofTable := `",table="` + s.database + `.t"}`
+	var metrics string
+	require.Eventually(t, func() bool {
+		_, metrics = get(t, s.Node(1), "/metrics/cluster", s.Local.MonitorPassword)
+		return strings.Contains(metrics, `state="succeeded`+ofTable)
+	}, time.Minute, 100*time.Millisecond)
+	require.Contains(t, metrics, `state="failed`+ofTable)
+	return strings.Count(metrics, `state="failed`+ofTable) > strings.Count(metrics, `state="succeeded`+ofTable)
+}
+
+func TestABatchLeavesTheFailureOfASmallNight(t *testing.T) {
+	s := newSession(t, shared.Get(t))
+	s.run("import", "t", s.WriteFile(s.database+"/night.csv", []byte("id,name\nno number,name\n"))).exits(1)
+	s.run("import", "t", s.file(1, 10)).exits(0)
+	knownbug.Open(t, "a small night with no wildcard counts as a batch", func() error {
+		if !failureStands(t, s) {
+			return errors.New("the batch has cleared the alert")
+		}
+		return nil
+	})
+}
+
+func TestABatchWithAWildcardLeavesTheFailureOfAMissingNight(t *testing.T) {
+	s := newSession(t, shared.Get(t))
+	s.run("import", "t", s.URL("missing/*.csv")).exits(75)
+	s.file(1, 10)
+	s.run("import", "t", s.URL(s.database+"/*.csv")).exits(0)
+	knownbug.Open(t, "a batch with a wildcard stands in for a night whose files are missing", func() error {
+		if !failureStands(t, s) {
+			return errors.New("the batch has cleared the alert")
+		}
+		return nil
+	})
 }
