@@ -21,7 +21,7 @@ const (
 type batch struct {
 	name, url string
 	rows      []row
-	// isNew says that no other batch has one of its keys or unique values.
+	// isNew says that no earlier batch has one of its keys or unique values.
 	isNew bool
 }
 
@@ -61,11 +61,13 @@ func (c *client) newRows(source string, shape batchShape) batch {
 		}
 		if old := pick(c, lately(), pick(c, c.busyKeys...), pick(c, c.busyKeys...)); shape.oldKeys && c.oneIn(2) && !slices.Contains(mapped(b.rows, idOf), old) {
 			r.id = old
+			c.reused.add(old)
 		}
 		b.rows = append(b.rows, r)
 	}
 	if c.oneIn(25) {
 		b.rows[0].u, b.isNew = lately(), false
+		c.reused.add(b.rows[0].u)
 	}
 	return b
 }

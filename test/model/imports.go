@@ -35,7 +35,7 @@ func importBatch(c *client) {
 	b := c.newBatch(c.smallShape())
 	s := c.runImport(load{table: c.table, batch: b})
 	if b.isNew {
-		c.newBatches.add(s)
+		c.newBatches.add(sentBatch{s, b.rows})
 	}
 }
 

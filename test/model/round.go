@@ -46,9 +46,11 @@ type round struct {
 	backingUp  sync.Map
 	piping     sync.Map
 	steps      list[*step]
-	newBatches list[*step]
-	notes      list[string]
-	findings   list[string]
+	newBatches list[sentBatch]
+	// reused has the keys and unique values that the round's rows have taken from others.
+	reused   list[int64]
+	notes    list[string]
+	findings list[string]
 }
 
 func (r *round) record(s *step) {
@@ -243,9 +245,18 @@ func (r *round) history(settled time.Duration) (steps []*step) {
 	return steps
 }
 
+type sentBatch struct {
+	step *step
+	rows []row
+}
+
 func (r *round) checkBatches() {
-	for _, s := range r.newBatches.all() {
-		// Its keys are new no longer once another import has brought the same files.
+	for _, b := range r.newBatches.all() {
+		// Its keys are new no longer once a later row has reused one, or another import has brought the same files.
+		s := b.step
+		if slices.ContainsFunc(b.rows, func(own row) bool { return slices.Contains(r.reused.all(), own.id) }) {
+			continue
+		}
 		isTwin := func(other *step) bool {
 			return other != s && other.outcome != refused && other.sent < s.sent+batchWithin && slices.Contains(other.batches, s.batches[0])
 		}
