@@ -69,6 +69,19 @@ About 25,000 statements timed out. No batch failed, but 1% took over 88 s. Ticks
 
 The nights show no difference. The last two rows are worse in every run, and I did not find why.
 
+## The seeds that had failed on time
+
+The checker of the promises ran [its three seeds](the-check-of-0.8.md#the-runs-on-the-final-code) again at `5b515630`, once each, on 30 idle cores. They had 8 shards, where the earlier runs had 96, so the manual's limits on time stay.
+
+| | Seed | Requests | Faults | Longest request | |
+|---|--:|--:|--:|--:|---|
+| Hold with `-hooks retire-any-rows` | 73119 | 92,418 | 133 | 104 s, an ALTER TABLE | Passed |
+| Hold with `-also drops,chimes,charges` | 81407 | 93,648 | 87 | 102 s, an ALTER TABLE | Passed |
+| Upheavals with the same | 81408 | 41,853 | 38 | 78 s | **Failed** in both clusters, and was not run again |
+
+- In `upgrade`, [two confirmed UPDATEs were lost](bugs/write-that-a-copy-and-its-swap-pass-is-lost.md). That is fixed.
+- In `zones`, a lake's import was sent again under its label, after the lake had changed. It got the error that says that its job had loaded, but that a newer file had not. The checker does not know that answer, took it for "loaded nothing", and so could not explain the counts. The checker has yet to learn it.
+
 ## Left to try
 
 - Carry a slow node's probation across an election.

@@ -67,7 +67,8 @@ func (s *step) mayLoseItsTableTo(other *step) bool {
 }
 
 // cannotTellLaterRows reports whether the step was refused as a write or a correction whose table has changed, and some
-// steps justify that: an import into that name which was not surely sent first, and then a RENAME or a TRUNCATE while the step ran.
+// steps justify that: an import into that name, or from it, which was not surely sent first, and then a RENAME or
+// a TRUNCATE while the step ran.
 func (s *step) cannotTellLaterRows(steps []*step) bool {
 	overwrites := s.place.removes != "" || overwritesStoredRows.MatchString(s.text) || changesStoredRows.MatchString(s.text)
 	if s.outcome != refused || !overwrites || !s.lostItsTable() && !strings.Contains(s.err.Error(), "has brought one of its rows") {
@@ -78,7 +79,9 @@ func (s *step) cannotTellLaterRows(steps []*step) bool {
 			isSwapped := func(name string) bool {
 				return slices.Contains(s.tables, name) && slices.Contains(swap.place.empties, name)
 			}
-			return later != s && !later.precedes(s) && later.sent <= swap.ended && slices.ContainsFunc(later.place.imports, isSwapped)
+			isCopied := func(name string) bool { return isSwapped(name) && strings.Contains(later.text+" ", " FROM TABLE "+name+" ") }
+			return later != s && !later.precedes(s) && later.sent <= swap.ended &&
+				(slices.ContainsFunc(later.place.imports, isSwapped) || slices.ContainsFunc(s.tables, isCopied))
 		}
 		return swap.outcome != refused && swap.sent <= s.ended && s.sent <= swap.ended && slices.ContainsFunc(steps, cameBetween)
 	})

@@ -48,6 +48,7 @@ type Table struct {
 	// LastTicket is the highest of a published import. It is 0 if all came before cluster version 8.
 	LastTicket mvcc.Timestamp `json:"last_ticket,omitempty" since:"8"`
 	// LastOfName is the highest that its name had before it. It may hold the rows of such imports, without their tickets.
+	// In a copy that has taken its source's name, its own imports until then count too.
 	LastOfName mvcc.Timestamp `json:"last_of_name,omitempty" since:"8"`
 	// LastUnpiped is the version of the newest import of files that was no pipeline's.
 	LastUnpiped mvcc.Timestamp `json:"last_unpiped,omitempty" since:"8"`

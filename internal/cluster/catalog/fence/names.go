@@ -70,6 +70,10 @@ func (v vacated) noteNamed(table *schema.Table, name order.Name) (hasChanged boo
 			last = max(last, n.Ticket)
 		}
 	}
+	// A copy's ticket is on rows that the name had before, which an earlier write would pass over as a later import's.
+	if slices.ContainsFunc(table.Lineage.Sources, func(s schema.Source) bool { return s.Replaced }) {
+		last = max(last, table.LastTicket)
+	}
 	hasChanged, table.LastOfName = table.LastOfName != last, last
 	return hasChanged
 }

@@ -56,6 +56,8 @@ func HideLater(ctx *sql.Context, all, changed []*Table) error {
 		_, hasTickets := t.stored.Provenance()
 		switch {
 		case !hasTickets || t.IsPast():
+		case slices.Contains(changed, t) && schema.IsLater(t.stored.LastOfName, s.Line()):
+			// No ticket tells an earlier row from a later one here, so the editor refuses whichever the statement picks.
 		case slices.Contains(changed, t):
 			isSecond := func(other *Table) bool { return other != t && other.stored.ID == t.stored.ID && !other.IsPast() }
 			if t.stored.LastAmend > s.Line() && slices.ContainsFunc(all, isSecond) {
