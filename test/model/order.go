@@ -79,7 +79,9 @@ func (s *step) cannotTellLaterRows(steps []*step) bool {
 			isSwapped := func(name string) bool {
 				return slices.Contains(s.tables, name) && slices.Contains(swap.place.empties, name)
 			}
-			isCopied := func(name string) bool { return isSwapped(name) && strings.Contains(later.text+" ", " FROM TABLE "+name+" ") }
+			isCopied := func(name string) bool {
+				return isSwapped(name) && strings.Contains(later.text+" ", " FROM TABLE "+name+" ")
+			}
 			return later != s && !later.precedes(s) && later.sent <= swap.ended &&
 				(slices.ContainsFunc(later.place.imports, isSwapped) || slices.ContainsFunc(s.tables, isCopied))
 		}
