@@ -271,8 +271,8 @@ func TestObjectsWithoutAnETagAreKnownByTheirBytes(t *testing.T) {
 }
 
 // The test tells the catalog what accept-loss would, so that the history itself stays whole.
+// That ends the past of every table in the cluster, so no other test may run meanwhile.
 func TestALostNightIsNotSkipped(t *testing.T) {
-	t.Parallel()
 	c := connect(t, shared.Get(t), generatedKey)
 	whole, lost := c.write("1.csv", numbered(0, 2)), c.write("2.csv", numbered(2, 4))
 	c.load(whole, "")
